@@ -1,0 +1,126 @@
+// Package op holds what every layer knows about the operation it is working
+// for: how a failure is classed, where progress goes, and how long to wait for
+// peers.
+package op
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// ErrBadInput marks a request that was refused before it changed anything.
+	ErrBadInput = errors.New("bad input")
+	// ErrUnreachable marks data or peers that could not be reached in time.
+	ErrUnreachable = errors.New("unreachable")
+)
+
+// classed is an error that belongs to a class without repeating its name.
+type classed struct{ class, cause error }
+
+func (e classed) Error() string   { return e.cause.Error() }
+func (e classed) Unwrap() []error { return []error{e.class, e.cause} }
+
+// BadInput formats an error that matches ErrBadInput.
+func BadInput(format string, args ...any) error {
+	return classed{ErrBadInput, fmt.Errorf(format, args...)}
+}
+
+// Unreachable formats an error that matches ErrUnreachable.
+func Unreachable(format string, args ...any) error {
+	return classed{ErrUnreachable, fmt.Errorf(format, args...)}
+}
+
+// Progress says how far one stage of a long operation has come.
+type Progress struct {
+	Stage string `json:"stage"`
+	Unit  string `json:"unit"` // "bytes", "records", "segments" or empty
+	Done  int64  `json:"done"`
+	Total int64  `json:"total"` // 0 if unknown
+}
+
+type progressKey struct{}
+
+// WithProgress returns a context whose operations report to f, possibly from
+// several goroutines at once.
+func WithProgress(ctx context.Context, f func(Progress)) context.Context {
+	return context.WithValue(ctx, progressKey{}, f)
+}
+
+// Report passes p to the context's listener, if it has one.
+func Report(ctx context.Context, p Progress) {
+	if f, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
+		f(p)
+	}
+}
+
+// Without a timeout of its own, an operation gives up soon if nobody answers
+// at all, but rides out an outage once it is under way.
+const (
+	firstContactTimeout = 15 * time.Second
+	outageTimeout       = 2 * time.Minute
+)
+
+type timeoutKey struct{}
+
+// WithTimeout sets how long the context's operations wait for peers without
+// getting anywhere. It is not a deadline: work that advances may take longer.
+func WithTimeout(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, timeoutKey{}, d)
+}
+
+// Timeout returns what WithTimeout set, or 0.
+func Timeout(ctx context.Context) time.Duration {
+	d, _ := ctx.Value(timeoutKey{}).(time.Duration)
+	return d
+}
+
+// Patience watches one wait for peers, and ends it when it stops advancing.
+type Patience struct {
+	timer  *time.Timer
+	limit  time.Duration
+	ended  atomic.Bool
+	cancel context.CancelCauseFunc
+}
+
+// Wait returns a context that is cancelled, with ErrUnreachable as its cause,
+// once the operation's timeout passes with no call of Advanced.
+func Wait(ctx context.Context) (context.Context, *Patience) {
+	first, later := firstContactTimeout, outageTimeout
+	if d := Timeout(ctx); d > 0 {
+		first, later = d, d
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	p := &Patience{limit: later, cancel: cancel}
+	p.timer = time.AfterFunc(first, func() { cancel(ErrUnreachable) })
+	return ctx, p
+}
+
+// Advanced notes that the wait got somewhere.
+func (p *Patience) Advanced() {
+	if !p.ended.Load() {
+		p.timer.Reset(p.limit)
+	}
+}
+
+// End releases the watch and cancels its context.
+func (p *Patience) End() {
+	p.ended.Store(true)
+	p.timer.Stop()
+	p.cancel(context.Canceled)
+}
+
+// Sleep waits for d, and returns the cause if ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
