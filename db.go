@@ -1,0 +1,68 @@
+package tidewater
+
+import (
+	"context"
+	"io"
+)
+
+// DB is what can be asked of a peer. A [Peer] implements it directly, and the
+// command line reaches a running peer through another implementation.
+//
+// Wherever a root is a string, it may be a full hash, a unique prefix of at
+// least four digits, a tag, or empty for the head.
+type DB interface {
+	// Commit makes one atomic commit of NDJSON edits.
+	Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error)
+	// Import adds NDJSON records, as a chain of commits that joins the head only when whole.
+	Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error)
+	// Resolve ends a conflict by committing one value for the field.
+	Resolve(ctx context.Context, r Resolution) (CommitResult, error)
+
+	// Query writes matching records to w as NDJSON while it finds them. What
+	// was written is the whole answer only if the error is nil.
+	Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error)
+	// Get returns one record, or an error that matches ErrNotFound.
+	Get(ctx context.Context, id, root string) (Record, error)
+	// Conflicts writes one NDJSON [Conflict] for each field in conflict.
+	Conflicts(ctx context.Context, root string, w io.Writer) error
+	// Diff writes {"id","before","after"} for each record that differs.
+	Diff(ctx context.Context, a, b string, w io.Writer) error
+	// Log lists up to limit of a root's commits, newest first.
+	Log(ctx context.Context, root string, limit int) ([]CommitInfo, error)
+	// History lists the edits that a root holds for one record, newest first.
+	History(ctx context.Context, id, root string) ([]Change, error)
+
+	// Merge computes the settled root of all that the roots hold. The head stays.
+	Merge(ctx context.Context, roots []string) (string, error)
+	// Verify checks a root's hashes, shape and indexes.
+	Verify(ctx context.Context, root string) (VerifyResult, error)
+	// Tag names a root on this peer and keeps its tree. It returns the root's hash.
+	Tag(ctx context.Context, name, root string) (string, error)
+	// Untag removes a tag.
+	Untag(ctx context.Context, name string) error
+
+	// Measure says how large a filter's data is, without fetching the records.
+	Measure(ctx context.Context, f Filter) (Size, error)
+	// Keep fetches a filter's data and holds it for offline use.
+	Keep(ctx context.Context, f Filter) (KeepResult, error)
+	// Release stops keeping a filter, or all of them if f is nil. It returns how many.
+	Release(ctx context.Context, f *Filter) (int, error)
+	// Sync hands over pending commits, and moves to the newest root.
+	Sync(ctx context.Context, o SyncOptions) (SyncResult, error)
+
+	// Status describes the peer.
+	Status(ctx context.Context) (Status, error)
+	// Invite makes a token for one new "station", "boat" or "reader".
+	Invite(ctx context.Context, role string) (string, error)
+	// Revoke shuts a member out of the atlas.
+	Revoke(ctx context.Context, peer string) error
+	// Retire takes a station off the roster: this one, once it has handed its
+	// data on, if peer is empty; otherwise one that is lost.
+	Retire(ctx context.Context, peer string) error
+	// Collect frees the disk of trees that no retention rule keeps.
+	Collect(ctx context.Context) (CollectResult, error)
+	// Repair checks every stored chunk, and fetches whatever this peer should hold and lacks.
+	Repair(ctx context.Context) (RepairResult, error)
+
+	Close() error
+}

@@ -1,0 +1,241 @@
+package tidewater
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"tidewater/internal/op"
+)
+
+var (
+	// ErrBadInput matches a request that was refused before it changed anything.
+	ErrBadInput = op.ErrBadInput
+	// ErrUnreachable matches data or peers that could not be reached in time.
+	ErrUnreachable = op.ErrUnreachable
+	// ErrNotFound matches a record that does not exist at the root asked.
+	ErrNotFound = errors.New("no such record")
+	// ErrBusy matches a folder that another process has open.
+	ErrBusy = errors.New("another process has this folder open")
+)
+
+// Progress says how far one stage of a long operation has come.
+type Progress = op.Progress
+
+// WithProgress returns a context whose operations report to f, possibly from
+// several goroutines at once.
+func WithProgress(ctx context.Context, f func(Progress)) context.Context {
+	return op.WithProgress(ctx, f)
+}
+
+// WithTimeout sets how long operations wait for peers without getting anywhere
+// before they fail with ErrUnreachable. Work that advances may take longer.
+func WithTimeout(ctx context.Context, d time.Duration) context.Context {
+	return op.WithTimeout(ctx, d)
+}
+
+// A Filter picks records. All parts that are set must hold. Numbers and dates
+// are text, so that they are compared exactly as written.
+type Filter struct {
+	Species  []string `json:"species,omitempty"` // any of these
+	BBox     string   `json:"bbox,omitempty"`    // "W,S,E,N"
+	From     string   `json:"from,omitempty"`    // inclusive
+	To       string   `json:"to,omitempty"`      // exclusive
+	IDFrom   string   `json:"id_from,omitempty"` // inclusive
+	IDTo     string   `json:"id_to,omitempty"`   // exclusive
+	WKT      string   `json:"wkt,omitempty"`     // a polygon or multipolygon
+	MinDepth string   `json:"min_depth,omitempty"`
+	MaxDepth string   `json:"max_depth,omitempty"`
+	Where    []string `json:"where,omitempty"` // "field=value"
+}
+
+// A Query asks for the records of one root that match a filter.
+type Query struct {
+	Filter
+	Root   string   `json:"root,omitempty"`
+	Scan   bool     `json:"scan,omitempty"`   // read the documents, and no index
+	Count  bool     `json:"count,omitempty"`  // count matches, and write nothing
+	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
+	Fields []string `json:"fields,omitempty"` // only these
+	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
+}
+
+// QueryResult describes a complete answer.
+type QueryResult struct {
+	Root    string `json:"root"`
+	Records int64  `json:"records"`
+	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
+	Plan    Plan   `json:"plan"`
+}
+
+// Plan says how a query was answered.
+type Plan struct {
+	Index        string `json:"index"`
+	Nodes        int64  `json:"nodes"` // read, leaves included
+	Leaves       int64  `json:"leaves"`
+	Entries      int64  `json:"entries"` // in those leaves
+	PendingEdits int64  `json:"pending_edits"`
+	Fetched      int64  `json:"fetched_nodes"`
+	FetchedBytes int64  `json:"fetched_bytes"`
+}
+
+// Record is one record at one root.
+type Record struct {
+	Root string          `json:"root"`
+	Doc  json.RawMessage `json:"doc"`
+}
+
+// CommitOptions are the optional parts of a commit.
+type CommitOptions struct {
+	Parent  string `json:"parent,omitempty"`
+	Message string `json:"message,omitempty"`
+}
+
+// CommitResult names a saved commit.
+type CommitResult struct {
+	Root  string `json:"root"`
+	Edits int64  `json:"edits"`
+}
+
+// ImportOptions are the optional parts of an import.
+type ImportOptions struct {
+	Message string `json:"message,omitempty"`
+}
+
+// ImportResult describes a finished import.
+type ImportResult struct {
+	Root    string `json:"root"`
+	Records int64  `json:"records"` // read
+	Changed int64  `json:"changed"` // of those, new or different
+}
+
+// Conflict is one field of one record with differing concurrent values. A
+// delete against an edit has the field "_deleted".
+type Conflict struct {
+	ID     string          `json:"id"`
+	Field  string          `json:"field"`
+	Values []ConflictValue `json:"values"` // the one that queries show comes first
+}
+
+// ConflictValue is one side of a conflict. Unset is null.
+type ConflictValue struct {
+	Value  json.RawMessage `json:"value"`
+	Writer string          `json:"writer"`
+	Time   time.Time       `json:"time"`
+}
+
+// Resolution picks the value that ends a conflict. Null unsets the field. For
+// "_deleted", true deletes the record and false keeps it.
+type Resolution struct {
+	ID    string          `json:"id"`
+	Field string          `json:"field"`
+	Value json.RawMessage `json:"value"`
+}
+
+// CommitInfo describes one commit.
+type CommitInfo struct {
+	Root    string    `json:"root"`
+	Peer    string    `json:"peer"`
+	Writer  string    `json:"writer"`
+	Seq     uint64    `json:"seq"`
+	Time    time.Time `json:"time"`
+	Message string    `json:"message,omitempty"`
+	Edits   int64     `json:"edits"`
+}
+
+// Change is one commit's edit of one record, in the form that Commit takes.
+type Change struct {
+	CommitInfo
+	Edit json.RawMessage `json:"edit"`
+}
+
+// VerifyResult lists what is wrong with a root, if anything.
+type VerifyResult struct {
+	OK       bool     `json:"ok"`
+	Root     string   `json:"root"`
+	Records  int64    `json:"records"`
+	Segments int64    `json:"segments"`
+	Problems []string `json:"problems,omitempty"`
+}
+
+// Size is an estimate of what keeping a filter takes.
+type Size struct {
+	Records int64 `json:"records"` // at most
+	Bytes   int64 `json:"bytes"`
+}
+
+// KeepResult describes a kept query.
+type KeepResult struct {
+	Root    string `json:"root"`
+	Records int64  `json:"records"`
+}
+
+// SyncOptions are the optional parts of a sync.
+type SyncOptions struct {
+	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
+}
+
+// SyncResult describes a sync.
+type SyncResult struct {
+	Root          string   `json:"root"`
+	Settled       bool     `json:"settled"` // Root is a settled root
+	Fresh         bool     `json:"fresh"`   // it holds every earlier fresh sync
+	Carried       int64    `json:"carried"` // commits aboard that the head doesn't hold yet
+	Peer          string   `json:"peer"`
+	Commits       int64    `json:"commits"` // handed over
+	Edits         int64    `json:"edits"`
+	SentBytes     int64    `json:"sent_bytes"`
+	ReceivedBytes int64    `json:"received_bytes"`
+	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
+	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
+}
+
+// Status describes a peer.
+type Status struct {
+	Peer         string            `json:"peer"`
+	Role         string            `json:"role"`
+	Atlas        string            `json:"atlas"`
+	Root         string            `json:"root"`    // the head
+	Settled      bool              `json:"settled"` // the head is a settled root
+	Base         string            `json:"base"`    // the settled root under the head
+	Pending      int64             `json:"pending"` // commits
+	PendingEdits int64             `json:"pending_edits"`
+	Carried      int64             `json:"carried"`
+	Kept         []Filter          `json:"kept"`
+	Tags         map[string]string `json:"tags"`
+	DiskBytes    int64             `json:"disk_bytes"`
+	Serving      bool              `json:"serving"`
+	Online       bool              `json:"online"` // in touch with a station
+	Syncing      *Progress         `json:"syncing,omitempty"`
+	Stations     []StationStatus   `json:"peers"`
+
+	// The rest is known on stations only.
+	Coordinator string   `json:"coordinator,omitempty"`
+	Segments    int64    `json:"segments,omitempty"`  // in this station's custody
+	Replicated  bool     `json:"replicated"`          // this station holds all that it should
+	AllCopies   bool     `json:"all_copies"`          // so does every other, and all are up
+	Waiting     []string `json:"waiting,omitempty"`   // what is waiting on what
+	Unsettled   int64    `json:"unsettled,omitempty"` // handed-over runs
+}
+
+// StationStatus is one station of the roster, as this peer sees it.
+type StationStatus struct {
+	Peer    string `json:"peer"`
+	Addr    string `json:"addr"`
+	Site    string `json:"site,omitempty"`
+	Witness bool   `json:"witness"`
+	Up      bool   `json:"up"`
+}
+
+// CollectResult describes a collection.
+type CollectResult struct {
+	FreedBytes int64 `json:"freed_bytes"`
+	DiskBytes  int64 `json:"disk_bytes"`
+}
+
+// RepairResult describes a repair.
+type RepairResult struct {
+	Damaged int64 `json:"damaged"` // chunks found damaged
+	Whole   bool  `json:"whole"`   // the peer now holds all that it should
+}
