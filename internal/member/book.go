@@ -1,0 +1,80 @@
+package member
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const rosterFile = "roster"
+
+// A Book is a folder's current roster. It only ever learns more. It is safe
+// for concurrent use, and reading never waits for the disk.
+type Book struct {
+	path    string
+	writing sync.Mutex
+	page    atomic.Pointer[page]
+}
+
+type page struct {
+	roster *Roster
+	turned chan struct{}
+}
+
+// OpenBook reads the roster in dir; it is empty if there is none yet. Its
+// signatures were checked when it was saved, so only its checksum is now.
+func OpenBook(dir string, atlas ID) (*Book, error) {
+	b := &Book{path: filepath.Join(dir, rosterFile)}
+	roster := NewRoster(atlas)
+	data, err := readFile(b.path)
+	if err == nil {
+		encoded, ours := bytes.CutPrefix(data, atlas[:])
+		statements, err := parseStatements(encoded)
+		if !ours || err != nil {
+			return nil, fmt.Errorf("%s is not a roster of atlas %s: move it away", b.path, atlas)
+		}
+		roster = roster.with(statements)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	b.page.Store(&page{roster, make(chan struct{})})
+	return b, nil
+}
+
+// Roster returns the current roster.
+func (b *Book) Roster() *Roster { return b.page.Load().roster }
+
+// Changed returns a channel that is closed at the next change. Call it before
+// Roster, or a change in between is missed.
+func (b *Book) Changed() <-chan struct{} { return b.page.Load().turned }
+
+// Merge adds what o knows. A change is durable before it is visible.
+func (b *Book) Merge(o *Roster) (changed bool, err error) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	old := b.page.Load()
+	next := old.roster.Merge(o)
+	if next == old.roster {
+		return false, nil
+	}
+	if err := writeFile(b.path, slices.Concat(next.atlas[:], next.Encode())); err != nil {
+		return false, err
+	}
+	b.page.Store(&page{next, make(chan struct{})})
+	close(old.turned)
+	return true, nil
+}
+
+// MergeEncoded is Merge for a roster from another peer. It verifies only what is news.
+func (b *Book) MergeEncoded(encoded []byte) (changed bool, err error) {
+	o, err := b.Roster().MergeEncoded(encoded)
+	if err != nil {
+		return false, err
+	}
+	return b.Merge(o)
+}

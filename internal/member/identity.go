@@ -1,0 +1,196 @@
+package member
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/op"
+	"tidewater/internal/wire"
+)
+
+const (
+	identityFile = "identity"
+	// The atlas key has a file of its own so that it can be taken offline.
+	atlasKeyFile = "atlas.key"
+
+	tokenPrefix    = "tw1"
+	maxSegmentBits = 32
+)
+
+// Identity is this peer's key and its proof of membership. It is immutable.
+type Identity struct {
+	member     Member
+	atlas      ID
+	key        ed25519.PrivateKey
+	credential []byte
+	redeemed   int64              // Unix ns; the earlier of two stations with one token keeps it
+	atlasKey   ed25519.PrivateKey // nil on all peers but the founder
+}
+
+func newKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// newIdentity makes a member key and certifies it under a grant.
+func newIdentity(atlas ID, grant []byte, inviteKey ed25519.PrivateKey) (*Identity, error) {
+	i := &Identity{atlas: atlas, key: newKey(), redeemed: time.Now().UnixNano()}
+	i.credential = certify(grant, inviteKey, publicID(i.key))
+	var err error
+	if i.member, err = Verify(atlas, i.credential); err != nil {
+		return nil, err
+	}
+	return i, nil
+}
+
+// Create founds an atlas, and saves in dir its key and its first station's identity.
+func Create(dir string, segmentBits int) (*Identity, error) {
+	if segmentBits < 0 || segmentBits > maxSegmentBits {
+		return nil, op.BadInput("segment bits must be from 0 to %d, not %d", maxSegmentBits, segmentBits)
+	}
+	atlasKey := newKey()
+	grant, inviteKey := newGrant(atlasKey, Station, segmentBits)
+	i, err := newIdentity(publicID(atlasKey), grant, inviteKey)
+	if err != nil {
+		return nil, err
+	}
+	i.atlasKey = atlasKey
+	if err := i.Save(dir); err != nil {
+		return nil, err
+	}
+	return i, nil
+}
+
+// Invite makes a token for one new member. It stores nothing.
+func (i *Identity) Invite(r Role) (token string, err error) {
+	if !r.valid() {
+		return "", op.BadInput("%d is not a role", r)
+	}
+	if err := i.needAtlasKey("invite"); err != nil {
+		return "", err
+	}
+	grant, inviteKey := newGrant(i.atlasKey, r, i.SegmentBits())
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(slices.Concat(i.atlas[:], grant, inviteKey.Seed())), nil
+}
+
+func (i *Identity) needAtlasKey(verb string) error {
+	if i.HoldsAtlasKey() {
+		return nil
+	}
+	return fmt.Errorf("only the holder of the atlas key can %s: run this on the peer that ran init, whose folder has %s", verb, atlasKeyFile)
+}
+
+// Redeem makes a new member from a token. The invite key is not kept.
+func Redeem(token string) (*Identity, error) {
+	text, prefixed := strings.CutPrefix(strings.TrimSpace(token), tokenPrefix)
+	b, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if prefixed && err == nil && len(b) == len(ID{})+grantSize+ed25519.SeedSize {
+		atlas, grant, seed := ID(b), b[len(ID{}):][:grantSize], b[len(ID{})+grantSize:]
+		if i, err := newIdentity(atlas, grant, ed25519.NewKeyFromSeed(seed)); err == nil {
+			return i, nil
+		}
+	}
+	return nil, op.BadInput("the token is damaged or incomplete: copy all that invite printed, starting with %q", tokenPrefix)
+}
+
+// Save writes the identity to dir, durably. It never replaces another identity.
+func (i *Identity) Save(dir string) error {
+	path := filepath.Join(dir, identityFile)
+	if _, err := os.Stat(path); err == nil {
+		if old, err := Load(dir); err == nil && old.ID() == i.ID() {
+			return nil
+		}
+		return op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	// The identity goes last: a folder that has one is complete.
+	if i.HoldsAtlasKey() {
+		if err := writeFile(filepath.Join(dir, atlasKeyFile), i.atlasKey.Seed()); err != nil {
+			return err
+		}
+	}
+	return writeFile(path, binary.AppendVarint(slices.Concat(i.atlas[:], i.key.Seed(), i.credential), i.redeemed))
+}
+
+// Load reads the identity in dir. The error matches fs.ErrNotExist if there is none.
+func Load(dir string) (*Identity, error) {
+	path := filepath.Join(dir, identityFile)
+	b, err := readFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not part of an atlas; run init or join first (%w)", dir, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, err
+	}
+	i, ok := decodeIdentity(b)
+	if !ok {
+		return nil, fmt.Errorf("%s is not an identity that this version can read", path)
+	}
+	path = filepath.Join(dir, atlasKeyFile)
+	seed, err := readFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return i, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if len(seed) == ed25519.SeedSize {
+		if i.atlasKey = ed25519.NewKeyFromSeed(seed); publicID(i.atlasKey) == i.atlas {
+			return i, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not the key of atlas %s: move it away", path, i.atlas)
+}
+
+func decodeIdentity(b []byte) (*Identity, bool) {
+	r := wire.NewReader(b)
+	i := new(Identity)
+	r.Fill(i.atlas[:])
+	seed := r.Take(ed25519.SeedSize)
+	i.credential = r.Take(CredentialSize)
+	i.redeemed = r.Varint()
+	if r.Close() != nil {
+		return nil, false
+	}
+	i.key = ed25519.NewKeyFromSeed(seed)
+	var ok bool
+	i.member, ok = claim(i.credential)
+	return i, ok && i.member.ID == publicID(i.key)
+}
+
+// ID is this member's public key.
+func (i *Identity) ID() ID { return i.member.ID }
+
+// Role is what this member may do.
+func (i *Identity) Role() Role { return i.member.Role }
+
+// Member is how others see this peer.
+func (i *Identity) Member() Member { return i.member }
+
+// Atlas is the public half of the atlas key.
+func (i *Identity) Atlas() ID { return i.atlas }
+
+// SegmentBits is the atlas's anchor rate, fixed when it was created.
+func (i *Identity) SegmentBits() int { return int(i.credential[2]) }
+
+// Credential is what Verify checks. The caller must not change it.
+func (i *Identity) Credential() []byte { return i.credential }
+
+// HoldsAtlasKey reports whether this peer can invite and revoke.
+func (i *Identity) HoldsAtlasKey() bool { return i.atlasKey != nil }
+
+// Sign signs msg for ID.Verify. Callers that sign several kinds of message
+// must start each kind differently.
+func (i *Identity) Sign(msg []byte) []byte { return forMessage.sign(i.key, msg) }
+
+// TLSKey is the member key, for TLS alone.
+func (i *Identity) TLSKey() crypto.Signer { return i.key }
