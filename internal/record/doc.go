@@ -1,0 +1,27 @@
+// Package record defines what Tidewater stores about one id, and the merge rule.
+//
+// An [Edit] is a put, patch or delete in canonical bytes; a [Parser] makes one
+// from JSON. A [State] is a record as stored: every value that no later commit
+// has replaced, each with the [Dot] of the commit that wrote it. [Apply] and
+// [Merge] are the only ways to a State, and they agree to the byte whenever
+// they have seen the same commits.
+//
+// Values are JSON text exactly as given, less insignificant whitespace, and
+// compare as bytes. Field names and ids are compared with their escapes decoded.
+// docs/format.md gives the bytes.
+package record
+
+const (
+	// MaxID is the longest id, in bytes.
+	MaxID = 1024
+	// MaxSize is the most that one edit may write, as a compact JSON object
+	// with its id. Merged edits may leave a record larger.
+	MaxSize = 1 << 20
+	// MaxDepth is how deeply the arrays and objects in one value may nest.
+	MaxDepth = 256
+
+	// IDField is the field that holds a record's id. It is never stored as a field.
+	IDField = "occurrenceID"
+	// DeletedField names the conflict between a delete and a concurrent edit.
+	DeletedField = "_deleted"
+)

@@ -1,0 +1,189 @@
+package record
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Apply returns the state after the commit dot made the valid edit e. A commit
+// replaces the values that its parent root held, and no others: past reports
+// whether that root's log covers a dot.
+//
+// The result is appended to dst[:0], which must not overlap old or e. Only a
+// malformed old state is an error.
+func Apply(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
+	if len(old) > 0 && (e.Op != Put || !old.within(past)) {
+		return applyOver(dst, old, e, dot, past)
+	}
+	// Nothing old survives, so the edit's fields are the state's.
+	var flags byte
+	if e.Op == Delete {
+		flags = flagDeleted
+	}
+	var buf [maxDotSize]byte
+	dst = slices.Grow(dst[:0], 2+maxDotSize+len(e.Fields))
+	return append(appendHead(dst, flags, dot.append(buf[:0])), e.Fields...), nil
+}
+
+// within reports whether s has dots, and a log covers them all.
+func (s State) within(covers func(Dot) bool) bool {
+	some, all := false, true
+	s.Dots(func(d Dot) { some, all = true, all && covers(d) })
+	return some && all
+}
+
+func applyOver(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
+	var space tableSpace
+	t, ok := decodeTable(space.table(), old)
+	if !ok {
+		return nil, errMalformedState()
+	}
+	t, self := t.withSource(dot)
+	var buf [fewDots]bool
+	replaced := buf[:0]
+	for i, src := range t.sources {
+		if replaced = append(replaced, i == self || past(src.dot)); replaced[i] {
+			t.sources[i].mark = unmarked
+		}
+	}
+	if t.sources[self].mark = markLive; e.Op == Delete {
+		t.sources[self].mark = markDeleted
+	}
+	if e.Op == Put {
+		t.cells = slices.DeleteFunc(t.cells, func(c cell) bool { return replaced[c.source] })
+	}
+	var out [fewCells]cell
+	t.cells = writeFields(out[:0], t.cells, e.Fields, self, replaced)
+	return t.encode(dst), nil
+}
+
+// withSource adds dot to the table's sources unless it is there, and returns its index.
+func (t table) withSource(dot Dot) (table, int) {
+	at, found := slices.BinarySearchFunc(t.sources, dot, func(s source, d Dot) int { return s.dot.Compare(d) })
+	if found {
+		return t, at
+	}
+	t.sources = append(t.sources, source{})
+	copy(t.sources[at+1:], t.sources[at:])
+	t.sources[at] = source{dot: dot}
+	for i := range t.cells {
+		if t.cells[i].source >= at {
+			t.cells[i].source++
+		}
+	}
+	return t, at
+}
+
+// writeFields appends to dst the old cells and the fields that source self
+// wrote, leaving out those old values of the written fields that it replaced.
+func writeFields(dst, old []cell, fields []byte, self int, replaced []bool) []cell {
+	for {
+		written := cell{source: self}
+		if written.name, written.value, fields = CutField(fields); written.name == nil {
+			return append(dst, old...)
+		}
+		for ; len(old) > 0 && old[0].compare(&written) < 0; old = old[1:] {
+			if !replaced[old[0].source] || old[0].name.Compare(written.name) != 0 {
+				dst = append(dst, old[0])
+			}
+		}
+		dst = append(dst, written)
+		for ; len(old) > 0 && old[0].name.Compare(written.name) == 0; old = old[1:] {
+			if !replaced[old[0].source] {
+				dst = append(dst, old[0])
+			}
+		}
+	}
+}
+
+// Merge joins a record's states under two roots, whose logs cover the dots for
+// which aHas and bHas are true. A value survives unless the other root has its
+// commit and no longer holds it. Either state may be nil, and so may the result.
+//
+// The result is appended to dst[:0], which must not overlap a or b. Only a
+// malformed state is an error.
+func Merge(dst []byte, a, b State, aHas, bHas func(Dot) bool) (State, error) {
+	var aSpace, bSpace, space tableSpace
+	ta, aOK := decodeTable(aSpace.table(), a)
+	tb, bOK := decodeTable(bSpace.table(), b)
+	if !aOK || !bOK {
+		return nil, errMalformedState()
+	}
+	t := space.table()
+	var aBuf, bBuf [fewDots]fate
+	var aFates, bFates []fate
+	t.sources, aFates, bFates = mergeSources(t.sources, aBuf[:0], bBuf[:0], ta.sources, tb.sources, aHas, bHas)
+	t.cells = mergeCells(t.cells, ta.cells, tb.cells, aFates, bFates)
+	return t.encode(dst), nil
+}
+
+// A fate says what a merge does with one side's source.
+type fate struct {
+	index int  // among the merged sources
+	known bool // to the other root, so that a value which that root lacks was replaced
+}
+
+func mergeSources(dst []source, aFates, bFates []fate, a, b []source, aHas, bHas func(Dot) bool) ([]source, []fate, []fate) {
+	for len(a) > 0 || len(b) > 0 {
+		order := len(b) - len(a) // if one side has run out, the other is next
+		if len(a) > 0 && len(b) > 0 {
+			order = a[0].dot.Compare(b[0].dot)
+		}
+		var merged source
+		if order <= 0 {
+			known := bHas(a[0].dot)
+			aFates, merged.dot = append(aFates, fate{len(dst), known}), a[0].dot
+			if !known || order == 0 && b[0].mark != unmarked {
+				merged.mark = a[0].mark
+			}
+		}
+		if order >= 0 {
+			known := aHas(b[0].dot)
+			bFates, merged.dot = append(bFates, fate{len(dst), known}), b[0].dot
+			if !known || order == 0 && a[0].mark != unmarked {
+				merged.mark = max(merged.mark, b[0].mark)
+			}
+			b = b[1:]
+		}
+		if dst = append(dst, merged); order <= 0 {
+			a = a[1:]
+		}
+	}
+	return dst, aFates, bFates
+}
+
+func mergeCells(dst, a, b []cell, aFates, bFates []fate) []cell {
+	for len(a) > 0 || len(b) > 0 {
+		order := len(b) - len(a) // if one side has run out, the other is next
+		if len(a) > 0 && len(b) > 0 {
+			if order = a[0].name.Compare(b[0].name); order == 0 {
+				order = aFates[a[0].source].index - bFates[b[0].source].index
+			}
+		}
+		var c cell
+		var f fate
+		switch {
+		case order < 0:
+			c, f, a = a[0], aFates[a[0].source], a[1:]
+		case order > 0:
+			c, f, b = b[0], bFates[b[0].source], b[1:]
+		default:
+			c = cell{name: a[0].name, value: greater(a[0].value, b[0].value)}
+			f, a, b = fate{index: aFates[a[0].source].index}, a[1:], b[1:]
+		}
+		if !f.known {
+			dst = append(dst, cell{c.name, c.value, f.index})
+		}
+	}
+	return dst
+}
+
+// greater picks between two copies of what one dot wrote. They differ only if
+// a writer signed two commits as one; even then, the order of a merge's
+// arguments must not matter.
+func greater(a, b Text) Text {
+	if order := bytes.Compare(a.Bytes, b.Bytes); order > 0 || order == 0 && a.Quoted {
+		return a
+	}
+	return b
+}

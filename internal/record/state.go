@@ -1,0 +1,232 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/wire"
+)
+
+// A State is all that is stored about a record, but for its id. Nil means
+// never written. Equal content has equal bytes.
+//
+// It is a head (the history's length and two flags), the history, and the list
+// of shown fields in the form of Edit.Fields. Readers skip the history, so
+// queries and indexing pay nothing for dots and concurrent values.
+//
+// Only Validate reports malformed bytes; other methods just don't panic on them.
+type State []byte
+
+// Flags in the low bits of a state's head.
+const (
+	flagDeleted = 1 << iota
+	flagConflict
+	flagBits = iota
+)
+
+func appendHead(dst []byte, flags byte, history []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(history))<<flagBits|uint64(flags)), history...)
+}
+
+// split takes a state apart. An empty or malformed one counts as deleted.
+func (s State) split() (flags byte, history, shown []byte) {
+	head, n := uvarint(s)
+	if n == 0 || head>>flagBits > uint64(len(s)-n) {
+		return flagDeleted, nil, nil
+	}
+	end := n + int(head>>flagBits)
+	return byte(head) & (1<<flagBits - 1), s[n:end], s[end:]
+}
+
+// Split returns the bytes before the state's list of shown fields, and that
+// list, which a deleted record keeps too. Together they are s.
+func (s State) Split() (prefix, fields []byte) {
+	_, _, shown := s.split()
+	return s[:len(s)-len(shown)], shown
+}
+
+// Live reports whether queries show the record.
+func (s State) Live() bool { return len(s) > 0 && s[0]&flagDeleted == 0 }
+
+// HasConflict reports whether Conflicts would return any.
+func (s State) HasConflict() bool { return len(s) > 0 && s[0]&flagConflict != 0 }
+
+// visible lists the fields of a live record. Unset ones are there as null.
+func (s State) visible() []byte {
+	if flags, _, shown := s.split(); flags&flagDeleted == 0 {
+		return shown
+	}
+	return nil
+}
+
+// Lookup returns a field's visible value without copying; null if the field is
+// absent or the record is not live.
+func (s State) Lookup(name Name) Text { return lookup(s.visible(), name) }
+
+// Field returns a field's visible value as JSON text, or nil. It allocates for
+// a string: loops should use Lookup.
+func (s State) Field(name string) []byte {
+	var buf [64]byte
+	value := s.Lookup(appendName(buf[:0], name))
+	if value.Quoted {
+		return value.AppendJSON(make([]byte, 0, value.jsonSize()))
+	}
+	if value.IsNull() {
+		return nil
+	}
+	return value.Bytes
+}
+
+// Indexed is Lookup of scientificName, decimalLongitude, decimalLatitude and
+// eventDate, which are the first four terms, in one short pass.
+func (s State) Indexed() (species, lon, lat, date Text) {
+	var found [4]Text
+	for list := s.visible(); len(list) > 0 && int(list[0]) < len(found); {
+		name, value, rest := CutField(list)
+		if name == nil {
+			break
+		}
+		found[name[0]], list = value, rest
+	}
+	return found[0], found[1], found[2], found[3]
+}
+
+// AppendJSON appends a live record as a JSON object, its id first.
+func (s State) AppendJSON(dst, id []byte) []byte { return appendRecord(dst, id, s.visible()) }
+
+func appendRecord(dst, id, list []byte) []byte {
+	dst = appendQuoted(append(dst, `{"`+IDField+`":`...), id)
+	for {
+		name, value, rest := CutField(list)
+		if list = rest; name == nil {
+			return append(dst, '}')
+		}
+		if !value.IsNull() {
+			dst = value.AppendJSON(append(name.appendJSON(append(dst, ',')), ':'))
+		}
+	}
+}
+
+// AppendFields appends a JSON object of those named fields that the record
+// has, in the order given. The id is among them only if it is named.
+func (s State) AppendFields(dst, id []byte, names []string) []byte {
+	var buf [64]byte
+	dst = append(dst, '{')
+	start, list := len(dst), s.visible()
+	for i, spelling := range names {
+		name := Name(appendName(buf[:0], spelling))
+		value := lookup(list, name)
+		if value.IsNull() && spelling != IDField || slices.Contains(names[:i], spelling) {
+			continue
+		}
+		if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		if dst = append(name.appendJSON(dst), ':'); spelling == IDField {
+			dst = appendQuoted(dst, id)
+		} else {
+			dst = value.AppendJSON(dst)
+		}
+	}
+	return append(dst, '}')
+}
+
+// Shows reports whether the record is live, without conflict, and has exactly
+// the fields of the Put e.
+func (s State) Shows(e Edit) bool {
+	if e.Op != Put || !s.Live() || s.HasConflict() {
+		return false
+	}
+	want := e.Fields
+	for list := s.visible(); ; {
+		name, value, rest := CutField(list)
+		if name == nil {
+			return len(want) == 0
+		}
+		if !value.IsNull() {
+			var ok bool
+			if want, ok = bytes.CutPrefix(want, list[:len(list)-len(rest)]); !ok {
+				return false
+			}
+		}
+		list = rest
+	}
+}
+
+// Dots calls f with each distinct dot, in ascending order.
+func (s State) Dots(f func(Dot)) {
+	var buf [fewDots]source
+	_, history, _ := s.split()
+	r := wire.NewReader(history)
+	for _, src := range readSources(buf[:0], &r, 0) {
+		f(src.dot)
+	}
+}
+
+// A Conflict is a field with differing concurrent values.
+type Conflict struct {
+	Field  string
+	Values []Value // in ascending order of dot: but for DeletedField, the last is shown
+}
+
+// A Value is what one commit wrote to a field.
+type Value struct {
+	JSON []byte // null if the commit unset the field
+	Dot  Dot
+}
+
+// Conflicts lists the record's conflicts: DeletedField first, then in stored order.
+func (s State) Conflicts() []Conflict {
+	if !s.HasConflict() {
+		return nil
+	}
+	return slices.DeleteFunc(s.Values(), func(c Conflict) bool {
+		return !slices.ContainsFunc(c.Values, func(v Value) bool { return !bytes.Equal(v.JSON, c.Values[0].JSON) })
+	})
+}
+
+// Values is like Conflicts, but lists every field that the state holds, in
+// conflict or not, and under a tombstone too.
+func (s State) Values() []Conflict {
+	t, ok := decodeTable(table{}, s)
+	if !ok || len(s) == 0 {
+		return nil
+	}
+	all := []Conflict{{Field: DeletedField}}
+	for _, src := range t.sources {
+		if src.mark != unmarked {
+			all[0].Values = append(all[0].Values, Value{fmt.Append(nil, src.mark == markDeleted), src.dot})
+		}
+	}
+	for i, c := range t.cells {
+		if i == 0 || c.name.Compare(t.cells[i-1].name) != 0 {
+			all = append(all, Conflict{Field: c.name.String()})
+		}
+		field := &all[len(all)-1]
+		field.Values = append(field.Values, Value{c.value.AppendJSON(nil), t.sources[c.source].dot})
+	}
+	return all
+}
+
+// Validate checks that s is in the one form that Apply and Merge give its content.
+func (s State) Validate() error {
+	var space tableSpace
+	t, ok := decodeTable(space.table(), s)
+	if !ok || !t.sorted() {
+		return errMalformedState()
+	}
+	for _, c := range t.cells {
+		if checkField(c.name, c.value) != nil {
+			return errMalformedState()
+		}
+	}
+	var buf [1024]byte
+	if !bytes.Equal(t.encode(buf[:0]), s) {
+		return errMalformedState()
+	}
+	return nil
+}
+
+func errMalformedState() error { return fmt.Errorf("a record's stored state: %w", wire.ErrMalformed) }

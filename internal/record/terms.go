@@ -1,0 +1,69 @@
+package record
+
+// terms gives each common Darwin Core name its one-byte code: its position here.
+// The table is part of the format. Changing it, even by appending, changes roots.
+var terms = [...]string{
+	// Indexed fields come first, so that State.Indexed can stop early.
+	"scientificName", "decimalLongitude", "decimalLatitude", "eventDate",
+	// Fields that most marine records have.
+	"basisOfRecord", "occurrenceStatus", "eventID", "parentEventID", "scientificNameID", "minimumDepthInMeters",
+	"maximumDepthInMeters", "individualCount",
+	// Record level.
+	"type", "modified", "language", "license", "rightsHolder", "accessRights", "bibliographicCitation",
+	"references", "institutionID", "collectionID", "datasetID", "institutionCode", "collectionCode",
+	"datasetName", "ownerInstitutionCode", "informationWithheld", "dataGeneralizations", "dynamicProperties",
+	// Occurrence.
+	"catalogNumber", "recordNumber", "recordedBy", "recordedByID", "organismQuantity", "organismQuantityType",
+	"sex", "lifeStage", "reproductiveCondition", "caste", "behavior", "vitality", "establishmentMeans",
+	"degreeOfEstablishment", "pathway", "georeferenceVerificationStatus", "preparations", "disposition",
+	"associatedMedia", "associatedOccurrences", "associatedReferences", "associatedSequences", "associatedTaxa",
+	"otherCatalogNumbers", "occurrenceRemarks",
+	// Organism and material.
+	"organismID", "organismName", "organismScope", "associatedOrganisms", "previousIdentifications",
+	"organismRemarks", "materialEntityID", "materialEntityRemarks", "verbatimLabel", "materialSampleID",
+	// Event.
+	"eventType", "fieldNumber", "eventTime", "startDayOfYear", "endDayOfYear", "year", "month", "day",
+	"verbatimEventDate", "habitat", "samplingProtocol", "sampleSizeValue", "sampleSizeUnit", "samplingEffort",
+	"fieldNotes", "eventRemarks",
+	// Location.
+	"locationID", "higherGeographyID", "higherGeography", "continent", "waterBody", "islandGroup", "island",
+	"country", "countryCode", "stateProvince", "county", "municipality", "locality", "verbatimLocality",
+	"minimumElevationInMeters", "maximumElevationInMeters", "verbatimElevation", "verticalDatum", "verbatimDepth",
+	"minimumDistanceAboveSurfaceInMeters", "maximumDistanceAboveSurfaceInMeters", "locationAccordingTo",
+	"locationRemarks", "geodeticDatum", "coordinateUncertaintyInMeters", "coordinatePrecision",
+	"pointRadiusSpatialFit", "verbatimCoordinates", "verbatimLatitude", "verbatimLongitude",
+	"verbatimCoordinateSystem", "verbatimSRS", "footprintWKT", "footprintSRS", "footprintSpatialFit",
+	"georeferencedBy", "georeferencedDate", "georeferenceProtocol", "georeferenceSources", "georeferenceRemarks",
+	// Geological context.
+	"geologicalContextID", "earliestEonOrLowestEonothem", "latestEonOrHighestEonothem",
+	"earliestEraOrLowestErathem", "latestEraOrHighestErathem", "earliestPeriodOrLowestSystem",
+	"latestPeriodOrHighestSystem", "earliestEpochOrLowestSeries", "latestEpochOrHighestSeries",
+	"earliestAgeOrLowestStage", "latestAgeOrHighestStage", "lowestBiostratigraphicZone",
+	"highestBiostratigraphicZone", "lithostratigraphicTerms", "group", "formation", "member", "bed",
+	// Identification.
+	"identificationID", "verbatimIdentification", "identificationQualifier", "typeStatus", "identifiedBy",
+	"identifiedByID", "dateIdentified", "identificationReferences", "identificationVerificationStatus",
+	"identificationRemarks",
+	// Taxon.
+	"taxonID", "acceptedNameUsageID", "parentNameUsageID", "originalNameUsageID", "nameAccordingToID",
+	"namePublishedInID", "taxonConceptID", "acceptedNameUsage", "parentNameUsage", "originalNameUsage",
+	"nameAccordingTo", "namePublishedIn", "namePublishedInYear", "higherClassification", "kingdom", "phylum",
+	"class", "order", "superfamily", "family", "subfamily", "tribe", "subtribe", "genus", "genericName",
+	"subgenus", "infragenericEpithet", "specificEpithet", "infraspecificEpithet", "cultivarEpithet", "taxonRank",
+	"verbatimTaxonRank", "scientificNameAuthorship", "vernacularName", "nomenclaturalCode", "taxonomicStatus",
+	"nomenclaturalStatus", "taxonRemarks",
+	// Measurement.
+	"measurementID", "parentMeasurementID", "measurementType", "measurementTypeID", "measurementValue",
+	"measurementValueID", "measurementAccuracy", "measurementUnit", "measurementUnitID",
+	"measurementDeterminedBy", "measurementDeterminedDate", "measurementMethod", "measurementRemarks",
+	"measurements",
+}
+
+// termCodes is the inverse of terms.
+var termCodes = func() map[string]byte {
+	codes := make(map[string]byte, len(terms))
+	for code, term := range terms {
+		codes[term] = byte(code)
+	}
+	return codes
+}()
