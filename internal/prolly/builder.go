@@ -1,0 +1,177 @@
+package prolly
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/chunk"
+)
+
+// A builder turns ascending entries into a tree, holding one unfinished node
+// for each level. Children reach the sink before their parents.
+//
+// Tiers count from the builder's own bottom: tier 0 is the leaves of a segment
+// or plain tree, or the level of top nodes that lists segments.
+type builder struct {
+	sink   chunk.Sink
+	top    bool
+	drafts []*draft // by tier
+}
+
+// A draft is the unfinished node of one tier.
+type draft struct {
+	gauge
+	data        []byte // the encoding so far
+	header      int
+	first, last []byte // keys
+	count       uint64
+	child       chunk.Hash  // in the latest entry, above tier 0
+	like        chunk.Chunk // the old node that this one replaces, if any
+}
+
+// shape returns the kind and level of the nodes in a tier.
+func (b *builder) shape(tier int) (Kind, uint8) {
+	switch {
+	case b.top:
+		return Top, uint8(tier + 1)
+	case tier > 0:
+		return Inner, uint8(tier)
+	}
+	return Leaf, 0
+}
+
+func (b *builder) tierOf(n *Node) int {
+	if b.top {
+		return int(n.level) - 1
+	}
+	return int(n.level)
+}
+
+func (b *builder) draft(tier int) *draft {
+	for len(b.drafts) <= tier {
+		kind, level := b.shape(len(b.drafts))
+		header := appendHeader(nil, kind, level)
+		b.drafts = append(b.drafts, &draft{gauge: newGauge(kind, level), data: header, header: len(header)})
+	}
+	return b.drafts[tier]
+}
+
+// idle reports whether no entry waits in the lowest tiers.
+func (b *builder) idle(tiers int) bool {
+	for _, d := range b.drafts[:min(tiers, len(b.drafts))] {
+		if d.entries > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// countOf returns how many leaf entries a value in tier 0 stands for.
+func (b *builder) countOf(value []byte) uint64 {
+	if !b.top {
+		return 1
+	}
+	p, _ := parsePointer(value, true)
+	return p.count
+}
+
+// add appends an entry to tier 0.
+func (b *builder) add(key, value []byte) error { return b.addAt(0, key, value, b.countOf(value)) }
+
+// addNode lists a finished node of the given tier in the tier above.
+func (b *builder) addNode(tier int, r Ref) error {
+	var buf [48]byte
+	b.draft(tier + 1).child = r.Hash
+	return b.addAt(tier+1, r.Key, pointer{hash: r.Hash, count: r.Count}.append(buf[:0]), r.Count)
+}
+
+func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
+	d := b.draft(tier)
+	if d.entries == 0 {
+		d.first, d.last = append(d.first[:0], key...), d.last[:0]
+	}
+	d.data = appendRow(d.data, d.last, key, value)
+	d.last = append(d.last[:0], key...)
+	if d.count += count; d.count < count {
+		return fmt.Errorf("%w: its counts overflow", ErrMalformed)
+	}
+	if d.add(key, len(value)) {
+		return b.cut(tier)
+	}
+	return nil
+}
+
+// splice appends entries [i, j) of an old node of tier 0. Only a row that
+// follows a different key than it did is encoded again; the rest are copied.
+func (b *builder) splice(n *Node, i, j int) error {
+	d := b.draft(0)
+	for i < j {
+		d.like = n.chunk
+		if err := b.add(n.Key(i), n.Value(i)); err != nil {
+			return err
+		}
+		if i++; d.entries == 0 || b.top { // the top's rows need their counts read
+			continue
+		}
+		from, ended := i, false
+		for ; i < j && !ended; i++ {
+			ended = d.add(n.Key(i), len(n.Value(i)))
+		}
+		d.data = append(d.data, n.chunk.Data[n.rows[from-1].end:n.rows[i-1].end]...)
+		d.last = append(d.last[:0], n.Key(i-1)...)
+		d.count += uint64(i - from)
+		if ended {
+			if err := b.cut(0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cut finishes a tier's draft. A node equal to the one it replaces is neither
+// hashed nor stored.
+func (b *builder) cut(tier int) error {
+	if _, level := b.shape(tier); level > maxLevel {
+		return errors.New("the tree would be too deep: an old node claims an impossible level")
+	}
+	d := b.drafts[tier]
+	c := d.like
+	if !bytes.Equal(d.data, c.Data) {
+		c = chunk.New(bytes.Clone(d.data))
+		if err := b.sink.Put(c, d.like); err != nil {
+			return err
+		}
+	}
+	ref := Ref{Key: d.first, Hash: c.Hash, Count: d.count}
+	d.reset()
+	d.data, d.count, d.like = d.data[:d.header], 0, chunk.Chunk{}
+	return b.addNode(tier, ref)
+}
+
+// finish ends every tier up to the first that has a single node: the root.
+func (b *builder) finish() (Ref, Kind, error) {
+	for tier := 0; tier < len(b.drafts); tier++ {
+		d := b.drafts[tier]
+		if tier > 0 && d.entries == 1 && b.idleAbove(tier) {
+			kind, _ := b.shape(tier - 1)
+			return Ref{Key: d.first, Hash: d.child, Count: d.count}, kind, nil
+		}
+		if d.entries > 0 {
+			if err := b.cut(tier); err != nil {
+				return Ref{}, Unknown, err
+			}
+		}
+	}
+	return Ref{}, Unknown, nil
+}
+
+func (b *builder) idleAbove(tier int) bool {
+	for _, d := range b.drafts[tier+1:] {
+		if d.entries > 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,49 @@
+package prolly
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater/internal/chunk"
+)
+
+// Segments lists the selected segments under top, in order, reading only top
+// nodes. Each Span runs from the anchor to the next one, or to the end of the range.
+func Segments(ctx context.Context, src chunk.Source, top chunk.Hash, sel Selector) ([]Subtree, error) {
+	var segments []Subtree
+	err := Walk(ctx, src, []Subtree{{Hash: top, Kind: Top}}, sel, nil, func(self Subtree, n *Node) error {
+		if !n.listsSegments() {
+			return nil
+		}
+		for i := range n.Len() {
+			if s := n.child(&self, i); selects(sel, s.Span) {
+				segments = append(segments, s)
+			}
+		}
+		return SkipChildren
+	})
+	if err != nil {
+		return nil, err
+	}
+	return segments, nil
+}
+
+// EditTop lists each of segs under top in place of any segment with the same
+// Anchor, or removes that anchor if the Hash is zero. segs is sorted by Anchor.
+// The hash of a tree without segments is zero.
+func EditTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.Hash, segs []Subtree) (chunk.Hash, error) {
+	changes := make([]Change, len(segs))
+	for i, s := range segs {
+		changes[i].Key = s.Anchor
+		if s.Hash.IsZero() {
+			continue
+		}
+		if s.Count == 0 || s.Kind != Leaf && s.Kind != Inner {
+			return chunk.Hash{}, fmt.Errorf("segment %q lacks the Count or Kind that BuildSegment gave it", s.Anchor)
+		}
+		changes[i].Value = pointer{hash: s.Hash, count: s.Count, kind: s.Kind}.append(nil)
+	}
+	ed := editor{ctx: ctx, src: src, out: builder{sink: sink, top: true}, edits: Changes(changes)}
+	ref, _, err := ed.run([]Subtree{{Hash: top}})
+	return ref.Hash, err
+}
