@@ -1,0 +1,157 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+
+	"tidewater"
+)
+
+// A Client is the [tidewater.DB] of the peer that serves a folder. It is safe
+// for concurrent use. When Commit or Import fails before its input has ended,
+// a read of that input may still be under way.
+type Client struct {
+	dir string
+
+	mu    sync.Mutex
+	spare net.Conn // the connection that Dial made, until a call takes it
+}
+
+var _ tidewater.DB = (*Client)(nil)
+
+// Dial returns a client of the peer that serves dir, or an error if none does.
+func Dial(ctx context.Context, dir string) (*Client, error) {
+	conn, err := dial(ctx, dir)
+	if err != nil {
+		return nil, fmt.Errorf("no peer is serving %s: %w", dir, err)
+	}
+	return &Client{dir: dir, spare: conn}, nil
+}
+
+// connection returns a connection that no other call has used.
+func (c *Client) connection(ctx context.Context) (net.Conn, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if conn := c.takeSpare(); conn != nil {
+		return conn, nil
+	}
+	conn, err := dial(ctx, c.dir)
+	if err != nil {
+		return nil, fmt.Errorf("the peer that was serving %s has stopped: %w", c.dir, err)
+	}
+	return conn, nil
+}
+
+func (c *Client) takeSpare() net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	conn := c.spare
+	c.spare = nil
+	return conn
+}
+
+// Close leaves the peer running.
+func (c *Client) Close() error {
+	if conn := c.takeSpare(); conn != nil {
+		return conn.Close()
+	}
+	return nil
+}
+
+func (c *Client) Commit(ctx context.Context, edits io.Reader, o tidewater.CommitOptions) (tidewater.CommitResult, error) {
+	return exchange[tidewater.CommitResult](ctx, c, "commit", o, edits, io.Discard)
+}
+
+func (c *Client) Import(ctx context.Context, records io.Reader, o tidewater.ImportOptions) (tidewater.ImportResult, error) {
+	return exchange[tidewater.ImportResult](ctx, c, "import", o, records, io.Discard)
+}
+
+func (c *Client) Resolve(ctx context.Context, r tidewater.Resolution) (tidewater.CommitResult, error) {
+	return call[tidewater.CommitResult](ctx, c, "resolve", r)
+}
+
+func (c *Client) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	return exchange[tidewater.QueryResult](ctx, c, "query", q, nil, w)
+}
+
+func (c *Client) Get(ctx context.Context, id, root string) (tidewater.Record, error) {
+	return call[tidewater.Record](ctx, c, "get", pair{id, root})
+}
+
+func (c *Client) Conflicts(ctx context.Context, root string, w io.Writer) error {
+	return errorOf(exchange[none](ctx, c, "conflicts", root, nil, w))
+}
+
+func (c *Client) Diff(ctx context.Context, a, b string, w io.Writer) error {
+	return errorOf(exchange[none](ctx, c, "diff", pair{a, b}, nil, w))
+}
+
+func (c *Client) Log(ctx context.Context, root string, limit int) ([]tidewater.CommitInfo, error) {
+	return call[[]tidewater.CommitInfo](ctx, c, "log", logArgs{root, limit})
+}
+
+func (c *Client) History(ctx context.Context, id, root string) ([]tidewater.Change, error) {
+	return call[[]tidewater.Change](ctx, c, "history", pair{id, root})
+}
+
+func (c *Client) Merge(ctx context.Context, roots []string) (string, error) {
+	return call[string](ctx, c, "merge", roots)
+}
+
+func (c *Client) Verify(ctx context.Context, root string) (tidewater.VerifyResult, error) {
+	return call[tidewater.VerifyResult](ctx, c, "verify", root)
+}
+
+func (c *Client) Tag(ctx context.Context, name, root string) (string, error) {
+	return call[string](ctx, c, "tag", pair{name, root})
+}
+
+func (c *Client) Untag(ctx context.Context, name string) error {
+	return errorOf(call[none](ctx, c, "untag", name))
+}
+
+func (c *Client) Measure(ctx context.Context, f tidewater.Filter) (tidewater.Size, error) {
+	return call[tidewater.Size](ctx, c, "measure", f)
+}
+
+func (c *Client) Keep(ctx context.Context, f tidewater.Filter) (tidewater.KeepResult, error) {
+	return call[tidewater.KeepResult](ctx, c, "keep", f)
+}
+
+func (c *Client) Release(ctx context.Context, f *tidewater.Filter) (int, error) {
+	return call[int](ctx, c, "release", f)
+}
+
+func (c *Client) Sync(ctx context.Context, o tidewater.SyncOptions) (tidewater.SyncResult, error) {
+	return call[tidewater.SyncResult](ctx, c, "sync", o)
+}
+
+func (c *Client) Status(ctx context.Context) (tidewater.Status, error) {
+	return call[tidewater.Status](ctx, c, "status", none{})
+}
+
+func (c *Client) Invite(ctx context.Context, role string) (string, error) {
+	return call[string](ctx, c, "invite", role)
+}
+
+func (c *Client) Revoke(ctx context.Context, peer string) error {
+	return errorOf(call[none](ctx, c, "revoke", peer))
+}
+
+func (c *Client) Retire(ctx context.Context, peer string) error {
+	return errorOf(call[none](ctx, c, "retire", peer))
+}
+
+func (c *Client) Collect(ctx context.Context) (tidewater.CollectResult, error) {
+	return call[tidewater.CollectResult](ctx, c, "collect", none{})
+}
+
+func (c *Client) Repair(ctx context.Context) (tidewater.RepairResult, error) {
+	return call[tidewater.RepairResult](ctx, c, "repair", none{})
+}
+
+func errorOf(_ none, err error) error { return err }
