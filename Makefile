@@ -1,3 +1,31 @@
-test:
+# Go is all that needs installing: it fetches the libraries and tools named in
+# go.mod. (The race detector also needs a C compiler; the product uses no cgo.)
+
+VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+
+.PHONY: build test lint demo dist clean $(PLATFORMS)
+
+build:
+	$(BUILD) -o tidewater ./cmd/tidewater
+
+test: lint
+	go test -race ./...
+
+lint:
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && [ -z "$$unformatted" ] || \
+		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 	go vet ./...
-	go test ./...
+	go tool staticcheck ./...
+
+demo: build
+	go run ./tools/demo
+
+dist: $(PLATFORMS)
+
+$(PLATFORMS):
+	GOOS=$(word 1,$(subst -, ,$@)) GOARCH=$(word 2,$(subst -, ,$@)) $(BUILD) -o dist/$@/ ./cmd/tidewater
+
+clean:
+	rm -rf tidewater bin dist
