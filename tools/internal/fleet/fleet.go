@@ -1,0 +1,178 @@
+//go:build unix
+
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/tools/internal/survey"
+)
+
+// A Fleet is some peers of one atlas. If it founded the atlas, its first peer holds the key.
+type Fleet []*Peer
+
+// parallel bounds the peers that are worked on at once.
+const parallel = 32
+
+// Each calls f for every peer, several at once, and stops at the first error.
+func (f Fleet) Each(ctx context.Context, do func(ctx context.Context, i int, p *Peer) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallel)
+	for i, p := range f {
+		g.Go(func() error { return do(ctx, i, p) })
+	}
+	return g.Wait()
+}
+
+// Stations returns the peers that are stations.
+func (f Fleet) Stations() Fleet {
+	return slices.DeleteFunc(slices.Clone(f), func(p *Peer) bool { return p.Role != Station })
+}
+
+// Found creates an atlas on the first peer, a station, enrols the others and serves them
+// all. A segmentBits of 0 is the binary's default.
+func (f Fleet) Found(ctx context.Context, segmentBits int) error {
+	founder, args := f[0], []string{"init"}
+	if segmentBits > 0 {
+		args = append(args, "--segment-bits", strconv.Itoa(segmentBits))
+	}
+	if _, err := founder.Do(ctx, args...); err != nil {
+		return err
+	}
+	if err := founder.Serve(ctx); err != nil {
+		return err
+	}
+	return f[1:].Each(ctx, func(ctx context.Context, _ int, p *Peer) error { return p.Enrol(ctx, founder, founder.Addr()) })
+}
+
+// Enrol has the holder of the atlas key invite p, which joins through addr and is served.
+func (p *Peer) Enrol(ctx context.Context, founder *Peer, addr string) error {
+	invite, err := founder.Do(ctx, "invite", "--role", p.Role)
+	if err != nil {
+		return err
+	}
+	return p.Join(ctx, invite.Token, addr)
+}
+
+// Join makes p a member through the station at addr, and serves it.
+func (p *Peer) Join(ctx context.Context, token, addr string) error {
+	if _, err := p.Do(ctx, "join", token, "--peer", addr); err != nil {
+		return err
+	}
+	return p.Serve(ctx)
+}
+
+// Serve starts the peers that aren't running.
+func (f Fleet) Serve(ctx context.Context) error {
+	return f.Each(ctx, func(ctx context.Context, _ int, p *Peer) error {
+		if p.Running() {
+			return nil
+		}
+		return p.Serve(ctx)
+	})
+}
+
+// Stop stops every peer.
+func (f Fleet) Stop() error { return f.all((*Peer).Stop) }
+
+// Kill kills every peer.
+func (f Fleet) Kill() error { return f.all((*Peer).Kill) }
+
+func (f Fleet) all(do func(*Peer) error) error {
+	errs := make([]error, len(f))
+	var wg sync.WaitGroup
+	for i, p := range f {
+		wg.Go(func() { errs[i] = do(p) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// AwaitReplicated waits until every station has the same head and holds all that it should,
+// and returns that head. It is meant for a fleet that takes no writes meanwhile.
+func (f Fleet) AwaitReplicated(ctx context.Context, patience time.Duration) (string, error) {
+	stations := f.Stations()
+	states := make([]Report, len(stations))
+	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+		err := stations.Each(ctx, func(ctx context.Context, i int, p *Peer) (err error) {
+			states[i], err = p.Do(ctx, "status")
+			return err
+		})
+		if err != nil {
+			return "", err
+		}
+		i := slices.IndexFunc(states, func(r Report) bool { return !r.Replicated || r.Root != states[0].Root })
+		if i < 0 {
+			return states[0].Root, nil
+		}
+		if time.Now().After(deadline) {
+			return "", fmt.Errorf("after %v, %s is at root %.12s with replicated=%v, and %s at %.12s",
+				patience, stations[i].Name(), states[i].Root, states[i].Replicated, stations[0].Name(), states[0].Root)
+		}
+	}
+}
+
+// maxSlice is the most records in one import of a load.
+const maxSlice = 250_000
+
+// Load imports a world's base records through all of f's peers at once, each slice followed
+// by a sync. It calls progress, possibly concurrently, with the number of records settled.
+func (f Fleet) Load(ctx context.Context, w *survey.World, progress func(records int64)) error {
+	slice := min(maxSlice, w.Records/int64(len(f))+1)
+	var taken, done atomic.Int64
+	return f.Each(ctx, func(ctx context.Context, _ int, p *Peer) error {
+		for {
+			lo := taken.Add(slice) - slice
+			if lo >= w.Records {
+				return nil
+			}
+			hi := min(lo+slice, w.Records)
+			if err := p.Import(ctx, w, lo, hi); err != nil {
+				return err
+			}
+			if _, err := p.Do(ctx, "sync"); err != nil {
+				return err
+			}
+			progress(done.Add(hi - lo))
+		}
+	})
+}
+
+// Import imports the base records from lo up to hi.
+func (p *Peer) Import(ctx context.Context, w *survey.World, lo, hi int64) error {
+	in, out := io.Pipe()
+	defer in.Close()
+	go func() { out.CloseWithError(w.WriteRecords(out, lo, hi)) }()
+	r, err := p.Feed(ctx, in, "import", "-")
+	if err == nil && r.Records != hi-lo {
+		return fmt.Errorf("import on %s reports %d records, but was given %d", p.Name(), r.Records, hi-lo)
+	}
+	return err
+}
+
+// Main runs a tool with a context that any usual way of interrupting it cancels, so that
+// its deferred clean-up always runs, and exits with 1 if it fails.
+func Main(name string, run func(context.Context) error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	// A closed stdout must not skip the clean-up. The signal cannot cancel, as any pipe to a child raises it too.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,145 @@
+//go:build linux
+
+// Package netem joins network namespaces through emulated links, packet by packet, so that
+// the kernel's own TCP meets the delay, the queue and the loss. It needs root and ip(8),
+// but no queueing discipline of the kernel's.
+//
+// Every machine has one TUN device. A packet crosses the sender's link, the distance
+// between the two machines, and the receiver's link.
+package netem
+
+import (
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Network forwards IPv4 packets between its ports. The zero value is an empty network.
+type Network struct {
+	mu       sync.RWMutex
+	ports    map[netip.Addr]*Port
+	gateway  *Port
+	distance func(a, b netip.Addr) time.Duration
+}
+
+// SetDistance sets the round trip between any two addresses, on top of their own links'.
+func (n *Network) SetDistance(roundTrip func(a, b netip.Addr) time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.distance = roundTrip
+}
+
+// SetGateway sends p the packets for addresses that no port has.
+func (n *Network) SetGateway(p *Port) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.gateway = p
+}
+
+func (n *Network) route(from, to netip.Addr) (*Port, time.Duration) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	p := n.ports[to]
+	if p == nil {
+		p = n.gateway
+	}
+	if n.distance == nil {
+		return p, 0
+	}
+	return p, n.distance(from, to) / 2
+}
+
+// A Port is one machine's connection to a network.
+type Port struct {
+	Addr netip.Addr
+
+	network  *Network
+	tun      *os.File
+	link     Link
+	cut      atomic.Bool
+	up, down direction
+	arrivals *timetable
+	running  sync.WaitGroup
+}
+
+// Attach connects a device from OpenTUN, whose address is addr. The port owns the device.
+func (n *Network) Attach(tun *os.File, addr netip.Addr, link Link) *Port {
+	p := &Port{Addr: addr, network: n, tun: tun, link: link, arrivals: newTimetable()}
+	p.up.configure(link, link.Up)
+	p.down.configure(link, link.Down)
+	n.mu.Lock()
+	if n.ports == nil {
+		n.ports = map[netip.Addr]*Port{}
+	}
+	n.ports[addr] = p
+	n.mu.Unlock()
+	p.running.Go(p.read)
+	p.running.Go(func() { p.arrivals.run(p.deliver) })
+	return p
+}
+
+// Cut cuts or restores the link. A cut drops packets silently, those in flight too.
+func (p *Port) Cut(cut bool) { p.cut.Store(cut) }
+
+// Traffic returns the totals so far.
+func (p *Port) Traffic() Traffic { return Traffic{Up: p.up.totals(), Down: p.down.totals()} }
+
+// Close disconnects the port and removes its device.
+func (p *Port) Close() error {
+	p.network.mu.Lock()
+	delete(p.network.ports, p.Addr)
+	p.network.mu.Unlock()
+	p.arrivals.stop()
+	err := p.tun.Close()
+	p.running.Wait()
+	return err
+}
+
+// read forwards what the machine sends, until the device closes.
+func (p *Port) read() {
+	buf := make([]byte, maxFrame)
+	for {
+		n, err := p.tun.Read(buf)
+		if err != nil {
+			return
+		}
+		f := frame(buf[:n])
+		if !f.isIPv4() {
+			continue
+		}
+		to, distance := p.network.route(p.Addr, f.destination())
+		if to == nil || to.link.NAT && f.opensConnection() {
+			continue
+		}
+		now := time.Now()
+		send := func(f frame) {
+			now = now.Add(time.Nanosecond) // equal times could be delivered in either order
+			p.send(f, to, now, distance)
+		}
+		if p.link.shaped() || to.link.shaped() {
+			f.split(send)
+		} else {
+			send(f.clone()) // nothing treats its packets differently, so a burst costs one write
+		}
+	}
+}
+
+// send either drops a frame or gives it a time of arrival.
+func (p *Port) send(f frame, to *Port, now time.Time, distance time.Duration) {
+	at, ok := p.up.admit(f.size(), now, p.cut.Load())
+	if !ok {
+		return
+	}
+	if at, ok = to.down.admit(f.size(), at, to.cut.Load()); ok {
+		to.arrivals.add(arrival{f, p, at.Add(p.link.RTT/2 + distance + to.link.RTT/2)})
+	}
+}
+
+func (p *Port) deliver(a arrival) {
+	size := a.frame.size()
+	if a.from.up.arrive(size, a.from.cut.Load()) && p.down.arrive(size, p.cut.Load()) {
+		p.tun.Write(a.frame) // fails only if the device is down or gone, which is loss like any other
+	}
+}

@@ -1,0 +1,146 @@
+//go:build linux
+
+// Command slowlink creates a network namespace that reaches the host only
+// through an emulated slow link. See README.md.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net/netip"
+	"os"
+	"os/exec"
+	"os/signal"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/tools/internal/netem"
+)
+
+const (
+	subnet   = "10.213.0.0/16" // link N joins 10.213.N.1 (host) to 10.213.N.2
+	maxLinks = 256
+)
+
+func main() {
+	log.SetFlags(0)
+	log.SetPrefix("slowlink: ")
+	var link netem.Link
+	name := flag.String("name", "", "network namespace to create (required)")
+	mtu := flag.Int("mtu", netem.MTU, "largest IP packet, in bytes")
+	flag.DurationVar(&link.RTT, "rtt", 150*time.Millisecond, "round trip of the idle link")
+	flag.Float64Var(&link.Down, "down", 50, "Mbit/s from the host to the namespace")
+	flag.Float64Var(&link.Up, "up", 10, "Mbit/s from the namespace to the host")
+	flag.Float64Var(&link.Loss, "loss", 0, "percent of packets lost at random, in each direction")
+	flag.Float64Var(&link.Queue, "queue", 1, "drop-tail queue of each direction, in multiples of rate x rtt")
+	flag.BoolVar(&link.NAT, "nat", false, "refuse TCP connections into the namespace")
+	flag.Parse()
+	if *name == "" || flag.NArg() > 0 || link.RTT < 0 || link.Down <= 0 || link.Up <= 0 || link.Loss < 0 || link.Loss > 100 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := run(*name, *mtu, link); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(name string, mtu int, link netem.Link) (err error) {
+	signals := make(chan os.Signal, 16)
+	signal.Notify(signals, unix.SIGUSR1, unix.SIGUSR2, unix.SIGINT, unix.SIGTERM, unix.SIGHUP)
+	signal.Ignore(unix.SIGPIPE) // a closed stdout must not skip the clean-up
+
+	if err := netns("add", name); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, netns("del", name)) }()
+	host, guest, err := connect(name, mtu, link)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	defer guest.Close()
+
+	cut := false
+	report := func(event string) {
+		json.NewEncoder(os.Stdout).Encode(struct {
+			Event  string     `json:"event"`
+			Name   string     `json:"name"`
+			HostIP netip.Addr `json:"host_ip"`
+			NSIP   netip.Addr `json:"ns_ip"`
+			Cut    bool       `json:"cut"`
+			netem.Traffic
+		}{event, name, host.Addr, guest.Addr, cut, guest.Traffic()})
+	}
+	report("ready")
+	defer report("exit")
+	for {
+		switch <-signals {
+		case unix.SIGUSR1:
+			report("stats")
+		case unix.SIGUSR2:
+			cut = !cut
+			guest.Cut(cut)
+			report("toggle")
+		default:
+			return nil
+		}
+	}
+}
+
+func netns(verb, name string) error {
+	if out, err := exec.Command("ip", "netns", verb, name).CombinedOutput(); err != nil {
+		return fmt.Errorf("ip netns %s %s: %w: %s", verb, name, err, out)
+	}
+	return nil
+}
+
+// connect joins the namespace to the host. After a failure, the devices go with the process.
+func connect(name string, mtu int, link netem.Link) (host, guest *netem.Port, err error) {
+	outer, n, err := claimLink()
+	if err != nil {
+		return nil, nil, err
+	}
+	inner, err := netem.OpenTUN(outer.Name() + "ns")
+	if err != nil {
+		return nil, nil, err
+	}
+	hostIP := netip.AddrFrom4([4]byte{10, 213, n, 1})
+	err = netem.IP("",
+		// Outlives us, so late packets for a dead link never take the default route.
+		"route replace unreachable "+subnet,
+		netem.Tune(outer.Name(), mtu),
+		fmt.Sprintf("addr add %s/30 dev %s", hostIP, outer.Name()),
+		fmt.Sprintf("link set %s up", outer.Name()),
+		fmt.Sprintf("link set %s netns %s", inner.Name(), name))
+	if err != nil {
+		return nil, nil, err
+	}
+	err = netem.IP(name,
+		netem.Tune(inner.Name(), mtu),
+		fmt.Sprintf("addr add %s/30 dev %s", hostIP.Next(), inner.Name()),
+		fmt.Sprintf("link set %s up", inner.Name()),
+		"link set lo up",
+		fmt.Sprintf("route add %s dev %s", subnet, inner.Name()))
+	if err != nil {
+		return nil, nil, err
+	}
+	var network netem.Network
+	host = network.Attach(outer, hostIP, netem.Link{})
+	network.SetGateway(host)
+	return host, network.Attach(inner, hostIP.Next(), link), nil
+}
+
+// claimLink creates the first free device slowN. Holding that name reserves
+// the subnet 10.213.N.0/30 against other instances.
+func claimLink() (*os.File, byte, error) {
+	for n := range maxLinks {
+		if tun, err := netem.OpenTUN(fmt.Sprint("slow", n)); !errors.Is(err, unix.EBUSY) {
+			return tun, byte(n), err
+		}
+	}
+	return nil, 0, fmt.Errorf("all %d links are in use", maxLinks)
+}
