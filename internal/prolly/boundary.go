@@ -10,8 +10,14 @@ const (
 	weightUnit = 1024
 	// scaleSquared is λ² of a Weibull distribution of shape 2 and mean 32.
 	scaleSquared = 1304
-	// maxWeight ends a node whatever its keys. Keys that weren't chosen for the
-	// purpose get that far less than once in 10^21 nodes.
+	// unitOdds, out of scaleSquared, is the chance that each whole weightUnit in
+	// an entry adds: 1 in 32, so that large entries give nodes of about 32 KiB.
+	unitOdds = 41
+	// largeEntry is the size from which an entry always ends its node. Odds near
+	// one half would make an insert split a node most often.
+	largeEntry = 6 * weightUnit
+	// maxWeight ends a node whatever its keys. Small entries get that far only
+	// if their keys were chosen for the purpose.
 	maxWeight = 256
 	// maxLevel is more than any tree needs, as each level halves the nodes.
 	maxLevel = 64
@@ -52,15 +58,22 @@ func (g *gauge) grow(size int) {
 // full reports whether the node ends here whatever its last key.
 func (g *gauge) full() bool { return g.weight >= maxWeight && g.entries >= g.least }
 
-// add counts an entry, and reports whether it is the node's last. The chance of
-// that is the Weibull hazard over the entry's weight: (after² - before²) / λ².
+// add counts an entry, and reports whether it is the node's last.
+//
+// The odds have two parts. One rises with the entries so far (a Weibull hazard
+// of shape 2), which keeps nodes of small entries near their mean length. The
+// other is for the entry's own size, and ignores the entries before it: nodes
+// of large entries are short, so any memory would let one edit move many ends.
 func (g *gauge) add(key []byte, valueLen int) (last bool) {
-	before := g.weight
-	g.grow(len(key) + valueLen)
-	if g.entries < g.least {
+	size := len(key) + valueLen
+	if g.grow(size); g.entries < g.least {
 		return false
 	}
-	return g.full() || (xxh3.HashSeed(key, g.seed)>>32)*scaleSquared < (g.weight*g.weight-before*before)<<32
+	odds := uint64(2*g.entries-1) + unitOdds*(uint64(size)/weightUnit)
+	return g.full() || size >= largeEntry || draw(key, g.seed) < odds
 }
+
+// draw maps a key evenly onto [0, scaleSquared).
+func draw(key []byte, seed uint64) uint64 { return xxh3.HashSeed(key, seed) >> 32 * scaleSquared >> 32 }
 
 func (g *gauge) reset() { g.entries, g.weight = 0, 0 }

@@ -3,7 +3,6 @@ package prolly
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"sort"
 
 	"tidewater/internal/chunk"
@@ -20,6 +19,9 @@ type Node struct {
 	keys  []byte // every key in full, end to end
 	rows  []row
 }
+
+// maxNodeSize keeps the sum of two offsets within 32 bits. No store takes a chunk so large.
+const maxNodeSize = 1 << 29
 
 // A row locates one entry. Its encoding starts where the row before it ends.
 type row struct {
@@ -50,43 +52,60 @@ func (n *Node) decode(c chunk.Chunk) error {
 	default:
 		return malformed(c.Hash, "is of no known kind")
 	}
-	if r.Len() == 0 || len(c.Data) > math.MaxInt32 {
+	if r.Len() == 0 || len(c.Data) > maxNodeSize {
 		return malformed(c.Hash, "is empty or far too large")
 	}
-	if err := n.decodeRows(&r); err != nil {
+	if err := n.decodeRows(len(c.Data) - r.Len()); err != nil {
 		return err
 	}
 	return n.sumCounts()
 }
 
-func (n *Node) decodeRows(r *wire.Reader) error {
-	// The weight cap also bounds how far front coding can expand.
-	g := newGauge(n.kind, n.level)
-	var prev []byte
-	for r.Len() > 0 {
+// decodeRows parses the chunk from offset at. It is the inner loop of every
+// read and rewrite, so it keeps offsets in registers and not in a wire.Reader.
+func (n *Node) decodeRows(at int) error {
+	data, keys, rows := n.chunk.Data, n.keys, n.rows
+	g := newGauge(n.kind, n.level) // the weight cap also bounds how far front coding can expand
+	for start := 0; at < len(data); {
 		if g.full() {
 			return malformed(n.chunk.Hash, "has too many entries")
 		}
-		shared, suffix, value := r.Uvarint(), r.Bytes(), r.Bytes()
-		if r.Err() != nil || !follows(prev, shared, suffix) {
-			return malformed(n.chunk.Hash, "has a bad row %d", len(n.rows))
+		prev := keys[start:]
+		shared, next := lengthAt(data, at)
+		suffixLen, suffixAt := lengthAt(data, next)
+		valueLen, valueAt := lengthAt(data, suffixAt+suffixLen)
+		if at = valueAt + valueLen; at > len(data) || !follows(prev, shared, data[suffixAt:suffixAt+suffixLen]) {
+			return malformed(n.chunk.Hash, "has a bad row %d", len(rows))
 		}
-		start, end := len(n.keys), len(n.chunk.Data)-r.Len()
-		n.keys = append(append(n.keys, prev[:shared]...), suffix...)
-		n.rows = append(n.rows, row{uint32(start), uint32(len(n.keys)), uint32(end - len(value)), uint32(end)})
-		prev = n.keys[start:]
-		g.grow(len(prev) + len(value))
+		start = len(keys)
+		keys = append(append(keys, prev[:shared]...), data[suffixAt:suffixAt+suffixLen]...)
+		rows = append(rows, row{uint32(start), uint32(len(keys)), uint32(valueAt), uint32(at)})
+		g.grow(shared + suffixLen + valueLen)
 	}
+	n.keys, n.rows = keys, rows
 	return nil
+}
+
+// lengthAt reads the shortest-form uvarint at data[at:], which can't exceed the
+// size of data. If there is none, next lies past the end.
+func lengthAt(data []byte, at int) (length, next int) {
+	if at < len(data) && data[at] < 0x80 {
+		return int(data[at]), at + 1
+	}
+	v, size := binary.Uvarint(data[min(at, len(data)):])
+	if size <= 0 || data[at+size-1] == 0 || v > uint64(len(data)) {
+		return 0, len(data) + 1
+	}
+	return int(v), at + size
 }
 
 // follows reports whether a front-coded key is greater than prev, and shares
 // all that it can with it.
-func follows(prev []byte, shared uint64, suffix []byte) bool {
-	if len(suffix) == 0 || shared > uint64(len(prev)) {
+func follows(prev []byte, shared int, suffix []byte) bool {
+	if len(suffix) == 0 || shared > len(prev) {
 		return false
 	}
-	return shared == uint64(len(prev)) || suffix[0] > prev[shared]
+	return shared == len(prev) || suffix[0] > prev[shared]
 }
 
 func (n *Node) sumCounts() error {
