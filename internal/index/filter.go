@@ -1,0 +1,154 @@
+package index
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// A Filter is a query's conditions, as they were typed. All that are given must hold.
+type Filter struct {
+	// Species are scientific names, of which a record must have one.
+	Species []string `json:"species,omitempty" cbor:"1,keyasint,omitempty"`
+	// BBox is west,south,east,north in degrees, edges included.
+	BBox string `json:"bbox,omitempty" cbor:"2,keyasint,omitempty"`
+	// From (inclusive) and To (exclusive) bound the first instant of eventDate.
+	From string `json:"from,omitempty" cbor:"3,keyasint,omitempty"`
+	To   string `json:"to,omitempty" cbor:"4,keyasint,omitempty"`
+	// IDFrom (inclusive) and IDTo (exclusive) bound the id, as bytes.
+	IDFrom string `json:"id_from,omitempty" cbor:"5,keyasint,omitempty"`
+	IDTo   string `json:"id_to,omitempty" cbor:"6,keyasint,omitempty"`
+	// WKT is a POLYGON or MULTIPOLYGON of longitude latitude pairs.
+	WKT string `json:"wkt,omitempty" cbor:"7,keyasint,omitempty"`
+	// MinDepth to MaxDepth, in metres, ends included, must overlap the record's depths.
+	MinDepth string `json:"min_depth,omitempty" cbor:"8,keyasint,omitempty"`
+	MaxDepth string `json:"max_depth,omitempty" cbor:"9,keyasint,omitempty"`
+	// Where holds conditions of the form field=value.
+	Where []string `json:"where,omitempty" cbor:"10,keyasint,omitempty"`
+}
+
+// Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
+func Compile(f Filter) (*Matcher, error) {
+	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
+	if f.IDTo != "" {
+		m.scope.idTo = []byte(f.IDTo)
+	}
+	m.compileSpecies(f.Species)
+	for _, compile := range []func(Filter) error{m.compileArea, m.compileTime, m.compileDepth, m.compileWhere} {
+		if err := compile(f); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (m *Matcher) compileSpecies(names []string) {
+	m.species = make(map[string]bool, len(names))
+	for _, name := range names {
+		m.species[name] = true
+		m.scope.names = append(m.scope.names, appendName(nil, []byte(name)))
+	}
+	slices.SortFunc(m.scope.names, bytes.Compare)
+	m.scope.names = slices.CompactFunc(m.scope.names, bytes.Equal)
+}
+
+func (m *Matcher) compileArea(f Filter) (err error) {
+	area := region{world()}
+	if f.BBox != "" {
+		if m.box, err = parseBox(f.BBox); err != nil {
+			return err
+		}
+		area = area.clip(m.box.region())
+		m.scope.region = area
+	}
+	if f.WKT != "" {
+		if m.shape, err = parseShape(f.WKT); err != nil {
+			return err
+		}
+		m.scope.region = area.clip(m.shape.region())
+	}
+	return nil
+}
+
+func (m *Matcher) compileTime(f Filter) (err error) {
+	if f.From == "" && f.To == "" {
+		return nil
+	}
+	if m.from, err = filterInstant("from", f.From); err != nil {
+		return err
+	}
+	if m.to, err = filterInstant("to", f.To); err != nil {
+		return err
+	}
+	m.scope.window = &window{last: lastTick}
+	if m.from != nil {
+		m.scope.window.first = m.from.tick()
+	}
+	if m.to != nil {
+		m.scope.window.last = m.to.tickBefore()
+	}
+	return nil
+}
+
+func filterInstant(name, text string) (*instant, error) {
+	if text == "" {
+		return nil, nil
+	}
+	t, ok := parseInstant([]byte(text))
+	if !ok {
+		return nil, op.BadInput("%s %q is not a date; write it like 2024, 2024-03-09 or 2024-03-09T14:30:00Z", name, text)
+	}
+	return &t, nil
+}
+
+func (m *Matcher) compileDepth(f Filter) (err error) {
+	for i, term := range []string{"minimumDepthInMeters", "maximumDepthInMeters", "depth"} {
+		m.depthFields[i] = record.NameOf(term)
+	}
+	if m.minDepth, err = filterDepth(f.MinDepth); err != nil {
+		return err
+	}
+	if m.maxDepth, err = filterDepth(f.MaxDepth); err != nil {
+		return err
+	}
+	if m.minDepth != nil && m.maxDepth != nil && m.minDepth.compare(m.maxDepth) > 0 {
+		return op.BadInput("the least depth, %s, is more than the greatest, %s; swap them", f.MinDepth, f.MaxDepth)
+	}
+	return nil
+}
+
+func filterDepth(text string) (*decimal, error) {
+	if text == "" {
+		return nil, nil
+	}
+	d, ok := filterDecimal(text)
+	if !ok {
+		return nil, op.BadInput("depth %q is not a number; give it in metres, without a unit", text)
+	}
+	return &d, nil
+}
+
+func filterDecimal(text string) (decimal, bool) {
+	d, ok := parseDecimal([]byte(strings.TrimSpace(text)))
+	return d, ok && max(d.exponent, -d.exponent) <= maxFilterExponent
+}
+
+func (m *Matcher) compileWhere(f Filter) error {
+	for _, text := range f.Where {
+		field, value, ok := strings.Cut(text, "=")
+		if !ok || field == "" {
+			return op.BadInput("where %q: write it as field=value", text)
+		}
+		if field == record.IDField {
+			m.scope.narrowToID(value)
+			continue
+		}
+		c := condition{field: record.NameOf(field), text: value}
+		c.number, c.numeric = filterDecimal(value)
+		m.conditions = append(m.conditions, c)
+	}
+	return nil
+}
