@@ -39,6 +39,10 @@ func (h Hash) Compare(o Hash) int { return bytes.Compare(h[:], o[:]) }
 type Chunk struct {
 	Hash Hash
 	Data []byte
+
+	// A Store fills these in, so that Pack can use the chunk as its like.
+	base      *Chunk // the whole chunk that this one is a delta of; nil if it is stored whole
+	wholeSize int    // the size of that whole chunk's stored body
 }
 
 // New hashes data, and takes ownership of it.

@@ -1,0 +1,283 @@
+package chunk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+// CollectStats says what a Collect did.
+type CollectStats struct {
+	Kept, Dropped  int64 // chunks
+	PacksRewritten int
+	BytesFreed     int64
+}
+
+// Collect drops the chunks that mark does not keep. It spares those put since
+// grace before the call, even if they were held already, and the bases of all
+// that stay. Then it rewrites the packs of which a third or more is unused.
+//
+// mark may use the store, and may call keep from several goroutines; keep
+// reports whether it has had that hash before. If mark fails, nothing is dropped.
+// Reads and writes go on meanwhile, and a crash at any point loses nothing kept.
+func (s *Store) Collect(ctx context.Context, grace time.Duration, mark func(keep func(Hash) (already bool)) error) (CollectStats, error) {
+	c := &collection{store: s, cutoff: s.now() - grace.Microseconds(), used: map[uint32]int64{}}
+	c.marks.exact = map[Hash]bool{}
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	s.setPinned(map[key]bool{})
+	defer s.setPinned(nil)
+	for _, step := range []func(context.Context) error{
+		c.list,
+		func(context.Context) error { return mark(c.marks.keep) },
+		c.markBases,
+		c.drop,
+		c.compact,
+	} {
+		if err := step(ctx); err != nil {
+			return c.stats, err
+		}
+	}
+	return c.stats, nil
+}
+
+func (s *Store) setPinned(pinned map[key]bool) {
+	s.gate.Lock()
+	defer s.gate.Unlock()
+	s.pinned = pinned
+}
+
+// A collection is one run of Collect.
+type collection struct {
+	store  *Store
+	cutoff int64    // chunks put before this may be dropped
+	start  position // the table lists every chunk before this
+	marks  marks
+	used   map[uint32]int64 // bytes of the chunks that stay, by pack
+	stats  CollectStats
+}
+
+// saveIndex makes a checkpoint, and returns a position that it covers.
+func (s *Store) saveIndex() (at position, err error) {
+	err = s.shared(func() error {
+		s.saving.Lock()
+		defer s.saving.Unlock()
+		s.out.mu.Lock()
+		at = s.out.end()
+		s.out.mu.Unlock()
+		return s.checkpoint()
+	})
+	return at, err
+}
+
+// eachPage calls f with the table's rows in key order, outside the gate.
+func (s *Store) eachPage(ctx context.Context, f func([]row) error) error {
+	var rows []row
+	for ctx.Err() == nil {
+		var next []row
+		err := s.shared(func() (err error) {
+			next, err = s.index.page(rows)
+			return err
+		})
+		if rows = next; err != nil || len(rows) == 0 {
+			return err
+		}
+		if err := f(rows); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (c *collection) list(ctx context.Context) (err error) {
+	if c.start, err = c.store.saveIndex(); err != nil {
+		return err
+	}
+	return c.store.eachPage(ctx, func(rows []row) error {
+		for _, r := range rows {
+			c.marks.add(r.key, r.putAt >= c.cutoff)
+		}
+		return nil
+	})
+}
+
+// markBases takes one pass for each link of the longest chain, and one more.
+func (c *collection) markBases(ctx context.Context) error {
+	for more := true; more; {
+		more = false
+		err := c.store.eachPage(ctx, func(rows []row) error {
+			for _, r := range rows {
+				if r.isDelta() && c.marks.needs(r.key) && c.marks.need(r.base) {
+					more = true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collection) drop(ctx context.Context) error {
+	s := c.store
+	return s.eachPage(ctx, func(rows []row) error {
+		var doomed []key
+		for _, r := range rows {
+			if !c.marks.needs(r.key) || s.shelf.get(r.pack) == nil {
+				doomed = append(doomed, r.key)
+			} else {
+				c.count(r.entry)
+			}
+		}
+		err := s.exclusive(func() error {
+			for ; len(doomed) > 0; doomed = doomed[1:] {
+				if err := c.dropUnlessRenewed(doomed[0]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return s.shared(s.checkpointIfDue)
+	})
+}
+
+// dropUnlessRenewed runs alone, so a Put either came first and saves the chunk,
+// or comes later and finds it gone.
+func (c *collection) dropUnlessRenewed(k key) error {
+	s := c.store
+	e, err := s.index.get(k)
+	if err != nil {
+		return err
+	}
+	if s.shelf.get(e.pack) != nil && (e.putAt >= c.cutoff || s.pinned[k] || c.marks.needs(k)) {
+		c.count(e)
+		return nil
+	}
+	s.index.set(k, entry{})
+	s.mustSave.Store(true)
+	c.stats.Dropped++
+	return nil
+}
+
+func (c *collection) count(e entry) {
+	c.stats.Kept++
+	if !e.damaged {
+		c.used[e.pack] += int64(e.size)
+	}
+}
+
+// compact rewrites the sparse packs, emptiest first: that needs the least room.
+func (c *collection) compact(ctx context.Context) error {
+	s := c.store
+	sparse := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool {
+		size := p.size.Load()
+		if p.id == c.start.pack {
+			size = c.start.offset
+		}
+		return p.id > c.start.pack || 3*c.used[p.id] >= 2*size
+	})
+	if len(sparse) == 0 {
+		return nil
+	}
+	// Neither the appender nor the checkpoint may be left in a pack that is removed.
+	if err := s.shared(func() error { return s.out.roll(sparse[len(sparse)-1]) }); err != nil {
+		return err
+	}
+	if _, err := s.saveIndex(); err != nil {
+		return err
+	}
+	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
+	for _, p := range sparse {
+		moved, err := s.evacuate(ctx, p)
+		if err == nil {
+			err = s.removePack(p)
+		}
+		if err != nil {
+			return err
+		}
+		c.stats.PacksRewritten++
+		c.stats.BytesFreed += p.size.Load() - moved
+	}
+	return nil
+}
+
+// evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
+func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) {
+	names, holes := map[string]bool{}, false
+	sc := p.scan(0, p.size.Load())
+	for err == nil && sc.next() {
+		switch {
+		case ctx.Err() != nil:
+			err = context.Cause(ctx)
+		case sc.rec == nil:
+			holes = true
+			s.reportDamage(p.path, sc.offset)
+		case sc.kind() == kindMeta:
+			err = addNames(names, sc.payload())
+		default:
+			var n int64
+			n, err = s.move(p, sc)
+			moved += n
+		}
+	}
+	if err = cmp.Or(err, sc.err); err == nil && holes {
+		err = s.addLiveNames(names) // the index may have the last copy of what a hole held
+	}
+	if err != nil {
+		return 0, err
+	}
+	return moved, s.restate(names, p != s.shelf.all()[0])
+}
+
+// move appends the scanner's record again, if it is a frame that the index refers to.
+func (s *Store) move(p *pack, sc *scanner) (moved int64, err error) {
+	f, ok := frameOf(sc.rec)
+	if !ok {
+		return 0, nil
+	}
+	k, here := keyOf(f.Hash), location{p.id, uint32(sc.offset), uint32(sc.size)}
+	err = s.shared(func() error {
+		if e, err := s.index.get(k); err != nil || e.location != here {
+			return err
+		}
+		if err := s.checkpointIfDue(); err != nil {
+			return err
+		}
+		if err := s.out.lockFor(len(sc.rec), true); err != nil {
+			return err
+		}
+		defer s.out.mu.Unlock()
+		e, err := s.index.get(k) // it may have been renewed or mended meanwhile
+		if err == nil && e.location == here && !e.damaged {
+			e.location, moved = s.out.add(sc.rec), sc.size
+			s.index.set(k, e)
+		}
+		return err
+	})
+	return moved, err
+}
+
+// removePack deletes a pack once all that was moved out of it is durable.
+func (s *Store) removePack(p *pack) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	err := s.exclusive(func() error {
+		p.close()
+		if err := s.disk.Remove(p.path); err != nil {
+			return err
+		}
+		s.shelf.set(p.id, nil)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return writeError(s.dir, syncDir(s.disk, s.dir))
+}

@@ -1,0 +1,167 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"tidewater/internal/wire"
+)
+
+// A delta's body is its codec byte, the length of the result, and then steps
+// until the result is whole. A step is a length-prefixed literal to insert,
+// the length of a run to copy from the base and, unless that is zero, the
+// run's offset.
+
+const (
+	window    = 16 // bytes hashed to find a run, and the stride at which the base is indexed
+	minResume = 8  // bytes that must agree to resume the last run after a substitution
+	tableBits = 11
+)
+
+// A run is a stretch of the target that is also in the base.
+type run struct{ at, from, n int }
+
+func (r run) end() int { return r.at + r.n }
+
+// appendDelta appends a delta that turns base into target, and reports whether
+// it kept within limit bytes. It gives up early if it can't.
+func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
+	var scratch [32]run
+	runs, ok := findRuns(scratch[:0], base, target, limit)
+	if !ok {
+		return dst, false
+	}
+	start, done := len(dst), 0
+	dst = binary.AppendUvarint(append(dst, codecDelta), uint64(len(target)))
+	for _, r := range runs {
+		dst = wire.AppendBytes(dst, target[done:r.at])
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.n)), uint64(r.from))
+		done = r.end()
+	}
+	if done < len(target) {
+		dst = append(wire.AppendBytes(dst, target[done:]), 0)
+	}
+	return dst, len(dst)-start <= limit
+}
+
+// findRuns covers target with runs, in order, unless more than limit bytes stay uncovered.
+func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
+	var table windowTable
+	table.fill(base)
+	covered, done, shift := 0, 0, 0 // shift is from-at of the last run
+	for at := 0; at+minResume <= len(target); at++ {
+		if at-covered > limit+2*window {
+			return nil, false
+		}
+		from := at + shift
+		if at < done || from+minResume > len(base) || word(base, from) != word(target, at) {
+			if from = table.find(base, target, at); from < 0 {
+				continue
+			}
+		}
+		r := run{at, from, commonPrefix(base[from:], target[at:])}
+		if r.end() <= done {
+			continue
+		}
+		// Rows resemble each other, so earlier runs may have come from the wrong
+		// row. Growing backwards replaces them.
+		back := commonSuffix(base[:from], target[:at])
+		r = run{at - back, from - back, r.n + back}
+		for len(runs) > 0 && runs[len(runs)-1].at >= r.at {
+			covered -= runs[len(runs)-1].n
+			runs = runs[:len(runs)-1]
+		}
+		if len(runs) > 0 {
+			overlap := max(0, runs[len(runs)-1].end()-r.at)
+			r = run{r.at + overlap, r.from + overlap, r.n - overlap}
+		}
+		runs = append(runs, r)
+		covered, done, shift = covered+r.n, r.end(), r.from-r.at
+		// The windows that hold the first differing byte are likeliest to be unique.
+		at = max(at, done-window)
+	}
+	return runs, true
+}
+
+// A windowTable finds the base's aligned windows by their hash. A slot holds a window's number.
+type windowTable [1 << tableBits]uint32
+
+func (t *windowTable) fill(base []byte) {
+	for i := 0; i+window <= len(base); i += window {
+		t[slot(base, i)] = uint32(i / window)
+	}
+}
+
+// find returns where base has the window of target that starts at at, or -1.
+func (t *windowTable) find(base, target []byte, at int) int {
+	if at+window > len(target) || len(base) < window {
+		return -1
+	}
+	from := int(t[slot(target, at)]) * window
+	if word(base, from) != word(target, at) || word(base, from+8) != word(target, at+8) {
+		return -1
+	}
+	return from
+}
+
+func slot(b []byte, i int) uint64 {
+	const odd1, odd2 = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f
+	w := (*[window]byte)(b[i:])
+	return (binary.LittleEndian.Uint64(w[:])*odd1 + binary.LittleEndian.Uint64(w[8:])*odd2) >> (64 - tableBits)
+}
+
+func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i:]) }
+
+func commonPrefix(a, b []byte) int {
+	const block = 128 // compared with vector instructions
+	n, i := min(len(a), len(b)), 0
+	for i+block <= n && string(a[i:i+block]) == string(b[i:i+block]) {
+		i += block
+	}
+	for ; i+8 <= n; i += 8 {
+		if x := word(a, i) ^ word(b, i); x != 0 {
+			return i + bits.TrailingZeros64(x)/8
+		}
+	}
+	for i < n && a[i] == b[i] {
+		i++
+	}
+	return i
+}
+
+func commonSuffix(a, b []byte) int {
+	n, i := min(len(a), len(b)), 0
+	for ; i+8 <= n; i += 8 {
+		if x := word(a, len(a)-i-8) ^ word(b, len(b)-i-8); x != 0 {
+			return i + bits.LeadingZeros64(x)/8
+		}
+	}
+	for i < n && a[len(a)-i-1] == b[len(b)-i-1] {
+		i++
+	}
+	return i
+}
+
+// applyDelta returns, in new memory, what a delta's body makes of base.
+func applyDelta(base, body []byte) ([]byte, error) {
+	r := wire.NewReader(body)
+	codec, size := r.Byte(), r.Uvarint()
+	if codec != codecDelta || size > MaxSize {
+		return nil, wire.ErrMalformed
+	}
+	out := make([]byte, 0, size)
+	for r.Len() > 0 {
+		literal, n, from := r.Bytes(), r.Uvarint(), uint64(0)
+		if n > 0 {
+			from = r.Uvarint()
+		}
+		if n > uint64(len(base)) || from > uint64(len(base))-n || uint64(len(out)+len(literal))+n > size {
+			return nil, wire.ErrMalformed
+		}
+		out = append(append(out, literal...), base[from:from+n]...)
+	}
+	if r.Close() != nil || uint64(len(out)) != size {
+		return nil, wire.ErrMalformed
+	}
+	return out, nil
+}

@@ -1,0 +1,104 @@
+package chunk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"runtime"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrLocked is returned by Open if the folder is open elsewhere.
+	ErrLocked = errors.New("the folder is in use by another process")
+	// ErrDiskFull is returned by writes. Nothing is lost, and they work again once there is room.
+	ErrDiskFull = errors.New("the disk is full")
+	// ErrClosed is returned by a Store or Journal after Close.
+	ErrClosed = errors.New("the store is closed")
+)
+
+// writeError says which file could not be written, and classes a lack of space as ErrDiskFull.
+func writeError(path string, err error) error {
+	switch {
+	case err == nil || errors.Is(err, ErrDiskFull):
+		return err
+	case isNoSpace(err):
+		return fmt.Errorf("%w: free some space and try again (writing %s: %w)", ErrDiskFull, path, err)
+	}
+	return fmt.Errorf("writing %s: %w", path, err)
+}
+
+func isNoSpace(err error) bool {
+	const handleDiskFull, diskFull = syscall.Errno(39), syscall.Errno(112)
+	if runtime.GOOS == "windows" && (errors.Is(err, handleDiskFull) || errors.Is(err, diskFull)) {
+		return true
+	}
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// checkReserve refuses n more bytes if they would eat into the space that is
+// kept for the index, for metadata and for Collect.
+func checkReserve(disk vfs.FS, dir string, n int) error {
+	usage, err := disk.GetDiskUsage(dir)
+	if err != nil {
+		return nil // no way to know; the write itself will tell
+	}
+	if reserve := min(128<<20, usage.TotalBytes/16); usage.AvailBytes < reserve+uint64(n) {
+		return fmt.Errorf("%w: %s has %d KiB left, and %d KiB are kept in reserve; free some space and try again",
+			ErrDiskFull, dir, usage.AvailBytes>>10, reserve>>10)
+	}
+	return nil
+}
+
+func readFull(f io.ReaderAt, b []byte, offset int64) error {
+	if n, err := f.ReadAt(b, offset); n < len(b) {
+		return cmp.Or(err, io.EOF)
+	}
+	return nil
+}
+
+func syncDir(disk vfs.FS, dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// syncNames makes dir's entries durable, and its own entry too if its parent may be read.
+func syncNames(disk vfs.FS, dir string) error {
+	if err := syncDir(disk, disk.PathDir(dir)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return syncDir(disk, dir)
+}
+
+// makeDir creates dir and its missing parents, durably.
+func makeDir(disk vfs.FS, dir string) error {
+	parent := disk.PathDir(dir)
+	if _, err := disk.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeDir(disk, parent); err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncNames(disk, dir)
+}
+
+func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
+	path := disk.PathJoin(dir, "LOCK")
+	lock, err := disk.Lock(path)
+	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
+		return nil, writeError(path, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %s; wait for it to finish, or stop it", ErrLocked, dir)
+	}
+	return lock, nil
+}

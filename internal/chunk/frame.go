@@ -1,0 +1,181 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tidewater/internal/wire"
+)
+
+// MaxSize is the size of the largest chunk, and of the largest Batch or Journal entry.
+const MaxSize = 64 << 20
+
+// The first byte of a frame's body.
+const (
+	codecRaw   = 0 // the data
+	codecZstd  = 1 // the data's length, then a Zstandard frame
+	codecDelta = 2 // see delta.go
+)
+
+// Below this size, compression can't pay for its own header.
+const minCompressible = 64
+
+// A Frame is a chunk in the form in which it is stored and sent.
+type Frame struct {
+	Hash Hash
+	Base Hash   // zero unless Body is a delta
+	Body []byte // starts with its codec byte
+}
+
+// Raw frames c without compression, for data that is compressed already.
+func Raw(c Chunk) Frame {
+	body := make([]byte, 1, 1+len(c.Data))
+	body[0] = codecRaw
+	return Frame{Hash: c.Hash, Body: append(body, c.Data...)}
+}
+
+// Pack returns the frame that Put would store: a delta if that is much smaller
+// than c compressed, else c compressed if that helps, else c as it is.
+func Pack(c, like Chunk) Frame {
+	buf := borrow()
+	defer buf.release()
+	f := buf.pack(c, like)
+	f.Body = append([]byte(nil), f.Body...)
+	return f
+}
+
+// Unpack decodes a self-contained frame and checks it against its hash.
+func Unpack(f Frame) (Chunk, error) {
+	if !f.Base.IsZero() {
+		return Chunk{}, fmt.Errorf("chunk %s came as a delta, where a whole chunk is needed", f.Hash.Short())
+	}
+	data, err := decodeWhole(f.Body)
+	if err != nil {
+		return Chunk{}, fmt.Errorf("chunk %s can't be decoded: %w", f.Hash.Short(), err)
+	}
+	if Sum(data) != f.Hash {
+		return Chunk{}, fmt.Errorf("chunk %s does not match its hash", f.Hash.Short())
+	}
+	return Chunk{Hash: f.Hash, Data: data, wholeSize: len(f.Body)}, nil
+}
+
+// check rejects what is wrong with f at a glance.
+func (f Frame) check() error {
+	switch {
+	case len(f.Body) > MaxSize+1:
+		return fmt.Errorf("chunk %s is larger than the limit of %d bytes", f.Hash.Short(), MaxSize)
+	case len(f.Body) == 0, f.Body[0] > codecDelta, (f.Body[0] == codecDelta) == f.Base.IsZero():
+		return fmt.Errorf("the frame of chunk %s: %w", f.Hash.Short(), wire.ErrMalformed)
+	}
+	return nil
+}
+
+// A buffer is scratch space on loan from a pool.
+type buffer struct{ b []byte }
+
+// The pools hold no state that matters: they spare the hot paths their
+// garbage, and empty themselves when the process is idle.
+var (
+	buffers  = sync.Pool{New: func() any { return new(buffer) }}
+	encoders = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
+	}}
+	decoders = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+			zstd.WithDecoderMaxMemory(MaxSize), zstd.WithDecodeAllCapLimit(true)))
+	}}
+)
+
+// must is for constructors that fail only if their constant options are wrong.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func borrow() *buffer { return buffers.Get().(*buffer) }
+
+func (buf *buffer) release() {
+	if cap(buf.b) <= 1<<20 {
+		buffers.Put(buf)
+	}
+}
+
+// sized returns n bytes of the buffer, with any contents.
+func (buf *buffer) sized(n int) []byte {
+	if cap(buf.b) < n {
+		buf.b = make([]byte, n, n+n/4)
+	}
+	return buf.b[:n]
+}
+
+// pack is Pack, with the frame's body left in the buffer.
+func (buf *buffer) pack(c, like Chunk) Frame {
+	// Deltas are cumulative: they skip over like to its whole base, so that a
+	// read needs two frames however often the chunk has been rewritten.
+	base := like
+	if like.base != nil {
+		base = *like.base
+	}
+	if len(base.Data) > 0 && base.Hash != c.Hash && !base.Hash.IsZero() {
+		var ok bool
+		if buf.b, ok = appendDelta(buf.b[:0], base.Data, c.Data, deltaLimit(c, base)); ok {
+			return Frame{Hash: c.Hash, Base: base.Hash, Body: buf.b}
+		}
+	}
+	buf.b = appendWhole(buf.b[:0], c.Data)
+	return Frame{Hash: c.Hash, Body: buf.b}
+}
+
+// deltaLimit is half of what c would take compressed. Compressing it to find out
+// would cost more than all the rest of a rewrite, so it is taken to shrink as its base did.
+func deltaLimit(c, base Chunk) int {
+	if base.wholeSize == 0 {
+		return len(c.Data) / 8
+	}
+	return int(int64(len(c.Data)) * int64(base.wholeSize) / int64(len(base.Data)) / 2)
+}
+
+// appendWhole fills dst, which is empty, with a self-contained body.
+func appendWhole(dst, data []byte) []byte {
+	if len(data) >= minCompressible {
+		enc := encoders.Get().(*zstd.Encoder)
+		dst = enc.EncodeAll(data, binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))))
+		encoders.Put(enc)
+		if len(dst) < len(data) {
+			return dst
+		}
+	}
+	return append(append(dst[:0], codecRaw), data...)
+}
+
+// decodeWhole returns the data of a self-contained body, in new memory.
+func decodeWhole(body []byte) ([]byte, error) {
+	r := wire.NewReader(body)
+	switch codec := r.Byte(); {
+	case r.Err() == nil && codec == codecRaw && r.Len() <= MaxSize:
+		return append([]byte{}, r.Rest()...), nil
+	case codec == codecZstd:
+		if size := r.Uvarint(); r.Err() == nil && size <= MaxSize {
+			return decompress(r.Rest(), int(size))
+		}
+	}
+	return nil, wire.ErrMalformed
+}
+
+func decompress(src []byte, size int) ([]byte, error) {
+	const slack = 16 // lets the decoder copy in whole words
+	dec := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(dec)
+	data, err := dec.DecodeAll(src, make([]byte, 0, size+slack))
+	if err != nil || len(data) != size {
+		return nil, errors.Join(wire.ErrMalformed, err)
+	}
+	return data[:size:size], nil
+}

@@ -1,0 +1,60 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+)
+
+// marks is the set of chunks that one Collect will keep. It spends ten bytes on
+// each chunk in the store, by knowing them by the first half of their keys.
+// Chunks that share that half are kept together, which is harmless.
+type marks struct {
+	prefixes []uint64 // of every indexed chunk, ascending
+	needed   []bool   // not to be dropped
+	visited  []bool   // passed to keep
+
+	mu    sync.Mutex
+	exact map[Hash]bool // passed to keep, but with no prefix of their own
+}
+
+func prefixOf(k key) uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+// add must be called in key order.
+func (m *marks) add(k key, needed bool) {
+	if i := len(m.prefixes) - 1; i >= 0 && m.prefixes[i] == prefixOf(k) {
+		m.needed[i] = true // a prefix that is shared stays listed twice, and is always kept
+		needed = true
+	}
+	m.prefixes, m.needed, m.visited = append(m.prefixes, prefixOf(k)), append(m.needed, needed), append(m.visited, false)
+}
+
+// keep marks h, and reports whether it had been passed before. A wrong "yes"
+// would make the caller skip a subtree, so that answer is never a guess.
+func (m *marks) keep(h Hash) (already bool) {
+	i, found := slices.BinarySearch(m.prefixes, prefixOf(keyOf(h)))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !found || i+1 < len(m.prefixes) && m.prefixes[i+1] == m.prefixes[i] {
+		already, m.exact[h] = m.exact[h], true
+		return already
+	}
+	already, m.visited[i], m.needed[i] = m.visited[i], true, true
+	return already
+}
+
+// need marks k, and reports whether that is news.
+func (m *marks) need(k key) bool {
+	i, found := slices.BinarySearch(m.prefixes, prefixOf(k))
+	if !found || m.needed[i] {
+		return false
+	}
+	m.needed[i] = true
+	return true
+}
+
+// needs is true also of chunks that arrived after the set was made.
+func (m *marks) needs(k key) bool {
+	i, found := slices.BinarySearch(m.prefixes, prefixOf(k))
+	return !found || m.needed[i]
+}

@@ -1,0 +1,159 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater/internal/wire"
+)
+
+// A Batch is a list of changes to metadata. The zero value is empty.
+type Batch struct{ body []byte }
+
+const (
+	opDelete = 0
+	opSet    = 1
+)
+
+// Set gives key a copy of value.
+func (b *Batch) Set(key string, value []byte) {
+	b.body = wire.AppendBytes(wire.AppendBytes(append(b.body, opSet), key), value)
+}
+
+// Delete removes key, if it is set.
+func (b *Batch) Delete(key string) { b.body = wire.AppendBytes(append(b.body, opDelete), key) }
+
+// A change sets a name or, if value is nil, deletes it.
+type change struct {
+	name  string
+	value []byte
+}
+
+func decodeBatch(body []byte) ([]change, error) {
+	var changes []change
+	r := wire.NewReader(body)
+	for r.Len() > 0 {
+		op, c := r.Byte(), change{name: string(r.Bytes())}
+		if op == opSet {
+			c.value = append([]byte{}, r.Bytes()...)
+		} else if op != opDelete {
+			r.Fail()
+		}
+		changes = append(changes, c)
+	}
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return changes, nil
+}
+
+// Apply makes b's changes, all or none. They are visible at once and durable
+// after Sync, and never survive a crash without the chunks put before them.
+func (s *Store) Apply(b *Batch) error {
+	return s.shared(func() error {
+		if err := s.checkpointIfDue(); err != nil {
+			return err
+		}
+		return s.apply(b)
+	})
+}
+
+func (s *Store) apply(b *Batch) error {
+	if len(b.body) > MaxSize {
+		return fmt.Errorf("a batch of %d bytes is larger than the limit of %d; split it", len(b.body), MaxSize)
+	}
+	changes, err := decodeBatch(b.body)
+	if len(changes) == 0 {
+		return err
+	}
+	// Metadata may use the reserve: on a full disk, it is how one lets go of chunks.
+	if err := s.out.lockFor(len(b.body), true); err != nil {
+		return err
+	}
+	defer s.out.mu.Unlock()
+	s.out.ordinal++
+	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), b.body)
+	s.out.add(rec)
+	s.out.add(rec) // no other peer has a copy to mend it from
+	s.index.apply(changes)
+	return nil
+}
+
+// Meta returns the value of key, which the caller may keep.
+func (s *Store) Meta(key string) (value []byte, ok bool, err error) {
+	err = s.shared(func() (err error) {
+		value, err = s.index.meta(key)
+		return err
+	})
+	return value, value != nil, err
+}
+
+// ScanMeta calls f, in ascending order, with the keys that had this prefix
+// when the scan began. f may keep the values, and may call the store.
+func (s *Store) ScanMeta(prefix string, f func(key string, value []byte) error) error {
+	var found map[string][]byte
+	if err := s.shared(func() (err error) {
+		found, err = s.index.metaUnder(prefix)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(found)) {
+		if err := f(key, found[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restate appends the current state of each name again, so that older records
+// of it are no longer needed. A deletion needs restating only while an older
+// pack might hold a value for the name.
+func (s *Store) restate(names map[string]bool, deletions bool) error {
+	const batchBytes = 64 << 10
+	for rest := slices.Sorted(maps.Keys(names)); len(rest) > 0; {
+		n := 0
+		err := s.exclusive(func() error {
+			var b Batch
+			for n = 0; n < len(rest) && len(b.body) < batchBytes; n++ {
+				value, err := s.index.meta(rest[n])
+				if err != nil {
+					return err
+				} else if n > 0 && len(value) > batchBytes {
+					break // it may need a whole batch
+				} else if value != nil {
+					b.Set(rest[n], value)
+				} else if deletions {
+					b.Delete(rest[n])
+				}
+			}
+			return s.apply(&b)
+		})
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// addLiveNames adds every name that is set to names.
+func (s *Store) addLiveNames(names map[string]bool) error {
+	return s.ScanMeta("", func(name string, _ []byte) error {
+		names[name] = true
+		return nil
+	})
+}
+
+// addNames adds the names that a metadata record changes.
+func addNames(names map[string]bool, payload []byte) error {
+	r := wire.NewReader(payload)
+	r.Uvarint() // the ordinal
+	changes, err := decodeBatch(r.Rest())
+	for _, c := range changes {
+		names[c.name] = true
+	}
+	return err
+}

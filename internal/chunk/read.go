@@ -1,0 +1,204 @@
+package chunk
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"tidewater/internal/wire"
+)
+
+const (
+	// maxChain bounds the frames behind one chunk when it is written.
+	maxChain = 8
+	// A chain grows if a lost base comes back as a delta, so reads allow more.
+	// The bound is what makes every read end.
+	maxReadChain = 4 * maxChain
+)
+
+// Why a chunk can't be read; both become a *MissingError.
+var (
+	errAbsent  = errors.New("absent")
+	errDamaged = errors.New("damaged")
+)
+
+// chain appends to rows the entries needed to read k: its own first, and a whole frame's last.
+func (s *Store) chain(rows []row, k key) ([]row, error) {
+	for {
+		e, err := s.index.get(k)
+		switch absent := s.shelf.get(e.pack) == nil; {
+		case err != nil:
+			return nil, err
+		case absent && len(rows) == 0:
+			return nil, errAbsent
+		case absent, e.damaged, len(rows) == maxReadChain:
+			return nil, errDamaged
+		}
+		if rows = append(rows, row{k, e}); !e.isDelta() {
+			return rows, nil
+		}
+		k = e.base
+	}
+}
+
+func isMissing(err error) bool { return err == errAbsent || err == errDamaged }
+
+// Has reports whether the store holds the chunk, going by the index alone. It
+// is false once a read has found the chunk damaged, so that a Put mends it.
+func (s *Store) Has(h Hash) bool {
+	return s.shared(func() error {
+		var scratch [2]row
+		_, err := s.chain(scratch[:0], keyOf(h))
+		return err
+	}) == nil
+}
+
+// Get implements Source.
+func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
+	buf := borrow()
+	defer buf.release()
+	chunks := make([]Chunk, len(hashes))
+	var missing MissingError
+	for i, h := range hashes {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		err := s.shared(func() (err error) {
+			_, chunks[i], err = s.read(buf, h)
+			return err
+		})
+		if isMissing(err) {
+			missing.Hashes = append(missing.Hashes, h)
+			missing.Damaged = missing.Damaged || err == errDamaged
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if missing.Hashes != nil {
+		return nil, &MissingError{Hashes: missing.Hashes, Damaged: missing.Damaged}
+	}
+	return chunks, nil
+}
+
+// Frame returns a chunk, verified, with a self-contained frame of it: the stored one, unless that is a delta.
+func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
+	buf := borrow()
+	defer buf.release()
+	err = s.shared(func() (err error) {
+		f, c, err = s.read(buf, h)
+		return err
+	})
+	switch {
+	case isMissing(err):
+		return Frame{}, Chunk{}, &MissingError{Hashes: []Hash{h}, Damaged: err == errDamaged}
+	case err != nil:
+		return Frame{}, Chunk{}, err
+	case !f.Base.IsZero():
+		return Pack(c, Chunk{}), c, nil
+	}
+	f.Body = slices.Clone(f.Body)
+	return f, c, nil
+}
+
+// read returns a verified chunk and its stored frame, whose body is in buf.
+func (s *Store) read(buf *buffer, h Hash) (Frame, Chunk, error) {
+	var scratch [2]row
+	rows, err := s.chain(scratch[:0], keyOf(h))
+	if err != nil {
+		return Frame{}, Chunk{}, err
+	}
+	f, c, err := s.readChain(buf, rows)
+	if err == nil && c.Hash != h {
+		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
+	}
+	s.chunksRead.Add(1)
+	return f, c, err
+}
+
+// readChain decodes and verifies the chunk at the head of a chain. If it can't,
+// it marks the frame that is to blame.
+func (s *Store) readChain(buf *buffer, rows []row) (Frame, Chunk, error) {
+	f, c, err := s.decodeChain(buf, rows)
+	if err == nil && Sum(c.Data) == c.Hash {
+		return f, c, nil
+	}
+	if err != nil && err != errDamaged {
+		return Frame{}, Chunk{}, err
+	}
+	if len(rows) > 1 {
+		if _, _, err := s.readChain(buf, rows[1:]); err != nil {
+			return Frame{}, Chunk{}, err
+		}
+	}
+	if err := s.markDamaged(rows[0]); err != nil {
+		return Frame{}, Chunk{}, err
+	}
+	return Frame{}, Chunk{}, errDamaged
+}
+
+// decodeChain checks checksums but no hash: the result's hash vouches for all that went into it.
+func (s *Store) decodeChain(buf *buffer, rows []row) (f Frame, c Chunk, err error) {
+	for _, r := range slices.Backward(rows) {
+		if f, err = s.readFrame(buf, r); err != nil {
+			return Frame{}, Chunk{}, err
+		}
+		if !r.isDelta() {
+			c.wholeSize = len(f.Body)
+			c.Data, err = decodeWhole(f.Body)
+		} else {
+			if c.base == nil {
+				c.base = new(c)
+			}
+			c.Data, err = applyDelta(c.Data, f.Body)
+		}
+		if c.Hash = f.Hash; err != nil {
+			return Frame{}, Chunk{}, errDamaged
+		}
+	}
+	return f, c, nil
+}
+
+// readFrame leaves the record in buf, even if it is damaged.
+func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
+	p, rec := s.shelf.get(r.pack), buf.sized(int(r.size))
+	s.bytesRead.Add(int64(r.size))
+	err := s.out.read(p, rec, int64(r.offset))
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		return Frame{}, err // says nothing about the record
+	}
+	if err == nil && intact(rec, p.salt, int64(r.offset)) {
+		if f, ok := frameOf(rec); ok && keyOf(f.Hash) == r.key {
+			return f, nil
+		}
+	}
+	return Frame{}, errDamaged
+}
+
+// frameOf returns the frame in a record, if it holds one.
+func frameOf(rec []byte) (f Frame, ok bool) {
+	r := wire.NewReader(rec[headerSize:])
+	r.Fill(f.Hash[:])
+	if kind(rec[0]) == kindDelta {
+		r.Fill(f.Base[:])
+	} else if kind(rec[0]) != kindWhole {
+		return Frame{}, false
+	}
+	f.Body = r.Rest()
+	return f, r.Err() == nil
+}
+
+func (s *Store) markDamaged(r row) error {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	e, err := s.index.get(r.key)
+	if err != nil || e.location != r.location || e.damaged {
+		return err // mended or marked meanwhile
+	}
+	e.damaged = true
+	s.index.set(r.key, e)
+	s.mustSave.Store(true)
+	s.reportDamage(s.shelf.get(r.pack).path, int64(r.offset))
+	return nil
+}

@@ -1,0 +1,244 @@
+package chunk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// errIndex marks a failure that rebuilding the index will cure.
+var errIndex = errors.New("the index is damaged")
+
+// A table is the part of the index that is on disk: a Pebble database.
+//
+// It does not exist until the first ingest, and is opened read-only until the
+// next, so a short command makes Pebble write nothing. After any failure in
+// writing it goes back to read-only, which stops Pebble from retrying.
+type table struct {
+	disk      vfs.FS
+	dir       string
+	cacheSize int64
+	log       *slog.Logger
+	written   atomic.Int64
+	resting   sync.WaitGroup
+
+	mu      sync.RWMutex // shared to use db, exclusive to replace it
+	db      *pebble.DB   // nil if there is none
+	options *pebble.Options
+	guard   *guard
+	lost    error // why db is nil though it should not be
+}
+
+// open opens the table for reading, if it exists. A failure is reported by the first read.
+func (t *table) open() {
+	if _, err := t.disk.Stat(t.dir); !errors.Is(err, fs.ErrNotExist) {
+		t.lost = t.reopen(true)
+	}
+}
+
+// reopen replaces db. The caller holds mu.
+func (t *table) reopen(readOnly bool) (err error) {
+	t.closeDB()
+	defer func() {
+		if p := recover(); p != nil { // Pebble trusts parts of its files
+			err = fmt.Errorf("opening %s: %v", t.dir, p)
+		}
+	}()
+	g := &guard{FS: t.disk, log: t.log, written: &t.written}
+	if !readOnly {
+		g.onFault = func() { t.resting.Go(func() { t.rest(g) }) }
+	}
+	t.guard, t.options = g, t.pebbleOptions(g, readOnly)
+	db, err := pebble.Open(t.dir, t.options)
+	if err == nil {
+		t.db = db
+	}
+	return err
+}
+
+func (t *table) pebbleOptions(g *guard, readOnly bool) *pebble.Options {
+	o := &pebble.Options{
+		FS: g, Logger: g, ReadOnly: readOnly, DisableWAL: true,
+		EventListener:      &pebble.EventListener{BackgroundError: g.fail, DataCorruption: g.corrupted},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          t.cacheSize,
+		MemTableSize:       256 << 10, // never written to
+		MaxOpenFiles:       256,
+		DisableTableStats:  true,
+	}
+	for i := range o.Levels {
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+// rest makes the table read-only, if g still guards it.
+func (t *table) rest(g *guard) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.guard != g {
+		return
+	}
+	t.closeDB()
+	if t.lost = g.corruption(); t.lost == nil {
+		t.lost = t.reopen(true)
+	}
+}
+
+func (t *table) closeDB() {
+	if t.db != nil {
+		if err := t.db.Close(); err != nil {
+			t.log.Debug("closing the index", "err", err)
+		}
+	}
+	t.db, t.guard = nil, nil
+}
+
+func (t *table) close() {
+	t.mu.Lock()
+	t.closeDB()
+	t.mu.Unlock()
+	t.resting.Wait()
+}
+
+func (t *table) destroy() error {
+	t.close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lost = t.disk.RemoveAll(t.dir)
+	return t.lost
+}
+
+// view calls f with the database, if there is one.
+func (t *table) view(f func(*pebble.DB) error) error {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	err := t.lost
+	if t.db != nil {
+		err = f(t.db)
+	}
+	if err != nil && !errors.Is(err, errIndex) {
+		err = fmt.Errorf("%w: %w", errIndex, err)
+	}
+	return err
+}
+
+// get calls found with k's value, if it has one.
+func (t *table) get(k []byte, found func(value []byte) error) error {
+	return t.view(func(db *pebble.DB) error {
+		value, closer, err := db.Get(k)
+		if err == nil {
+			err = found(value)
+			return errors.Join(err, closer.Close())
+		} else if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+}
+
+// scan calls f with the keys from from on, while it returns true.
+func (t *table) scan(from []byte, f func(k, value []byte) (bool, error)) error {
+	return t.view(func(db *pebble.DB) error {
+		it, err := db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for more := it.SeekGE(from); more; more = more && err == nil && it.Next() {
+			var value []byte
+			if value, err = it.ValueAndErr(); err == nil {
+				more, err = f(it.Key(), value)
+			}
+		}
+		return errors.Join(err, it.Close())
+	})
+}
+
+// ingest adds what fill puts, atomically. Keys ascend; a nil value deletes.
+// Handing Pebble a finished file keeps its failures on the caller's goroutine,
+// and bypasses the commit path, where it would stall or abort.
+func (t *table) ingest(fill func(put func(k, value []byte))) error {
+	g, err := t.makeWritable()
+	if err != nil {
+		return err
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.guard == g {
+		path := t.disk.PathJoin(t.dir, "incoming.tmp")
+		if err = t.writeFile(path, fill); err == nil {
+			err = t.db.Ingest(context.Background(), []string{path})
+		}
+		if err != nil {
+			_ = t.disk.Remove(path) // to give its space back; the next try replaces it anyway
+			g.fail(err)
+		}
+	}
+	if err := g.corruption(); err != nil {
+		return fmt.Errorf("%w: %w", errIndex, err)
+	}
+	return writeError(t.dir, g.failure())
+}
+
+func (t *table) makeWritable() (*guard, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lost != nil {
+		return nil, fmt.Errorf("%w: %w", errIndex, t.lost)
+	}
+	existed := t.db != nil
+	if existed && !t.options.ReadOnly {
+		return t.guard, nil
+	}
+	err := t.reopen(false)
+	if err == nil {
+		return t.guard, nil
+	}
+	if t.guard = nil; existed {
+		t.lost = t.reopen(true)
+	} else {
+		_ = t.disk.RemoveAll(t.dir) // if this fails too, Open finds it damaged
+	}
+	return nil, writeError(t.dir, err)
+}
+
+func (t *table) writeFile(path string, fill func(put func(k, value []byte))) error {
+	f, err := t.guard.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), t.options.MakeWriterOptions(0, t.db.TableFormat()))
+	fill(func(k, value []byte) {
+		switch {
+		case err != nil:
+		case value == nil:
+			err = w.Delete(k)
+		default:
+			err = w.Set(k, value)
+		}
+	})
+	return errors.Join(err, w.Close())
+}
+
+// size returns the bytes that the table takes on disk.
+func (t *table) size() (total int64) {
+	names, _ := t.disk.List(t.dir) // it may not exist, and files come and go
+	for _, name := range names {
+		if info, err := t.disk.Stat(t.disk.PathJoin(t.dir, name)); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}

@@ -1,0 +1,135 @@
+package chunk
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Put implements Sink. The chunk can be read at once, and is durable after Sync.
+// Putting a chunk that the store holds only renews its grace with Collect.
+func (s *Store) Put(c, like Chunk) error {
+	if len(c.Data) > MaxSize {
+		return fmt.Errorf("chunk %s is larger than the limit of %d bytes", c.Hash.Short(), MaxSize)
+	}
+	buf := borrow()
+	defer buf.release()
+	return s.shared(func() error {
+		if held, err := s.renew(keyOf(c.Hash)); held || err != nil {
+			return err
+		}
+		err := s.store(buf.pack(c, like))
+		if isMissing(err) {
+			err = s.store(buf.pack(c, Chunk{}))
+		}
+		return err
+	})
+}
+
+// PutFrame is like Put, but stores f without decoding it, so a wrong frame is
+// found only when it is read. The error is a *MissingError if f's base is not held.
+func (s *Store) PutFrame(f Frame) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	err := s.shared(func() error {
+		if held, err := s.renew(keyOf(f.Hash)); held || err != nil {
+			return err
+		}
+		return s.store(f)
+	})
+	if isMissing(err) {
+		return &MissingError{Hashes: []Hash{f.Base}, Damaged: err == errDamaged}
+	}
+	return err
+}
+
+// renew restarts the grace of k, if it is held.
+func (s *Store) renew(k key) (held bool, err error) {
+	if err := s.checkpointIfDue(); err != nil {
+		return false, err
+	}
+	var scratch [2]row
+	rows, err := s.chain(scratch[:0], k)
+	if isMissing(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := s.out.lockFor(0, true); err != nil {
+		return false, err
+	}
+	defer s.out.mu.Unlock()
+	e, err := s.index.get(k) // it may have been moved or marked meanwhile
+	if err != nil || e.damaged {
+		return false, err
+	}
+	// A replay renews every chunk that it meets, so one record since the checkpoint is enough.
+	if !s.index.isRecent(k) {
+		s.out.add(appendRecord(nil, kindTouch, k[:]))
+	}
+	e.putAt = s.now()
+	s.index.set(k, e)
+	s.pin(rows[1:])
+	return true, nil
+}
+
+// store appends a frame whose chunk was not held a moment ago.
+func (s *Store) store(f Frame) error {
+	if f.Base.IsZero() {
+		return s.append(f, nil)
+	}
+	var scratch [2]row
+	bases, err := s.chain(scratch[:0], keyOf(f.Base))
+	if err != nil {
+		return err
+	}
+	// The chunk can be among its own bases only if someone has just put it.
+	if len(bases) >= maxChain || slices.ContainsFunc(bases, func(r row) bool { return r.key == keyOf(f.Hash) }) {
+		return s.storeWhole(f)
+	}
+	return s.append(f, bases)
+}
+
+// storeWhole stores the chunk that a delta describes, self-contained.
+func (s *Store) storeWhole(f Frame) error {
+	buf := borrow()
+	defer buf.release()
+	_, base, err := s.read(buf, f.Base)
+	if err != nil {
+		return err
+	}
+	data, err := applyDelta(base.Data, f.Body)
+	if err != nil || Sum(data) != f.Hash {
+		return fmt.Errorf("the delta for chunk %s does not match its hash", f.Hash.Short())
+	}
+	return s.append(buf.pack(Chunk{Hash: f.Hash, Data: data}, Chunk{}), nil)
+}
+
+func (s *Store) append(f Frame, bases []row) error {
+	buf := borrow()
+	defer buf.release()
+	if bases == nil {
+		buf.b = appendRecord(buf.b[:0], kindWhole, f.Hash[:], f.Body)
+	} else {
+		buf.b = appendRecord(buf.b[:0], kindDelta, f.Hash[:], f.Base[:], f.Body)
+	}
+	e := entry{putAt: s.now(), base: keyOf(f.Base)}
+	if err := s.out.lockFor(len(buf.b), false); err != nil {
+		return err
+	}
+	defer s.out.mu.Unlock()
+	e.location = s.out.add(buf.b)
+	s.index.set(keyOf(f.Hash), e)
+	s.pin(bases)
+	s.chunksWritten.Add(1)
+	return nil
+}
+
+// pin keeps a running Collect from dropping bases. The caller holds out.mu.
+func (s *Store) pin(bases []row) {
+	if s.pinned != nil {
+		for _, r := range bases {
+			s.pinned[r.key] = true
+		}
+	}
+}
