@@ -59,8 +59,8 @@ cascades. On a real tree of 4 kB values an insert rewrote 1.32 leaves, p99 5. A 
 thresholds four times as far for one insert as a leaf of 32 does. So size now adds odds that have no memory. A byte
 cap is far worse: once most leaves end at the cap, each boundary depends on the one before.
 
-**What it costs.** When a share p of entries ends a leaf, an insert splits one with a chance of p(1 − p), whatever
-the rule. Sizes that straddle 6 KiB come near that worst case, and miss the mean of 1.2 (1.25); the 6 KiB step only
+**What it costs.** When a share p of entries ends a leaf, an insert splits one with a chance of about
+p(1 − p). Sizes that straddle 6 KiB come near that worst case, and miss the mean of 1.2 (1.25); the 6 KiB step only
 narrows the band where this happens. For entries of 1 to 5 kB the "bytes" rule rewrites more leaves but a half to a
 third of the bytes, so measure again if such records become the usual ones. Keys chosen to avoid boundaries give
 leaves cut at the cap of 256, where an insert cascades to the end of that run of keys or of the segment.

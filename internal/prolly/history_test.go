@@ -133,6 +133,11 @@ func TestSplitAndJoinAtEveryKey(t *testing.T) {
 		if left.Hash != specRoot(entries[:i+1], -1) || right.Hash != specRoot(entries[i+1:], -1) || joined.Hash != all.Hash {
 			t.Fatalf("splitting or joining at entry %d differs from a fresh build", i+1)
 		}
+		grown, err := BuildSegment(t.Context(), s, s, all.Span, []Subtree{left}, Changes(entries[i+1:]))
+		must(t, err)
+		if grown.Hash != all.Hash {
+			t.Fatalf("appending beyond the span of the first %d entries differs from a fresh build", i+1)
+		}
 	}
 }
 
