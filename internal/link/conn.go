@@ -1,0 +1,83 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"tidewater/internal/member"
+)
+
+// A conn is an authenticated byte stream that carries one HTTP/2 connection:
+// TLS on a socket, a stream of an attending boat, or a pipe to this node itself.
+type conn struct {
+	net.Conn // what HTTP/2 runs over
+	node     *Node
+	peer     peer
+	line     *line // under any TLS
+	addr     string
+	rtt      time.Duration
+	attended bool             // it runs backwards through the peer's own connection
+	client   *http.ClientConn // nil if this node is the server
+
+	ctx   context.Context // ends with the connection, and its cause says why
+	end   context.CancelCauseFunc
+	out   frameWriter
+	watch watch
+}
+
+func (n *Node) newConn(over net.Conn, l *line, p peer, rtt time.Duration) *conn {
+	c := &conn{Conn: over, node: n, peer: p, line: l, rtt: rtt}
+	c.ctx, c.end = context.WithCancelCause(context.Background())
+	c.out = frameWriter{to: over, failed: c.broke, buffers: &n.buffers}
+	c.out.room.L = &c.out.mu
+	c.watch = watch{conn: c, patience: n.patience(p.Role), mark: -1}
+	return c
+}
+
+// patience is how long a peer in that role may be silent when it owes an answer.
+func (n *Node) patience(r member.Role) time.Duration {
+	if r == member.Station && n.self.Role() == member.Station {
+		return shorePatience
+	}
+	return seaPatience
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.broke(err)
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) { return c.out.Write(p) }
+
+func (c *conn) Close() error {
+	c.fail(errHungUp)
+	return nil
+}
+
+// broke ends the connection after an I/O error.
+func (c *conn) broke(err error) {
+	if isRefusal(err) {
+		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; ask for a new token and join again",
+			ErrDenied, c.peer.Role, c.peer.ID)
+	}
+	c.fail(err)
+}
+
+// fail ends the connection and all its streams. The first cause is kept. It never blocks.
+func (c *conn) fail(cause error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.node.finish(c, cause)
+	c.out.close(net.ErrClosed)
+	if c.line.tcp != nil && (cause == errSilent || cause == errReplaced) {
+		c.line.tcp.SetLinger(0) // abandoned requests must not arrive minutes later
+	}
+	c.line.Close()
+}

@@ -1,0 +1,187 @@
+// Package link carries authenticated streams between the members of an atlas:
+// HTTP/2 over mutual TLS 1.3, with BBR where the system has it.
+//
+// A caller opens a Stream to a Method of another Node, and both ends may then
+// send. The package dials, notices dead peers, and enforces membership, roles
+// and limits; it knows nothing of what is sent. Failures to reach a peer match
+// op.ErrUnreachable. A request that went into a connection which turns out to
+// have been dead is sent again on a new one, so handlers must be idempotent.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/member"
+)
+
+// Target says whom to call. With only an ID, the address comes from the roster
+// or an alias, or the member's own connection is used if it attends this node.
+// With only an Addr, any member of the atlas may answer.
+type Target struct {
+	ID   member.ID
+	Addr string
+}
+
+func (t Target) String() string {
+	switch {
+	case t.ID.IsZero():
+		return t.Addr
+	case t.Addr == "":
+		return t.ID.String()
+	}
+	return t.ID.String() + " at " + t.Addr
+}
+
+// A Node is one member's end of all its links. It is safe for concurrent use.
+type Node struct {
+	self  *member.Identity
+	book  *member.Book
+	log   *slog.Logger
+	ctx   context.Context // ends when the node closes
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup // what Close waits for; added to only by enter
+
+	certificate func() (tls.Certificate, error)
+	codec       codec
+	tuner       tuner
+	traffic     traffic
+	buffers     sync.Pool // for every frameWriter
+	transport   *http.Transport
+	// Stations are trusted with more of this node's memory than other callers.
+	forStations, forOthers *server
+
+	admission admission
+	handlers  sync.Map // method name to *handler
+
+	mu       sync.Mutex
+	conns    map[member.ID][]*conn // every live connection, oldest first
+	routes   map[route]*conn       // those on which this node opens streams
+	flights  map[flightKey]*flight
+	aliases  map[member.ID][]string // newest last
+	inUse    member.ID              // what Nearest last returned
+	greeting []*line                // accepted but not yet authenticated, oldest first
+}
+
+type traffic struct{ sent, received atomic.Int64 }
+
+// New returns a node that can call others at once. log may be nil.
+func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	n := &Node{
+		self: id, book: book, log: log,
+		certificate: sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id) }),
+		codec:       newCodec(),
+		tuner:       tuner{log: log},
+		buffers:     sync.Pool{New: func() any { return new([]byte) }},
+		transport:   newTransport(),
+		conns:       make(map[member.ID][]*conn),
+		routes:      make(map[route]*conn),
+		flights:     make(map[flightKey]*flight),
+		aliases:     make(map[member.ID][]string),
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)
+	n.Handle(attendMethod(), n.handleAttend)
+	n.spawn(n.followRoster)
+	return n
+}
+
+// Close stops serving, cuts every stream, and waits for handlers to return.
+func (n *Node) Close() error {
+	n.mu.Lock()
+	n.stop(ErrClosed)
+	n.mu.Unlock()
+	for _, c := range n.allConns() {
+		c.fail(ErrClosed)
+	}
+	n.tasks.Wait()
+	return nil
+}
+
+// enter adds a task for Close to wait for, unless the node is closed.
+func (n *Node) enter() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.tasks.Add(1)
+	return true
+}
+
+// spawn runs f as a task, and reports whether it did.
+func (n *Node) spawn(f func()) bool {
+	if !n.enter() {
+		return false
+	}
+	go func() {
+		defer n.tasks.Done()
+		f()
+	}()
+	return true
+}
+
+// followRoster closes the connections of members as they are revoked.
+func (n *Node) followRoster() {
+	for {
+		changed := n.book.Changed()
+		for _, c := range n.allConns() {
+			if c.peer.ID == n.self.ID() {
+				continue
+			}
+			if err := n.admit(c.peer); err != nil {
+				c.fail(err)
+			}
+		}
+		select {
+		case <-changed:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// admit says why the roster shuts p out, or nil. The credential of a revoked
+// member shows which token it came from, so that token is barred here.
+func (n *Node) admit(p peer) error {
+	roster := n.book.Roster()
+	refusal := roster.Admit(p.Member)
+	if refusal != nil {
+		if _, err := n.book.Merge(roster.WithBarred(p.credential)); err != nil {
+			n.log.Warn("could not bar the token of a revoked member", "member", p.ID, "error", err)
+		}
+	}
+	return refusal
+}
+
+// Traffic counts the bytes written to and read from sockets.
+func (n *Node) Traffic() (sent, received int64) {
+	return n.traffic.sent.Load(), n.traffic.received.Load()
+}
+
+// Connected reports whether a stream to id could start without dialling.
+func (n *Node) Connected(id member.ID) bool {
+	return id == n.self.ID() || n.pooled(Target{ID: id}, false) != nil || n.pooled(Target{ID: id}, true) != nil
+}
+
+// RTT is the least round trip measured while making the live connections to
+// or from id, or 0 if there are none.
+func (n *Node) RTT(id member.ID) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var least time.Duration
+	for _, c := range n.conns[id] {
+		if c.rtt > 0 && (least == 0 || c.rtt < least) {
+			least = c.rtt
+		}
+	}
+	return least
+}

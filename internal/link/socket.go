@@ -1,0 +1,97 @@
+package link
+
+import (
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// What waits unsent in a socket is ahead of every new request on that
+// connection, so it is held to about unsentTime at the connection's rate: long
+// enough to keep the link busy while a loaded process waits for its turn.
+const (
+	unsentTime  = 50 * time.Millisecond
+	leastUnsent = 32 << 10
+	mostUnsent  = 1 << 20
+)
+
+// A line is a byte stream that counts what crosses it.
+type line struct {
+	net.Conn
+	tcp   *net.TCPConn // nil unless Conn is one
+	total *traffic     // nil unless Conn is a socket
+	traffic
+	born  time.Time
+	heard atomic.Int64 // when bytes last came, as a time.Duration since born
+}
+
+func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
+
+func (l *line) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if n > 0 {
+		l.heard.Store(int64(time.Since(l.born)))
+		l.received.Add(int64(n))
+		if l.total != nil {
+			l.total.received.Add(int64(n))
+		}
+	}
+	return n, err
+}
+
+func (l *line) Write(p []byte) (int, error) {
+	n, err := l.Conn.Write(p)
+	l.sent.Add(int64(n))
+	if l.total != nil {
+		l.total.sent.Add(int64(n))
+	}
+	return n, err
+}
+
+// quiet is how long nothing has been received.
+func (l *line) quiet() time.Duration { return time.Since(l.born) - time.Duration(l.heard.Load()) }
+
+// A tuner sets a node's socket options.
+type tuner struct {
+	log     *slog.Logger
+	noBBR   sync.Once
+	measure sync.Once
+	sndbuf  int // what to ask for; 0 leaves it to the system
+}
+
+// newSocket tunes a new connection and starts counting its traffic.
+func (n *Node) newSocket(c net.Conn) *line {
+	l := newLine(c)
+	l.total = &n.traffic
+	if tcp, ok := c.(*net.TCPConn); ok {
+		l.tcp = tcp
+		n.tuner.tune(tcp)
+	}
+	return l
+}
+
+// tune ignores most errors: each option only makes a working socket better.
+func (t *tuner) tune(c *net.TCPConn) {
+	// Keep-alives only free what vanished peers leave behind. They are patient,
+	// as an idle connection that outlives an outage saves two round trips.
+	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: time.Minute, Count: 9})
+	setUnsentLimit(c, 2*leastUnsent)
+	t.measure.Do(func() { t.sndbuf = betterSendBuffer() })
+	if t.sndbuf > 0 {
+		c.SetWriteBuffer(t.sndbuf)
+	}
+	if err := useBBR(c); err != nil {
+		t.noBBR.Do(func() {
+			t.log.Warn("BBR congestion control is not available, so links that lose packets will be slow", "reason", err)
+		})
+	}
+}
+
+// pace fits the limit on unsent bytes to the connection's present rate.
+func pace(c *net.TCPConn) {
+	if _, rate := socketStats(c); rate > 0 {
+		setUnsentLimit(c, int(min(max(rate/uint64(time.Second/unsentTime), leastUnsent), mostUnsent)))
+	}
+}

@@ -1,0 +1,18 @@
+//go:build !linux
+
+package link
+
+import (
+	"errors"
+	"net"
+)
+
+// Only Linux lets a program choose these; elsewhere the system's defaults apply.
+
+func useBBR(*net.TCPConn) error { return errors.New("only Linux offers it per socket") }
+
+func setUnsentLimit(*net.TCPConn, int) {}
+
+func socketStats(*net.TCPConn) (arrived, rate uint64) { return 0, 0 }
+
+func betterSendBuffer() int { return 0 }

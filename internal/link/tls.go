@@ -1,0 +1,111 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"time"
+
+	"tidewater/internal/member"
+)
+
+// protocol is negotiated by ALPN. Versions:
+//
+//	1  the first
+const protocol = "tidewater/1"
+
+// A peer is the authenticated other end of a connection.
+type peer struct {
+	member.Member
+	credential []byte
+}
+
+// credentialOID names the certificate extension that holds a credential. It is
+// under the example arc: these certificates never meet a public PKI.
+func credentialOID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{2, 999, 1} }
+
+// newCertificate wraps the member key and its credential in the least that TLS
+// accepts. Nobody looks at its names, dates or signature.
+func newCertificate(id *member.Identity) (tls.Certificate, error) {
+	template := &x509.Certificate{
+		SerialNumber:    big.NewInt(1),
+		NotBefore:       time.Unix(0, 0),
+		NotAfter:        time.Unix(0, 0),
+		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: id.Credential()}},
+	}
+	key := id.TLSKey()
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// identify checks that a certificate's credential is of this atlas, and for
+// the key whose possession TLS proves.
+func identify(atlas member.ID, cert *x509.Certificate) (peer, error) {
+	var p peer
+	for _, e := range cert.Extensions {
+		if e.Id.Equal(credentialOID()) {
+			p.credential = e.Value
+		}
+	}
+	var err error
+	if p.Member, err = member.Verify(atlas, p.credential); err != nil {
+		return peer{}, err
+	}
+	if !ed25519.PublicKey(p.ID[:]).Equal(cert.PublicKey) {
+		return peer{}, fmt.Errorf("the peer shows the credential of %s without its key: %w", p.ID, member.ErrStranger)
+	}
+	return p, nil
+}
+
+// handshake authenticates both ends of l. side is tls.Client or tls.Server;
+// want is who must be there, or zero for any member.
+func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.Config) *tls.Conn, want member.ID) (*tls.Conn, peer, error) {
+	cert, err := n.certificate()
+	if err != nil {
+		return nil, peer{}, err
+	}
+	var p peer
+	secure := side(l, &tls.Config{
+		Certificates: []tls.Certificate{cert},
+		MinVersion:   tls.VersionTLS13,
+		NextProtos:   []string{protocol},
+		// The post-quantum default would more than double the handshake.
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true,
+		// VerifyConnection takes the place of the web's checks.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			if state.NegotiatedProtocol != protocol || len(state.PeerCertificates) != 1 {
+				return errors.New("the peer does not speak " + protocol)
+			}
+			if p, err = identify(n.self.Atlas(), state.PeerCertificates[0]); err != nil {
+				return err
+			}
+			if !want.IsZero() && p.ID != want {
+				return fmt.Errorf("%s answered instead", p.ID)
+			}
+			return n.admit(p)
+		},
+	})
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, peer{}, err
+	}
+	return secure, p, nil
+}
+
+// isRefusal reports whether err is the alert of a peer that rejected our
+// certificate. In TLS 1.3 that arrives after the dialler's handshake is done.
+func isRefusal(err error) bool {
+	const badCertificate = tls.AlertError(42)
+	e, ok := errors.AsType[*net.OpError](err)
+	return ok && e.Op == "remote error" && e.Err.Error() == badCertificate.Error()
+}
