@@ -20,7 +20,7 @@ lint:
 	go tool staticcheck ./...
 
 demo: build
-	go run ./tools/demo
+	go run ./tools/demo --binary ./tidewater
 
 dist: $(PLATFORMS)
 

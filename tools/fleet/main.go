@@ -31,7 +31,7 @@ To spread a fleet over machines:
   a$ fleet invite --stations 1 --boats 3 > tokens        (then copy the file to b)
   b$ fleet up --host 192.0.2.2 --port 7400 --site south --peer 192.0.2.1:7400 --tokens tokens
 
-"fleet COMMAND -h" lists the flags.`
+For the flags: fleet COMMAND -h`
 
 // A command declares its flags, and returns what runs once they are parsed.
 type command func(*flag.FlagSet) func(ctx context.Context, dir string) error

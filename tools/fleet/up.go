@@ -136,10 +136,7 @@ func (o *upOptions) start(ctx context.Context, f fleet.Fleet, tokens []string, w
 	if err != nil {
 		return err
 	}
-	return f.Each(ctx, func(ctx context.Context, _ int, p *fleet.Peer) error {
-		_, err := p.Do(ctx, "sync")
-		return err
-	})
+	return f.Sync(ctx)
 }
 
 func (o *upOptions) layOut(dir string, roles []string) fleet.Fleet {

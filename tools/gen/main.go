@@ -11,7 +11,7 @@ import (
 	"tidewater/tools/internal/survey"
 )
 
-const usage = `Usage: gen COMMAND [flags]
+const usage = `usage: gen COMMAND [flags]
 
   records   base records as NDJSON       gen records --records 1000000 | tidewater import -
   edits     one voyage's edits           gen edits --records 1000000 --voyage 3 | tidewater commit -
@@ -20,7 +20,7 @@ const usage = `Usage: gen COMMAND [flags]
 
 Give every command the same --seed, --profile and --records. A voyage's edits are valid on
 the base records; another voyage may have deleted or moved some of those that it corrects.
-"gen COMMAND -h" lists the flags.`
+For the flags: gen COMMAND -h`
 
 func main() {
 	if err := run(os.Args[1:]); err != nil {

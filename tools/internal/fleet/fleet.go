@@ -101,6 +101,14 @@ func (f Fleet) all(do func(*Peer) error) error {
 	return errors.Join(errs...)
 }
 
+// Sync syncs every peer, all at once.
+func (f Fleet) Sync(ctx context.Context) error {
+	return f.Each(ctx, func(ctx context.Context, _ int, p *Peer) error {
+		_, err := p.Do(ctx, "sync")
+		return err
+	})
+}
+
 // AwaitReplicated waits until every station has the same head and holds all that it should,
 // and returns that head. It is meant for a fleet that takes no writes meanwhile.
 func (f Fleet) AwaitReplicated(ctx context.Context, patience time.Duration) (string, error) {

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"tidewater/tools/internal/survey"
 )
 
 // The roles that a peer can have.
@@ -38,6 +40,8 @@ type Peer struct {
 	Detached bool `json:"detached,omitempty"`
 	PID      int  `json:"pid,omitempty"` // of the last serving process
 
+	// Env is added to the environment of the serving process.
+	Env []string `json:"-"`
 	// Timeout, if set, is every command's --timeout.
 	Timeout time.Duration `json:"-"`
 	// Within, if set, wraps the start of each process: to put it in a network namespace, say.
@@ -104,6 +108,41 @@ func (p *Peer) Output(ctx context.Context, args ...string) ([]byte, error) {
 	var out bytes.Buffer
 	err := p.Run(ctx, Command{Args: args, Stdout: &out})
 	return out.Bytes(), err
+}
+
+// Query writes the records that match at a root, or at the head if root is empty.
+func (p *Peer) Query(ctx context.Context, root string, f survey.Filter, out io.Writer) error {
+	args := append([]string{"query"}, f.Args()...)
+	if root != "" {
+		args = append(args, "--root", root)
+	}
+	return p.Run(ctx, Command{Args: args, Stdout: out})
+}
+
+// Answers returns a function that queries one root.
+func (p *Peer) Answers(ctx context.Context, root string) func(survey.Filter) ([]byte, error) {
+	return func(f survey.Filter) ([]byte, error) {
+		var out bytes.Buffer
+		err := p.Query(ctx, root, f, &out)
+		return out.Bytes(), err
+	}
+}
+
+// Keep keeps each of the filters, and returns the number of records in all.
+func (p *Peer) Keep(ctx context.Context, filters []survey.Filter) (records int64, err error) {
+	for _, f := range filters {
+		r, err := p.Do(ctx, append([]string{"keep"}, f.Args()...)...)
+		if err != nil {
+			return 0, err
+		}
+		records += r.Records
+	}
+	return records, nil
+}
+
+// Commit makes one commit of NDJSON edits.
+func (p *Peer) Commit(ctx context.Context, edits []byte) (Report, error) {
+	return p.Feed(ctx, bytes.NewReader(edits), "commit", "-")
 }
 
 // A Report is what a command prints with --json. Each command sets only some fields.

@@ -45,6 +45,7 @@ func (p *Peer) Serve(ctx context.Context) error {
 	}
 	cmd := exec.Command(p.Binary, p.serveArgs()...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dependent()
+	cmd.Env = append(os.Environ(), p.Env...)
 	if p.Detached {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}
@@ -89,8 +90,7 @@ func (p *Peer) awaitReady(ctx context.Context, offset int64, exited <-chan error
 		}
 		select {
 		case err := <-exited:
-			text, _ = os.ReadFile(p.LogPath())
-			return fmt.Errorf("%s ended before it was ready (%v): %s", p.Name(), err, lastLines(string(text)))
+			return fmt.Errorf("%s ended before it was ready (%v): %s", p.Name(), err, p.LastWords())
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(pollInterval):
@@ -113,6 +113,12 @@ func (p *Peer) Running() bool {
 	// Closing isn't enough: a process that is being started may share the descriptor.
 	syscall.Flock(int(log.Fd()), syscall.LOCK_UN)
 	return false
+}
+
+// LastWords returns the end of the log.
+func (p *Peer) LastWords() string {
+	text, _ := os.ReadFile(p.LogPath()) // no log, no words
+	return lastLines(string(text))
 }
 
 // Stop asks the serving process to end, and kills it if it hasn't after a while.

@@ -48,7 +48,16 @@ func (r *rng) below(n int64) int64 {
 func (r *rng) between(lo, hi int64) int64 { return lo + r.below(hi-lo) }
 
 // bell is within ±width, and most often near 0.
-func (r *rng) bell(width int64) int64 { return r.below(width) - r.below(width) }
+func (r *rng) bell(width int64) int64 {
+	up, down := r.below(width), r.below(width)
+	return up - down
+}
+
+// sparse has about one bit in eight set.
+func (r *rng) sparse() uint32 {
+	a, b, c := r.next(), r.next(), r.next()
+	return uint32(a & b & c)
+}
 
 // zipf is below 2^octaves-1. Each octave is as likely as the others, so rank n has a
 // weight within a factor of two of 1/n.

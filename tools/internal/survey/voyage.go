@@ -25,7 +25,7 @@ type Plan struct {
 	Moves bool
 	// Avoid, if not nil, names base records that must not be corrected, such as those that
 	// another voyage has deleted or moved away.
-	Avoid func(serial int64) bool
+	Avoid func(serial int64) bool `json:"-"`
 }
 
 // Corrections is the usual percentage of a boat's edits that are corrections.

@@ -121,7 +121,7 @@ func (w *World) haul(c *cruise, first int64) haul {
 	h := haul{
 		cruise: c,
 		first:  first,
-		starts: uint32(r.next()&r.next()&r.next()) | 1,
+		starts: r.sparse() | 1,
 		date:   date{c.start + step*c.pace + r.below(3600), c.date},
 		place: place{
 			lon: wrapLon(int64(c.lon) + step*int64(c.dLon) + zigzag*int64(c.dLat) + r.bell(9000)),

@@ -1,0 +1,161 @@
+//go:build linux
+
+// Command portcall is the port-call benchmark: real peers, each in its own network
+// namespace, over emulated packet links, with every answer checked. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+
+	"tidewater/tools/internal/fleet"
+	"tidewater/tools/internal/netem"
+	"tidewater/tools/internal/oracle"
+	"tidewater/tools/internal/survey"
+)
+
+func main() {
+	log.SetFlags(log.Ltime)
+	fleet.Main("portcall", run)
+}
+
+// A bench is one run of the benchmark.
+type bench struct {
+	*options
+	world   *survey.World
+	ledger  *oracle.Ledger
+	network netem.Network
+	shore   group
+	history history
+	killed  *fleet.Peer // the station that is down on purpose
+	scratch string      // holds the boats, their answers and a built binary; never kept
+	report  report
+}
+
+func run(ctx context.Context) (err error) {
+	o, err := parseOptions()
+	if err != nil {
+		return err
+	}
+	if _, err := exec.LookPath("zstd"); err != nil {
+		return fmt.Errorf("the link floor is defined by zstd -3, so install zstd: %w", err)
+	}
+	b := &bench{options: o, report: report{Options: o}}
+	if b.world, err = survey.New(o.Config); err != nil {
+		return err
+	}
+	b.ledger = oracle.NewLedger(b.world)
+	if b.scratch, err = makeScratch(o.dir); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(b.scratch)) }()
+	if o.binary, err = fleet.Locate(ctx, o.binary, b.scratch); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.shore.close(o.logs, o.dir != "")) }()
+	if err := b.openShore(ctx); err != nil {
+		return errors.Join(err, b.shore.crashes())
+	}
+	for wave := 0; wave < o.Waves && err == nil; wave++ {
+		err = b.runWave(ctx, wave)
+	}
+	if err != nil {
+		err = errors.Join(err, b.shore.crashes())
+	}
+	if ctx.Err() != nil || len(b.report.Calls) == 0 {
+		return err
+	}
+	return errors.Join(err, b.report.write(o.json))
+}
+
+// makeScratch makes a folder on the same disk as the fleet's.
+func makeScratch(fleetDir string) (string, error) {
+	if fleetDir != "" {
+		if err := os.MkdirAll(fleetDir, 0o755); err != nil {
+			return "", err
+		}
+	}
+	dir, err := os.MkdirTemp(fleetDir, "portcall")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(dir)
+}
+
+// A group is peers and the machine of each.
+type group struct {
+	fleet.Fleet
+	machines []*netem.Machine
+}
+
+const peerPort = 7400
+
+// add gives a new peer a machine. Its address depends on its role and number alone, so the
+// stations of a reused folder are where their roster says.
+func (b *bench) add(g *group, dir, role string, number int, link netem.Link) error {
+	addr := [4]byte{10, 1, byte(number / 250), byte(number%250 + 1)}
+	if role == fleet.Boat {
+		addr[1] = 2
+	}
+	m, err := b.network.AddMachine(netip.AddrFrom4(addr), link)
+	if err != nil {
+		return err
+	}
+	p := &fleet.Peer{
+		Binary: b.binary, Dir: filepath.Join(dir, role+"-"+strconv.Itoa(number)), Role: role, Manual: role == fleet.Boat,
+		Listen: netip.AddrPortFrom(m.Addr, peerPort).String(), Timeout: b.timeout, Within: m.Do,
+	}
+	if b.Procs > 0 {
+		p.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Procs)}
+	}
+	g.Fleet, g.machines = append(g.Fleet, p), append(g.machines, m)
+	return nil
+}
+
+// crashes describes the peers that were started and no longer run.
+func (g *group) crashes() error {
+	var errs []error
+	for _, p := range g.Fleet {
+		if p.PID != 0 && !p.Running() {
+			errs = append(errs, fmt.Errorf("%s is not running; its log ends:\n%s", p.Name(), p.LastWords()))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// close ends the processes and the machines, and deletes the folders unless they are kept.
+func (g *group) close(logs string, keep bool) error {
+	end := g.Kill
+	if keep {
+		end = g.Stop
+	}
+	errs := []error{end()}
+	for i, p := range g.Fleet {
+		errs = append(errs, g.machines[i].Close())
+		if logs != "" && p.PID != 0 {
+			errs = append(errs, copyInto(logs, p.LogPath()))
+		}
+		if !keep {
+			errs = append(errs, os.RemoveAll(p.Dir))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func copyInto(dir, file string) error {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, filepath.Base(file)), text, 0o644)
+}

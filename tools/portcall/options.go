@@ -1,0 +1,166 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/tools/internal/survey"
+)
+
+// A layout is what a loaded fleet folder was made with. Reuse needs the same.
+type layout struct {
+	survey.Config
+	Stations     int `json:"stations"`
+	SegmentBits  int `json:"segment_bits"`
+	Earlier      int `json:"earlier_commits"`
+	EarlierEdits int `json:"earlier_edits"`
+}
+
+// options are the flags. Those that shape the figures go into the report.
+type options struct {
+	layout
+
+	Boats       int    `json:"boats"`
+	Waves       int    `json:"waves"`
+	Edits       int    `json:"edits"`
+	Corrections int    `json:"corrections"`
+	Results     int64  `json:"results"`
+	Shape       string `json:"shape"`
+	OneRecord   bool   `json:"one_record"`
+	KeepOn      bool   `json:"keep_on"`
+	Restart     bool   `json:"restart"`
+	Contested   bool   `json:"contested"`
+	Moves       bool   `json:"moves"`
+	Small       int    `json:"small"`
+
+	Down       float64  `json:"down_mbit"`
+	Up         float64  `json:"up_mbit"`
+	Loss       float64  `json:"loss_percent"`
+	RTT        interval `json:"rtt"`
+	StationRTT interval `json:"station_rtt"`
+	Procs      int      `json:"procs"`
+
+	Outage   time.Duration `json:"outage_ns"`
+	OutageAt time.Duration `json:"outage_at_ns"`
+	Kill     string        `json:"kill"`
+	KillAt   time.Duration `json:"kill_at_ns"`
+	Silent   bool          `json:"silent"`
+
+	binary, dir, json, logs string
+	timeout                 time.Duration
+}
+
+const (
+	smallEdits   = 1000
+	smallResults = 2000
+	smallRTT     = 150 * time.Millisecond
+
+	allShapes = "all"
+)
+
+func parseOptions() (*options, error) {
+	o := &options{
+		RTT:        interval{50 * time.Millisecond, 300 * time.Millisecond},
+		StationRTT: interval{50 * time.Millisecond, 300 * time.Millisecond},
+	}
+	flag.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
+	flag.StringVar(&o.dir, "dir", "", "keep the loaded fleet in this `folder`, and reuse it if it is there (default: a temporary one)")
+	flag.StringVar(&o.json, "json", "", "also write the report to this `file`; - prints it instead of the table")
+	flag.StringVar(&o.logs, "logs", "", "copy the peers' logs into this `folder`")
+	flag.DurationVar(&o.timeout, "timeout", 5*time.Minute, "every command's --timeout, and the longest wait for replication")
+
+	o.AddFlags(flag.CommandLine, 2_000_000)
+	flag.IntVar(&o.Stations, "stations", 5, "number of stations")
+	flag.IntVar(&o.SegmentBits, "segment-bits", 0, "passed to init")
+	flag.IntVar(&o.Earlier, "earlier", 3000, "commits made after the load and before the first wave")
+	flag.IntVar(&o.EarlierEdits, "earlier-edits", 10, "edits in each of those")
+	flag.IntVar(&o.Procs, "procs", 0, "GOMAXPROCS of every peer (default: unset)")
+
+	flag.IntVar(&o.Boats, "boats", 4, "boats that call at once")
+	flag.IntVar(&o.Waves, "waves", 1, "bursts of calls, one after the other, each by new boats")
+	flag.IntVar(&o.Edits, "edits", 200_000, "edits that each boat hands in")
+	flag.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
+	flag.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
+	flag.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
+	flag.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
+	flag.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
+	flag.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
+	flag.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
+	flag.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
+	flag.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
+
+	flag.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
+	flag.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
+	flag.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
+	flag.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
+	flag.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
+
+	flag.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
+	flag.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
+	flag.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
+	flag.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
+	flag.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
+	flag.Parse()
+	if o.Corrections < 0 {
+		o.Corrections = o.Profile.Corrections()
+	}
+	return o, o.validate()
+}
+
+func (o *options) validate() error {
+	switch {
+	case flag.NArg() > 0:
+		return fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
+		return errors.New("stations, boats, waves, records, edits, results and link rates must be above 0")
+	case o.Small < 0 || o.Earlier < 0:
+		return errors.New("--small and --earlier must not be negative")
+	case o.Shape != allShapes && !slices.Contains(survey.Shapes(), survey.Shape(o.Shape)):
+		return fmt.Errorf("unknown --shape %q: use one of %v, or %s", o.Shape, survey.Shapes(), allShapes)
+	case o.Kill != "" && o.Kill != "station" && o.Kill != "coordinator":
+		return fmt.Errorf("--kill takes station or coordinator, not %q", o.Kill)
+	case o.Kill != "" && o.Stations < 3:
+		return errors.New("--kill needs at least 3 stations")
+	case o.Contested && o.OneRecord:
+		return errors.New("--contested and --one-record don't go together: the model could not tell how much of a boat's work a root holds")
+	}
+	return nil
+}
+
+// An interval is a flag such as 150ms or 50ms-300ms.
+type interval struct{ lo, hi time.Duration }
+
+func (v *interval) Set(text string) (err error) {
+	lo, hi, isRange := strings.Cut(text, "-")
+	if !isRange {
+		hi = lo
+	}
+	if v.lo, err = time.ParseDuration(lo); err != nil {
+		return err
+	}
+	v.hi, err = time.ParseDuration(hi)
+	return err
+}
+
+func (v interval) String() string {
+	if v.lo == v.hi {
+		return v.lo.String()
+	}
+	return v.lo.String() + "-" + v.hi.String()
+}
+
+func (v interval) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
+
+// spread returns the ith of n values from one end to the other; a single one is the middle.
+func (v interval) spread(i, n int) time.Duration {
+	if n == 1 {
+		return (v.lo + v.hi) / 2
+	}
+	return v.lo + (v.hi-v.lo)*time.Duration(i)/time.Duration(n-1)
+}

@@ -1,0 +1,175 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/tools/internal/fleet"
+	"tidewater/tools/internal/netem"
+	"tidewater/tools/internal/oracle"
+	"tidewater/tools/internal/survey"
+)
+
+// runWave takes new boats through one burst of calls, and adds their figures to the report.
+func (b *bench) runWave(ctx context.Context, number int) (err error) {
+	log.Printf("wave %d: planning %d large and %d small calls", number+1, b.Boats, b.Small)
+	wave, err := b.begin(slices.Concat(
+		slices.Repeat([]survey.Plan{{Edits: b.Edits, Corrections: b.Corrections, Contested: b.Contested, Moves: b.Moves}}, b.Boats),
+		slices.Repeat([]survey.Plan{{Edits: smallEdits, Corrections: b.Corrections}}, b.Small)))
+	if err != nil {
+		return err
+	}
+	var afloat group
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, afloat.crashes())
+		}
+		err = errors.Join(err, afloat.close(b.logs, false))
+	}()
+	boats, err := b.launch(&afloat, wave, number)
+	if err != nil {
+		return err
+	}
+	if err := b.prepare(ctx, afloat.Fleet, boats); err != nil {
+		return err
+	}
+
+	log.Printf("wave %d: links up", number+1)
+	meter := startMeter(&b.shore)
+	result, err := b.burst(ctx, boats, meter)
+	if err != nil {
+		return err
+	}
+	log.Printf("wave %d: the last call ended after %.1f s; checking", number+1, result.Seconds)
+	if err := b.restoreShore(ctx); err != nil {
+		return err
+	}
+	// The stations' work is counted to its end, before the checks add queries of their own.
+	_, unsettled := b.shore.AwaitReplicated(ctx, b.timeout)
+	result.QuietSeconds, result.Stations = time.Since(meter.start).Seconds(), meter.read()
+	b.report.Waves = append(b.report.Waves, result)
+	if err := errors.Join(b.checkAll(ctx, wave, afloat.Fleet, boats), unsettled); err != nil {
+		return err
+	}
+	return b.end(ctx, wave)
+}
+
+// launch gives each script a boat, with its link and its query.
+func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, error) {
+	boats := make([]*boat, len(wave.Scripts))
+	for i, script := range wave.Scripts {
+		c := &call{Wave: number + 1, Small: i >= b.Boats, Edits: len(script.Edits), Shape: survey.Shape(b.Shape)}
+		serial := number*len(boats) + i
+		if b.Shape == allShapes {
+			c.Shape = survey.Shapes()[(number*b.Boats+i)%len(survey.Shapes())]
+		}
+		link := netem.Link{RTT: b.RTT.spread(i, b.Boats), Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
+		results := b.Results
+		if c.Small {
+			link.RTT, results = smallRTT, smallResults
+		}
+		query, err := b.world.Query(c.Shape, uint64(serial), results)
+		if err != nil {
+			return nil, err
+		}
+		if err := b.add(afloat, b.scratch, fleet.Boat, serial, link); err != nil {
+			return nil, err
+		}
+		c.Boat, c.RTTSeconds, c.Filter = afloat.Fleet[i].Name(), link.RTT.Seconds(), query.Args()
+		boats[i] = &boat{Peer: afloat.Fleet[i], call: c, machine: afloat.machines[i], index: i, script: script, query: query}
+	}
+	return boats, nil
+}
+
+// prepare does all that comes before the clock.
+func (b *bench) prepare(ctx context.Context, afloat fleet.Fleet, boats []*boat) error {
+	log.Print("boats join and keep their areas")
+	err := afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error { return b.putToSea(ctx, boats[i]) })
+	if err != nil {
+		return err
+	}
+	log.Print("boats commit offline")
+	if !b.Contested {
+		return afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error { return b.work(ctx, boats[i]) })
+	}
+	for _, t := range boats { // in turn, so that the model knows whose values are the latest
+		if err := b.work(ctx, t); err != nil {
+			return err
+		}
+		time.Sleep(2 * time.Millisecond) // commit times are in milliseconds
+	}
+	return nil
+}
+
+// burst starts the large calls at once, and the small ones at even steps through the time
+// in which the large ones are likely to upload and settle. A call that fails is noted in its
+// figures; the others go on.
+func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result waveReport, err error) {
+	const settling = 5 * time.Second
+	var u int64
+	for _, t := range boats[:b.Boats] {
+		u += t.U
+	}
+	upload := transferTime(u/int64(b.Boats), b.Up)
+
+	machine := readMachine()
+	var calls, killer sync.WaitGroup
+	for i, t := range boats {
+		calls.Go(func() {
+			if t.Small {
+				sleep(ctx, (upload+settling)*time.Duration(i-b.Boats+1)/time.Duration(b.Small))
+			}
+			t.fail(b.makeCall(ctx, t))
+		})
+	}
+	during, over := context.WithCancel(ctx)
+	if b.Kill != "" {
+		killer.Go(func() { result.Killed, err = b.killAtPeak(during, upload, meter) })
+	}
+	calls.Wait()
+	seconds, now := time.Since(meter.start).Seconds(), readMachine()
+	over()
+	killer.Wait()
+	result.Seconds = seconds
+	result.MachineBusy = (now.busy - machine.busy) / max(now.total-machine.total, 0.01)
+	result.EmulatorCPU = now.own - machine.own
+	return result, errors.Join(err, context.Cause(ctx))
+}
+
+// sleep reports whether the whole time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (b *bench) checkAll(ctx context.Context, wave *oracle.Wave, afloat fleet.Fleet, boats []*boat) error {
+	errs := make([]error, len(boats))
+	err := afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error {
+		t := boats[i]
+		if t.Error == "" {
+			t.fail(b.check(ctx, wave, t, boats))
+		}
+		if t.Error != "" {
+			errs[i] = fmt.Errorf("%s: %s", t.Name(), t.Error)
+		}
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	for _, t := range boats {
+		b.report.Calls = append(b.report.Calls, t.call)
+	}
+	return errors.Join(errs...)
+}
