@@ -65,6 +65,30 @@ func TestChangesDependOnlyOnTheLastState(t *testing.T) {
 	})
 }
 
+// The examples in docs/format.md. If these change, so does every root.
+func TestGoldenKeys(t *testing.T) {
+	for _, c := range []struct {
+		state record.State
+		want  map[Range]string
+	}{
+		{typicalRecord(t), map[Range]string{
+			Species: "734761647573206d6f7268756100008e0b4200e99a3aa761",
+			Cell:    "6323830b420a459a3aa761",
+			Time:    "740b429a2383a43aa761",
+		}},
+		{stateOf(t, named("A")), map[Range]string{Species: "73410003ffffff0fffffffff61"}},
+		{stateOf(t, at("-180", "-90")), map[Range]string{Cell: "630000ffff0000ffffff61"}},
+		{stateOf(t, on("0001")), map[Range]string{Time: "74000001ffffff000061"}},
+	} {
+		keys := keysOf(t, "a", c.state)
+		for _, r := range []Range{Species, Cell, Time} {
+			if got := fmt.Sprintf("%x", keys[r]); got != c.want[r] {
+				t.Errorf("the %v key is %s, want %s", r, got, c.want[r])
+			}
+		}
+	}
+}
+
 func TestIDOfMalformedKeys(t *testing.T) {
 	for _, key := range []string{"", "d", "?a", "sGadus", "sGadus\x00ab", "cabc"} {
 		if id := ID([]byte(key)); id != nil {

@@ -73,19 +73,26 @@ type layout struct {
 	parts  []part
 }
 
-// cellPart is the grid cell whose side is 2^size microdegrees.
-func cellPart(size int) part {
-	return part{where, 2 * (size - gridUnit), 2 * (gridSpan - size)}
+// cellPart picks a cell of 2^inner microdegrees a side within one of 2^outer.
+func cellPart(outer, inner int) part {
+	return part{where, 2 * (inner - gridUnit), 2 * (outer - inner)}
 }
 
-// journal/index-layout.md has the measurements behind these. They are constant.
+// Place and time take turns in a key, coarse before fine. A coarse place first
+// keeps an area together; a season next puts a boat's new records in a fresh run
+// of leaves and lets a query skip other years; and a fine place after that keeps
+// the edges of a box tight. journal/index-layout.md has the measurements.
+//
+// These are constant: changing any of them changes every root.
 var (
-	dayPart  = part{when, tickBits, dayBits}
-	tickPart = part{when, 0, tickBits}
+	seasonPart      = part{when, tickBits + 8, dayBits - 8} // 256 days
+	dayInSeasonPart = part{when, tickBits, 8}
+	dayPart         = part{when, tickBits, dayBits}
+	tickPart        = part{when, 0, tickBits}
 
-	speciesLayout   = layout{Species, true, []part{cellPart(22), dayPart, tickPart}}
-	cellLayout      = layout{Cell, false, []part{cellPart(17), dayPart, tickPart}}
-	timeLayout      = layout{Time, false, []part{dayPart, cellPart(17), tickPart}}
+	speciesLayout   = layout{Species, true, []part{cellPart(gridSpan, 24), seasonPart, cellPart(24, 18), dayInSeasonPart, tickPart}}
+	cellLayout      = layout{Cell, false, []part{cellPart(gridSpan, 21), seasonPart, cellPart(21, 15), dayInSeasonPart, tickPart}}
+	timeLayout      = layout{Time, false, []part{dayPart, cellPart(gridSpan, 17), tickPart}}
 	documentsLayout = layout{prefix: Documents}
 	conflictsLayout = layout{prefix: Conflicts}
 )

@@ -143,7 +143,8 @@ func TestSelectorsSkipOnEveryPart(t *testing.T) {
 	}{
 		{"", "m", []string{name, place, date}},
 		{"s", "m", []string{named("c"), place, date}},
-		{"ct", "m", []string{name, at("11.3", "10.5"), date}},
+		{"c", "m", []string{name, at("11.04", "10.5"), date}},
+		{"sct", "m", []string{name, at("11.2", "10.5"), date}},
 		{"sct", "m", []string{name, at("20", "10.5"), date}},
 		{"st", "m", []string{name, date}},
 		{"sc", "m", []string{name, place}},
