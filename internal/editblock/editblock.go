@@ -1,12 +1,9 @@
-// Package editblock compresses runs of edits for the wire and for storage.
-// Blocks are not canonical: commit hashes cover the edits, not their blocks.
 package editblock
 
 import (
+	"bytes"
 	"fmt"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
+	"slices"
 
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
@@ -15,46 +12,83 @@ import (
 // MaxRaw is the most that the canonical bytes of one block's edits may add up to.
 const MaxRaw = 8 << 20
 
-// The first byte of a block.
-const codecZstd = 1
-
-// The options are constants, so these can't fail.
-var (
-	zstdWriter = sync.OnceValue(func() *zstd.Encoder {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
-		return w
-	})
-	zstdReader = sync.OnceValue(func() *zstd.Decoder {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxRaw))
-		return r
-	})
+// A block's first byte.
+const (
+	codecPlain = iota // canonical edits, one after another
+	codecZstd         // the same, as a zstd frame
+	codecTable        // columns
 )
 
-// Encode packs edits whose sizes add up to at most MaxRaw, keeping their order.
+// minTableRows is the fewest edits for which columns are worth trying.
+const minTableRows = 3
+
+// Encode packs edits whose sizes add up to at most MaxRaw, keeping their
+// order. The block is never larger than zstd makes their canonical bytes.
 func Encode(edits []record.Edit) []byte {
-	var rows []byte
-	for _, e := range edits {
-		rows = e.Append(rows)
+	rows := squeeze(appendRows(edits))
+	if len(edits) < minTableRows {
+		return rows
 	}
-	return zstdWriter().EncodeAll(rows, []byte{codecZstd})
+	block, ok := encodeTable(edits)
+	if !ok || len(block) >= len(rows) {
+		return rows
+	}
+	// A block may be the only copy of a commit, so prove that it reads back.
+	if back, err := Decode(block); err != nil || !slices.EqualFunc(edits, back, equal) {
+		return rows
+	}
+	return block
 }
 
-// Decode unpacks a block. Edits from other peers still need Edit.Validate.
+func equal(a, b record.Edit) bool {
+	return a.Op == b.Op && bytes.Equal(a.ID, b.ID) && bytes.Equal(a.Fields, b.Fields)
+}
+
+// Decode unpacks a block, in time and memory bounded by MaxRaw whatever its
+// bytes. The edits don't alias b. Blocks carry no checksum, and edits from
+// other peers still need Edit.Validate.
 func Decode(b []byte) ([]record.Edit, error) {
-	if len(b) == 0 || b[0] != codecZstd {
-		return nil, fmt.Errorf("decoding a block of edits: %w", wire.ErrMalformed)
+	decode := decodeRows
+	if len(b) > 0 && b[0] == codecTable {
+		decode = decodeTable
 	}
-	rows, err := zstdReader().DecodeAll(b[1:], nil)
+	edits, err := decode(b)
 	if err != nil {
 		return nil, fmt.Errorf("decoding a block of edits: %w", err)
 	}
-	var edits []record.Edit
-	r := wire.NewReader(rows)
-	for r.Len() > 0 {
-		edits = append(edits, record.ReadEdit(&r))
+	return edits, nil
+}
+
+func appendRows(edits []record.Edit) []byte {
+	size := 0
+	for _, e := range edits {
+		size += e.Size()
+	}
+	rows := make([]byte, 0, size)
+	for _, e := range edits {
+		rows = e.Append(rows)
+	}
+	return rows
+}
+
+func decodeRows(b []byte) ([]record.Edit, error) {
+	rows, err := unsqueeze(b)
+	if err != nil {
+		return nil, err
+	}
+	count, r := 0, wire.NewReader(rows)
+	for ; r.Len() > 0; count++ {
+		if len(record.ReadEdit(&r).ID) == 0 {
+			r.Fail()
+		}
 	}
 	if err := r.Close(); err != nil {
-		return nil, fmt.Errorf("decoding a block of edits: %w", err)
+		return nil, err
+	}
+	edits := make([]record.Edit, count)
+	r = wire.NewReader(rows)
+	for i := range edits {
+		edits[i] = record.ReadEdit(&r)
 	}
 	return edits, nil
 }

@@ -1,0 +1,155 @@
+package editblock
+
+import (
+	"slices"
+
+	"tidewater/internal/record"
+)
+
+// A column is one field's values, in the rows that have it. A field that is
+// sometimes a string and sometimes not is two columns.
+type column struct {
+	name   record.Name // nil for the rows' keys
+	quoted bool
+	rows   []int32 // ascending
+	cells  []entry // for each of rows
+	values dictionary
+	plan
+}
+
+// A plan says how a column is coded. Columns that it names are coded earlier.
+type plan struct {
+	constant bool    // there is one value, so cells cost nothing
+	parent   *column // whose value in the same row suggests this one's
+	cyclic   bool    // instead, the last value suggests the next
+	runs     bool    // see chooser
+	counted  bool
+	source   *column // whose value in the same row new values borrow from
+	byWord   bool    // see templates
+	style    style
+}
+
+// A cursor reads a column's cells in ascending rows. Its column may be nil.
+type cursor struct {
+	*column
+	at int
+}
+
+func (k *cursor) cell(row int32) entry {
+	if k.column == nil {
+		return none
+	}
+	if k.at < len(k.rows) && k.rows[k.at] < row {
+		if k.at++; k.at < len(k.rows) && k.rows[k.at] < row {
+			k.seek(row)
+		}
+	}
+	if k.at == len(k.rows) || k.rows[k.at] != row {
+		return none
+	}
+	k.at++
+	return k.cells[k.at-1]
+}
+
+// seek gallops, so that a rare column doesn't pay for every row of a common one.
+func (k *cursor) seek(row int32) {
+	reach := 2
+	for k.at+reach < len(k.rows) && k.rows[k.at+reach] < row {
+		reach *= 2
+	}
+	skip, _ := slices.BinarySearch(k.rows[k.at:min(k.at+reach, len(k.rows))], row)
+	k.at += skip
+}
+
+// source returns as much of the row's value as can be borrowed from.
+func (k *cursor) source(row int32) []byte {
+	e := k.cell(row)
+	if e == none {
+		return nil
+	}
+	value := k.values.value(e)
+	return value[:min(len(value), maxSource)]
+}
+
+// A columnCoder holds the models for one pass over a column.
+type columnCoder struct {
+	plan
+	choice           chooser
+	speller          speller
+	parents, sources cursor
+}
+
+func newColumnCoder(p plan) *columnCoder {
+	return &columnCoder{
+		plan:    p,
+		choice:  chooser{runs: p.runs, counted: p.counted},
+		speller: speller{templates: newTemplates(p.byWord)},
+		parents: cursor{column: p.parent},
+		sources: cursor{column: p.source},
+	}
+}
+
+func (m *columnCoder) choose(c *coder, row int32, lane uint8, want entry) (e entry, isNew bool) {
+	if m.constant && m.choice.size > 0 {
+		return 1, false
+	}
+	key := m.parents.cell(row)
+	if m.cyclic {
+		key = m.choice.lanes[lane].last
+	}
+	return m.choice.code(c, lane, key, want)
+}
+
+// encode writes the column's first n cells by plan p. The decoder's entries
+// are the encoder's only if p is counted, so a parent must be.
+func (col *column) encode(c *coder, p plan, laneOf []uint8, n int) {
+	m, t := newColumnCoder(p), tokenizer{style: p.style}
+	coded := make([]entry, 1+col.values.len())
+	for i, row := range col.rows[:n] {
+		cell := col.cells[i]
+		e, isNew := m.choose(c, row, laneOf[row], coded[cell])
+		if coded[cell] = e; isNew {
+			source := m.sources.source(row)
+			m.speller.code(c, nil, laneOf[row], source, t.spell(col.values.value(cell), source))
+		}
+	}
+}
+
+// decode reads the cells of a column whose rows and plan are known.
+func (col *column) decode(c *coder, laneOf []uint8) {
+	m, values := newColumnCoder(col.plan), &col.values
+	col.cells = make([]entry, len(col.rows))
+	for i, row := range col.rows {
+		e, isNew := m.choose(c, row, laneOf[row], none)
+		if isNew {
+			values.data = m.speller.code(c, values.data, laneOf[row], m.sources.source(row), spelling{})
+			values.seal()
+		}
+		if col.cells[i] = e; !c.spend(len(values.value(e))) {
+			return
+		}
+	}
+}
+
+// code codes what the decoder must know of a plan.
+func (p *plan) code(c *coder, o *planOdds, earlier []*column) {
+	if p.constant = c.flag(&o.constant, p.constant); p.constant {
+		return
+	}
+	p.parent = codeColumn(c, &o.parent, p.parent, earlier)
+	p.source = codeColumn(c, &o.source, p.source, earlier)
+	p.cyclic = c.flag(&o.cyclic, p.cyclic)
+	p.runs = c.flag(&o.runs, p.runs)
+	p.counted = c.flag(&o.counted, p.counted)
+	p.byWord = c.flag(&o.byWord, p.byWord)
+}
+
+type planOdds struct{ constant, parent, source, cyclic, runs, counted, byWord odds }
+
+// codeColumn codes nil, or one of some columns.
+func codeColumn(c *coder, some *odds, col *column, among []*column) *column {
+	if len(among) == 0 || !c.flag(some, col != nil) {
+		return nil
+	}
+	return among[c.uniform(uint64(len(among)), uint64(slices.Index(among, col)))]
+}
