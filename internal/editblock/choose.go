@@ -2,53 +2,6 @@ package editblock
 
 import "math/bits"
 
-// An entry numbers a value in a dictionary, from 1 in order of first appearance.
-type entry = int32
-
-// none is no entry: a new value, an absent cell or no prediction.
-const none entry = 0
-
-// A dictionary lists values.
-type dictionary struct {
-	data  []byte
-	ends  []uint32         // entry e is data[ends[e-1]:ends[e]]
-	index map[string]entry // only when encoding
-}
-
-func (d *dictionary) len() int { return max(len(d.ends)-1, 0) }
-
-func (d *dictionary) value(e entry) []byte { return d.data[d.ends[e-1]:d.ends[e]] }
-
-// seal makes an entry of what has been appended to d.data since the last one.
-func (d *dictionary) seal() entry {
-	if d.ends == nil {
-		d.ends = make([]uint32, 1, 8)
-	}
-	d.ends = append(d.ends, uint32(len(d.data)))
-	return entry(d.len())
-}
-
-func (d *dictionary) add(b []byte) entry {
-	d.data = append(d.data, b...)
-	return d.seal()
-}
-
-// intern returns the entry for b, adding one if need be. It tries likely first.
-func (d *dictionary) intern(b []byte, likely entry) entry {
-	if likely != none && string(d.value(likely)) == string(b) {
-		return likely
-	}
-	e := d.index[string(b)]
-	if e == none {
-		if d.index == nil {
-			d.index = map[string]entry{}
-		}
-		e = d.add(b)
-		d.index[string(b)] = e
-	}
-	return e
-}
-
 // lanes keep apart what is recent among puts and among other edits: a file may
 // interleave a day's new records with corrections from anywhere.
 const lanes = 2

@@ -143,7 +143,7 @@ func (c *coder) tree(o []odds, n int, v uint64) uint64 {
 	return node - 1<<n
 }
 
-// maxUniform keeps the rounding loss of one step below a thousandth of a bit on average.
+// maxUniformBits leaves the narrowest interval eight bits to round in.
 const maxUniformBits = 24
 
 // uniform codes one of n equally likely values, n being at most 2^maxUniformBits.

@@ -100,11 +100,10 @@ func (m *columnCoder) choose(c *coder, row int32, lane uint8, want entry) (e ent
 	return m.choice.code(c, lane, key, want)
 }
 
-// encode writes the column's first n cells by plan p. The decoder's entries
-// are the encoder's only if p is counted, so a parent must be.
+// encode writes the column's first n cells by plan p.
 func (col *column) encode(c *coder, p plan, laneOf []uint8, n int) {
 	m, t := newColumnCoder(p), tokenizer{style: p.style}
-	coded := make([]entry, 1+col.values.len())
+	coded := make([]entry, 1+min(n, col.values.len())) // the decoder's latest entry for each of ours
 	for i, row := range col.rows[:n] {
 		cell := col.cells[i]
 		e, isNew := m.choose(c, row, laneOf[row], coded[cell])
@@ -119,9 +118,13 @@ func (col *column) encode(c *coder, p plan, laneOf []uint8, n int) {
 func (col *column) decode(c *coder, laneOf []uint8) {
 	m, values := newColumnCoder(col.plan), &col.values
 	col.cells = make([]entry, len(col.rows))
+	if p := col.parent; p != nil && !p.counted && !p.constant {
+		p.dropDuplicates()
+	}
 	for i, row := range col.rows {
 		e, isNew := m.choose(c, row, laneOf[row], none)
 		if isNew {
+			values.reserve()
 			values.data = m.speller.code(c, values.data, laneOf[row], m.sources.source(row), spelling{})
 			values.seal()
 		}
@@ -129,6 +132,16 @@ func (col *column) decode(c *coder, laneOf []uint8) {
 			return
 		}
 	}
+}
+
+// dropDuplicates gives a decoded column one entry for each value, as the
+// encoder's has and a counted one has anyway. A parent needs that.
+func (col *column) dropDuplicates() {
+	var distinct dictionary
+	for i, e := range col.cells {
+		col.cells[i] = distinct.intern(col.values.value(e), lastOf(col.cells[:i]))
+	}
+	col.values, col.counted = distinct, true
 }
 
 // code codes what the decoder must know of a plan.

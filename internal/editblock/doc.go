@@ -4,7 +4,7 @@
 //
 // A block is usually a table with one column for each field, coded in layers:
 //
-//	table.go    which fields each row has, then the columns one after another
+//	table.go    which fields each row has (shape.go), then the columns one after another
 //	column.go   for each cell, either a value that the column has had, or a new one
 //	choose.go   which earlier value: the one that another column implies, a recent one, any
 //	spell.go    a new value: a template, and the numbers and random digits that fill it

@@ -14,6 +14,7 @@ import (
 
 var (
 	editFiles  = flag.String("edits", "", "glob of NDJSON edit files for BenchmarkFiles")
+	keepFiles  = flag.String("keep", "", "folder to write the logbooks to, for other compressors")
 	blockBytes = flag.Int("block-bytes", 4<<20, "canonical bytes in a block")
 	blockEdits = flag.Int("block-edits", maxRows, "most edits in a block")
 	idOrder    = flag.Bool("id-order", false, "sort the edits by id first")
@@ -21,7 +22,19 @@ var (
 )
 
 // BenchmarkFiles gives the figures of journal/edit-blocks.md, for any edit files.
+// Without -edits, it runs on the logbooks.
 func BenchmarkFiles(b *testing.B) {
+	if *editFiles == "" {
+		for _, book := range logbooks {
+			text := book.write(1, 50_000)
+			if *keepFiles != "" {
+				if err := os.WriteFile(filepath.Join(*keepFiles, book.name+".ndjson"), text, 0o644); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.Run(book.name, func(b *testing.B) { measure(b, parse(b, text)) })
+		}
+	}
 	names, _ := filepath.Glob(*editFiles)
 	for _, name := range names {
 		text, err := os.ReadFile(name)

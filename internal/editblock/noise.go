@@ -25,9 +25,10 @@ const (
 // alphabets is part of the format. Index 0 is not used.
 var alphabets = makeAlphabets(
 	digitChars+"abcdef", digitChars+"ABCDEF", "89ab", "89AB",
-	"ACGT",
+	"ACGT", lowerChars, upperChars,
+	upperChars+"234567", lowerChars+"234567",
 	digitChars+"ABCDEFGHJKMNPQRSTVWXYZ", // Crockford's base 32, as in ULIDs
-	digitChars+lowerChars, digitChars+upperChars, digitChars+upperChars+lowerChars,
+	digitChars+lowerChars, digitChars+upperChars, upperChars+lowerChars, digitChars+upperChars+lowerChars,
 	digitChars+upperChars+lowerChars+"-_", digitChars+upperChars+lowerChars+"+/",
 )
 

@@ -21,7 +21,6 @@ func (t *table) choosePlans() []*column {
 	order := slices.Clone(t.fields)
 	slices.SortStableFunc(order, func(a, b *column) int { return b.values.len() - a.values.len() })
 	order = append(order, t.keys)
-	parents := map[*column]bool{}
 	var varied []*column
 	for _, col := range order {
 		if col.constant = col.values.len() == 1; col.constant {
@@ -29,13 +28,9 @@ func (t *table) choosePlans() []*column {
 		}
 		t.chooseRepeats(col, varied)
 		t.chooseSpelling(col, varied)
-		if parents[col.parent] = true; len(varied) < maxCandidates {
+		t.chooseRespelling(col)
+		if len(varied) < maxCandidates {
 			varied = append(varied, col)
-		}
-	}
-	for _, col := range order {
-		if !col.constant && !parents[col] {
-			t.chooseCounted(col)
 		}
 	}
 	return order
@@ -43,7 +38,7 @@ func (t *table) choosePlans() []*column {
 
 // chooseRepeats decides how the column's repeated values are predicted.
 func (t *table) chooseRepeats(col *column, earlier []*column) {
-	if col.counted = true; col.values.len() == len(col.cells) {
+	if col.counted = col.values.len() < len(col.cells); !col.counted {
 		return
 	}
 	s := newSurvey(col, t.laneOf)
@@ -58,7 +53,9 @@ func (t *table) chooseRepeats(col *column, earlier []*column) {
 	try(nil, false)
 	try(nil, true)
 	for _, parent := range earlier {
-		try(parent, false)
+		if parent.values.len() < len(parent.cells) {
+			try(parent, false)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package editblock
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -14,6 +13,7 @@ import (
 const (
 	maxRows      = 1 << 19
 	maxColumns   = 512
+	maxNameSize  = 1024
 	maxShapeBits = 1 << 24 // shapes times columns
 )
 
@@ -89,7 +89,7 @@ func (b *builder) addShape(e record.Edit) bool {
 		if !found {
 			b.fields = slices.Insert(b.fields, at, col)
 		}
-		if len(b.fields) > maxColumns || len(s.fields) > 0 && s.fields[len(s.fields)-1].name.Compare(it.Name) >= 0 {
+		if len(b.fields) > maxColumns || len(it.Name) > maxNameSize || len(s.fields) > 0 && s.fields[len(s.fields)-1].name.Compare(it.Name) >= 0 {
 			return false
 		}
 		s.fields = append(s.fields, b.fields[at])
@@ -108,20 +108,24 @@ func buildTable(edits []record.Edit) (_ *table, ok bool) {
 	return &b.table, true
 }
 
-// encodeTable writes codecTable, the number of rows, the squeezed heap and the
-// coder's stream. It fails if the edits are beyond a table's limits.
+// encodeTable fails if the edits are beyond a table's limits.
 func encodeTable(edits []record.Edit) (block []byte, ok bool) {
 	t, ok := buildTable(edits)
 	if !ok {
 		return nil, false
 	}
+	return t.encode(t.choosePlans()), true
+}
+
+// encode writes codecTable, the number of rows, the squeezed heap and the
+// coder's stream, given all columns in an order that suits their plans.
+func (t *table) encode(order []*column) []byte {
 	c := newEncoder()
-	order := t.choosePlans()
 	t.codeNames(c)
 	t.codeShapes(c)
 	t.codeColumns(c, order)
-	block = binary.AppendUvarint([]byte{codecTable}, uint64(len(edits)))
-	return append(wire.AppendBytes(block, squeeze(c.heap)), c.finish()...), true
+	block := binary.AppendUvarint([]byte{codecTable}, uint64(len(t.shapeOf)))
+	return append(wire.AppendBytes(block, squeeze(c.heap)), c.finish()...)
 }
 
 func decodeTable(block []byte) ([]record.Edit, error) {
@@ -148,11 +152,11 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 }
 
 // codeNames codes which columns there are. A name is its distance from the
-// code before; a spelled one then goes byte by byte, as it may hold zeros.
+// code before, and then its spelling if it has one.
 func (t *table) codeNames(c *coder) {
 	var steps integers
 	var quoted odds
-	var letters [256]odds
+	var spellings spellingModel
 	count := c.uniform(maxColumns+1, uint64(len(t.fields)))
 	for i, code := 0, byte(0); i < int(count) && !c.failed; i++ {
 		if c.decoding {
@@ -160,22 +164,33 @@ func (t *table) codeNames(c *coder) {
 		}
 		col := t.fields[i]
 		code += byte(steps.code(c, int64(col.name[0]-code)))
-		col.quoted = c.flag(&quoted, col.quoted)
 		name := record.Name{code}
 		if !isName(name) {
-			size := uint64(steps.code(c, int64(len(col.name)-1)))
-			if c.decoding && !c.spend(int(min(size, MaxRaw+1))) {
-				return
-			}
-			given := append(bytes.Clone(col.name[1:]), make([]byte, int(size)+1-len(col.name))...)
-			for _, letter := range given {
-				name = append(name, byte(c.tree(letters[:], 8, uint64(letter))))
-			}
-			c.budget += int(size) // it is spent again with each row
+			name = append(name, spellings.code(c, col.name[1:])...)
 			c.failed = c.failed || !isName(name)
 		}
-		col.name = name
+		col.name, col.quoted = name, c.flag(&quoted, col.quoted)
 	}
+}
+
+// A spellingModel codes the rest of a name that is not a term. That may hold
+// zeros, so it can't go to the heap.
+type spellingModel struct {
+	sizes   integers
+	letters [256]odds
+}
+
+func (m *spellingModel) code(c *coder, given []byte) []byte {
+	size := uint64(m.sizes.code(c, int64(len(given))))
+	if size >= maxNameSize {
+		return nil
+	}
+	spelling := make([]byte, size)
+	copy(spelling, given)
+	for i, letter := range spelling {
+		spelling[i] = byte(c.tree(m.letters[:], 8, uint64(letter)))
+	}
+	return spelling
 }
 
 func isName(name record.Name) bool {

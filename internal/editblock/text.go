@@ -19,6 +19,7 @@ func (p *phrasebook) pick(c *coder, lane uint8, key entry, b []byte) (e entry, i
 type templates struct {
 	whole phrasebook
 	words *phrasebook // nil if new templates go to the heap whole
+	ends  [2][16]odds // that a template ends: after a gap or a word, by its pieces so far
 }
 
 func newTemplates(byWord bool) templates {
@@ -45,36 +46,49 @@ func (t *templates) code(c *coder, lane uint8, template []byte) []byte {
 	return known.value(e)
 }
 
-// codeWords codes a template as words, each guessed from the one before, and
-// then an empty one. Decoding appends them to the dictionary of templates.
+// codeWords codes a template as words and the gaps between them, each guessed
+// from the one before. A gap of one space goes without saying. Decoding appends
+// to the dictionary of templates.
 func (t *templates) codeWords(c *coder, template []byte) {
 	out := &t.whole.phrases.data
-	start, before := len(*out), none
-	for n := 0; !c.failed; n++ {
-		word := template[:wordLength(template)]
-		template = template[len(word):]
-		e, isNew := t.words.pick(c, uint8(min(n, lanes-1)), before, word)
+	start, before, afterWord := len(*out), none, false
+	for n := 0; !c.failed && !c.flag(&t.ends[one(afterWord)][min(n, len(t.ends[0])-1)], len(template) == 0); n++ {
+		var piece []byte
+		if !c.decoding {
+			piece, template = cutPiece(template)
+		}
+		e, isNew := t.words.pick(c, uint8(min(n, lanes-1)), before, piece)
 		if isNew {
-			if word = c.text(word); c.decoding {
-				t.words.phrases.add(word)
+			if piece = c.text(piece); c.decoding {
+				t.words.phrases.add(piece)
 			}
 		}
-		if word, before = t.words.phrases.value(e), e; len(word) == 0 {
-			return
-		}
+		piece, before = t.words.phrases.value(e), e
 		if c.decoding {
-			*out = append(*out, word...)
-			c.failed = c.failed || len(*out)-start > tokenSize*c.budget
+			if afterWord && isWord(piece) {
+				*out = append(*out, ' ')
+			}
+			*out = append(*out, piece...)
+			c.failed = c.failed || len(piece) == 0 || len(*out)-start > tokenSize*c.budget
 		}
+		afterWord = isWord(piece)
 	}
 }
 
-// wordLength measures the word that starts b, with the separator that ends it.
-func wordLength(b []byte) int {
-	for i, c := range b {
-		if c == ' ' || c == ';' || c == '/' || c == '|' || c == ':' {
-			return i + 1
+func isWord(b []byte) bool { return len(b) > 0 && class(b[0]) != classOther }
+
+// cutPiece splits off a template's first word or gap. Tokens and JSON escapes
+// belong to gaps.
+func cutPiece(b []byte) (piece, rest []byte) {
+	n := 0
+	if isWord(b) {
+		for isWord(b[n:]) {
+			n++
 		}
+		return b[:n], b[n+one(n < len(b) && b[n] == ' ' && isWord(b[n+1:])):]
 	}
-	return len(b)
+	for n < len(b) && !isWord(b[n:]) {
+		n = min(len(b), n+1+one(b[n] == '\\')+(tokenSize-1)*one(b[n] < marks))
+	}
+	return b[:n], b[n:]
 }

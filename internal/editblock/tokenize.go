@@ -5,10 +5,18 @@ import "bytes"
 // A style is the encoder's way of taking one column's values apart. Templates
 // describe themselves, so the decoder never hears of it.
 type style struct {
-	numeric bool  // look for decimals and times
-	noise   uint8 // look for runs in this alphabet, if not 0
-	prefix  int   // bytes that all values start with, and so are not noise
+	numeric bool // look for decimals and times
+	noise   noiseKind
+	prefix  int // bytes that all values start with, and so are not noise
 }
+
+// A noiseKind says which runs are taken for random. The zero value takes none.
+type noiseKind struct {
+	alphabet uint8
+	least    int // digits
+}
+
+const shortNoise, longNoise, maxNoise = 4, 8, 255
 
 // A tokenizer turns values into spellings. Where there is a choice, it makes
 // the one that it made last time, so that templates repeat.
@@ -31,7 +39,7 @@ func (t *tokenizer) spell(value, source []byte) spelling {
 		if len(source) > 0 {
 			n = t.copy(value, i)
 		}
-		if n == 0 && t.noise != 0 && i >= t.prefix {
+		if n == 0 && t.noise.alphabet != 0 && i >= t.prefix {
 			n = t.randomRun(value[i:])
 		}
 		if n == 0 && t.numeric {
@@ -106,18 +114,16 @@ func (w *sourceWords) match(first int, b []byte) (n int, last byte) {
 	return n, last
 }
 
-// minNoise is the shortest run that is taken for random.
-const minNoise = 8
-
 func (t *tokenizer) randomRun(b []byte) int {
-	n := alphabets[t.noise].run(b[:min(len(b), 255)])
-	if n == 8 && t.noise <= upperHex && t.uuid(b) {
+	n := alphabets[t.noise.alphabet].run(b[:min(len(b), maxNoise)])
+	if n == 8 && t.noise.alphabet <= upperHex && t.uuid(b) {
 		return uuidLength
 	}
-	if n < minNoise {
+	continues := n > 0 && bytes.HasSuffix(t.template, []byte{markNoise, t.noise.alphabet, maxNoise})
+	if n < t.noise.least && !continues {
 		return 0
 	}
-	t.random(t.noise, b[:n])
+	t.random(t.noise.alphabet, b[:n])
 	return n
 }
 
@@ -136,14 +142,14 @@ func (t *tokenizer) uuid(b []byte) bool {
 	}
 	groups := [...][]byte{b[:8], b[9:13], b[14:18], b[19:23], b[24:36]}
 	for _, g := range groups {
-		if alphabets[t.noise].run(g) < len(g) {
+		if alphabets[t.noise.alphabet].run(g) < len(g) {
 			return false
 		}
 	}
 	if b[8] != '-' || b[13] != '-' || b[18] != '-' || b[23] != '-' {
 		return false
 	}
-	variant := t.noise - lowerHex + lowerVariant
+	variant := t.noise.alphabet - lowerHex + lowerVariant
 	standard := alphabets[variant].values[b[19]] >= 0 && b[14] == t.version
 	t.version = b[14]
 	for i, g := range groups {
@@ -156,7 +162,7 @@ func (t *tokenizer) uuid(b []byte) bool {
 			t.random(variant, g[:1])
 			g = g[1:]
 		}
-		t.random(t.noise, g)
+		t.random(t.noise.alphabet, g)
 	}
 	return true
 }

@@ -11,12 +11,12 @@ const (
 	screenValues = 16       // of the sample, to rule out alphabets and sources
 	wordValues   = 1024     // a vocabulary takes longer to pay off
 	sampleBytes  = 48 << 10 // for any sample
-	countedCells = 2048
+	respellCells = 2048
 )
 
 // sample returns a column of the first n cells that bring a new value.
 func (col *column) sample(n int) *column {
-	s := &column{values: col.values}
+	s := new(column)
 	for i, e := range col.cells {
 		if int(e) > len(s.cells) {
 			s.rows, s.cells = append(s.rows, col.rows[i]), append(s.cells, e)
@@ -25,7 +25,7 @@ func (col *column) sample(n int) *column {
 			}
 		}
 	}
-	s.values.ends = s.values.ends[:1+len(s.cells)]
+	s.values = dictionary{data: col.values.data[:col.values.ends[len(s.cells)]], ends: col.values.ends[:1+len(s.cells)]}
 	return s
 }
 
@@ -45,55 +45,58 @@ func (t *table) cost(col *column, p plan, n int) int {
 type contest struct {
 	table  *table
 	sample *column
+	cells  int // of the sample
 	best   plan
 	least  int // 0 until best has been tried
 }
 
 func (k *contest) try(change func(*plan)) {
 	if k.least == 0 {
-		k.least = k.table.cost(k.sample, k.best, len(k.sample.cells))
+		k.least = k.table.cost(k.sample, k.best, k.cells)
 	}
 	p := k.best
 	change(&p)
-	if cost := k.table.cost(k.sample, p, len(k.sample.cells)); cost < k.least {
+	if cost := k.table.cost(k.sample, p, k.cells); cost < k.least {
 		k.best, k.least = p, cost
 	}
 }
 
 // chooseSpelling decides how the column's new values are taken apart, one choice at a time.
 func (t *table) chooseSpelling(col *column, earlier []*column) {
-	k := contest{table: t, sample: col.sample(sampleValues)}
+	sample := col.sample(sampleValues)
+	k := contest{table: t, sample: sample, cells: len(sample.cells)}
 	k.best.style = style{numeric: true, prefix: col.fixedPrefix()}
-	for _, a := range k.sample.likelyAlphabets(k.best.style.prefix) {
-		k.try(func(p *plan) { p.style.noise = a })
+	for _, kind := range sample.likelyNoise(k.best.style.prefix) {
+		k.try(func(p *plan) { p.style.noise = kind })
 	}
-	for _, source := range k.sample.likelySources(earlier) {
+	for _, source := range sample.likelySources(earlier) {
 		k.try(func(p *plan) { p.source = source })
 	}
-	if !col.quoted && col.name != nil && k.sample.allNumbers() {
-		col.style, col.source = k.best.style, k.best.source
-		return
-	}
-	if slices.ContainsFunc(k.sample.values.data[:k.sample.values.ends[len(k.sample.cells)]], isDigit) {
-		k.try(func(p *plan) { p.style.numeric = false })
-	}
-	if k.sample.wordy(k.best) {
-		k.sample, k.least = col.sample(wordValues), 0
-		k.try(func(p *plan) { p.byWord = true })
+	if col.quoted || col.name == nil || !sample.allNumbers() {
+		if slices.ContainsFunc(sample.values.data, isDigit) {
+			k.try(func(p *plan) { p.style.numeric = false })
+		}
+		if sample.wordy(k.best) {
+			sample = col.sample(wordValues)
+			k = contest{table: t, sample: sample, cells: len(sample.cells), best: k.best}
+			k.try(func(p *plan) { p.byWord = true })
+		}
 	}
 	col.style, col.source, col.byWord = k.best.style, k.best.source, k.best.byWord
 }
 
-// chooseCounted stops a column from picking earlier values by count, if
-// spelling them again is cheaper, as it is for numbers that drift.
-func (t *table) chooseCounted(col *column) {
-	if col.values.len() == len(col.cells) {
-		col.counted = false
-	} else if col.sample(screenValues).allNumbers() {
-		p, n := col.plan, min(len(col.cells), countedCells)
-		p.counted = false
-		col.counted = t.cost(col, col.plan, n) < t.cost(col, p, n)
+// chooseRespelling has repeated values spelled again where that is cheaper than
+// saying which they are: for numbers that drift, and for parts of the source.
+func (t *table) chooseRespelling(col *column) {
+	if !col.counted || col.source == nil && !col.sample(screenValues).allNumbers() {
+		return
 	}
+	k := contest{table: t, sample: col, cells: min(len(col.cells), respellCells), best: col.plan}
+	k.try(func(p *plan) { p.counted = false })
+	if !k.best.counted && col.source != nil {
+		k.try(func(p *plan) { p.parent, p.cyclic, p.runs = nil, false, false })
+	}
+	col.plan = k.best
 }
 
 // screened returns the cells of a sample that cheap tests look at.
@@ -112,7 +115,8 @@ func (col *column) wordy(p plan) bool {
 	t, sources := tokenizer{style: p.style}, cursor{column: p.source}
 	var seen dictionary
 	for i, e := range col.cells {
-		if template := t.spell(col.values.value(e), sources.source(col.rows[i])).template; wordLength(template) < len(template) {
+		template := t.spell(col.values.value(e), sources.source(col.rows[i])).template
+		if _, rest := cutPiece(template); len(rest) > 0 {
 			seen.intern(template, none)
 		}
 	}
@@ -132,29 +136,35 @@ func (col *column) fixedPrefix() int {
 	return n
 }
 
-// likelyAlphabets returns those in which the sample has long runs, leaving out
-// any that covers no more than a smaller one does.
-func (col *column) likelyAlphabets(prefix int) (likely []uint8) {
+// likelyNoise returns the kinds of noise that cover a good part of the sample,
+// leaving out any that covers just as much as a smaller alphabet does.
+func (col *column) likelyNoise(prefix int) (likely []noiseKind) {
 	var covered []int
-	for a := lowerHex; a < len(alphabets); a++ {
-		n := 0
-		for _, e := range col.screened() {
-			value := col.values.value(e)
-			n += alphabets[a].cover(value[prefix:min(len(value), prefix+maxSource)])
-		}
-		if n >= 2*len(col.screened()) && !slices.Contains(covered, n) {
-			likely, covered = append(likely, uint8(a)), append(covered, n)
+	for a := uint8(lowerHex); int(a) < len(alphabets); a++ {
+		for _, kind := range [...]noiseKind{{a, longNoise}, {a, shortNoise}} {
+			n := 0
+			for _, e := range col.screened() {
+				value := col.values.value(e)
+				n += kind.cover(value[prefix:min(len(value), prefix+maxSource)])
+			}
+			if n >= 2*len(col.screened()) && !slices.Contains(covered, n) {
+				likely, covered = append(likely, kind), append(covered, n)
+			}
 		}
 	}
 	return likely
 }
 
-// cover counts the bytes of b in long runs that are not just a word or a number.
-func (a *alphabet) cover(b []byte) (n int) {
-	for len(b) >= minNoise {
-		run := b[:a.run(b)]
-		if len(run) >= 3*minNoise || len(run) >= minNoise && slices.ContainsFunc(run, isDigit) && slices.Max(run) > '9' {
-			n += len(run)
+// cover counts the bytes of b in runs that look like neither a word nor a
+// label and its number: they are very long, or have a letter after a digit.
+func (k noiseKind) cover(b []byte) (n int) {
+	for len(b) >= k.least {
+		run := b[:alphabets[k.alphabet].run(b)]
+		if len(run) >= k.least {
+			digit := slices.IndexFunc(run, isDigit)
+			if len(run) >= 2*longNoise || digit >= 0 && slices.Max(run[digit:]) > '9' {
+				n += len(run)
+			}
 		}
 		b = b[min(len(b), len(run)+1):]
 	}
@@ -176,6 +186,22 @@ func (col *column) likelySources(earlier []*column) []*column {
 	return likely[:min(len(likely), 2)]
 }
 
+// copyable guesses the bits that copying from the source saves on value.
+func (t *tokenizer) copyable(value []byte) (saved int) {
+	const perCopy, perByte = 4, 2
+	for i := 0; i < len(value); {
+		t.template = t.template[:0]
+		n := t.copy(value, i)
+		if n > 0 {
+			saved += perCopy + perByte*n
+		} else {
+			n = t.literal(value[i:])
+		}
+		i += n
+	}
+	return saved
+}
+
 // borrowing guesses the bits that a source saves on the screened values: in
 // text copied, and in numbers being nearer to it than to zero or to the last.
 func (col *column) borrowing(source *column, t *tokenizer) int {
@@ -187,12 +213,8 @@ func (col *column) borrowing(source *column, t *tokenizer) int {
 		value, text := col.values.value(e), sources.source(col.rows[i])
 		value = value[:min(len(value), maxSource)]
 		if len(text) > 0 {
-			template := t.spell(value, text).template
-			for _, c := range template {
-				copied += one(c == markCopy || c == markTrimmed) * (2 * tokenSize)
-			}
-			copied += 2 * (len(value) - len(template))
-			copied += 4 * one(len(value) <= 4 && len(template) == tokenSize && template[0] < marks)
+			t.source.split(text)
+			copied += t.copyable(value)
 		}
 		q := leadingQuantity(value)
 		for j, p := range [predictions]quantity{fromLast: last, fromNeighbour: leadingQuantity(text)} {

@@ -40,13 +40,6 @@ func (s State) split() (flags byte, history, shown []byte) {
 	return byte(head) & (1<<flagBits - 1), s[n:end], s[end:]
 }
 
-// Split returns the bytes before the state's list of shown fields, and that
-// list, which a deleted record keeps too. Together they are s.
-func (s State) Split() (prefix, fields []byte) {
-	_, _, shown := s.split()
-	return s[:len(s)-len(shown)], shown
-}
-
 // Live reports whether queries show the record.
 func (s State) Live() bool { return len(s) > 0 && s[0]&flagDeleted == 0 }
 
