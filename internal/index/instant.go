@@ -58,6 +58,12 @@ func readInstant(value record.Text, scratch *textBuffer) (instant, bool) {
 	return parseInstant(value.Unescaped(scratch[:]))
 }
 
+// IsDate reports whether a filter by time can understand this value.
+func IsDate(value record.Text) bool {
+	_, ok := readInstant(value, new(textBuffer))
+	return ok
+}
+
 // parseInstant returns the first instant of an ISO 8601 date, time or interval.
 func parseInstant(text []byte) (instant, bool) {
 	slash := bytes.IndexByte(text, '/')

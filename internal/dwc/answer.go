@@ -1,0 +1,287 @@
+package dwc
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// A Format is a way to write an answer.
+type Format string
+
+// The formats that can be written.
+const (
+	NDJSON     Format = "ndjson"
+	Table      Format = "table"
+	CSV        Format = "csv"
+	GeoJSON    Format = "geojson"
+	GeoParquet Format = "geoparquet"
+	Archive    Format = "dwca"
+)
+
+// ParseFormat returns the format with a name.
+func ParseFormat(name string) (Format, error) {
+	switch f := Format(strings.ToLower(name)); f {
+	case NDJSON, Table, CSV, GeoJSON, GeoParquet, Archive:
+		return f, nil
+	case "parquet":
+		return GeoParquet, nil
+	}
+	return "", op.BadInput("no format %q: choose ndjson, table, csv, geojson, geoparquet or dwca", name)
+}
+
+// FormatOf returns the format that a file's name asks for.
+func FormatOf(path string) (Format, error) {
+	ext := strings.ToLower(filepath.Ext(path))
+	for _, f := range []Format{NDJSON, CSV, GeoJSON, GeoParquet, Archive} {
+		if ext == f.Extension() || ext == "."+string(f) {
+			return f, nil
+		}
+	}
+	return "", op.BadInput("%s: end the name in .csv, .geojson, .parquet, .zip or .ndjson, or give --format", path)
+}
+
+// Extension is the usual ending of a file's name, with its dot.
+func (f Format) Extension() string {
+	switch f {
+	case GeoParquet:
+		return ".parquet"
+	case Archive:
+		return ".zip"
+	case Table:
+		return ".txt"
+	}
+	return "." + string(f)
+}
+
+// An Answer is the whole answer to a query, held until it is closed. Holding it
+// first means that a failed query writes nothing, and that a format can know
+// the root and every column before its first row.
+type Answer struct {
+	tidewater.QueryResult
+	format Format
+	query  tidewater.Query
+	lines  Spool
+}
+
+// Ask runs a query whose answer is to be written in a format.
+func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format) (*Answer, error) {
+	if len(q.Fields) > 0 {
+		q.Fields = slices.Clone(q.Fields)
+		for _, name := range format.needs() {
+			if !slices.Contains(q.Fields, name) {
+				q.Fields = append(q.Fields, name)
+			}
+		}
+	}
+	a := &Answer{format: format, query: q}
+	var err error
+	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
+		a.Close()
+		return nil, err
+	}
+	return a, nil
+}
+
+// needs lists the fields that the format can't do without.
+func (f Format) needs() []string {
+	switch f {
+	case GeoJSON, GeoParquet:
+		return []string{idField, "decimalLatitude", "decimalLongitude"}
+	case Archive:
+		return []string{idField}
+	}
+	return nil
+}
+
+// Close frees the answer.
+func (a *Answer) Close() error { return a.lines.Close() }
+
+// Layout adjusts the formats that have a choice.
+type Layout struct {
+	Width      int  // of the terminal, for a table; 0 for no limit
+	RootColumn bool // name the root in a last column of a CSV file, which has nowhere else for it
+}
+
+// Write writes the answer in its format.
+func (a *Answer) Write(w io.Writer, l Layout) error {
+	out := bufio.NewWriterSize(w, 64<<10) // keeps its first error for Flush
+	var err error
+	switch a.format {
+	case NDJSON:
+		var lines io.Reader
+		if lines, err = a.lines.Reader(); err == nil {
+			_, err = out.ReadFrom(lines)
+		}
+	case Table:
+		err = a.writeTable(out, l.Width)
+	case CSV:
+		err = a.writeCSV(out, l.RootColumn)
+	case GeoJSON:
+		err = a.writeGeoJSON(out)
+	case GeoParquet:
+		err = a.writeGeoParquet(out)
+	case Archive:
+		err = a.writeArchive(out)
+	}
+	return cmp.Or(err, out.Flush())
+}
+
+// Each calls f with every record, as JSON.
+func (a *Answer) Each(f func(record string) error) error {
+	r, err := a.lines.Reader()
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 64<<10), int(r.Size())+1) // merged edits can take a record past its usual limit
+	for lines.Scan() {
+		if err := f(lines.Text()); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// objects calls f with every record, which is valid until f returns.
+func (a *Answer) objects(f func(object) error) error {
+	var o object
+	return a.Each(func(record string) error {
+		o = parseObject(o, record)
+		return f(o)
+	})
+}
+
+// A shape is the set of JSON types that a column holds.
+type shape byte
+
+const (
+	hasInteger shape = 1 << iota
+	hasDecimal
+	hasBool
+	hasString
+	hasOther // lists, objects, and numbers that no machine type holds
+)
+
+func shapeOf(value string) shape {
+	switch value[0] {
+	case '"':
+		return hasString
+	case 't', 'f':
+		return hasBool
+	case '[', '{':
+		return hasOther
+	}
+	if strings.ContainsAny(value, ".eE") {
+		if _, err := strconv.ParseFloat(value, 64); err == nil {
+			return hasDecimal
+		}
+	} else if _, err := strconv.ParseInt(value, 10, 64); err == nil {
+		return hasInteger
+	}
+	return hasOther
+}
+
+// A schema is the columns that some objects need.
+type schema map[string]shape
+
+func (s schema) add(o object) {
+	for _, f := range o {
+		if old, now := s[f.name], shapeOf(f.value); old|now != old {
+			s[strings.Clone(f.name)] = old | now
+		}
+	}
+}
+
+// leadingFields are those that people look for first.
+func leadingFields() []string {
+	return []string{idField, "scientificName", "eventDate", "decimalLatitude", "decimalLongitude"}
+}
+
+// ordered lists the columns: first those of lead that exist, then the rest by name.
+func (s schema) ordered(lead []string) []string {
+	var first, rest []string
+	for _, name := range lead {
+		if _, ok := s[name]; ok && !slices.Contains(first, name) {
+			first = append(first, name)
+		}
+	}
+	for name := range s {
+		if !slices.Contains(first, name) {
+			rest = append(rest, name)
+		}
+	}
+	slices.Sort(rest)
+	return append(first, rest...)
+}
+
+// columns reads the answer through to find its columns. Those asked for are
+// there even if empty, so that a script never meets a file without them.
+func (a *Answer) columns() ([]string, schema, error) {
+	s := schema{}
+	err := a.objects(func(o object) error { s.add(o); return nil })
+	wanted := a.query.Fields
+	if len(wanted) == 0 && len(s) == 0 {
+		wanted = leadingFields()
+	}
+	for _, name := range wanted {
+		s[name] |= 0
+	}
+	return s.ordered(append(slices.Clone(wanted), leadingFields()...)), s, err
+}
+
+// Types returns the JSON Schema type that holds all of each field's values:
+// "integer", "number", "boolean", or "string" for anything else.
+func (a *Answer) Types() (names []string, types []string, err error) {
+	names, shapes, err := a.columns()
+	words := map[shape]string{hasInteger: "integer", hasDecimal: "number", hasBool: "boolean"}
+	for _, name := range names {
+		t := words[columnType(shapes[name])]
+		if t == "integer" && kindOf(name) != textual { // the next depth may well have a fraction
+			t = "number"
+		}
+		types = append(types, cmp.Or(t, "string"))
+	}
+	return names, types, err
+}
+
+// A grid lays objects out under fixed columns.
+type grid struct {
+	index map[string]int
+	cells []string
+}
+
+func newGrid(columns []string) *grid {
+	g := &grid{index: map[string]int{}, cells: make([]string, len(columns))}
+	for i, name := range columns {
+		g.index[name] = i
+	}
+	return g
+}
+
+// values returns each column's JSON text, or "". It is valid until the next call.
+func (g *grid) values(o object) []string {
+	clear(g.cells)
+	for _, f := range o {
+		if i, ok := g.index[f.name]; ok {
+			g.cells[i] = f.value
+		}
+	}
+	return g.cells
+}
+
+// text is like values, with strings unquoted.
+func (g *grid) text(o object) []string {
+	for i, value := range g.values(o) {
+		g.cells[i] = plain(value)
+	}
+	return g.cells
+}

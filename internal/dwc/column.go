@@ -1,0 +1,194 @@
+package dwc
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+	"golang.org/x/text/encoding/charmap"
+)
+
+// A table is a file of rows, in any format.
+type table interface {
+	// each calls f with every row in order. The row is valid until f returns.
+	// Oddities are noted in sum.
+	each(sum *Summary, f func(row) error) error
+}
+
+type row struct {
+	at     place
+	link   string // an archive's <id> or <coreid>, which joins its tables
+	fields object
+}
+
+// A place is where a row came from.
+type place struct {
+	file string
+	unit string // "line" or "row"
+	n    int64
+}
+
+func (p place) String() string { return fmt.Sprintf("%s, %s %d", p.file, p.unit, p.n) }
+
+// A column turns cells into one field. Without a name, it is left out.
+type column struct {
+	name string
+	kind kind
+}
+
+// A renamer applies the user's mapping of columns, and remembers which parts
+// of it were used, since one that never is must be a mistake.
+type renamer struct {
+	mapping map[string]string
+	used    map[string]bool
+}
+
+func (r *renamer) lookup(name string) (to string, ok bool) {
+	if to, ok = r.mapping[name]; ok {
+		r.used[name] = true
+	}
+	return to, ok
+}
+
+// columns gives every heading a distinct field name that a record may have.
+func (r *renamer) columns(file string, headings []string, sum *Summary) []column {
+	cols := make([]column, len(headings))
+	taken := map[string]bool{}
+	for _, heading := range headings { // a mapped column wins its name
+		if to := r.mapping[strings.TrimSpace(heading)]; to != "" {
+			taken[to] = true
+		}
+	}
+	for i, heading := range headings {
+		heading = strings.TrimSpace(toUTF8(heading))
+		name, mapped := r.lookup(heading)
+		if !mapped && heading != rootColumn {
+			usual := standardName(heading)
+			name = freeName(usual, i, taken)
+			if name != usual && heading != "" {
+				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
+			}
+		}
+		cols[i] = column{name, kindOf(name)}
+	}
+	return cols
+}
+
+func freeName(name string, index int, taken map[string]bool) string {
+	switch {
+	case name == "":
+		name = fmt.Sprintf("column%d", index+1)
+	case name[0] == '_': // reserved
+		name = "source" + name
+	}
+	free := name
+	for n := 2; taken[free]; n++ {
+		free = fmt.Sprintf("%s_%d", name, n)
+	}
+	taken[free] = true
+	return free
+}
+
+func hasColumn(cols []column, names ...string) bool {
+	return slices.ContainsFunc(cols, func(c column) bool { return slices.Contains(names, c.name) })
+}
+
+// add appends the cell to the row as this column's field, unless it is empty.
+// With decimalComma, "1,5" is a number.
+func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) {
+	cell = strings.TrimSpace(cell)
+	if c.name == "" || cell == "" || cell == `\N` || cell == "NA" && c.kind != code {
+		return
+	}
+	if !utf8.ValidString(cell) {
+		cell = toUTF8(cell)
+		sum.noteAt(notUTF8, r.at, c.name, cell)
+	}
+	value := ""
+	switch c.kind {
+	case numeric:
+		if cell == "NaN" {
+			return
+		}
+		// No coordinate reaches a thousand, so a comma in one is never a separator of thousands.
+		if value = number(cell, decimalComma || strings.HasPrefix(c.name, "decimalL")); value == "" {
+			sum.noteAt(notNumber, r.at, c.name, cell)
+		}
+	case quantity:
+		if n := number(cell, decimalComma); n == strings.Replace(cell, ",", ".", 1) {
+			value = n
+		}
+	case structure:
+		if cell[0] == '[' && gjson.Valid(cell) {
+			value = compact(cell)
+		}
+	}
+	if value == "" {
+		value = quoted(cell)
+	}
+	r.fields = append(r.fields, field{c.name, value})
+}
+
+// compact puts valid JSON on one line.
+func compact(text string) string { return gjson.Get(text, "@ugly").Raw }
+
+// toUTF8 reads text that isn't UTF-8 as Windows-1252, which is what
+// spreadsheets write, and in which every byte has a meaning.
+func toUTF8(s string) string {
+	if utf8.ValidString(s) {
+		return s
+	}
+	var b strings.Builder
+	for i := range len(s) {
+		b.WriteRune(charmap.Windows1252.DecodeByte(s[i]))
+	}
+	return b.String()
+}
+
+// number respells a decimal as a JSON number with the same digits ("+07." is
+// 7, ".50" is 0.50). It returns "" for anything else.
+func number(s string, decimalComma bool) string {
+	if decimalComma {
+		s = strings.Replace(s, ",", ".", 1)
+	}
+	sign, exponent := "", ""
+	if rest, ok := strings.CutPrefix(s, "-"); ok {
+		sign, s = "-", rest
+	} else if rest, ok := strings.CutPrefix(s, "−"); ok { // a typesetter's minus
+		sign, s = "-", rest
+	} else {
+		s = strings.TrimPrefix(s, "+")
+	}
+	if i := strings.IndexAny(s, "eE"); i >= 0 {
+		s, exponent = s[:i], s[i:]
+		power := exponent[1:]
+		if power != "" && (power[0] == '+' || power[0] == '-') {
+			power = power[1:]
+		}
+		if power == "" || !allDigits(power) {
+			return ""
+		}
+	}
+	whole, fraction, _ := strings.Cut(s, ".")
+	if whole == "" && fraction == "" || !allDigits(whole) || !allDigits(fraction) {
+		return ""
+	}
+	if whole = strings.TrimLeft(whole, "0"); whole == "" {
+		whole = "0"
+	}
+	if fraction == "" {
+		return sign + whole + exponent
+	}
+	return sign + whole + "." + fraction + exponent
+}
+
+func allDigits(s string) bool {
+	for i := range len(s) {
+		if s[i] < '0' || s[i] > '9' {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,19 @@
+// Package dwc converts between Tidewater's NDJSON records and the files that
+// marine scientists already have: Darwin Core Archives, CSV, TSV and Parquet on
+// the way in; CSV, GeoJSON, GeoParquet, archives and a terminal's table on the
+// way out. It reaches the database only through [tidewater.DB].
+//
+// On the way in, every format is reduced to tables of rows (text.go,
+// parquet.go, archive.go). Occurrences are joined with their events and
+// measurements (join.go), given ids (ids.go) and counted (summary.go). Plain
+// NDJSON bypasses all that (ndjson.go). Three rules hold throughout:
+//
+//   - The records are a pure function of the files and the options, so that
+//     importing again changes nothing.
+//   - Every row ends in a record, in the summary, or in an error that names its
+//     file and line.
+//   - Memory is bounded: what a join must remember spills to disk (scratch.go).
+//
+// On the way out, the whole answer is held before any of it is written
+// (answer.go). docs/formats.md describes both directions for users.
+package dwc

@@ -1,0 +1,92 @@
+package dwc
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"tidewater"
+)
+
+// A citation says which snapshot an export is of, and which part of it.
+type citation struct {
+	Root    string           `json:"root"`
+	Filter  tidewater.Filter `json:"filter"`
+	Records int64            `json:"records"`
+	Partial bool             `json:"partial,omitempty"` // a limit left some matches out
+}
+
+func (a *Answer) citation() string {
+	text, _ := json.Marshal(citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != ""}) // plain data can't fail
+	return string(text)
+}
+
+func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
+	columns, _, err := a.columns()
+	if err != nil {
+		return err
+	}
+	if withRoot {
+		columns = append(columns, rootColumn)
+	}
+	out, g, root := csv.NewWriter(w), newGrid(columns), quoted(a.Root)
+	if err := out.Write(columns); err != nil {
+		return err
+	}
+	err = a.objects(func(o object) error { return out.Write(g.text(append(o, field{rootColumn, root}))) })
+	out.Flush()
+	return cmp.Or(err, out.Error())
+}
+
+func (a *Answer) writeGeoJSON(w *bufio.Writer) error {
+	fmt.Fprintf(w, `{"type":"FeatureCollection","root":%s,"tidewater":%s,"features":`, quoted(a.Root), a.citation())
+	if err := a.WriteFeatures(w); err != nil {
+		return err
+	}
+	_, err := w.WriteString("}\n")
+	return err
+}
+
+// WriteFeatures writes the records as a JSON array of GeoJSON features.
+func (a *Answer) WriteFeatures(w io.Writer) error {
+	buf := []byte("[")
+	separator := "\n"
+	var o object
+	err := a.Each(func(record string) error {
+		o = parseObject(o, record)
+		buf = appendFeature(append(buf, separator...), o, record)
+		_, err := w.Write(buf)
+		buf, separator = buf[:0], ",\n"
+		return err
+	})
+	if err == nil {
+		_, err = w.Write(append(buf, "\n]"...))
+	}
+	return err
+}
+
+// Feature returns a record as a GeoJSON feature. Its geometry is null if the
+// record has no usable place.
+func Feature(record string) json.RawMessage {
+	return appendFeature(nil, parseObject(nil, record), record)
+}
+
+func appendFeature(dst []byte, o object, record string) []byte {
+	dst = append(append(dst, `{"type":"Feature","id":`...), o.get(idField)...)
+	if lon, lat, ok := o.position(); ok {
+		dst = append(append(dst, `,"geometry":{"type":"Point","coordinates":[`...), float(lon, 64)...)
+		dst = append(append(append(dst, ','), float(lat, 64)...), "]}"...)
+	} else {
+		dst = append(dst, `,"geometry":null`...)
+	}
+	return append(append(append(dst, `,"properties":`...), record...), '}')
+}
+
+// Position returns a record's coordinates, if it has usable ones.
+func Position(record string) (lon, lat float64, ok bool) {
+	var few [8]field
+	return parseObject(few[:], record).position()
+}

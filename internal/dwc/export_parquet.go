@@ -1,0 +1,135 @@
+package dwc
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strconv"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/encoding/wkb"
+)
+
+// rowGroupBytes bounds the records that the Parquet writer holds at once.
+const rowGroupBytes = 64 << 20
+
+// writeGeoParquet writes GeoParquet 1.1 (https://geoparquet.org/releases/v1.1.0/):
+// one typed column a field, and a WKB point in the default CRS, which is WGS 84.
+func (a *Answer) writeGeoParquet(w io.Writer) error {
+	columns, shapes, err := a.columns()
+	if err != nil {
+		return err
+	}
+	geometry := "geometry"
+	for slices.Contains(columns, geometry) {
+		geometry += "_"
+	}
+	nodes := parquet.Group{geometry: parquet.Optional(parquet.Leaf(parquet.ByteArrayType))}
+	types := make([]shape, len(columns))
+	for i, name := range columns {
+		types[i] = columnType(shapes[name])
+		nodes[name] = parquet.Optional(parquetNode(types[i]))
+	}
+	geo := `{"version":"1.1.0","primary_column":` + quoted(geometry) +
+		`,"columns":{` + quoted(geometry) + `:{"encoding":"WKB","geometry_types":["Point"]}}}`
+	out := parquet.NewWriter(w,
+		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
+		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
+		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
+		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata("tidewater", a.citation()))
+	g, rows, held := newGrid(columns), make([]parquet.Row, 1), 0
+	err = a.objects(func(o object) error {
+		rows[0] = rows[0][:0]
+		for i, value := range g.values(o) {
+			rows[0] = appendCell(rows[0], parquetValue(value, types[i]))
+			held += len(value) + 1
+		}
+		rows[0] = appendCell(rows[0], pointValue(o))
+		if _, err := out.WriteRows(rows); err != nil || held < rowGroupBytes {
+			return err
+		}
+		held = 0
+		return out.Flush()
+	})
+	if err != nil {
+		return err // without a footer, what was written is no Parquet file
+	}
+	return out.Close()
+}
+
+// columnType picks the one type that holds all of a column's values.
+func columnType(s shape) shape {
+	switch {
+	case s&hasOther != 0:
+		return hasOther
+	case s == hasInteger || s == hasBool:
+		return s
+	case s != 0 && s&^(hasInteger|hasDecimal) == 0:
+		return hasDecimal
+	}
+	return hasString
+}
+
+func parquetNode(t shape) parquet.Node {
+	switch t {
+	case hasInteger:
+		return parquet.Int(64)
+	case hasDecimal:
+		return parquet.Leaf(parquet.DoubleType)
+	case hasBool:
+		return parquet.Leaf(parquet.BooleanType)
+	case hasOther:
+		return parquet.JSON()
+	}
+	return parquet.String()
+}
+
+// parquetValue converts a value whose column was given its type by columnType,
+// so that parsing can't fail.
+func parquetValue(value string, t shape) parquet.Value {
+	switch {
+	case value == "":
+		return parquet.NullValue()
+	case t == hasInteger:
+		n, _ := strconv.ParseInt(value, 10, 64)
+		return parquet.Int64Value(n)
+	case t == hasDecimal:
+		f, _ := strconv.ParseFloat(value, 64)
+		return parquet.DoubleValue(f)
+	case t == hasBool:
+		return parquet.BooleanValue(value == "true")
+	case t == hasString:
+		value = plain(value)
+	}
+	return parquet.ByteArrayValue([]byte(value))
+}
+
+func pointValue(o object) parquet.Value {
+	lon, lat, ok := o.position()
+	if !ok {
+		return parquet.NullValue()
+	}
+	return parquet.ByteArrayValue(wkb.MustMarshal(orb.Point{lon, lat}))
+}
+
+// appendCell appends the value of the next optional column.
+func appendCell(row parquet.Row, v parquet.Value) parquet.Row {
+	if v.IsNull() {
+		return append(row, v.Level(0, 0, len(row)))
+	}
+	return append(row, v.Level(0, 1, len(row)))
+}
+
+// An orderedGroup keeps its columns in the order given, where a Group sorts them.
+type orderedGroup struct {
+	parquet.Group
+	order []string
+}
+
+func (g orderedGroup) Fields() []parquet.Field {
+	fields := g.Group.Fields()
+	index := newGrid(g.order).index
+	slices.SortFunc(fields, func(a, b parquet.Field) int { return cmp.Compare(index[a.Name()], index[b.Name()]) })
+	return fields
+}

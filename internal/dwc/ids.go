@@ -1,0 +1,116 @@
+package dwc
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/op"
+)
+
+// An identifier gives every row an id of its own, the same at every import.
+type identifier struct {
+	options  Options
+	metadata string // the data set's name in its metadata, if any
+	fileName string // the data set's name of last resort
+	scratch  *scratch
+	sum      *Summary
+}
+
+// identify returns the row's id. key is the publisher's own key for the row, if any.
+func (d *identifier) identify(r row, key string) (string, error) {
+	id := r.fields.text(idField)
+	made := id == ""
+	if made {
+		var err error
+		if id, err = d.make(r, key); err != nil {
+			return "", err
+		}
+	}
+	unique := d.unique(id)
+	if unique != id && !made {
+		d.sum.noteAt(repeatedID, r.at, idField, unique)
+	}
+	return d.options.IDPrefix + unique, d.scratch.err
+}
+
+// unique numbers the second and later uses of an id: "a", "a#2", "a#3". The
+// scratch holds one byte for each use, as its values only grow.
+func (d *identifier) unique(id string) string {
+	const run = 256 // uses under one key, so that a million repeats aren't quadratic
+	for {
+		uses, key := 0, seenKey+id
+		for n := len(d.scratch.get(key)); ; n = len(d.scratch.get(key)) {
+			if uses += n; n < run {
+				break
+			}
+			key = seenKey + id + "\x00" + strconv.Itoa(uses)
+		}
+		d.scratch.append(key, ".")
+		if uses == 0 {
+			return id
+		}
+		id += "#" + strconv.Itoa(uses+1) // which the file may also have used
+	}
+}
+
+// make builds an id from the data set's name and the steadiest thing that the
+// row has. Row numbers are never used: one inserted row would shift them all.
+func (d *identifier) make(r row, key string) (string, error) {
+	o := r.fields
+	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
+	if scope == "" {
+		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made", r.at)
+	}
+	if len(d.options.IDColumns) > 0 {
+		parts := make([]string, len(d.options.IDColumns))
+		for i, name := range d.options.IDColumns {
+			parts[i] = cmp.Or(o.text(name), o.text(standardName(name)))
+		}
+		if strings.Join(parts, "") == "" {
+			return "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))
+		}
+		key = strings.Join(parts, ":")
+	}
+	if key = cmp.Or(key, o.text("id"), o.text("gbifID"), o.text("catalogNumber")); key != "" {
+		d.sum.noteAt(madeID, r.at, idField, scope+":"+key)
+		return scope + ":" + key, nil
+	}
+	id := scope + ":" + fingerprint(o)
+	d.sum.noteAt(hashedID, r.at, idField, id)
+	return id, nil
+}
+
+// fingerprint hashes what was seen and on which occasion, and nothing else, so
+// that a correction to any other field finds the same record.
+func fingerprint(o object) string {
+	occasion := o.text("eventID")
+	if occasion == "" {
+		occasion = o.text("eventDate") + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
+	}
+	sum := sha256.Sum256([]byte(o.text("scientificName") + "\x00" + occasion))
+	return hex.EncodeToString(sum[:8])
+}
+
+// nameFromPath names a data set after its file, less extensions and version.
+// Half the world's files are called occurrence.csv, so those take their
+// folder's name too.
+func nameFromPath(path string) string {
+	if path == "-" {
+		return ""
+	}
+	if abs, err := filepath.Abs(path); err == nil {
+		path = abs
+	}
+	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json))?(\.gz)?$`)
+	name := suffixes.ReplaceAllString(filepath.Base(path), "")
+	switch strings.ToLower(name) {
+	case "occurrence", "occurrences", "data", "dwca", "":
+		name = filepath.Base(filepath.Dir(path)) + "/" + name
+	}
+	return toUTF8(name)
+}

@@ -1,0 +1,288 @@
+package dwc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// The limits of a record, checked here so that the error can name the row.
+const (
+	maxRecord = 1 << 20
+	maxID     = 1024
+)
+
+// Options say how to read a file. The zero value suits most.
+type Options struct {
+	Format       string            // "ndjson", "csv", "tsv", "parquet" or "dwca"; guessed if empty
+	Stdin        io.Reader         // read for the path "-"
+	Events       string            // a table to join on eventID
+	Measurements string            // a table to join on occurrenceID or eventID
+	EventRecords bool              // make records of the events that have no occurrence under them
+	Map          map[string]string // column to field; to "" leaves the column out
+	Dataset      string            // scopes the ids that are made
+	IDColumns    []string          // the fields that ids are made from
+	IDPrefix     string            // goes before every id
+	Memory       int               // bytes that joins may hold before they spill to disk; 0 for 64 MiB
+}
+
+// changesRecords says whether NDJSON has to be rewritten.
+func (o Options) changesRecords() bool {
+	return o.Events != "" || o.Measurements != "" || len(o.Map) > 0 || o.IDPrefix != "" || o.makesIDs()
+}
+
+func (o Options) makesIDs() bool { return o.Dataset != "" || len(o.IDColumns) > 0 }
+
+func (o *Options) validate() error {
+	if o.Format == "tsv" {
+		o.Format = formatText
+	}
+	if !slices.Contains([]string{"", formatNDJSON, formatText, formatParquet, formatArchive}, o.Format) {
+		return op.BadInput("no format %q to import: choose ndjson, csv, tsv, parquet or dwca", o.Format)
+	}
+	targets := map[string]bool{}
+	for from, to := range o.Map {
+		if strings.HasPrefix(to, "_") {
+			return op.BadInput("--map %s=%s: names that start with _ are reserved", from, to)
+		}
+		if to != "" && targets[to] {
+			return op.BadInput("--map gives two columns the name %q", to)
+		}
+		targets[to] = true
+	}
+	if o.Memory == 0 {
+		o.Memory = defaultMemory
+	}
+	return nil
+}
+
+// Result describes a finished import.
+type Result struct {
+	tidewater.ImportResult
+	Summary Summary `json:"summary"`
+}
+
+// Import adds the records of a file to db: all of them, or none if it fails.
+func Import(ctx context.Context, db tidewater.DB, path, message string, o Options) (Result, error) {
+	var res Result
+	src, err := open(path, &o)
+	if err != nil {
+		return res, err
+	}
+	defer src.Close()
+	var records io.Reader
+	finish := func() error { return nil }
+	sum := &Summary{Format: src.format}
+	if src.format == formatNDJSON && !o.changesRecords() {
+		records = newPassThrough(decodeBOM(src.in), src.name, sum)
+	} else {
+		r, w := io.Pipe()
+		done := make(chan error, 1)
+		go func() {
+			err := convert(ctx, src, path, o, sum, w)
+			done <- err // before the database can see the failure
+			w.CloseWithError(err)
+		}()
+		records, finish = r, func() error {
+			r.Close()
+			return <-done
+		}
+	}
+	res.ImportResult, err = db.Import(ctx, records, tidewater.ImportOptions{Message: message})
+	if failed := finish(); failed != nil && (err == nil || !errors.Is(failed, io.ErrClosedPipe)) {
+		return Result{}, failed // the cause, and not what the database made of it
+	}
+	if errors.Is(err, op.ErrBadInput) && !strings.Contains(err.Error(), src.name+":") {
+		err = fmt.Errorf("%s: %w", src.name, err)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	res.Summary = *sum
+	return res, nil
+}
+
+// Convert writes the records of a file to w as NDJSON, and checks every one.
+// With io.Discard for w, it is a dry run.
+func Convert(ctx context.Context, path string, o Options, w io.Writer) (Summary, error) {
+	src, err := open(path, &o)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer src.Close()
+	sum := Summary{Format: src.format}
+	err = convert(ctx, src, path, o, &sum, w)
+	return sum, err
+}
+
+func open(path string, o *Options) (*source, error) {
+	if err := o.validate(); err != nil {
+		return nil, err
+	}
+	return openSource(path, o.Format, o.Stdin)
+}
+
+func convert(ctx context.Context, src *source, path string, o Options, sum *Summary, w io.Writer) error {
+	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
+	data, err := src.dataset(rename)
+	if err != nil {
+		return err
+	}
+	if err := addTables(&data, src, o, rename); err != nil {
+		return err
+	}
+	memory := newScratch(o.Memory)
+	defer memory.close()
+	out := &recordWriter{
+		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
+		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(path), scratch: memory, sum: sum},
+		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
+	}
+	var orphan func(row) error
+	if o.EventRecords {
+		orphan = out.event
+	}
+	j := join{dataset: data, scratch: memory, sum: sum}
+	if err := j.run(out.occurrence, orphan); err != nil {
+		return err
+	}
+	for _, from := range slices.Sorted(maps.Keys(o.Map)) {
+		if !rename.used[from] {
+			return op.BadInput("--map: %s has no column %q", src.name, from)
+		}
+	}
+	return out.w.Flush()
+}
+
+// addTables adds the tables that the options name. They are closed with src.
+func addTables(data *dataset, src *source, o Options, rename *renamer) error {
+	if src.format == formatArchive && (o.Events != "" || o.Measurements != "") {
+		return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
+	}
+	side := func(path string) (table, error) {
+		s, err := openSource(path, "", o.Stdin)
+		if err != nil {
+			return nil, err
+		}
+		src.close = append(src.close, s.Close)
+		return s.table(rename, checkLinked, true)
+	}
+	var err error
+	if o.Events != "" {
+		data.events, err = side(o.Events)
+	}
+	if o.Measurements != "" && err == nil {
+		x := extension{field: measurementsField}
+		x.table, err = side(o.Measurements)
+		data.extensions = append(data.extensions, x)
+	}
+	return err
+}
+
+// A recordWriter turns complete rows into lines of NDJSON.
+type recordWriter struct {
+	ctx      context.Context
+	w        *bufio.Writer
+	sum      *Summary
+	ids      identifier
+	verbatim bool // the rows are records already: nothing is added unasked
+	keyed    bool // a row's link is its publisher's key for it
+	line     []byte
+}
+
+func (rw *recordWriter) occurrence(r row) error {
+	if rw.verbatim {
+		return rw.record(r)
+	}
+	if !r.fields.has("eventDate") {
+		if date := dateFromParts(r.fields); date != "" {
+			r.fields = r.fields.set("eventDate", quoted(date))
+			rw.sum.noteAt(madeDate, r.at, "eventDate", date)
+		}
+	}
+	if !rw.keyed {
+		r.link = ""
+	}
+	return rw.identified(r, r.link)
+}
+
+// record writes a row of NDJSON. As in a plain import, it must bring its own id
+// unless the options say how to make one, and a later use of an id wins.
+func (rw *recordWriter) record(r row) error {
+	if !r.fields.has(idField) && rw.ids.options.makesIDs() {
+		return rw.identified(r, "")
+	}
+	id := r.fields.text(idField)
+	if id == "" || id == r.fields.get(idField) && !rw.ids.options.changesRecords() {
+		return op.BadInput("%v: occurrenceID must be a string that isn't empty; --dataset NAME makes ids for records without", r.at)
+	}
+	if rw.ids.unique(id) != id {
+		rw.sum.noteAt(replacedID, r.at, idField, id)
+	}
+	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id))
+}
+
+// event writes an event as a record of its own.
+func (rw *recordWriter) event(r row) error {
+	r.fields = r.fields.without(idField).set("basisOfRecord", `"Event"`)
+	ids := rw.ids
+	ids.options.IDColumns = nil // they name columns of occurrences
+	id, err := ids.identify(r, "event:"+r.link)
+	if err != nil {
+		return err
+	}
+	return rw.write(r, id)
+}
+
+func (rw *recordWriter) identified(r row, key string) error {
+	id, err := rw.ids.identify(r, key)
+	if err != nil {
+		return err
+	}
+	return rw.write(r, id)
+}
+
+func (rw *recordWriter) write(r row, id string) error {
+	if len(id) > maxID {
+		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
+	}
+	fields := r.fields.set(idField, quoted(toUTF8(id)))
+	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord {
+		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
+	}
+	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 && rw.ctx.Err() != nil {
+		return context.Cause(rw.ctx)
+	}
+	rw.line = append(rw.line, '\n')
+	_, err := rw.w.Write(rw.line)
+	return err
+}
+
+// dateFromParts spells year, month and day as a date, as far as they go.
+func dateFromParts(o object) string {
+	year, err := strconv.Atoi(o.get("year"))
+	if err != nil || year < 1000 { // "98" is no year of the first century
+		return ""
+	}
+	date := strconv.Itoa(year)
+	for _, name := range []string{"month", "day"} {
+		n, err := strconv.Atoi(o.get(name))
+		if err != nil || n < 1 {
+			break
+		}
+		date += fmt.Sprintf("-%02d", n)
+	}
+	if !usableDate(quoted(date)) {
+		return ""
+	}
+	return date
+}

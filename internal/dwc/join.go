@@ -1,0 +1,286 @@
+package dwc
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/op"
+)
+
+// A dataset is a table of occurrences with the tables that add to it.
+type dataset struct {
+	name        string // from its metadata, if it has any
+	occurrences table
+	events      table // may be nil
+	extensions  []extension
+	// occurrenceCore says that a row's link names an occurrence, not an event.
+	occurrenceCore bool
+}
+
+// An extension's rows become a list in one field of the records they belong to.
+type extension struct {
+	field string
+	table table
+}
+
+// The prefixes of keys in an import's scratch.
+const (
+	eventKey      = "e" // + link: the event's fields
+	eventLinkKey  = "l" // + eventID: its link, where they differ
+	ownedByEvent  = "v" // + link
+	ownedByRecord = "o" // + occurrenceID, or link in an occurrence core
+	listKey       = "x" // + extension's number + owner: its rows, each followed by a comma
+	usedKey       = "u" // + owner: present once a record has taken the owner's rows
+	seenKey       = "s" // + id: how often it has come up
+)
+
+// A join streams a data set's occurrences in file order, each completed by
+// lookups in its other tables, which are loaded into scratch first.
+type join struct {
+	dataset
+	scratch *scratch
+	sum     *Summary
+
+	lineage   []event // of the last occurrence, which the next usually shares
+	lineageOf string
+}
+
+type event struct {
+	link   string
+	fields object
+}
+
+// run calls emit with every occurrence, and orphan, unless it is nil, with
+// every event that has no occurrence under it.
+func (j *join) run(emit, orphan func(row) error) error {
+	if err := j.load(); err != nil {
+		return err
+	}
+	err := j.occurrences.each(j.sum, func(r row) error {
+		owner, link := cmp.Or(r.link, r.fields.text(idField)), ""
+		if !j.occurrenceCore {
+			owner, link = r.fields.text(idField), eventLink(r)
+		}
+		if err := j.complete(&r, ownedByRecord+owner, link); err != nil {
+			return err
+		}
+		return emit(r)
+	})
+	if err != nil {
+		return err
+	}
+	return j.sweep(orphan)
+}
+
+func eventLink(r row) string { return cmp.Or(r.link, r.fields.text("eventID")) }
+
+func (j *join) load() error {
+	if j.events != nil {
+		if err := j.events.each(j.sum, j.loadEvent); err != nil {
+			return err
+		}
+	}
+	for i, x := range j.extensions {
+		err := x.table.each(j.sum, func(r row) error {
+			owner := j.ownerOf(r)
+			if owner == "" {
+				return nil // for sweep to report
+			}
+			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
+				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
+			}
+			j.scratch.append(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",")
+			return j.scratch.err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
+
+func (j *join) loadEvent(r row) error {
+	link := eventLink(r)
+	if link == "" {
+		return nil // for sweep to report
+	}
+	if j.scratch.get(eventKey+link) != "" {
+		j.sum.noteAt(repeatedEvent, r.at, "eventID", link)
+		return nil
+	}
+	j.scratch.append(eventKey+link, string(r.fields.appendJSON(nil)))
+	if id := r.fields.text("eventID"); id != "" && id != link && j.scratch.get(eventLinkKey+id) == "" {
+		j.scratch.append(eventLinkKey+id, link)
+	}
+	return j.scratch.err
+}
+
+// ownerOf says whom an extension's row belongs to, or "" if to nobody.
+func (j *join) ownerOf(r row) string {
+	switch id, link := r.fields.text(idField), eventLink(r); {
+	case j.occurrenceCore && r.link != "":
+		return ownedByRecord + r.link
+	case id != "":
+		return ownedByRecord + id
+	case link != "":
+		return ownedByEvent + link
+	}
+	return ""
+}
+
+// complete adds what the row inherits from the event at link and its
+// ancestors, and the extensions' rows that belong to owner or to any of those.
+func (j *join) complete(r *row, owner, link string) error {
+	if j.events == nil && len(j.extensions) == 0 {
+		return nil
+	}
+	if err := j.trace(link, r.at); err != nil {
+		return err
+	}
+	if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
+		j.sum.noteAt(unknownEvent, r.at, "eventID", link)
+	}
+	owners := []string{owner}
+	for generation, e := range j.lineage {
+		r.fields = inherit(r.fields, e.fields, generation > 0)
+		owners = append(owners, ownedByEvent+e.link)
+	}
+	for i, x := range j.extensions {
+		var rows strings.Builder
+		for _, o := range owners {
+			rows.WriteString(j.scratch.get(list(i, o)))
+		}
+		if rows.Len() > 0 {
+			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
+		}
+	}
+	if len(j.extensions) > 0 {
+		j.use(owner)
+	}
+	return j.scratch.err
+}
+
+// extend adds items to the list in a field. A value there that isn't a list
+// becomes its first item.
+func extend(o object, name, items string) object {
+	old := o.get(name)
+	if strings.HasPrefix(old, "[") {
+		old = old[1 : len(old)-1]
+	}
+	if old != "" {
+		old += ","
+	}
+	return o.set(name, "["+old+items+"]")
+}
+
+func (j *join) use(owner string) {
+	if !j.used(owner) {
+		j.scratch.append(usedKey+owner, "1")
+	}
+}
+
+func (j *join) used(owner string) bool { return j.scratch.get(usedKey+owner) != "" }
+
+// trace sets the lineage: the event at link, then its ancestors.
+func (j *join) trace(link string, at place) error {
+	const maxGenerations = 100
+	if link == j.lineageOf {
+		return nil
+	}
+	j.lineage, j.lineageOf = j.lineage[:0], link
+	for link != "" {
+		if len(j.lineage) == maxGenerations {
+			return op.BadInput("%v: the parentEventID of event %q leads round in a circle", at, link)
+		}
+		e := event{link: link}
+		if text := j.scratch.get(eventKey + link); text != "" {
+			e.fields = parseObject(object{}, text)
+		}
+		j.lineage = append(j.lineage, e)
+		j.use(ownedByEvent + link)
+		parent := e.fields.text("parentEventID")
+		if link = cmp.Or(j.scratch.get(eventLinkKey+parent), parent); link == e.link {
+			break // some publishers mark the top event as its own parent
+		}
+	}
+	return nil
+}
+
+// inherit gives o the fields of an event that it lacks. A place, a date or a
+// depth is taken whole or not at all: a sample's latitude with its cruise's
+// longitude would be a place that nobody visited.
+func inherit(o, from object, ancestor bool) object {
+	var has [groups]bool
+	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
+	has[dateGroup] = o.has("eventDate")
+	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
+	for _, f := range from {
+		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
+		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && !o.has(f.name) {
+			o = append(o, f)
+		}
+	}
+	return o
+}
+
+const (
+	noGroup = iota
+	placeGroup
+	dateGroup
+	depthGroup
+	groups
+)
+
+func groupOf(name string) int {
+	switch name {
+	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision", "footprintWKT",
+		"verbatimCoordinates", "verbatimLatitude", "verbatimLongitude":
+		return placeGroup
+	case "eventDate", "eventTime", "year", "month", "day", "startDayOfYear", "endDayOfYear", "verbatimEventDate":
+		return dateGroup
+	case "minimumDepthInMeters", "maximumDepthInMeters", "verbatimDepth":
+		return depthGroup
+	}
+	return noGroup
+}
+
+// sweep reads the other tables again, to account for the rows that no record took.
+func (j *join) sweep(orphan func(row) error) error {
+	noted := new(Summary) // their oddities were noted while loading
+	if j.events != nil {
+		err := j.events.each(noted, func(r row) error {
+			link := eventLink(r)
+			if link != "" && j.used(ownedByEvent+link) {
+				return nil
+			}
+			if orphan == nil || link == "" {
+				j.sum.noteAt(unusedEvent, r.at, "eventID", link)
+				return nil
+			}
+			r.link = link
+			if err := j.complete(&r, ownedByRecord, link); err != nil {
+				return err
+			}
+			return orphan(r)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, x := range j.extensions {
+		err := x.table.each(noted, func(r row) error {
+			if owner := j.ownerOf(r); owner == "" || !j.used(owner) {
+				j.sum.noteAt(unusedRow, r.at, "", "")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return j.scratch.err
+}

@@ -1,0 +1,56 @@
+package dwc
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/paulmach/orb"
+	"github.com/paulmach/orb/encoding/wkb"
+)
+
+type parquetFact struct {
+	Type   string    `parquet:"measurementType"`
+	Values []float64 `parquet:"values,list"`
+}
+
+type parquetOccurrence struct {
+	ID           int64            `parquet:"occurrenceid"`
+	Date         time.Time        `parquet:"eventdate,timestamp(millisecond)"`
+	Day          int32            `parquet:"dateIdentified,date"`
+	Spark        deprecated.Int96 `parquet:"modified"`
+	Depth        int32            `parquet:"maximumDepthInMeters,decimal(2:9)"`
+	Count        *string          `parquet:"individualCount"`
+	Weight       float32          `parquet:"weight"`
+	Big          uint64           `parquet:"big"`
+	Tags         []string         `parquet:"tags"`
+	Measurements []parquetFact    `parquet:"measurements,list"`
+	Geometry     []byte           `parquet:"geometry"`
+}
+
+func parquetSample(t testing.TB) string {
+	var b bytes.Buffer
+	when := time.Date(2020, 5, 1, 12, 0, 0, 5e8, time.UTC)
+	spark := deprecated.Int96{1e9, 0, 2440589}
+	must(t, parquet.Write(&b, []parquetOccurrence{
+		{ID: 1, Date: when, Day: 1, Spark: spark, Depth: -1250, Count: new("3"), Weight: 0.1, Big: math.MaxUint64, Tags: []string{"a", "b"},
+			Measurements: []parquetFact{{"none", nil}, {"two", []float64{1, 2.5}}}, Geometry: wkb.MustMarshal(orb.Point{5.25, 60})},
+		{ID: 2, Date: when, Spark: spark, Weight: float32(math.NaN()), Geometry: wkb.MustMarshal(orb.LineString{{0, 0}, {1, 1}})},
+	}, parquet.KeyValueMetadata("geo", `{"primary_column":"geometry","columns":{"geometry":{"encoding":"WKB"}}}`)))
+	return b.String()
+}
+
+func TestParquetTypes(t *testing.T) {
+	const common = `"eventDate":"2020-05-01T12:00:00.5Z","modified":"1970-01-02T00:00:01Z"`
+	for name, content := range map[string]string{"a.parquet": parquetSample(t), "a.gz": gzipped(t, parquetSample(t))} {
+		got, _ := converted(t, writeFile(t, name, content), Options{})
+		wantRecords(t, got,
+			`{"occurrenceID":"1",`+common+`,"dateIdentified":"1970-01-02","maximumDepthInMeters":-12.50,"individualCount":3,"weight":0.1,
+			  "big":18446744073709551615,"tags":["a","b"],"decimalLongitude":5.25,"decimalLatitude":60,
+			  "measurements":[{"measurementType":"none","values":[]},{"measurementType":"two","values":[1,2.5]}]}`,
+			`{"occurrenceID":"2",`+common+`,"dateIdentified":"1970-01-01","maximumDepthInMeters":0.00,"big":0,"footprintWKT":"LINESTRING(0 0,1 1)"}`)
+	}
+}

@@ -1,0 +1,95 @@
+package dwc
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// defaultMemory is how much an import remembers before it spills to disk.
+const defaultMemory = 64 << 20
+
+// A scratch maps keys to values that only ever grow. It lives in memory until
+// it passes its budget, and from then on in a temporary Pebble store.
+//
+// Its first failure sticks and makes every key read as empty, so callers check
+// err once a row and not at every step.
+type scratch struct {
+	budget int
+	memory map[string][]byte
+	dir    string
+	disk   *pebble.DB
+	err    error
+}
+
+func newScratch(budget int) *scratch {
+	return &scratch{budget: budget, memory: map[string][]byte{}}
+}
+
+func (s *scratch) get(key string) string {
+	if s.disk == nil {
+		return string(s.memory[key])
+	}
+	value, closer, err := s.disk.Get([]byte(key))
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			s.fail(err)
+		}
+		return ""
+	}
+	defer closer.Close()
+	return string(value)
+}
+
+func (s *scratch) append(key, value string) {
+	const entryOverhead = 96 // of Go's map, with its slack
+	if s.disk != nil {
+		s.fail(s.disk.Merge([]byte(key), []byte(value), pebble.NoSync)) // Pebble's default merge concatenates
+		return
+	}
+	s.memory[key] = append(s.memory[key], value...)
+	if s.budget -= len(key) + len(value) + entryOverhead; s.budget < 0 && s.err == nil {
+		s.fail(s.spill())
+	}
+}
+
+func (s *scratch) spill() (err error) {
+	if s.dir, err = os.MkdirTemp("", "tidewater-import-"); err != nil {
+		return err
+	}
+	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 96 << 20, Logger: quietLogger{pebble.DefaultLogger}}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most lookups are of ids not seen before
+	if s.disk, err = pebble.Open(s.dir, o); err != nil {
+		return err
+	}
+	for key, value := range s.memory {
+		if err := s.disk.Set([]byte(key), value, pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	s.memory = nil
+	return nil
+}
+
+func (s *scratch) fail(err error) {
+	if err != nil && s.err == nil {
+		s.err = fmt.Errorf("using scratch space in %s (set TMPDIR to use another folder): %w", os.TempDir(), err)
+	}
+}
+
+// close frees the disk. Nothing in it matters any more, so neither do errors.
+func (s *scratch) close() {
+	if s.disk != nil {
+		_ = s.disk.Close()
+	}
+	if s.dir != "" {
+		_ = os.RemoveAll(s.dir)
+	}
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}

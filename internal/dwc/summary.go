@@ -1,0 +1,152 @@
+package dwc
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A Summary says what an import found in its file.
+type Summary struct {
+	Format string `json:"format"`
+	// Checked is how many records the rest is about: all of them, except in a
+	// long NDJSON file outside a dry run.
+	Checked int64  `json:"checked"`
+	NoPlace int64  `json:"no_place"`
+	NoDate  int64  `json:"no_date"`
+	LeftOut int64  `json:"left_out"` // rows of events and extensions that are in no record
+	Notes   []Note `json:"notes,omitempty"`
+}
+
+// A Note counts one kind of oddity.
+type Note struct {
+	Kind     string   `json:"kind"`
+	Meaning  string   `json:"meaning"`
+	Count    int64    `json:"count"`
+	Examples []string `json:"examples"` // the first few
+
+	oddity oddity
+}
+
+// An oddity is a kind of note. They are listed in the order they are shown.
+type oddity int
+
+const (
+	noPlace oddity = iota
+	noDate
+	unusedEvent
+	unusedRow
+	repeatedEvent
+	unknownEvent
+	repeatedID
+	replacedID
+	madeID
+	hashedID
+	madeDate
+	notNumber
+	notUTF8
+	shortRow
+	emptyRow
+	renamedColumn
+)
+
+func (o oddity) describe() (kind, meaning string) {
+	text := [...][2]string{
+		noPlace:       {"no_place", "No usable place, so no search by area finds them"},
+		noDate:        {"no_date", "No usable date, so no search by time finds them"},
+		unusedEvent:   {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
+		unusedRow:     {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
+		repeatedEvent: {"repeated_event", "Events left out, as an earlier row has the same id"},
+		unknownEvent:  {"unknown_event", "Occurrences whose event is not in the table of events"},
+		repeatedID:    {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
+		replacedID:    {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
+		madeID:        {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
+		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
+			"Correcting those makes a new record, unless --id-columns names a steadier key"},
+		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},
+		notNumber:     {"not_a_number", "Values of numeric terms that are not numbers, kept as text"},
+		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
+		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},
+		emptyRow:      {"empty_row", "Rows with nothing in them, skipped"},
+		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken"},
+	}[o]
+	return text[0], text[1]
+}
+
+const maxExamples = 3
+
+// count counts one oddity, and returns its note if that wants an example.
+func (s *Summary) count(o oddity) *Note {
+	i, found := slices.BinarySearchFunc(s.Notes, o, func(n Note, o oddity) int { return cmp.Compare(n.oddity, o) })
+	if !found {
+		kind, meaning := o.describe()
+		s.Notes = slices.Insert(s.Notes, i, Note{Kind: kind, Meaning: meaning, oddity: o})
+	}
+	switch o {
+	case noPlace:
+		s.NoPlace++
+	case noDate:
+		s.NoDate++
+	case unusedEvent, unusedRow, repeatedEvent:
+		s.LeftOut++
+	}
+	if s.Notes[i].Count++; s.Notes[i].Count > maxExamples {
+		return nil
+	}
+	return &s.Notes[i]
+}
+
+func (s *Summary) note(o oddity, example string) {
+	if n := s.count(o); n != nil {
+		n.Examples = append(n.Examples, example)
+	}
+}
+
+// noteAt notes an oddity of a row, and of one field unless name is empty.
+func (s *Summary) noteAt(o oddity, at place, name, value string) {
+	n := s.count(o)
+	switch {
+	case n == nil:
+	case name == "":
+		n.Examples = append(n.Examples, at.String())
+	case value == "":
+		n.Examples = append(n.Examples, fmt.Sprintf("%v: no %s", at, name))
+	default:
+		n.Examples = append(n.Examples, fmt.Sprintf("%v: %s %q", at, name, clip(value, 80)))
+	}
+}
+
+// check counts a record, and notes what would hide it from a search.
+func (s *Summary) check(o object, at place) {
+	s.Checked++
+	if _, _, ok := o.position(); !ok {
+		s.noteAt(noPlace, at, "position", strings.Trim(o.text("decimalLatitude")+", "+o.text("decimalLongitude"), ", "))
+	}
+	if !usableDate(o.get("eventDate")) {
+		s.noteAt(noDate, at, "eventDate", o.text("eventDate"))
+	}
+}
+
+// String is the summary as people read it.
+func (s Summary) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Of %s records checked, %s lack a usable place and %s a usable date.\n",
+		thousands(s.Checked), thousands(s.NoPlace), thousands(s.NoDate))
+	for _, n := range s.Notes {
+		fmt.Fprintf(&b, "%s: %s\n", n.Meaning, thousands(n.Count))
+		for _, example := range n.Examples {
+			fmt.Fprintf(&b, "    %s\n", example)
+		}
+	}
+	return b.String()
+}
+
+func thousands(n int64) string {
+	s := strconv.FormatInt(n, 10)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}

@@ -1,0 +1,102 @@
+package dwc
+
+import (
+	"strings"
+	"sync"
+)
+
+const (
+	idField           = "occurrenceID"
+	measurementsField = "measurements"
+	rootColumn        = "_root" // names the snapshot in an exported CSV file
+
+	dwcSpace  = "http://rs.tdwg.org/dwc/terms/"
+	dcSpace   = "http://purl.org/dc/terms/"
+	obisSpace = "http://rs.iobis.org/obis/terms/"
+	ownSpace  = "urn:tidewater:field/" // for fields that no standard names
+)
+
+// The names of the standard's terms, from https://dwc.tdwg.org/terms/.
+const (
+	dcTerms   = `type modified language license rightsHolder accessRights bibliographicCitation references`
+	obisTerms = `measurementTypeID measurementValueID measurementUnitID`
+	dwcTerms  = `institutionID collectionID datasetID institutionCode collectionCode datasetName ownerInstitutionCode
+basisOfRecord informationWithheld dataGeneralizations dynamicProperties occurrenceID catalogNumber recordNumber
+recordedBy recordedByID individualCount organismQuantity organismQuantityType sex lifeStage reproductiveCondition
+caste behavior vitality establishmentMeans degreeOfEstablishment pathway georeferenceVerificationStatus
+occurrenceStatus associatedMedia associatedOccurrences associatedReferences associatedTaxa otherCatalogNumbers
+occurrenceRemarks organismID organismName organismScope associatedOrganisms previousIdentifications organismRemarks
+materialEntityID preparations disposition verbatimLabel associatedSequences materialEntityRemarks materialSampleID
+eventID parentEventID eventType fieldNumber eventDate eventTime startDayOfYear endDayOfYear year month day
+verbatimEventDate habitat samplingProtocol sampleSizeValue sampleSizeUnit samplingEffort fieldNotes eventRemarks
+locationID higherGeographyID higherGeography continent waterBody islandGroup island country countryCode
+stateProvince county municipality locality verbatimLocality minimumElevationInMeters maximumElevationInMeters
+verbatimElevation verticalDatum minimumDepthInMeters maximumDepthInMeters verbatimDepth
+minimumDistanceAboveSurfaceInMeters maximumDistanceAboveSurfaceInMeters locationAccordingTo locationRemarks
+decimalLatitude decimalLongitude geodeticDatum coordinateUncertaintyInMeters coordinatePrecision
+pointRadiusSpatialFit verbatimCoordinates verbatimLatitude verbatimLongitude verbatimCoordinateSystem verbatimSRS
+footprintWKT footprintSRS footprintSpatialFit georeferencedBy georeferencedDate georeferenceProtocol
+georeferenceSources georeferenceRemarks identificationID verbatimIdentification identificationQualifier typeStatus
+identifiedBy identifiedByID dateIdentified identificationReferences identificationVerificationStatus
+identificationRemarks taxonID scientificNameID acceptedNameUsageID parentNameUsageID originalNameUsageID
+nameAccordingToID namePublishedInID taxonConceptID scientificName acceptedNameUsage parentNameUsage
+originalNameUsage nameAccordingTo namePublishedIn namePublishedInYear higherClassification kingdom phylum class
+order superfamily family subfamily tribe subtribe genus genericName subgenus infragenericEpithet specificEpithet
+infraspecificEpithet cultivarEpithet taxonRank verbatimTaxonRank scientificNameAuthorship vernacularName
+nomenclaturalCode taxonomicStatus nomenclaturalStatus taxonRemarks measurementID parentMeasurementID measurementType
+measurementValue measurementAccuracy measurementUnit measurementDeterminedBy measurementDeterminedDate
+measurementMethod measurementRemarks`
+)
+
+type term struct{ name, space string }
+
+// terms finds a term by its name in lower case.
+var terms = sync.OnceValue(func() map[string]term {
+	m := map[string]term{}
+	for space, names := range map[string]string{dcSpace: dcTerms, obisSpace: obisTerms, dwcSpace: dwcTerms} {
+		for name := range strings.FieldsSeq(names) {
+			m[strings.ToLower(name)] = term{name, space}
+		}
+	}
+	return m
+})
+
+// standardName spells a term as the standard does, whatever its case or prefix
+// ("dwc:EventDate"). It leaves other names alone.
+func standardName(name string) string {
+	if t, ok := terms()[strings.ToLower(localName(name))]; ok && (!strings.Contains(name, "/") || strings.Contains(name, "://")) {
+		return t.name
+	}
+	return name
+}
+
+// localName drops a URI's namespace.
+func localName(uri string) string { return uri[strings.LastIndexAny(uri, "/#:")+1:] }
+
+// A kind says what a column's text becomes.
+type kind byte
+
+const (
+	textual   kind = iota
+	numeric        // a number, however it is spelled
+	quantity       // a number if it is spelled as one: "12", but not "many" or "007"
+	code           // text in which NA means something: Namibia
+	structure      // the JSON text that an export wrote
+)
+
+func kindOf(name string) kind {
+	switch name {
+	case "decimalLatitude", "decimalLongitude", "coordinateUncertaintyInMeters", "coordinatePrecision",
+		"minimumDepthInMeters", "maximumDepthInMeters", "minimumElevationInMeters", "maximumElevationInMeters",
+		"minimumDistanceAboveSurfaceInMeters", "maximumDistanceAboveSurfaceInMeters", "individualCount",
+		"year", "month", "day", "startDayOfYear", "endDayOfYear", "namePublishedInYear", "sampleSizeValue":
+		return numeric
+	case "organismQuantity", "measurementValue", "measurementAccuracy", "pointRadiusSpatialFit", "footprintSpatialFit":
+		return quantity
+	case "countryCode":
+		return code
+	case measurementsField:
+		return structure
+	}
+	return textual
+}

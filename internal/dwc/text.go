@@ -1,0 +1,137 @@
+package dwc
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tidewater/internal/op"
+)
+
+// A textTable is a CSV or TSV file whose first row names its columns.
+type textTable struct {
+	file   string
+	open   func() (io.ReadCloser, error)
+	rename *renamer
+	check  func(file string, cols []column) error // refuses a table of the wrong kind
+}
+
+func (t textTable) each(sum *Summary, f func(row) error) error {
+	in, err := t.open()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	text := decodeBOM(bufio.NewReaderSize(in, 64<<10))
+	split := newSplitter(text, t.file, sniffDialect(text))
+	headings, _, err := split.next()
+	if err == io.EOF {
+		return op.BadInput("%s is empty: its first line should name the columns", t.file)
+	} else if err != nil {
+		return err
+	}
+	cols := t.rename.columns(t.file, headings, sum)
+	if err := t.check(t.file, cols); err != nil {
+		return err
+	}
+	// R and pandas put row numbers in an unnamed first column. Kept, they would
+	// change every record after an inserted row.
+	numbered := cols[0].name == "column1" && strings.TrimSpace(headings[0]) == ""
+	var r row
+	return eachRow(split, len(cols), true, sum, func(cells []string, at place) error {
+		r = row{at: at, fields: r.fields[:0]}
+		for i, cell := range cells {
+			if i > 0 || !numbered || !allDigits(cell) {
+				cols[i].add(&r, cell, split.delimiter == ";", sum)
+			}
+		}
+		return f(r)
+	})
+}
+
+// eachRow calls f with every row that has something in it. If the width is
+// exact, a longer row is refused, as its cells have probably shifted.
+func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]string, place) error) error {
+	filled := func(cell string) bool { return strings.TrimSpace(cell) != "" }
+	for {
+		cells, at, err := split.next()
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case !slices.ContainsFunc(cells, filled):
+			sum.noteAt(emptyRow, at, "", "")
+			continue
+		case len(cells) < width:
+			sum.noteAt(shortRow, at, "", "")
+		case exact && slices.ContainsFunc(cells[width:], filled):
+			return op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted",
+				at, len(cells), width, split.delimiter)
+		}
+		if err := f(cells[:min(width, len(cells))], at); err != nil {
+			return err
+		}
+	}
+}
+
+// decodeBOM drops a byte-order mark, and decodes the UTF-16 that one announces.
+func decodeBOM(r *bufio.Reader) *bufio.Reader {
+	switch head, _ := r.Peek(3); {
+	case bytes.HasPrefix(head, []byte("\xef\xbb\xbf")):
+		_, _ = r.Discard(3) // can't fail after Peek
+	case bytes.HasPrefix(head, []byte("\xff\xfe")), bytes.HasPrefix(head, []byte("\xfe\xff")):
+		return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), r.Size())
+	}
+	return r
+}
+
+// sniffDialect picks the delimiter that the heading line has most of. File
+// names are no guide: GBIF's ".csv" has tabs, and a European one semicolons.
+func sniffDialect(r *bufio.Reader) dialect {
+	head, _ := r.Peek(r.Size())
+	head = bytes.TrimLeft(head, "\r\n")
+	if end := bytes.IndexAny(head, "\r\n"); end >= 0 {
+		head = head[:end]
+	}
+	d, most := dialect{delimiter: ",", quote: `"`}, 0
+	for _, delimiter := range []string{"\t", ",", ";", "|"} {
+		if n := bytes.Count(head, []byte(delimiter)); n > most {
+			d.delimiter, most = delimiter, n
+		}
+	}
+	d.lax = d.delimiter == "\t" && !bytes.HasPrefix(head, []byte(`"`))
+	return d
+}
+
+// checkOccurrences refuses a table that can't be one of occurrences.
+func checkOccurrences(file string, cols []column) error {
+	switch {
+	case hasColumn(cols, idField, "scientificName", "scientificNameID", "taxonID"):
+		return nil
+	case hasColumn(cols, "measurementType", "measurementValue"):
+		return op.BadInput("%s holds measurements, not occurrences: import the occurrences, and add --measurements %[1]s", file)
+	case hasColumn(cols, "eventID"):
+		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", file)
+	}
+	var names []string
+	for _, c := range cols[:min(len(cols), 12)] {
+		names = append(names, clip(c.name, 30))
+	}
+	return op.BadInput("%s, line 1: no column is occurrenceID or scientificName (found %q); "+
+		"say which is with --map COLUMN=scientificName", file, names)
+}
+
+// checkLinked refuses a table of events or measurements that can't be joined.
+func checkLinked(file string, cols []column) error {
+	if hasColumn(cols, "eventID", idField) {
+		return nil
+	}
+	return op.BadInput("%s, line 1: no column is eventID or occurrenceID, so its rows can't be joined; "+
+		"say which is with --map COLUMN=eventID", file)
+}

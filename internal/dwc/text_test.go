@@ -1,0 +1,135 @@
+package dwc
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/op"
+)
+
+func TestQuirksOfTables(t *testing.T) {
+	utf16 := "\xff\xfe"
+	for _, r := range "occurrenceID\tlocality\r\na\tØ\r\n" {
+		utf16 += string([]byte{byte(r), 0})
+	}
+	for _, c := range []struct {
+		name, text, note string
+		options          Options
+		want             []string
+	}{
+		{name: "numbers", text: "occurrenceID,decimalLatitude,individualCount,catalogNumber,organismQuantity\n1,+07.50,\"3\",007,007\n2,−.5,NaN,NA,1e3\n",
+			want: []string{`{"occurrenceID":"1","decimalLatitude":7.50,"individualCount":3,"catalogNumber":"007","organismQuantity":"007"}`,
+				`{"occurrenceID":"2","decimalLatitude":-0.5,"organismQuantity":1e3}`}},
+		{name: "not a number", text: "occurrenceID,individualCount\na,\"1,000\"\n", note: "not_a_number",
+			want: []string{`{"occurrenceID":"a","individualCount":"1,000"}`}},
+		{name: "European spreadsheet", text: "occurrenceID;maximumDepthInMeters;locality\r\na;5,5;Troms\xf8\r\n", note: "not_utf8",
+			want: []string{`{"occurrenceID":"a","maximumDepthInMeters":5.5,"locality":"Tromsø"}`}},
+		{name: "UTF-16", text: utf16, want: []string{`{"occurrenceID":"a","locality":"Ø"}`}},
+		{name: "old Mac line ends", text: "occurrenceID,sex\ra,f\rb,m\r", want: []string{`{"occurrenceID":"a","sex":"f"}`, `{"occurrenceID":"b","sex":"m"}`}},
+		{name: "Namibia", text: "occurrenceID,countryCode,country\na,NA,NA", want: []string{`{"occurrenceID":"a","countryCode":"NA"}`}},
+		{name: "quotes", text: "occurrenceID,a,b\nx,5\" net,\"two\n\nlines, \"\"quoted\"\"\"\n",
+			want: []string{`{"occurrenceID":"x","a":"5\" net","b":"two\n\nlines, \"quoted\""}`}},
+		{name: "quotes among tabs", text: "occurrenceID\ta\tb\nx\t\"Big\" fish\t\"open\ny\t\"shut\"\t\\N\n",
+			want: []string{`{"occurrenceID":"x","a":"\"Big\" fish","b":"\"open"}`, `{"occurrenceID":"y","a":"shut"}`}},
+		{name: "headings", text: "dwc:OccurrenceId, SCIENTIFICNAME ,_id,a,a,,day/month\n1,2,3,4,5,6,7\n", note: "renamed_column",
+			want: []string{`{"occurrenceID":"1","scientificName":"2","source_id":"3","a":"4","a_2":"5","column6":"6","day/month":"7"}`}},
+		{name: "short row", text: "occurrenceID,a,b\nx,1\n", note: "short_row", want: []string{`{"occurrenceID":"x","a":"1"}`}},
+		{name: "empty row", text: "occurrenceID,a\n,\n\nx,1,,\n", note: "empty_row", want: []string{`{"occurrenceID":"x","a":"1"}`}},
+		{name: "repeated ids", text: "occurrenceID,n\na,1\na,2\na#2,3\na,4\n", note: "repeated_id",
+			want: []string{`{"occurrenceID":"a","n":"1"}`, `{"occurrenceID":"a#2","n":"2"}`, `{"occurrenceID":"a#2#2","n":"3"}`, `{"occurrenceID":"a#3","n":"4"}`}},
+		{name: "date in parts", text: "occurrenceID,year,month,day\na,2020,2,3\nb,2021,2,30\n", note: "made_date",
+			want: []string{`{"occurrenceID":"a","year":2020,"month":2,"day":3,"eventDate":"2020-02-03"}`, `{"occurrenceID":"b","year":2021,"month":2,"day":30}`}},
+		{name: "mapped", text: "decimalLatitude,key,species,lat,secret\nold,7,Gadus morhua,60.5,x\n",
+			options: Options{Map: map[string]string{"species": "scientificName", "lat": "decimalLatitude", "secret": ""},
+				IDColumns: []string{"key"}, Dataset: "cod", IDPrefix: "imr:"},
+			want: []string{`{"occurrenceID":"imr:cod:7","key":"7","scientificName":"Gadus morhua","decimalLatitude":60.5,"decimalLatitude_2":"old"}`}},
+		{name: "named by its file", text: "id,scientificName\n1,Cod\n", note: "made_id", want: []string{`{"occurrenceID":"trawl:1","id":"1","scientificName":"Cod"}`}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for name, content := range map[string]string{"trawl.csv": c.text, "trawl-v1.2.txt.gz": gzipped(t, c.text)} {
+				got, sum := converted(t, writeFile(t, name, content), c.options)
+				wantRecords(t, got, c.want...)
+				if c.note != "" && noted(sum, c.note) == 0 {
+					t.Errorf("no note %s in:\n%v", c.note, sum)
+				}
+			}
+		})
+	}
+}
+
+func TestErrorsNameTheFileAndLine(t *testing.T) {
+	long := gzipped(t, "occurrenceID\n"+strings.Repeat("a\n", 50))
+	for _, c := range []struct {
+		file, text, want string
+		options          Options
+	}{
+		{file: "a.csv", text: "occurrenceID,a\nx,\"1\n2\"\ny,1,2\n", want: "a.csv, line 4: 3 cells under 2 headings"},
+		{file: "a.csv", text: "occurrenceID,a\nx,1\ny,\"open\nz,1\n", want: "a.csv, line 3: a quote opens and never closes"},
+		{file: "a.csv", text: "occurrenceID,a\ny,\"open\nz,\"b\"\n", want: "a.csv, line 2: text follows a closing quote"},
+		{file: "a.csv", text: "occurrenceID,a\ny," + strings.Repeat("x", maxRecord), want: "a.csv, line 2: the record has"},
+		{file: "a.csv", text: "occurrenceID\n" + strings.Repeat("x", maxID+1), want: "a.csv, line 2: the id has 1025 bytes"},
+		{file: "a.csv", text: "", want: "a.csv is empty"},
+		{file: "a.csv", text: "fish,lat\n", want: "--map COLUMN=scientificName"},
+		{file: "a.csv", text: "eventID,eventDate\n", want: "add --events"},
+		{file: "a.csv", text: "occurrenceID\n", options: Options{Map: map[string]string{"lat": "x"}}, want: `a.csv has no column "lat"`},
+		{file: "a.csv.gz", text: long[:len(long)-5], want: "unexpected EOF"},
+		{file: "a.ndjson", text: "{\"occurrenceID\":\"a\"}\n\n{\"occurrenceID\":", want: "a.ndjson, line 3: not a JSON object"},
+		{file: "a.ndjson", text: `{"occurrenceID":7}`, want: "a.ndjson, line 1: occurrenceID must be a string"},
+		{file: "a.ndjson", text: `{"occurrenceID":"a","_x":1}`, want: `a.ndjson, line 1: the name "_x" is reserved`},
+		{file: "a.zip", text: "PK\x03\x04", want: "a.zip: zip: not a valid zip file"},
+		{file: "a.parquet", text: "PAR1", want: "a.parquet"},
+	} {
+		_, err := Convert(t.Context(), writeFile(t, c.file, c.text), c.options, io.Discard)
+		if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("got %v, want bad input with %q", err, c.want)
+		}
+	}
+}
+
+func TestMadeIDsSurviveInsertionsAndCorrections(t *testing.T) {
+	ids := func(dataset, rows string) (ids []string) {
+		lines, _ := converted(t, writeFile(t, "a.csv", "\"\",scientificName,eventDate,individualCount\n"+rows), Options{Dataset: dataset})
+		for _, line := range lines {
+			ids = append(ids, gjson.Get(line, idField).Str)
+		}
+		return ids
+	}
+	const rows = "1,Cod,2020,1\n2,Cod,2020,1\n3,Ling,2020,5\n"
+	before, after := ids("a", rows), ids("a", "1,Hake,2020,1\n2,Cod,2020,1\n3,Cod,2020,9\n4,Ling,2020,6\n")
+	if !slices.Equal(before, after[1:]) || before[0] == before[1] || slices.Contains(before, after[0]) {
+		t.Errorf("ids went from %q to %q", before, after)
+	}
+	if other := ids("b", rows); other[0] == before[0] {
+		t.Errorf("two data sets share the id %q", other[0])
+	}
+}
+
+func TestManyRepeatsOfOneID(t *testing.T) {
+	lines, _ := converted(t, writeFile(t, "a.csv", "occurrenceID\n"+strings.Repeat("a\n", 600)), Options{})
+	for i, line := range lines[1:] {
+		if want := fmt.Sprintf(`{"occurrenceID":"a#%d"}`, i+2); line != want {
+			t.Fatalf("got %s, want %s", line, want)
+		}
+	}
+}
+
+func TestNDJSONValuesAreNeverTouched(t *testing.T) {
+	const rest = `"n":12345678901234567890.10,"sex":"NA","decimalLatitude":"5","s":"\u00e9 ","list":[1, {"a":null}]}`
+	text := `{"occurrenceID":"a",` + rest + "\r\n\n" + `{"occurrenceID":"a","decimalLatitude":1,"decimalLongitude":2,"eventDate":"2020"}`
+	var sum Summary
+	got, err := io.ReadAll(newPassThrough(iotest.OneByteReader(strings.NewReader(text)), "a", &sum))
+	if err != nil || string(got) != text || sum.Checked != 2 || sum.NoPlace != 1 || sum.NoDate != 1 || noted(sum, "replaced_id") != 1 {
+		t.Errorf("passed on %q, %v, and found:\n%v", got, err, sum)
+	}
+	lines, _ := converted(t, "-", Options{Stdin: strings.NewReader(text), IDPrefix: "p:"})
+	if want := `{"occurrenceID":"p:a",` + rest; lines[0] != want {
+		t.Errorf("got %s, want %s", lines[0], want)
+	}
+}
