@@ -1,0 +1,250 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"go.yaml.in/yaml/v3"
+
+	"tidewater"
+	"tidewater/internal/dwc"
+	"tidewater/internal/op"
+)
+
+const (
+	ndjsonType  = "application/x-ndjson"
+	geoJSONType = "application/geo+json"
+	openAPIType = "application/vnd.oai.openapi+json;version=3.0"
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func (s *server) openAPI(out *reply, _ *http.Request) error {
+	var doc map[string]any
+	err := yaml.Unmarshal(openAPIDocument, &doc)
+	return out.result(doc, err)
+}
+
+func (s *server) status(out *reply, r *http.Request) error {
+	status, err := s.db.Status(r.Context())
+	status.Kept, status.Stations = list(status.Kept), list(status.Stations)
+	if status.Tags == nil {
+		status.Tags = map[string]string{}
+	}
+	return out.result(status, err)
+}
+
+// list makes an empty slice [] in JSON, and not null.
+func list[T any](s []T) []T {
+	if s == nil {
+		return []T{}
+	}
+	return s
+}
+
+func (s *server) query(out *reply, r *http.Request) error {
+	q, err := queryOf(r.URL.Query(), 0)
+	if err != nil {
+		return err
+	}
+	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), dwc.NDJSON
+	if name != "json" {
+		if format, err = dwc.ParseFormat(name); err != nil {
+			return err
+		}
+	}
+	a, err := dwc.Ask(r.Context(), s.db, q, format)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	out.header.Set("Tidewater-Root", a.Root)
+	out.header.Set("Tidewater-Records", strconv.FormatInt(a.Records, 10))
+	if a.Next != "" {
+		out.header.Set("Tidewater-Next", a.Next)
+	}
+	if name == "json" {
+		return writeRecords(out, a)
+	}
+	out.header.Set("Content-Type", mediaType(format))
+	out.header.Set("Content-Disposition", fmt.Sprintf(`attachment; filename="tidewater-%.12s%s"`, a.Root, format.Extension()))
+	return a.Write(out, dwc.Layout{RootColumn: true})
+}
+
+func mediaType(f dwc.Format) string {
+	return map[dwc.Format]string{
+		dwc.NDJSON: ndjsonType, dwc.Table: "text/plain; charset=utf-8", dwc.CSV: "text/csv; charset=utf-8",
+		dwc.GeoJSON: geoJSONType, dwc.GeoParquet: "application/vnd.apache.parquet", dwc.Archive: "application/zip",
+	}[f]
+}
+
+func writeRecords(out *reply, a *dwc.Answer) error {
+	head := struct {
+		Root  string `json:"root"`
+		Count int64  `json:"count"`
+		Next  string `json:"next,omitempty"`
+	}{a.Root, a.Records, a.Next}
+	return out.object("application/json", head, "records", func() error {
+		_, err := io.WriteString(out, "[")
+		separator := "\n"
+		err = cmp.Or(err, a.Each(func(record string) error {
+			_, err := io.WriteString(out, separator+record)
+			separator = ",\n"
+			return err
+		}))
+		_, end := io.WriteString(out, "\n]")
+		return cmp.Or(err, end)
+	})
+}
+
+// object replies with the members of head, and one more whose value is too
+// large to hold in memory, which write adds.
+func (r *reply) object(contentType string, head any, name string, write func() error) error {
+	text, err := json.Marshal(head)
+	if err != nil {
+		return err
+	}
+	r.header.Set("Content-Type", contentType)
+	fmt.Fprintf(r, "%s,%q:", text[:len(text)-1], name) // a spool's failure sticks
+	err = write()
+	_, end := io.WriteString(r, "}\n")
+	return cmp.Or(err, end)
+}
+
+func idOf(r *http.Request) (id, root string, err error) {
+	p := r.URL.Query()
+	if p.Get("id") == "" {
+		err = op.BadInput("%s needs the parameter id", r.URL.Path)
+	}
+	return p.Get("id"), p.Get("root"), err
+}
+
+func (s *server) record(out *reply, r *http.Request) error {
+	id, root, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	return out.result(s.db.Get(r.Context(), id, root))
+}
+
+func (s *server) history(out *reply, r *http.Request) error {
+	id, root, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	changes, err := s.db.History(r.Context(), id, root)
+	return out.result(map[string]any{"changes": list(changes)}, err)
+}
+
+func (s *server) conflicts(out *reply, r *http.Request) error {
+	limit, err := limitOf(r.URL.Query(), 1<<62)
+	if err != nil {
+		return err
+	}
+	var held dwc.Spool
+	defer held.Close()
+	if err := s.db.Conflicts(r.Context(), r.URL.Query().Get("root"), &held); err != nil {
+		return err
+	}
+	all, err := held.Reader()
+	if err != nil {
+		return err
+	}
+	out.header.Set("Content-Type", "application/json")
+	fmt.Fprint(out, `{"conflicts":[`) // a spool's failure sticks
+	lines := bufio.NewReader(all)
+	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF {
+			_, err = fmt.Fprintf(out, "],\"count\":%d}\n", count)
+			return err
+		} else if err != nil {
+			return err
+		}
+		if count < limit {
+			fmt.Fprintf(out, "%s%s", separator, line)
+		}
+	}
+}
+
+func (s *server) measure(out *reply, r *http.Request) error {
+	return out.result(s.db.Measure(r.Context(), filterOf(r.URL.Query())))
+}
+
+func (s *server) commit(out *reply, r *http.Request) error {
+	if contentType(r) == ndjsonType {
+		return out.result(s.db.Commit(r.Context(), r.Body, tidewater.CommitOptions{}))
+	}
+	var body struct {
+		Edits []json.RawMessage `json:"edits"`
+		tidewater.CommitOptions
+	}
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	if len(body.Edits) == 0 {
+		return op.BadInput(`a commit needs edits: {"edits":[{"op":"put","doc":{"occurrenceID":"a"}}]}`)
+	}
+	var lines bytes.Buffer
+	for _, edit := range body.Edits {
+		if err := json.Compact(&lines, edit); err != nil {
+			return err
+		}
+		lines.WriteByte('\n')
+	}
+	return out.result(s.db.Commit(r.Context(), &lines, body.CommitOptions))
+}
+
+func (s *server) resolve(out *reply, r *http.Request) error {
+	var res tidewater.Resolution
+	if err := readBody(r, &res); err != nil {
+		return err
+	}
+	if res.ID == "" || res.Field == "" || res.Value == nil {
+		return op.BadInput("a resolution needs id, field and value; a value of null unsets the field")
+	}
+	return out.result(s.db.Resolve(r.Context(), res))
+}
+
+func (s *server) sync(out *reply, r *http.Request) error {
+	var o tidewater.SyncOptions
+	if err := readBody(r, &o); err != nil {
+		return err
+	}
+	return out.result(s.db.Sync(r.Context(), o))
+}
+
+// readFilter insists on a body, as keeping or releasing everything is no default.
+func readFilter(r *http.Request) (*tidewater.Filter, error) {
+	var f *tidewater.Filter
+	err := readBody(r, &f)
+	if err == nil && f == nil {
+		err = op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+	}
+	return f, err
+}
+
+func (s *server) keep(out *reply, r *http.Request) error {
+	f, err := readFilter(r)
+	if err != nil {
+		return err
+	}
+	return out.result(s.db.Keep(r.Context(), *f))
+}
+
+func (s *server) release(out *reply, r *http.Request) error {
+	f, err := readFilter(r)
+	if err != nil {
+		return err
+	}
+	n, err := s.db.Release(r.Context(), f)
+	return out.result(map[string]int{"released": n}, err)
+}

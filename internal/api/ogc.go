@@ -1,0 +1,252 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/dwc"
+	"tidewater/internal/op"
+)
+
+// OGC API - Features, part 1: https://docs.ogc.org/is/17-069r4/17-069r4.html.
+const (
+	collectionPath = "/ogc/collections/occurrences"
+	crs84          = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
+	schemaType     = "application/schema+json"
+
+	defaultPage  = 1000
+	maxPage      = 10000
+	schemaSample = 100_000 // records that the schema is drawn from
+)
+
+type link struct {
+	Href string `json:"href"`
+	Rel  string `json:"rel"`
+	Type string `json:"type"`
+}
+
+// linkTo links to a path with the request's parameters, so that a root or a
+// filter in the address that a GIS was given holds wherever it goes from there.
+func linkTo(r *http.Request, path, rel, mediaType string) link {
+	p := r.URL.Query()
+	p.Del("limit")
+	p.Del("after")
+	return link{address(r, path, p), rel, mediaType}
+}
+
+func address(r *http.Request, path string, p url.Values) string {
+	u := url.URL{Scheme: "http", Host: r.Host, Path: path, RawQuery: p.Encode()}
+	if r.Header.Get("X-Forwarded-Proto") == "https" {
+		u.Scheme = "https"
+	}
+	return u.String()
+}
+
+func (s *server) landing(out *reply, r *http.Request) error {
+	return out.json(map[string]any{
+		"title":       "Tidewater",
+		"description": "Marine occurrence records",
+		"links": []link{
+			linkTo(r, "/ogc", "self", "application/json"),
+			linkTo(r, "/ogc/api", "service-desc", openAPIType),
+			linkTo(r, "/ogc/conformance", "conformance", "application/json"),
+			linkTo(r, "/ogc/collections", "data", "application/json"),
+		},
+	})
+}
+
+func (s *server) ogcAPI(out *reply, r *http.Request) error {
+	err := s.openAPI(out, r)
+	out.header.Set("Content-Type", openAPIType)
+	return err
+}
+
+func (s *server) conformance(out *reply, _ *http.Request) error {
+	const class = "http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/"
+	return out.json(map[string]any{"conformsTo": []string{class + "core", class + "oas30", class + "geojson"}})
+}
+
+func (s *server) collections(out *reply, r *http.Request) error {
+	return out.json(map[string]any{
+		"collections": []any{describeCollection(r)},
+		"links":       []link{linkTo(r, "/ogc/collections", "self", "application/json")},
+	})
+}
+
+func (s *server) collection(out *reply, r *http.Request) error {
+	return out.json(describeCollection(r))
+}
+
+func describeCollection(r *http.Request) map[string]any {
+	return map[string]any{
+		"id":          "occurrences",
+		"title":       "Occurrences",
+		"description": "Records with Darwin Core fields. Those without a usable place have no geometry.",
+		"itemType":    "feature",
+		"crs":         []string{crs84},
+		"extent":      map[string]any{"spatial": map[string]any{"bbox": [][]int{{-180, -90, 180, 90}}, "crs": crs84}},
+		"links": []link{
+			linkTo(r, collectionPath, "self", "application/json"),
+			linkTo(r, collectionPath+"/items", "items", geoJSONType),
+			linkTo(r, collectionPath+"/schema", "describedby", schemaType),
+		},
+	}
+}
+
+// featureQuery adds the standard's parameters to our own.
+func featureQuery(p url.Values) (tidewater.Query, error) {
+	q, err := queryOf(p, defaultPage)
+	if err != nil {
+		return q, err
+	}
+	q.Limit = min(q.Limit, maxPage)
+	for _, name := range p["scientificName"] {
+		if len(p["species"]) == 0 {
+			q.Species = append(q.Species, name)
+		} else {
+			q.Where = append(q.Where, "scientificName="+name)
+		}
+	}
+	if box := strings.Split(q.BBox, ","); len(box) == 6 { // points have no height
+		q.BBox = strings.Join([]string{box[0], box[1], box[3], box[4]}, ",")
+	}
+	if p.Has("datetime") {
+		if q.From != "" || q.To != "" {
+			return q, op.BadInput("give datetime, or from and to, but not both")
+		}
+		q.From, q.To, err = parseDatetime(p.Get("datetime"))
+	}
+	return q, err
+}
+
+// parseDatetime turns the standard's instant or closed interval into our
+// half-open one. A date stands for its whole day.
+func parseDatetime(text string) (from, to string, err error) {
+	first, last, interval := strings.Cut(text, "/")
+	if !interval {
+		last = first
+	}
+	bound := func(text string, after bool) string {
+		if interval && (text == "" || text == "..") {
+			return ""
+		}
+		for layout, length := range map[string]time.Duration{time.RFC3339Nano: 1, "2006-01-02T15:04:05.999999999": 1, time.DateOnly: 24 * time.Hour} {
+			if t, err := time.Parse(layout, text); err == nil {
+				if after {
+					t = t.Add(length)
+				}
+				if t.UTC().Year() > 9999 {
+					return "" // "9999-12-31" is a common way to say "no end"
+				}
+				return t.UTC().Format(time.RFC3339Nano)
+			}
+		}
+		err = op.BadInput("datetime must be a time such as 2020-01-31T12:00:00Z, or two joined by /, with .. for an open end; not %q", text)
+		return ""
+	}
+	from, to = bound(first, false), bound(last, true)
+	return from, to, err
+}
+
+// items answers one page. Its next link names the root that this page was read
+// at, so commits that arrive meanwhile can't repeat or drop a record.
+func (s *server) items(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	q, err := featureQuery(p)
+	if err != nil {
+		return err
+	}
+	a, err := dwc.Ask(r.Context(), s.db, q, dwc.GeoJSON)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	p.Set("root", a.Root)
+	links := []link{{address(r, r.URL.Path, p), "self", geoJSONType}}
+	page := map[string]any{"type": "FeatureCollection", "root": a.Root, "numberReturned": a.Records}
+	if a.Next != "" {
+		p.Set("after", a.Next)
+		links = append(links, link{address(r, r.URL.Path, p), "next", geoJSONType})
+	} else if q.After == "" {
+		page["numberMatched"] = a.Records // otherwise counting could take the whole atlas
+	}
+	page["links"] = links
+	out.header.Set("Tidewater-Root", a.Root)
+	return out.object(geoJSONType, page, "features", func() error { return a.WriteFeatures(out) })
+}
+
+func (s *server) item(out *reply, r *http.Request) error {
+	record, err := s.db.Get(r.Context(), r.PathValue("featureId"), r.URL.Query().Get("root"))
+	if err != nil {
+		return err
+	}
+	var feature map[string]json.RawMessage
+	if err := json.Unmarshal(dwc.Feature(string(record.Doc)), &feature); err != nil {
+		return err
+	}
+	feature["links"], err = json.Marshal([]link{
+		{address(r, r.URL.Path, url.Values{"root": {record.Root}}), "self", geoJSONType},
+		linkTo(r, collectionPath, "collection", "application/json"),
+	})
+	if err != nil {
+		return err
+	}
+	out.header.Set("Tidewater-Root", record.Root)
+	return out.jsonAs(geoJSONType, feature)
+}
+
+// schemaOf remembers one schema, as a GIS asks for it every time it opens the layer.
+type schemaOf struct {
+	key  string
+	text []byte
+}
+
+// schema describes the features' properties. Without it GDAL guesses them from
+// the first ten records, and silently drops or rounds whatever differs later.
+func (s *server) schema(out *reply, r *http.Request) error {
+	q, err := featureQuery(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	q.Limit, q.Count = 1, true
+	head, err := s.db.Query(r.Context(), q, new(bytes.Buffer))
+	if err != nil {
+		return err
+	}
+	q.Root, q.Limit, q.Count = head.Root, schemaSample, false
+	key := fmt.Sprintf("%#v", q)
+	known := s.lastSchema.Load()
+	if known == nil || known.key != key {
+		a, err := dwc.Ask(r.Context(), s.db, q, dwc.NDJSON)
+		if err != nil {
+			return err
+		}
+		defer a.Close()
+		known = &schemaOf{key: key}
+		if known.text, err = featureSchema(a); err != nil {
+			return err
+		}
+		s.lastSchema.Store(known)
+	}
+	out.header.Set("Content-Type", schemaType)
+	_, err = out.Write(known.text)
+	return err
+}
+
+func featureSchema(a *dwc.Answer) ([]byte, error) {
+	names, types, err := a.Types()
+	properties := make([]string, len(names)) // in order, which a map wouldn't keep
+	for i, name := range names {
+		quoted, _ := json.Marshal(name) // a string can't fail
+		properties[i] = fmt.Sprintf(`%s:{"type":%q}`, quoted, types[i])
+	}
+	return fmt.Appendf(nil, `{"$schema":"https://json-schema.org/draft/2019-09/schema","type":"object","properties":{`+
+		`"type":{"type":"string","enum":["Feature"]},"properties":{"type":"object","properties":{%s}}}}`+"\n",
+		strings.Join(properties, ",")), err
+}

@@ -1,0 +1,507 @@
+openapi: 3.0.3
+info:
+  title: Tidewater
+  version: "1"
+  description: >
+    The HTTP interface of one Tidewater peer. Every answer is complete before its first byte is sent, and has a
+    Content-Length. Unknown parameters are refused. A root may be a hash, a unique prefix of one, or a tag.
+security: [{}, {bearer: []}, {basic: []}]
+
+x-lists: # of parameters that several operations share
+  ogc: &ogc
+    - &timeout {$ref: "#/components/parameters/timeout"}
+    - &root {$ref: "#/components/parameters/root"}
+    - &species {$ref: "#/components/parameters/species"}
+    - &bbox {$ref: "#/components/parameters/bbox"}
+    - &wkt {$ref: "#/components/parameters/wkt"}
+    - &from {$ref: "#/components/parameters/from"}
+    - &to {$ref: "#/components/parameters/to"}
+    - &min_depth {$ref: "#/components/parameters/min_depth"}
+    - &max_depth {$ref: "#/components/parameters/max_depth"}
+    - &id_from {$ref: "#/components/parameters/id_from"}
+    - &id_to {$ref: "#/components/parameters/id_to"}
+    - &where {$ref: "#/components/parameters/where"}
+    - {$ref: "#/components/parameters/datetime"}
+    - {$ref: "#/components/parameters/scientificName"}
+    - {$ref: "#/components/parameters/f"}
+
+paths:
+  /api/openapi.json:
+    get:
+      operationId: openAPI
+      summary: This document.
+      parameters: [*timeout]
+      responses:
+        "200": {description: The document., content: {application/json: {schema: {type: object}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /api/status:
+    get:
+      operationId: status
+      summary: The head, pending commits, kept areas, link state and sync progress.
+      parameters: [*timeout]
+      responses:
+        "200": {description: The peer's state., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+  /api/query:
+    get:
+      operationId: query
+      summary: The records of one root that match every filter given.
+      parameters:
+        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+         {$ref: "#/components/parameters/after"},
+         {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
+         {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
+         {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}}]
+      responses:
+        "200":
+          description: The whole answer, or one whole page of it.
+          headers:
+            Tidewater-Root: &rootHeader {required: true, description: The root that was read., schema: {type: string}}
+            Tidewater-Records: {required: true, description: How many records the body holds., schema: {type: integer}}
+            Tidewater-Next: {description: "If limit cut the answer short, the after of the next page.", schema: {type: string}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Records"}}
+            application/geo+json: {schema: {$ref: "#/components/schemas/FeatureCollection"}}
+            application/x-ndjson: {}
+            text/csv: {}
+            text/plain: {}
+            application/vnd.apache.parquet: {}
+            application/zip: {}
+        default: *error
+  /api/map:
+    get:
+      operationId: map
+      summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
+      parameters:
+        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+         {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
+          schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
+      responses:
+        "200": {description: The overview., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        default: *error
+  /api/record:
+    get:
+      operationId: record
+      summary: One record.
+      parameters: [*timeout, *root, &id {name: id, in: query, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The record, and the root it was read at. Commit a correction with that root as its parent.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, doc]
+                properties: {root: &hash {$ref: "#/components/schemas/Root"}, doc: &record {$ref: "#/components/schemas/Record"}}
+        default: *error
+  /api/history:
+    get:
+      operationId: history
+      summary: Who changed a record, when and how, newest first.
+      parameters: [*timeout, *root, *id]
+      responses:
+        "200":
+          description: The changes.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes]
+                properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}
+        default: *error
+  /api/conflicts:
+    get:
+      operationId: conflicts
+      summary: The fields that hold differing concurrent values.
+      parameters: [*timeout, *root, {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}}]
+      responses:
+        "200":
+          description: The conflicts.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [conflicts, count]
+                properties:
+                  conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+                  count: {type: integer, description: "How many there are, listed or not."}
+        default: *error
+  /api/measure:
+    get:
+      operationId: measure
+      summary: How much keeping a filter would take, without downloading its records.
+      parameters: [*timeout, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      responses:
+        "200":
+          description: An estimate.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [records, bytes]
+                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}}
+        default: *error
+  /api/commit:
+    post:
+      operationId: commit
+      summary: Make one atomic commit. It is saved when this returns.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [edits]
+              properties:
+                edits: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Edit"}}
+                message: {type: string}
+                parent: {type: string, description: The root that the edits were made on. The head by default.}
+          application/x-ndjson: {} # one edit a line, on the head, of any length
+      responses: &committed
+        "200":
+          description: The commit.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, edits]
+                properties: {root: *hash, edits: {type: integer}}
+        default: *error
+  /api/resolve:
+    post:
+      operationId: resolve
+      summary: End a conflict by committing one value.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [id, field, value]
+              properties:
+                id: {type: string}
+                field: {type: string}
+                value: {nullable: true, description: "Null unsets the field. For _deleted, true deletes the record and false keeps it."}
+      responses: *committed
+  /api/sync:
+    post:
+      operationId: sync
+      summary: Hand over pending commits, wait until they are settled, and move to the newest root.
+      parameters: [*timeout]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {peer: {type: string, description: HOST:PORT of a station or a boat.}}
+      responses:
+        "200": {description: The sync., content: {application/json: {schema: {$ref: "#/components/schemas/Sync"}}}}
+        default: *error
+  /api/keep:
+    post:
+      operationId: keep
+      summary: Fetch a filter's records and hold them for offline use.
+      parameters: [*timeout]
+      requestBody: &filterBody {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Filter"}}}}
+      responses:
+        "200":
+          description: What is now kept.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, records]
+                properties: {root: *hash, records: {type: integer}}
+        default: *error
+  /api/release:
+    post:
+      operationId: release
+      summary: Stop keeping a filter. Pending commits are untouched.
+      parameters: [*timeout]
+      requestBody: *filterBody
+      responses:
+        "200":
+          description: How many kept filters ended.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [released], properties: {released: {type: integer}}}
+        default: *error
+
+  /ogc:
+    parameters: *ogc
+    get:
+      operationId: getLandingPage
+      summary: The start of OGC API - Features. A root or a filter given here is passed on in every link.
+      responses:
+        "200":
+          description: Links to the rest.
+          content: {application/json: {schema: {type: object, required: [links], properties: {links: &links {$ref: "#/components/schemas/Links"}}}}}
+        default: *error
+  /ogc/api:
+    parameters: *ogc
+    get:
+      operationId: getAPI
+      summary: This document.
+      responses:
+        "200": {description: The document., content: {"application/vnd.oai.openapi+json;version=3.0": {}}}
+        default: *error
+  /ogc/conformance:
+    parameters: *ogc
+    get:
+      operationId: getConformanceDeclaration
+      summary: The conformance classes.
+      responses:
+        "200":
+          description: Their URIs.
+          content: {application/json: {schema: {type: object, required: [conformsTo], properties: {conformsTo: &strings {type: array, items: {type: string}}}}}}
+        default: *error
+  /ogc/collections:
+    parameters: *ogc
+    get:
+      operationId: getCollections
+      summary: The one collection, occurrences.
+      responses:
+        "200":
+          description: The list.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [links, collections]
+                properties: {links: *links, collections: {type: array, items: {$ref: "#/components/schemas/Collection"}}}
+        default: *error
+  /ogc/collections/occurrences:
+    parameters: *ogc
+    get:
+      operationId: describeCollection
+      summary: The collection.
+      responses:
+        "200": {description: Its description., content: {application/json: {schema: {$ref: "#/components/schemas/Collection"}}}}
+        default: *error
+  /ogc/collections/occurrences/schema:
+    parameters: *ogc
+    get:
+      operationId: getSchema
+      summary: The fields and types of the first 100,000 matching records.
+      responses:
+        "200": {description: A JSON Schema of a feature., content: {application/schema+json: {schema: {type: object, required: [properties]}}}}
+        default: *error
+  /ogc/collections/occurrences/items:
+    parameters: *ogc
+    get:
+      operationId: getFeatures
+      summary: One page of features. The link to the next page names this page's root.
+      parameters: # GDAL looks here, and not on the path, for the fields that it may filter by
+        - {name: limit, in: query, style: form, explode: false, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {$ref: "#/components/parameters/after"}
+        - {$ref: "#/components/parameters/scientificName"}
+      responses:
+        "200":
+          description: The page.
+          headers: {Tidewater-Root: *rootHeader}
+          content: {application/geo+json: {schema: {$ref: "#/components/schemas/FeatureCollection"}}}
+        default: *error
+  /ogc/collections/occurrences/items/{featureId}:
+    parameters: *ogc
+    get:
+      operationId: getFeature
+      summary: One feature.
+      parameters: [{name: featureId, in: path, required: true, description: The occurrenceID., schema: {type: string}}]
+      responses:
+        "200":
+          description: The feature.
+          headers: {Tidewater-Root: *rootHeader}
+          content: {application/geo+json: {schema: {$ref: "#/components/schemas/Feature"}}}
+        default: *error
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: Needed if the server was given a token.}
+    basic: {type: http, scheme: basic, description: "Any user name, with the token as the password."}
+  parameters:
+    timeout: {name: timeout, in: query, description: "How long to wait for peers without getting anywhere, such as 30s.", schema: &string {type: string}}
+    root: {name: root, in: query, description: The snapshot to read. The head by default., schema: *string}
+    after: {name: after, in: query, description: The next of the page before. Needs that page's root and filters., schema: *string}
+    species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
+    bbox:
+      name: bbox
+      in: query
+      description: West, south, east, north, edges included. West above east crosses the antimeridian.
+      style: form
+      explode: false
+      schema: {type: array, minItems: 4, maxItems: 6, items: {type: number}}
+    wkt: {name: wkt, in: query, description: Inside this POLYGON or MULTIPOLYGON., schema: *string}
+    from: {name: from, in: query, description: eventDate starts at or after this ISO 8601 time., schema: *string}
+    to: {name: to, in: query, description: eventDate starts before this time., schema: *string}
+    min_depth: {name: min_depth, in: query, description: In metres., schema: {type: number}}
+    max_depth: {name: max_depth, in: query, description: In metres., schema: {type: number}}
+    id_from: {name: id_from, in: query, description: "The least occurrenceID, as UTF-8 bytes.", schema: *string}
+    id_to: {name: id_to, in: query, description: occurrenceID is below this., schema: *string}
+    where: {name: where, in: query, description: field=value. All must hold., schema: *strings}
+    datetime:
+      name: datetime
+      in: query
+      description: eventDate starts at this time, or in this interval (A/B, ends included, .. for none). A date means its whole day.
+      style: form
+      explode: false
+      schema: *string
+    scientificName: {name: scientificName, in: query, description: Exactly this name., schema: *string}
+    f: {name: f, in: query, description: "Ignored, as every answer is JSON.", schema: *string}
+  responses:
+    Error:
+      description: >
+        400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
+        404 not_found. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
+        503 unreachable: the data or the peers could not be reached.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [code, description]
+            properties:
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, too_large, failed, unreachable]}
+              description: *string
+  schemas:
+    Root: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Record:
+      type: object
+      description: Darwin Core fields, with their values exactly as they went in.
+      properties: {occurrenceID: *string}
+    Records:
+      type: object
+      additionalProperties: false
+      required: [root, count, records]
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, records: {type: array, items: *record}}
+    Edit:
+      type: object
+      description: put takes doc. patch takes id, and set or unset. delete takes id.
+      additionalProperties: false
+      required: [op]
+      properties: {op: {type: string, enum: [put, patch, delete]}, doc: *record, id: *string, set: {type: object}, unset: *strings}
+    Filter:
+      type: object
+      description: As the parameters of a query.
+      additionalProperties: false
+      properties:
+        {species: *strings, bbox: *string, wkt: *string, from: *string, to: *string, min_depth: *string, max_depth: *string,
+         id_from: *string, id_to: *string, where: *strings}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [root, peer, writer, seq, time, edits, edit]
+      properties:
+        {root: *hash, peer: *string, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
+         message: *string, edits: *integer, edit: {$ref: "#/components/schemas/Edit"}}
+    Conflict:
+      type: object
+      additionalProperties: false
+      required: [id, field, values]
+      properties:
+        id: *string
+        field: {type: string, description: _deleted for a delete against an edit.}
+        values:
+          type: array
+          minItems: 2
+          description: The one that queries show comes first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [value, writer, time]
+            properties: {value: {nullable: true}, writer: *string, time: *time}
+    Sync:
+      type: object
+      required: [root, settled, fresh, carried]
+      properties:
+        root: *hash
+        settled: &boolean {type: boolean}
+        fresh: {type: boolean, description: The root holds every earlier fresh sync.}
+        carried: {type: integer, description: Commits aboard that the head doesn't hold yet.}
+        peer: *string
+        commits: {type: integer, description: Handed over.}
+        edits: *integer
+        sent_bytes: *integer
+        received_bytes: *integer
+        conflicts: {type: integer, description: Handed-over records that are now in conflict.}
+        conflict_ids: *strings
+    Status:
+      type: object
+      required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]
+      properties:
+        peer: *string
+        role: {type: string, enum: [station, boat, reader]}
+        atlas: *string
+        root: *hash
+        settled: *boolean
+        base: {type: string, description: The settled root under the head.}
+        pending: {type: integer, description: Commits not yet seen in a settled root.}
+        pending_edits: *integer
+        carried: *integer
+        kept: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        tags: {type: object, additionalProperties: *string}
+        disk_bytes: *integer
+        serving: *boolean
+        online: {type: boolean, description: In touch with a station.}
+        syncing:
+          type: object
+          description: Present during a sync. A total of 0 is unknown.
+          properties: {stage: *string, unit: *string, done: *integer, total: *integer}
+        peers:
+          type: array
+          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean}}
+    Overview:
+      type: object
+      additionalProperties: false
+      required: [root, count, placed, points, cell, cells, species]
+      properties:
+        root: *hash
+        count: *integer
+        placed: {type: integer, description: Those with a usable place.}
+        extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}
+        points:
+          type: array
+          items: {type: object, required: [id, species, lon, lat], properties: {id: *string, species: *string, lon: *number, lat: *number}}
+        cell: *number
+        cells: {type: array, items: {type: array, description: "West, south, count.", minItems: 3, maxItems: 3, items: *number}}
+        species: {type: array, description: "Up to 2,000 of the names met, commonest first.", items: *string}
+    Links:
+      type: array
+      items: {type: object, required: [href, rel, type], properties: {href: *string, rel: *string, type: *string}}
+    Collection:
+      type: object
+      required: [id, links]
+      properties: {id: *string, title: *string, description: *string, itemType: *string, crs: *strings, extent: {type: object}, links: *links}
+    Feature:
+      type: object
+      required: [type, id, geometry, properties]
+      properties:
+        type: {type: string, enum: [Feature]}
+        id: *string
+        geometry:
+          type: object
+          nullable: true
+          required: [type, coordinates]
+          properties: {type: {type: string, enum: [Point]}, coordinates: {type: array, minItems: 2, maxItems: 2, items: *number}}
+        properties: *record
+        links: *links
+    FeatureCollection:
+      type: object
+      required: [type, root, features]
+      properties:
+        type: {type: string, enum: [FeatureCollection]}
+        root: *hash
+        numberReturned: *integer
+        numberMatched: {type: integer, description: Present if the answer is one page.}
+        links: *links
+        features: {type: array, items: {$ref: "#/components/schemas/Feature"}}

@@ -1,0 +1,78 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// maxBody bounds a JSON body, which is held in memory. NDJSON streams.
+const maxBody = 32 << 20
+
+// parseQuery is stricter than URL.Query, which drops what it can't parse.
+func parseQuery(r *http.Request) (url.Values, error) {
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, op.BadInput("the query string: %w", err)
+	}
+	return params, nil
+}
+
+func filterParams() []string {
+	return []string{"species", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where"}
+}
+
+func filterOf(p url.Values) tidewater.Filter {
+	return tidewater.Filter{
+		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
+		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
+		Where: p["where"],
+	}
+}
+
+func queryOf(p url.Values, defaultLimit int64) (tidewater.Query, error) {
+	q := tidewater.Query{Filter: filterOf(p), Root: p.Get("root"), After: p.Get("after")}
+	if q.After != "" && q.Root == "" {
+		return q, op.BadInput("after needs the root of the first page, so that all pages are of one snapshot")
+	}
+	for _, list := range p["fields"] {
+		q.Fields = append(q.Fields, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })...)
+	}
+	var err error
+	q.Limit, err = limitOf(p, defaultLimit)
+	return q, err
+}
+
+func limitOf(p url.Values, otherwise int64) (int64, error) {
+	if !p.Has("limit") {
+		return otherwise, nil
+	}
+	n, err := strconv.ParseInt(p.Get("limit"), 10, 64)
+	if err != nil || n < 1 {
+		return 0, op.BadInput("limit must be a whole number from 1, not %q", p.Get("limit"))
+	}
+	return n, nil
+}
+
+// readBody decodes one JSON value into v. An empty body leaves v as it is.
+func readBody(r *http.Request, v any) error {
+	d := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBody))
+	d.DisallowUnknownFields()
+	err := d.Decode(v)
+	if err == nil {
+		if _, err = d.Token(); err == nil {
+			err = errors.New("more follows the first value")
+		}
+	}
+	if err != io.EOF {
+		return op.BadInput("the request's body: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+// Package api serves a peer over HTTP: JSON endpoints under /api, OGC API -
+// Features under /ogc, and the web page. openapi.yaml describes them, and the
+// tests hold every request and answer against it. The package reaches the
+// database only through [tidewater.DB].
+//
+// No handler writes to the client. Each fills a reply, which is sent with its
+// length once the handler has succeeded. So a failure is an error status, or a
+// body that is visibly short, and never something that looks like an answer.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/dwc"
+	"tidewater/internal/op"
+	"tidewater/web"
+)
+
+// Options configure a server.
+type Options struct {
+	// Token, if set, must come with every request for data. Without one, the
+	// server answers only to the names of loopback.
+	Token string
+	Log   *slog.Logger
+}
+
+const minToken = 16
+
+// Listen opens the server's port. It refuses one that other machines could
+// reach, unless there is a token.
+func Listen(addr string, o Options) (net.Listener, error) {
+	if o.Token != "" && len(o.Token) < minToken {
+		return nil, op.BadInput("the API token has %d characters, and needs at least %d", len(o.Token), minToken)
+	}
+	at, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, op.BadInput("--api: %w", err)
+	}
+	if o.Token == "" && !at.IP.IsLoopback() {
+		return nil, op.BadInput("--api %s can be reached from other machines, so it needs a token: "+
+			"give --api-token-file FILE or set TIDEWATER_API_TOKEN, or listen on 127.0.0.1", addr)
+	}
+	return net.ListenTCP("tcp", at)
+}
+
+// NewServer returns a server for a listener from Listen.
+func NewServer(db tidewater.DB, o Options) *http.Server {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{db: db, Options: o}
+	mux := http.NewServeMux()
+	for _, r := range s.routes() {
+		mux.Handle(r.pattern, s.guard(s.handle(r)))
+	}
+	mux.Handle("GET /{$}", web.Handler())
+	mux.Handle("GET /static/", web.Handler())
+	return &http.Server{
+		Handler:           s.checkHost(mux),
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+type server struct {
+	db tidewater.DB
+	Options
+	lastSchema atomic.Pointer[schemaOf]
+}
+
+// A route is one operation of openapi.yaml.
+type route struct {
+	pattern string
+	params  []string // of the query string, besides timeout; any other is refused
+	handler func(*reply, *http.Request) error
+}
+
+func (s *server) routes() []route {
+	with := func(more ...string) []string { return append(filterParams(), more...) }
+	// GIS programs repeat the parameters of the address they were given on every request.
+	ogc := func(more ...string) []string { return append(with("root", "f", "scientificName", "datetime"), more...) }
+	return []route{
+		{"GET /api/openapi.json", nil, s.openAPI},
+		{"GET /api/status", nil, s.status},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format"), s.query},
+		{"GET /api/map", with("root", "cell"), s.overview},
+		{"GET /api/record", []string{"id", "root"}, s.record},
+		{"GET /api/history", []string{"id", "root"}, s.history},
+		{"GET /api/conflicts", []string{"root", "limit"}, s.conflicts},
+		{"GET /api/measure", with(), s.measure},
+		{"POST /api/commit", nil, s.commit},
+		{"POST /api/resolve", nil, s.resolve},
+		{"POST /api/sync", nil, s.sync},
+		{"POST /api/keep", nil, s.keep},
+		{"POST /api/release", nil, s.release},
+
+		{"GET /ogc", ogc(), s.landing},
+		{"GET /ogc/{$}", ogc(), s.landing},
+		{"GET /ogc/api", ogc(), s.ogcAPI},
+		{"GET /ogc/conformance", ogc(), s.conformance},
+		{"GET /ogc/collections", ogc(), s.collections},
+		{"GET " + collectionPath, ogc(), s.collection},
+		{"GET " + collectionPath + "/schema", ogc(), s.schema},
+		{"GET " + collectionPath + "/items", ogc("limit", "after"), s.items},
+		{"GET " + collectionPath + "/items/{featureId...}", ogc(), s.item},
+	}
+}
+
+// A reply is an answer that hasn't been sent yet.
+type reply struct {
+	dwc.Spool
+	header http.Header
+}
+
+func (r *reply) json(v any) error { return r.jsonAs("application/json", v) }
+
+func (r *reply) jsonAs(contentType string, v any) error {
+	r.header.Set("Content-Type", contentType)
+	e := json.NewEncoder(r)
+	e.SetEscapeHTML(false) // values go back as they came in
+	return e.Encode(v)
+}
+
+// result replies with what a call of the database returned.
+func (r *reply) result(v any, err error) error {
+	if err != nil {
+		return err
+	}
+	return r.json(v)
+}
+
+func (s *server) handle(rt route) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		out := &reply{header: http.Header{}}
+		defer out.Close()
+		ctx, err := checkParams(r, rt.params)
+		if err == nil {
+			err = rt.handler(out, r.WithContext(ctx))
+		}
+		var body *io.SectionReader
+		if err == nil {
+			body, err = out.Reader()
+		}
+		if err != nil {
+			s.fail(w, r, err)
+			return
+		}
+		for name, values := range out.header {
+			w.Header()[name] = values
+		}
+		w.Header().Set("Content-Length", strconv.FormatInt(body.Size(), 10))
+		if _, err := io.Copy(w, body); err != nil {
+			s.Log.Debug("an HTTP answer was cut short", "path", r.URL.Path, "error", err)
+		}
+	})
+}
+
+// checkParams refuses unknown parameters, as a misspelt filter would otherwise
+// match everything. It returns the request's context with its timeout.
+func checkParams(r *http.Request, known []string) (context.Context, error) {
+	params, err := parseQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	for name := range params {
+		if name != "timeout" && !slices.Contains(known, name) {
+			return nil, op.BadInput("%s has no parameter %q; see /api/openapi.json", r.URL.Path, name)
+		}
+	}
+	if !params.Has("timeout") {
+		return r.Context(), nil
+	}
+	d, err := time.ParseDuration(params.Get("timeout"))
+	if err != nil || d <= 0 {
+		return nil, op.BadInput("timeout must be a duration such as 30s, not %q", params.Get("timeout"))
+	}
+	return tidewater.WithTimeout(r.Context(), d), nil
+}
+
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	var tooLarge *http.MaxBytesError
+	switch {
+	case errors.As(err, &tooLarge):
+		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
+	case errors.Is(err, tidewater.ErrNotFound):
+		refuse(w, http.StatusNotFound, "not_found", err.Error())
+	case errors.Is(err, tidewater.ErrBadInput):
+		refuse(w, http.StatusBadRequest, "bad_input", err.Error())
+	case errors.Is(err, tidewater.ErrUnreachable):
+		refuse(w, http.StatusServiceUnavailable, "unreachable", err.Error())
+	default:
+		if r.Context().Err() == nil {
+			s.Log.Error("an HTTP request failed", "path", r.URL.Path, "error", err)
+		}
+		refuse(w, http.StatusInternalServerError, "failed", err.Error())
+	}
+}
+
+// refuse sends an error in the form that OGC API prescribes.
+func refuse(w http.ResponseWriter, status int, code, description string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "description": description}) // the client has gone
+}

@@ -1,0 +1,48 @@
+// The peer's HTTP API, as /api/openapi.json describes it.
+import { ask } from './dom.js';
+import { parse, stringify } from './exact.js';
+
+let asking; // the one question for a token, however many requests want it
+
+async function send(path, params, init) {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(params)) {
+    for (const one of [value ?? []].flat()) query.append(name, one);
+  }
+  const token = localStorage.getItem('token');
+  const headers = { ...init.headers, ...token && { Authorization: `Bearer ${token}` } };
+  const response = await fetch(`api/${path}?${query}`, { ...init, headers }).catch(error => {
+    throw error.name === 'AbortError' ? error : new Error('Tidewater is not answering. Is "tidewater serve" still running?');
+  });
+  if (response.status === 401 && await (asking ??= askForToken(token))) {
+    return send(path, params, init);
+  }
+  if (!response.ok) {
+    const { code, description } = await response.json().catch(() => ({ description: response.statusText }));
+    throw Object.assign(new Error(description), { code });
+  }
+  return response;
+}
+
+async function askForToken(refused) {
+  const token = await ask(refused ? 'That token was refused. Enter the one that this peer was started with.' : 'This peer needs its access token.',
+    'Continue', { secret: true });
+  if (token) {
+    localStorage.setItem('token', token);
+    asking = undefined;
+  }
+  return token;
+}
+
+export const get = async (path, params = {}, signal) => parse(await (await send(path, params, { signal })).text());
+
+export async function post(path, body = {}) {
+  const init = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) };
+  return parse(await (await send(path, {}, init)).text());
+}
+
+/** Fetches an export. It resolves only once every byte has arrived. */
+export async function file(params) {
+  const response = await send('query', params, {});
+  return { name: response.headers.get('Content-Disposition').match(/filename="(.*)"/)[1], blob: await response.blob() };
+}

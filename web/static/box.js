@@ -1,0 +1,38 @@
+// Boxes of [west, south, east, north]. The map scrolls round the globe, so here
+// east is always above west and either may pass 180. Only the API's text wraps.
+
+export const wrap = lon => lon >= -180 && lon <= 180 ? lon : ((lon + 180) % 360 + 360) % 360 - 180;
+
+/** The copy of a longitude that is nearest to another. */
+export const nearest = (lon, to) => lon + 360 * Math.round((to - lon) / 360);
+
+export function parseBox(text) {
+  const [w, s, e, n] = text.split(',').map(Number);
+  return [w, s, e < w ? e + 360 : e, n];
+}
+
+export function formatBox([w, s, e, n], digits = 6) {
+  const [west, east] = e - w >= 360 ? [-180, 180] : [wrap(w), wrap(e)];
+  const latitude = lat => Math.max(-90, Math.min(90, lat));
+  return [west, latitude(s), east, latitude(n)].map(x => Number(x.toFixed(digits))).join(',');
+}
+
+/** The copy of a box that is nearest to a longitude. */
+export function near([w, s, e, n], lon) {
+  const shift = nearest((w + e) / 2, lon) - (w + e) / 2;
+  return [w + shift, s, e + shift, n];
+}
+
+/** A box within `area` that covers all that it shares with `view`, or null if they share nothing. */
+export function within(area, view) {
+  const wide = area[2] - area[0] + view[2] - view[0] >= 360; // they may meet on both sides of the globe
+  const [w, s, e, n] = near(view, (area[0] + area[2]) / 2);
+  const box = [wide ? area[0] : Math.max(w, area[0]), Math.max(s, area[1]), wide ? area[2] : Math.min(e, area[2]), Math.min(n, area[3])];
+  return box[0] <= box[2] && box[1] <= box[3] ? box : null;
+}
+
+export function describeBox(text) {
+  const [w, s, e, n] = text.split(',').map(Number);
+  const angle = (x, [above, below]) => `${Math.abs(x)}°${x < 0 ? below : above}`;
+  return `${angle(s, 'NS')} to ${angle(n, 'NS')}, ${angle(w, 'EW')} to ${angle(e, 'EW')}`;
+}

@@ -1,0 +1,101 @@
+// The peer's state: its link, pending edits, sync, and what it keeps.
+import * as api from './api.js';
+import { $, ask, busy, bytes, count, el, notify } from './dom.js';
+import { describeFilter } from './filter.js';
+
+export class Peer {
+  onStatus = () => {};
+  onSynced = () => {};
+  onShowKept = () => {};
+  #activity; // what this page has the peer doing
+  #timer;
+  #kept; // as last drawn
+
+  constructor(chart, form) {
+    this.chart = chart;
+    $('#sync').onclick = busy($('#sync'), () => this.#sync(), error => notify(error.code === 'unreachable'
+      ? `The sync did not finish: ${error.message}. Your edits are safe on this computer.` : error.message, true));
+    $('#keep').onclick = busy($('#keep'), () => this.#keep(form.filter));
+  }
+
+  /** Reads the status now, and again and again from then on. */
+  async poll() {
+    let status;
+    try {
+      status = await api.get('status');
+      this.#render(status);
+      this.onStatus(status);
+    } catch (error) {
+      state($('#link'), false, error.code === 'unauthorized' ? 'No token: reload the page' : 'Tidewater is not running');
+    }
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.poll(), this.#activity || status?.syncing ? 300 : 2000);
+  }
+
+  #render(status) {
+    $('#role').textContent = `${status.role} ${status.peer.slice(0, 8)}`;
+    $('#add').hidden = status.role === 'reader';
+    state($('#link'), status.online, status.role === 'station' ? (status.online ? 'Online' : 'Offline') : status.online ? 'Station in reach' : 'Offline');
+    const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
+    state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried);
+    this.#renderProgress(status.syncing);
+    this.#renderKept(status.kept);
+  }
+
+  #renderProgress({ stage, unit, done, total } = {}) {
+    const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
+    const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
+    $('#progress').hidden = !stage && !this.#activity;
+    $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : this.#activity ?? '';
+    if (total) $('#progress progress').value = done / total;
+    else $('#progress progress').removeAttribute('value');
+  }
+
+  #renderKept(kept) {
+    if (this.#kept === JSON.stringify(kept)) return;
+    this.#kept = JSON.stringify(kept);
+    this.chart.show({ kept: kept.map(filter => filter.bbox).filter(Boolean) });
+    $('#kept').replaceChildren(...kept.length ? kept.map(filter => {
+      const release = el('button', {}, 'Release');
+      release.onclick = busy(release, () => this.#release(filter));
+      return el('li', {}, el('button', { className: 'show', title: 'Search this', onclick: () => this.onShowKept(filter) }, describeFilter(filter)), release);
+    }) : [el('li', {}, 'Nothing yet. Keep an area before you leave port.')]);
+  }
+
+  async #doing(activity, work) {
+    this.#activity = activity;
+    this.poll();
+    try {
+      return await work();
+    } finally {
+      this.#activity = undefined;
+      await this.poll();
+    }
+  }
+
+  async #sync() {
+    const result = await this.#doing('Syncing…', () => api.post('sync'));
+    notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
+      result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
+      result.fresh ? '' : 'Some stations were out of reach, so the newest records may be missing.'].join(' '));
+    this.onSynced();
+  }
+
+  async #keep(filter) {
+    const size = await api.get('measure', filter);
+    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, about ${bytes(size.bytes)} to download.`, 'Keep')) return;
+    const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
+    notify(`${count(records, 'record')} kept for offline use.`);
+  }
+
+  async #release(filter) {
+    if (!await ask(`Stop keeping ${describeFilter(filter)}? You will need a station to see it again. Your own edits stay.`, 'Release')) return;
+    await api.post('release', filter);
+    await this.poll();
+  }
+}
+
+function state(element, good, text) {
+  element.classList.toggle('good', good);
+  if (element.textContent !== text) element.textContent = text; // a screen reader announces every change
+}
