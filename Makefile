@@ -1,17 +1,24 @@
 # Go is all that needs installing: it fetches the libraries and tools named in
 # go.mod. (The race detector also needs a C compiler; the product uses no cgo.)
+# The web page's map comes from npm; without npm, everything else still builds.
 
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build test lint demo dist clean $(PLATFORMS)
+.PHONY: build web test test-tools lint demo dist clean $(PLATFORMS)
 
-build:
+build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
 
-test: lint
+web:
+	@web/fetch-libraries
+
+test: lint test-tools web
 	go test -race ./...
+
+test-tools:
+	@tools/install-test-tools
 
 lint:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && [ -z "$$unformatted" ] || \
@@ -24,8 +31,8 @@ demo: build
 
 dist: $(PLATFORMS)
 
-$(PLATFORMS):
+$(PLATFORMS): web
 	GOOS=$(word 1,$(subst -, ,$@)) GOARCH=$(word 2,$(subst -, ,$@)) $(BUILD) -o dist/$@/ ./cmd/tidewater
 
 clean:
-	rm -rf tidewater bin dist
+	rm -rf tidewater bin dist web/node_modules web/static/lib
