@@ -57,7 +57,8 @@ type Node struct {
 	forStations, forOthers *server
 
 	admission admission
-	handlers  sync.Map // method name to *handler
+	handlers  sync.Map   // method name to *handler
+	looping   sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex
 	conns    map[member.ID][]*conn // every live connection, oldest first
@@ -77,7 +78,7 @@ func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
 	}
 	n := &Node{
 		self: id, book: book, log: log,
-		certificate: sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id) }),
+		certificate: sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential()) }),
 		codec:       newCodec(),
 		tuner:       tuner{log: log},
 		buffers:     sync.Pool{New: func() any { return new([]byte) }},

@@ -154,6 +154,11 @@ func (n *Node) connect(ctx context.Context, to Target, bulk bool) (c *conn, reus
 // loopBack connects this node to itself in memory, so that its own calls meet
 // exactly the limits and errors that others' do.
 func (n *Node) loopBack() (*conn, error) {
+	n.looping.Lock()
+	defer n.looping.Unlock()
+	if c := n.pooled(Target{ID: n.self.ID()}, false); c != nil {
+		return c, nil
+	}
 	self := peer{n.self.Member(), n.self.Credential()}
 	a, b := net.Pipe()
 	near, far := newLine(a), newLine(b)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -34,14 +35,13 @@ func credentialOID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{2, 999
 
 // newCertificate wraps the member key and its credential in the least that TLS
 // accepts. Nobody looks at its names, dates or signature.
-func newCertificate(id *member.Identity) (tls.Certificate, error) {
+func newCertificate(key crypto.Signer, credential []byte) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		SerialNumber:    big.NewInt(1),
 		NotBefore:       time.Unix(0, 0),
 		NotAfter:        time.Unix(0, 0),
-		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: id.Credential()}},
+		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: credential}},
 	}
-	key := id.TLSKey()
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
