@@ -31,7 +31,7 @@ type conn struct {
 func (n *Node) newConn(over net.Conn, l *line, p peer, rtt time.Duration) *conn {
 	c := &conn{Conn: over, node: n, peer: p, line: l, rtt: rtt}
 	c.ctx, c.end = context.WithCancelCause(context.Background())
-	c.out = frameWriter{to: over, failed: c.broke, buffers: &n.buffers}
+	c.out = frameWriter{to: over, limit: writeBehind, failed: c.broke, buffers: &n.buffers}
 	c.out.room.L = &c.out.mu
 	c.watch = watch{conn: c, patience: n.patience(p.Role), mark: -1}
 	return c

@@ -10,8 +10,12 @@ const (
 	prefaceSize     = 24 // what an HTTP/2 client sends before its first frame
 	pingFrame       = "\x00\x00\x08\x06\x00\x00\x00\x00\x00" + "tidewatr"
 
-	// writeBehind is how much a frameWriter accepts while a write is under way.
+	// writeBehind is how much data may queue while a write is under way.
 	writeBehind = 2 * frameSize
+	// An HTTP/2 client that is blocked in Write can neither start a request nor
+	// go on reading. So its request bodies wait beforehand, in awaitRoom, and
+	// Write blocks only at this limit, which it takes a flood to reach.
+	clientWriteBehind = 4 << 20
 )
 
 // A frameWriter sits between HTTP/2 and TLS, and does two things that net/http
@@ -20,6 +24,7 @@ const (
 // and busy connections alike, and gives up on a late answer even while data flows.
 type frameWriter struct {
 	to      io.Writer
+	limit   int
 	failed  func(error)
 	buffers *sync.Pool // of *[]byte, shared so that an idle connection holds none
 
@@ -34,15 +39,25 @@ type frameWriter struct {
 func (w *frameWriter) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for w.err == nil && w.queued != nil && len(*w.queued) >= writeBehind {
-		w.room.Wait()
-	}
+	w.waitBelow(w.limit)
 	if w.err != nil {
 		return 0, w.err
 	}
 	w.position.advance(p)
 	w.queue(p)
 	return len(p), nil
+}
+
+func (w *frameWriter) awaitRoom() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waitBelow(writeBehind)
+}
+
+func (w *frameWriter) waitBelow(limit int) {
+	for w.err == nil && w.queued != nil && len(*w.queued) >= limit {
+		w.room.Wait()
+	}
 }
 
 // ping sends a PING, unless a frame is half written. Header blocks are never

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -59,7 +58,7 @@ func newTransport() *http.Transport {
 
 // startClient makes this node the caller on c. It waits for no round trip.
 func (n *Node) startClient(c *conn) (err error) {
-	c.out.position.skip = prefaceSize
+	c.out.limit, c.out.position.skip = clientWriteBehind, prefaceSize
 	c.client, err = n.transport.NewClientConn(context.WithValue(n.ctx, connKey{}, c), "http", "peer:0")
 	if err != nil {
 		c.fail(err)
@@ -82,7 +81,7 @@ func (n *Node) newServer(connWindow int) *server {
 		Protocols:      onlyHTTP2(),
 		HTTP2:          http2Config(connWindow),
 		MaxHeaderBytes: maxHeaders,
-		ErrorLog:       slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+		ErrorLog:       n.debugLog(),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, c)
 		},

@@ -2,8 +2,8 @@ package link
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"slices"
 	"strconv"
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/mdns"
+	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
 
 	"tidewater/internal/member"
 )
@@ -18,24 +20,74 @@ import (
 const (
 	lanService    = "_tidewater._tcp"
 	lanListening  = time.Second
-	maxNeighbours = 64
+	lanQueries    = 3
+	maxNeighbours = 256
 )
 
 // lanAtlas is the TXT record by which the members of an atlas know each other.
 func (n *Node) lanAtlas() string { return "atlas=" + n.self.Atlas().String() }
 
-// Announce tells the local network by mDNS that this node serves on a port. It
+// A lan is an interface and its IPv4 address. Each is addressed by name, as a
+// network at sea may have no default route.
+type lan struct {
+	net.Interface
+	IP net.IP
+}
+
+// findLANs returns the interfaces that are up and have all the flags.
+func findLANs(flags net.Flags) []lan {
+	var lans []lan
+	all, _ := net.Interfaces() // none is an answer too
+	for _, i := range all {
+		if want := flags | net.FlagUp; i.Flags&want != want {
+			continue
+		}
+		addrs, _ := i.Addrs()
+		for _, a := range addrs {
+			if network, ok := a.(*net.IPNet); ok && network.IP.To4() != nil {
+				lans = append(lans, lan{i, network.IP})
+				break
+			}
+		}
+	}
+	return lans
+}
+
+// localNetworks falls back on loopback, where peers on one machine can still meet.
+func localNetworks() []lan {
+	if lans := findLANs(net.FlagMulticast | net.FlagBroadcast); len(lans) > 0 {
+		return lans
+	}
+	return findLANs(net.FlagLoopback)
+}
+
+// Announce tells the local networks by mDNS that this node serves on a port. It
 // returns at once, and goes on answering until ctx ends or the node closes.
 func (n *Node) Announce(ctx context.Context, port int) error {
-	id := n.self.ID()
-	service, err := mdns.NewMDNSService(id.String(), lanService, "", id.String()+".local.", port, lanAddresses(),
-		[]string{n.lanAtlas(), "id=" + id.Hex()})
-	if err != nil {
-		return fmt.Errorf("cannot announce this peer on the local network: %w", err)
+	failure, announced := errors.New("there is no network interface"), false
+	for _, l := range localNetworks() {
+		if err := n.announceOn(ctx, l, port); err != nil {
+			failure = err
+		} else {
+			announced = true
+		}
 	}
-	server, err := mdns.NewServer(&mdns.Config{Zone: service, Logger: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug)})
+	if !announced {
+		return fmt.Errorf("cannot announce this peer on the local network: %w", failure)
+	}
+	return nil
+}
+
+func (n *Node) announceOn(ctx context.Context, l lan, port int) error {
+	name := n.self.ID().String()
+	service, err := mdns.NewMDNSService(name, lanService, "", name+".local.", port, []net.IP{l.IP},
+		[]string{n.lanAtlas(), "id=" + n.self.ID().Hex()})
 	if err != nil {
-		return fmt.Errorf("cannot announce this peer on the local network: %w", err)
+		return err
+	}
+	server, err := mdns.NewServer(&mdns.Config{Zone: service, Iface: &l.Interface, Logger: n.debugLog()})
+	if err != nil {
+		return err
 	}
 	started := n.spawn(func() {
 		select {
@@ -51,44 +103,78 @@ func (n *Node) Announce(ctx context.Context, port int) error {
 	return nil
 }
 
-// lanAddresses returns the IPv4 address from which this machine multicasts, or
-// else its loopback address.
-func lanAddresses() []net.IP {
-	// Connecting a UDP socket sends nothing.
-	c, err := net.DialUDP("udp4", nil, &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353})
-	if err == nil {
-		defer c.Close()
-		if ip := c.LocalAddr().(*net.UDPAddr).IP; !ip.IsUnspecified() {
-			return []net.IP{ip}
-		}
-	}
-	return []net.IP{net.IPv4(127, 0, 0, 1)}
-}
-
 // Neighbours listens for a second, and returns the other members that announce
-// themselves on the local network. Anyone can claim that; dialling checks it.
+// themselves on the local networks. Anyone can claim that; dialling checks it.
 func (n *Node) Neighbours(ctx context.Context) []Target {
-	entries := make(chan *mdns.ServiceEntry, maxNeighbours)
-	err := mdns.QueryContext(ctx, &mdns.QueryParam{
-		Service: lanService, Timeout: lanListening, Entries: entries, DisableIPv6: true,
-		Logger: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-	})
-	if err != nil {
-		n.log.Debug("could not look for neighbours", "error", err)
+	lans := localNetworks()
+	answers := make(chan []Target, len(lans))
+	for _, l := range lans {
+		go func() {
+			found, err := n.ask(l)
+			if err != nil {
+				n.log.Debug("could not look for neighbours", "interface", l.Name, "error", err)
+			}
+			answers <- found
+		}()
 	}
-	var found []Target
-	for len(entries) > 0 {
-		if t, ok := n.neighbour(<-entries); ok && !slices.Contains(found, t) {
-			found = append(found, t)
+	var all []Target
+	for range lans {
+		select {
+		case found := <-answers:
+			all = append(all, found...)
+		case <-ctx.Done():
 		}
 	}
-	return found
+	slices.SortStableFunc(all, func(a, b Target) int { return a.ID.Compare(b.ID) })
+	return slices.CompactFunc(all, func(a, b Target) bool { return a.ID == b.ID })
 }
 
-func (n *Node) neighbour(e *mdns.ServiceEntry) (Target, bool) {
-	if len(e.InfoFields) < 2 || e.InfoFields[0] != n.lanAtlas() || e.AddrV4 == nil {
-		return Target{}, false
+// ask makes a one-shot query (RFC 6762, section 5.1), repeated in case it is
+// lost. The mdns package's own client fails where there is no default route.
+func (n *Node) ask(l lan) (found []Target, err error) {
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.IP})
+	if err != nil {
+		return nil, err
 	}
-	id, err := member.ParseID(strings.TrimPrefix(e.InfoFields[1], "id="))
-	return Target{id, net.JoinHostPort(e.AddrV4.String(), strconv.Itoa(e.Port))}, err == nil && id != n.self.ID()
+	defer socket.Close()
+	query, err := new(dns.Msg).SetQuestion(lanService+".local.", dns.TypePTR).Pack()
+	if err = errors.Join(err, ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface)); err != nil {
+		return nil, err
+	}
+	packet := make([]byte, 1500)
+	for range lanQueries {
+		if _, err := socket.WriteToUDP(query, &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}); err != nil {
+			return found, err
+		}
+		socket.SetReadDeadline(time.Now().Add(lanListening / lanQueries))
+		for len(found) < maxNeighbours {
+			size, from, err := socket.ReadFromUDP(packet)
+			if err != nil {
+				break
+			}
+			if t, ok := n.readAnswer(packet[:size], from.IP); ok && !slices.Contains(found, t) {
+				found = append(found, t)
+			}
+		}
+	}
+	return found, nil
+}
+
+// readAnswer trusts the packet's source over any address in it, as that one has a route.
+func (n *Node) readAnswer(packet []byte, from net.IP) (t Target, ok bool) {
+	var answer dns.Msg
+	if answer.Unpack(packet) != nil {
+		return t, false
+	}
+	for _, record := range append(answer.Answer, answer.Extra...) {
+		switch r := record.(type) {
+		case *dns.SRV:
+			t.Addr = net.JoinHostPort(from.String(), strconv.Itoa(int(r.Port)))
+		case *dns.TXT:
+			if len(r.Txt) >= 2 && r.Txt[0] == n.lanAtlas() {
+				t.ID, _ = member.ParseID(strings.TrimPrefix(r.Txt[1], "id=")) // zero if garbled
+			}
+		}
+	}
+	return t, t.Addr != "" && !t.ID.IsZero() && t.ID != n.self.ID()
 }

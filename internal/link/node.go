@@ -11,6 +11,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"log"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -162,6 +163,9 @@ func (n *Node) admit(p peer) error {
 	}
 	return refusal
 }
+
+// debugLog is for libraries, whose complaints are mostly about other peers.
+func (n *Node) debugLog() *log.Logger { return slog.NewLogLogger(n.log.Handler(), slog.LevelDebug) }
 
 // Traffic counts the bytes written to and read from sockets.
 func (n *Node) Traffic() (sent, received int64) {

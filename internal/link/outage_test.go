@@ -27,20 +27,21 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 
 func TestDeadPeersAreNoticedAndLiveOnesKept(t *testing.T) {
 	together(t, map[string]func(*testing.T){
-		"cut":                   func(t *testing.T) { testCut(t, member.Station, fault{dropUp: true, dropDown: true}) },
-		"cut up":                func(t *testing.T) { testCut(t, member.Station, fault{dropUp: true}) },
-		"cut down":              func(t *testing.T) { testCut(t, member.Station, fault{dropDown: true}) },
-		"cut boat":              func(t *testing.T) { testCut(t, member.Boat, fault{dropUp: true, dropDown: true}) },
-		"impatient callers":     testImpatientCallers,
-		"slow handler":          testSlowHandler,
-		"slow upload":           testSlowUpload,
-		"idle":                  testIdleIsFree,
-		"stale: dropped":        func(t *testing.T) { testStale(t, fault{dropUp: true, dropDown: true}) },
-		"stale: reset":          func(t *testing.T) { testStale(t, fault{reset: true}) },
-		"stale: alive":          testQuietConnectionIsUsed,
-		"cut during handshake":  testCutDuringHandshake,
-		"nearest goes silent":   testNearestGoesSilent,
-		"attendance is renewed": testAttendanceIsRenewed,
+		"cut":                    func(t *testing.T) { testCut(t, member.Station, fault{dropUp: true, dropDown: true}) },
+		"cut up":                 func(t *testing.T) { testCut(t, member.Station, fault{dropUp: true}) },
+		"cut down":               func(t *testing.T) { testCut(t, member.Station, fault{dropDown: true}) },
+		"cut boat":               func(t *testing.T) { testCut(t, member.Boat, fault{dropUp: true, dropDown: true}) },
+		"impatient callers":      testImpatientCallers,
+		"slow handler":           testSlowHandler,
+		"slow upload":            testSlowUpload,
+		"download beside upload": testDownloadBesideUpload,
+		"idle":                   testIdleIsFree,
+		"stale: dropped":         func(t *testing.T) { testStale(t, fault{dropUp: true, dropDown: true}) },
+		"stale: reset":           func(t *testing.T) { testStale(t, fault{reset: true}) },
+		"stale: alive":           testQuietConnectionIsUsed,
+		"cut during handshake":   testCutDuringHandshake,
+		"nearest goes silent":    testNearestGoesSilent,
+		"attendance is renewed":  testAttendanceIsRenewed,
 	})
 }
 
@@ -111,6 +112,30 @@ func testSlowUpload(t *testing.T) {
 	defer s.Close()
 	go s.Write(make([]byte, 4<<20))
 	check(t, s.Recv(new(string)))
+}
+
+// Reading makes HTTP/2 write window updates, and they must not wait for a full socket.
+func testDownloadBesideUpload(t *testing.T) {
+	f := newFleet(t)
+	boat, m := f.node(member.Boat), Method{Name: "both", Least: member.Boat}
+	station, relay := f.stationBehind()
+	relay.set(func() { relay.upRate = 5_000 })
+	station.Handle(m, func(_ context.Context, s *Stream) (err error) {
+		time.Sleep(time.Second)
+		for i := 0; i < 200 && err == nil; i++ {
+			err = s.Send(make([]byte, 5000))
+		}
+		return err
+	})
+	s := must(boat.Open(t.Context(), at(station), m))
+	defer s.Close()
+	go s.Write(make([]byte, 4<<20))
+	for range 200 {
+		check(t, s.Recv(new([]byte)))
+	}
+	if sent, _ := boat.Traffic(); sent > 1<<20 {
+		t.Errorf("the download ended only after %d bytes had gone up", sent)
+	}
 }
 
 func testIdleIsFree(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	outboxSize = 4 * frameSize
 	// maxReplay bounds what is kept to send again. A dead socket takes less than this.
 	maxReplay = 4 << 20
+	// smallRequest is how much of a request goes ahead of other streams' data.
+	smallRequest = 4 << 10
 	// queuedAllowance is what a request may send while it waits for its turn.
 	queuedAllowance = 64 << 10
 )
@@ -31,16 +33,18 @@ type outbox struct {
 // A body is one attempt's reader of an outbox.
 type body struct {
 	box       *outbox
+	to        *frameWriter
+	read      int64
 	allowance int64 // bytes until it must wait for the handler to start
 	closed    bool
 	final     bool // there will be no other attempt
 }
 
 // rewind returns a body that starts at the first byte, and cuts off the last one.
-func (o *outbox) rewind(unheard func() bool, allowance int64) *body {
+func (o *outbox) rewind(to *frameWriter, unheard func() bool, allowance int64) *body {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.taken, o.unheard, o.body = 0, unheard, &body{box: o, allowance: allowance}
+	o.taken, o.unheard, o.body = 0, unheard, &body{box: o, to: to, allowance: allowance}
 	o.changed.Broadcast()
 	return o.body
 }
@@ -103,6 +107,14 @@ func (o *outbox) dropTaken() {
 }
 
 func (b *body) Read(p []byte) (int, error) {
+	n, err := b.take(p)
+	if b.read += int64(n); n > 0 && b.read > smallRequest {
+		b.to.awaitRoom()
+	}
+	return n, err
+}
+
+func (b *body) take(p []byte) (int, error) {
 	o := b.box
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -23,8 +23,9 @@ type line struct {
 	tcp   *net.TCPConn // nil unless Conn is one
 	total *traffic     // nil unless Conn is a socket
 	traffic
-	born  time.Time
-	heard atomic.Int64 // when bytes last came, as a time.Duration since born
+	unsent int // the limit that pace last set
+	born   time.Time
+	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
 }
 
 func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
@@ -66,7 +67,7 @@ func (n *Node) newSocket(c net.Conn) *line {
 	l := newLine(c)
 	l.total = &n.traffic
 	if tcp, ok := c.(*net.TCPConn); ok {
-		l.tcp = tcp
+		l.tcp, l.unsent = tcp, leastUnsent
 		n.tuner.tune(tcp)
 	}
 	return l
@@ -77,7 +78,7 @@ func (t *tuner) tune(c *net.TCPConn) {
 	// Keep-alives only free what vanished peers leave behind. They are patient,
 	// as an idle connection that outlives an outage saves two round trips.
 	c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: time.Minute, Count: 9})
-	setUnsentLimit(c, 2*leastUnsent)
+	setUnsentLimit(c, leastUnsent)
 	t.measure.Do(func() { t.sndbuf = betterSendBuffer() })
 	if t.sndbuf > 0 {
 		c.SetWriteBuffer(t.sndbuf)
@@ -89,9 +90,11 @@ func (t *tuner) tune(c *net.TCPConn) {
 	}
 }
 
-// pace fits the limit on unsent bytes to the connection's present rate.
-func pace(c *net.TCPConn) {
-	if _, rate := socketStats(c); rate > 0 {
-		setUnsentLimit(c, int(min(max(rate/uint64(time.Second/unsentTime), leastUnsent), mostUnsent)))
+// pace fits the limit on unsent bytes to what was sent in the last tick. TCP's
+// own idea of the rate would be that of the first hop, if a proxy ends it there.
+func (l *line) pace(sent int64) {
+	if limit := int(min(max(sent/int64(tick/unsentTime), leastUnsent), mostUnsent)); limit != l.unsent {
+		l.unsent = limit
+		setUnsentLimit(l.tcp, limit)
 	}
 }

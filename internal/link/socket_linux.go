@@ -32,17 +32,16 @@ func setUnsentLimit(c *net.TCPConn, bytes int) {
 	withFD(c, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
-// socketStats returns the bytes that have arrived, read or not, and the rate
-// of sending in bytes a second. They are 0 if unknown.
-func socketStats(c *net.TCPConn) (arrived, rate uint64) {
+// bytesArrived counts what the kernel has received, read or not. It is 0 if unknown.
+func bytesArrived(c *net.TCPConn) (arrived uint64) {
 	withFD(c, func(fd int) error {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			arrived, rate = info.Bytes_received, info.Pacing_rate
+			arrived = info.Bytes_received
 		}
 		return err
 	})
-	return arrived, rate
+	return arrived
 }
 
 // betterSendBuffer returns a size to ask for if the system allows more on

@@ -13,6 +13,6 @@ func useBBR(*net.TCPConn) error { return errors.New("only Linux offers it per so
 
 func setUnsentLimit(*net.TCPConn, int) {}
 
-func socketStats(*net.TCPConn) (arrived, rate uint64) { return 0, 0 }
+func bytesArrived(*net.TCPConn) uint64 { return 0 }
 
 func betterSendBuffer() int { return 0 }

@@ -154,15 +154,15 @@ func (w *watch) count() {
 		w.silent = 0
 	} else if l.tcp != nil {
 		// HTTP/2 may not be reading, because it is waiting to write.
-		if arrived, _ := socketStats(l.tcp); arrived != w.arrived {
+		if arrived := bytesArrived(l.tcp); arrived != w.arrived {
 			w.arrived, w.silent = arrived, 1
 		}
 	}
 	if sent != w.sent {
 		w.mute = 0
 	}
-	if l.tcp != nil && sent-w.sent >= leastUnsent/2 {
-		pace(l.tcp)
+	if l.tcp != nil {
+		l.pace(sent - w.sent)
 	}
 	w.received, w.sent = received, sent
 }

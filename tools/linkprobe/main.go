@@ -31,6 +31,7 @@ func main() {
 	up := flag.Int64("up", 10e6, "bytes to upload")
 	down := flag.Int64("down", 15e6, "bytes to download")
 	pause := flag.Duration("pause", 0, "wait this long after the first call: time to cut and restore the link")
+	warm := flag.Int64("warm", 0, "bytes to download beside the upload")
 	flag.Parse()
 	dir, err := os.MkdirTemp("", "linkprobe")
 	if err != nil {
@@ -39,7 +40,7 @@ func main() {
 	if *listen != "" {
 		err = serve(dir, *listen)
 	} else {
-		err = probe(dir, *token, link.Target{Addr: *peer}, *up, *down, *pause)
+		err = probe(dir, *token, link.Target{Addr: *peer}, *up, *down, *warm, *pause)
 	}
 	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
 		log.Fatal(err)
@@ -92,7 +93,7 @@ type filler struct{}
 
 func (filler) Read(p []byte) (int, error) { return len(p), nil }
 
-func probe(dir, token string, to link.Target, up, down int64, pause time.Duration) error {
+func probe(dir, token string, to link.Target, up, down, warm int64, pause time.Duration) error {
 	id, err := member.Redeem(token)
 	if err != nil {
 		return err
@@ -105,9 +106,11 @@ func probe(dir, token string, to link.Target, up, down int64, pause time.Duratio
 	for i, step := range []struct {
 		name     string
 		up, down int64
-	}{{"first call", 0, 1}, {"second call", 0, 1}, {"upload", up, 1}, {"download", 0, down}} {
+	}{{"first call", 0, 1}, {"second call", 0, 1}, {"upload", up, 1}, {"download", 0, down}, {"again", 0, down}} {
 		if i == 1 {
 			time.Sleep(pause)
+		} else if i == 2 && warm > 0 {
+			go timeTransfer(n, to, 0, warm)
 		}
 		var took time.Duration
 		beside := smallCalls(n, to, func() { took, err = timeTransfer(n, to, step.up, step.down) })
