@@ -19,8 +19,9 @@ const (
 	codecTable        // columns
 )
 
-// minTableRows is the fewest edits for which columns are worth trying.
-const minTableRows = 3
+// minTableRows is the fewest edits for which planning columns, which takes
+// about a millisecond, saves enough bytes.
+const minTableRows = 16
 
 // Encode packs edits whose sizes add up to at most MaxRaw, keeping their
 // order. The block is never larger than zstd makes their canonical bytes.

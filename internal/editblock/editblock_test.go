@@ -45,7 +45,7 @@ func checkDecodes(t rapid.TB, block []byte, edits []record.Edit) {
 
 func TestLogbooksShrink(t *testing.T) {
 	// Sizes as a percentage of zstd's for the rows, a little above what was measured.
-	most := map[string]int{"observer": 60, "sensor": 60, "museum": 60, "payload": 95}
+	most := map[string]int{"observer": 52, "sensor": 42, "museum": 48, "payload": 92}
 	for _, book := range logbooks {
 		edits := parse(t, book.write(1, 1500))
 		block, rows := roundTrip(t, edits), squeeze(appendRows(edits))
@@ -58,7 +58,7 @@ func TestLogbooksShrink(t *testing.T) {
 func TestSmallBlocksAreNoLargerThanRows(t *testing.T) {
 	for _, book := range logbooks {
 		edits := parse(t, book.write(2, 30))
-		for _, n := range []int{0, 1, 2, 3, 4, 10, 30} {
+		for _, n := range []int{0, 1, 2, minTableRows - 1, minTableRows, 30} {
 			block := Encode(edits[:n])
 			checkDecodes(t, block, edits[:n])
 			if rows := squeeze(appendRows(edits[:n])); len(block) > len(rows) {
@@ -121,7 +121,7 @@ func TestEditsBeyondATableTravelAsRows(t *testing.T) {
 		t.Fatal("the widest table was refused")
 	}
 	long := record.Edit{Op: record.Put, ID: []byte("a"), Fields: record.AppendField(nil, record.NameOf(strings.Repeat("n", maxNameSize)), record.Text{Quoted: true})}
-	for _, edits := range [][]record.Edit{wide, {long, long, long}} {
+	for _, edits := range [][]record.Edit{wide, slices.Repeat([]record.Edit{long}, minTableRows)} {
 		if _, ok := encodeTable(edits); ok {
 			t.Error("a table took edits beyond its limits")
 		}

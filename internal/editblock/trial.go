@@ -14,18 +14,31 @@ const (
 	respellCells = 2048
 )
 
-// sample returns a column of the first n cells that bring a new value.
+// effort scales down the size of a sample for a small table, where trials
+// would otherwise cost many times what coding does.
+func (t *table) effort(most int) int {
+	const fullEffortRows = 4096
+	return min(most, max(most/16, most*len(t.shapeOf)/fullEffortRows))
+}
+
+// sample returns a column of about n cells that bring a new value. They come in
+// a few stretches, as numbers need their neighbours and a column may change its habits.
 func (col *column) sample(n int) *column {
-	s := new(column)
+	stretches := min(4, 1+n/32)
+	period, length := max(1, col.values.len()/stretches), n/stretches
+	s, newest, start := new(column), none, 0
 	for i, e := range col.cells {
-		if int(e) > len(s.cells) {
-			s.rows, s.cells = append(s.rows, col.rows[i]), append(s.cells, e)
-			if len(s.cells) == n || col.values.ends[e] > sampleBytes {
-				break
-			}
+		if e <= newest {
+			continue
+		}
+		at := int(newest) % period
+		if newest = e; at == 0 {
+			start = len(s.values.data)
+		}
+		if at < length && len(s.values.data)-start < sampleBytes/stretches {
+			s.rows, s.cells = append(s.rows, col.rows[i]), append(s.cells, s.values.add(col.values.value(e)))
 		}
 	}
-	s.values = dictionary{data: col.values.data[:col.values.ends[len(s.cells)]], ends: col.values.ends[:1+len(s.cells)]}
 	return s
 }
 
@@ -63,7 +76,7 @@ func (k *contest) try(change func(*plan)) {
 
 // chooseSpelling decides how the column's new values are taken apart, one choice at a time.
 func (t *table) chooseSpelling(col *column, earlier []*column) {
-	sample := col.sample(sampleValues)
+	sample := col.sample(t.effort(sampleValues))
 	k := contest{table: t, sample: sample, cells: len(sample.cells)}
 	k.best.style = style{numeric: true, prefix: col.fixedPrefix()}
 	for _, kind := range sample.likelyNoise(k.best.style.prefix) {
@@ -77,7 +90,7 @@ func (t *table) chooseSpelling(col *column, earlier []*column) {
 			k.try(func(p *plan) { p.style.numeric = false })
 		}
 		if sample.wordy(k.best) {
-			sample = col.sample(wordValues)
+			sample = col.sample(t.effort(wordValues))
 			k = contest{table: t, sample: sample, cells: len(sample.cells), best: k.best}
 			k.try(func(p *plan) { p.byWord = true })
 		}
@@ -88,10 +101,10 @@ func (t *table) chooseSpelling(col *column, earlier []*column) {
 // chooseRespelling has repeated values spelled again where that is cheaper than
 // saying which they are: for numbers that drift, and for parts of the source.
 func (t *table) chooseRespelling(col *column) {
-	if !col.counted || col.source == nil && !col.sample(screenValues).allNumbers() {
+	if !col.counted || col.source == nil && !col.allNumbers() {
 		return
 	}
-	k := contest{table: t, sample: col, cells: min(len(col.cells), respellCells), best: col.plan}
+	k := contest{table: t, sample: col, cells: min(len(col.cells), t.effort(respellCells)), best: col.plan}
 	k.try(func(p *plan) { p.counted = false })
 	if !k.best.counted && col.source != nil {
 		k.try(func(p *plan) { p.parent, p.cyclic, p.runs = nil, false, false })
@@ -99,10 +112,10 @@ func (t *table) chooseRespelling(col *column) {
 	col.plan = k.best
 }
 
-// screened returns the cells of a sample that cheap tests look at.
+// screened returns the cells that cheap tests look at.
 func (col *column) screened() []entry { return col.cells[:min(len(col.cells), screenValues)] }
 
-// allNumbers reports whether the sample's values start with decimals or dates.
+// allNumbers reports whether the first values start with decimals or dates.
 func (col *column) allNumbers() bool {
 	return !slices.ContainsFunc(col.screened(), func(e entry) bool {
 		_, _, n := parseDecimal(col.values.value(e))
