@@ -1,0 +1,231 @@
+// Package atlas is the database on one peer: its head, the commits that it
+// writes, and queries at any root. It knows of other peers only as a [Network]
+// that can supply what its own store lacks.
+//
+// The head is a [history.Version]: a settled base, and pending commits over it.
+// Writing never touches a tree. Reading lays the pending edits over the base.
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+// A Network is the other peers.
+type Network interface {
+	fetch.Remote
+	// Runs describes runs that cover the stretches. Nothing in the answer has been checked.
+	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
+	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
+	Locate(ctx context.Context, prefix string) ([]history.Named, error)
+}
+
+// Config is what a DB is made of. The caller owns the store and the space.
+type Config struct {
+	Store   *chunk.Store
+	Space   *sheet.Space
+	Bits    int            // one key in 2^Bits is an anchor
+	Signer  history.Signer // nil if this peer may not write
+	Network Network        // nil if there are no other peers
+	// Ashore is set for a peer that is always in touch, and so need not hold what its pending edits depend on.
+	Ashore bool
+	// Authorize refuses a run whose author was never allowed to write.
+	Authorize func(*history.Run) error
+	// NoteDir is a folder that does not survive a reboot and is not part of any
+	// backup; see continuity. If it is empty, each process starts a new writer.
+	NoteDir string
+}
+
+// DB is safe for concurrent use.
+type DB struct {
+	cfg      Config
+	store    *chunk.Store
+	reader   fetch.Reader
+	shop     settle.Shop
+	shelf    history.Shelf
+	names    history.Names
+	overlays cache[chunk.Hash] // each sealed pending run's edits, by id
+	locators cache[chunk.Hash] // where kept records are, by id
+	merged   sync.Map          // digest of several bases → their history.Root
+
+	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
+	keepMu sync.Mutex
+	// writeMu is held from choosing a commit's parent until the head holds the
+	// commit, and by whatever else changes state or open.
+	writeMu    sync.Mutex
+	journal    *chunk.Journal
+	continuity *continuity
+
+	mu    sync.Mutex // guards what follows; a holder of writeMu may read state and open without it
+	state state
+	open  *openRun
+	runs  map[history.Stretch][]history.Info // the shelf's answers, until it changes
+}
+
+// state is what a peer must not forget. Commits in the journal come on top of it.
+type state struct {
+	Head    history.Version
+	Carried []history.Tip // aboard, but not readable over the head's base
+	Own     own
+	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold
+}
+
+// own is the last commit that this folder wrote.
+type own struct {
+	Nonce history.Nonce
+	Tip   history.Tip
+}
+
+const stateKey = "head"
+
+// Open returns the database in cfg.Store, which is empty if the store is new.
+func Open(ctx context.Context, cfg Config) (*DB, error) {
+	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
+	db.reader = fetch.Reader{Store: cfg.Store}
+	if cfg.Network != nil {
+		db.reader.Remote = cfg.Network
+	}
+	db.shop = settle.Shop{Reader: db.reader, Space: cfg.Space, Bits: cfg.Bits}
+	db.shelf, db.names = history.Shelf{Store: cfg.Store}, history.Names{Store: cfg.Store}
+
+	var found bool
+	var err error
+	if db.state, found, err = history.ReadNote[state](db.store, stateKey); err != nil {
+		return nil, err
+	}
+	if !found {
+		if err := db.start(); err != nil {
+			return nil, err
+		}
+	}
+	if err := db.replayJournal(ctx); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+// start gives a new store the root of no commits as its head.
+func (db *DB) start() error {
+	empty := db.Empty()
+	if err := db.store.Put(empty.Chunk(), chunk.Chunk{}); err != nil {
+		return err
+	}
+	var b chunk.Batch
+	db.names.AddRoot(&b, empty.Hash)
+	return db.save(&b, state{Head: history.Settled(empty.Hash)})
+}
+
+// Empty returns the root of no commits.
+func (db *DB) Empty() history.Root { return history.NewRoot(db.cfg.Bits, chunk.Hash{}, chunk.Hash{}) }
+
+// Shop returns where this peer settles.
+func (db *DB) Shop() settle.Shop { return db.shop }
+
+// Close frees scratch space. Everything that was acknowledged is on disk already.
+func (db *DB) Close() error {
+	db.overlays.close()
+	db.locators.close()
+	if db.journal == nil {
+		return nil
+	}
+	return db.journal.Close()
+}
+
+// save makes b and s durable, and s current. The caller holds writeMu.
+func (db *DB) save(b *chunk.Batch, s state) error {
+	b.Set(stateKey, history.Marshal(s))
+	if err := db.persist(b); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.state, db.runs = s, nil
+	return nil
+}
+
+func (db *DB) persist(b *chunk.Batch) error {
+	if err := db.store.Apply(b); err != nil {
+		return err
+	}
+	return db.store.Sync()
+}
+
+func (db *DB) snapshot() (state, *openRun) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.state, db.open
+}
+
+// Head returns the version that this peer reads and writes on.
+func (db *DB) Head() history.Version {
+	s, _ := db.snapshot()
+	return s.Head
+}
+
+// Merge computes the settled root of all that the versions hold. Settled roots
+// are merged by diffing their trees; pending commits are then applied.
+func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.Root, error) {
+	if err := db.Seal(); err != nil {
+		return history.Root{}, err
+	}
+	v, err := history.Join(ctx, db.reader, versions...)
+	if err != nil {
+		return history.Root{}, err
+	}
+	base, err := db.base(ctx, v)
+	if err != nil {
+		return history.Root{}, err
+	}
+	parts, err := db.parts(ctx, base, v.Tips, nil)
+	if err != nil {
+		return history.Root{}, err
+	}
+	root, err := db.shop.Apply(ctx, base, parts)
+	if err != nil {
+		return history.Root{}, err
+	}
+	return root, db.nameMerge(ctx, root, v)
+}
+
+// base returns the settled root under v, merging its bases if it has several.
+func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error) {
+	key := history.Version{Bases: v.Bases}.Digest()
+	if root, ok := db.merged.Load(key); ok {
+		return root.(history.Root), nil
+	}
+	var base history.Root
+	for i, h := range v.Bases {
+		if named, _, err := db.names.Get(h); err != nil {
+			return base, err
+		} else if named.Collected {
+			return base, collectedError(h)
+		}
+		next, err := history.LoadRoot(ctx, db.reader, h)
+		if err == nil && i > 0 {
+			next, err = db.shop.Merge(ctx, base, next)
+		}
+		if err != nil {
+			return base, err
+		}
+		base = next
+	}
+	if len(v.Bases) > 1 {
+		db.merged.Store(key, base)
+	}
+	return base, nil
+}
+
+// ErrCollected matches a read at a root whose trees are no longer kept.
+var ErrCollected = errors.New("was collected")
+
+func collectedError(root chunk.Hash) error {
+	return fmt.Errorf("root %s %w: it was older than the retention period and had no tag", root.Short(), ErrCollected)
+}

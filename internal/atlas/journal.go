@@ -1,0 +1,217 @@
+package atlas
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/editblock"
+	"tidewater/internal/history"
+	"tidewater/internal/record"
+)
+
+// Small commits go to a journal, at one write and one fsync each, and are
+// sealed into a signed run only when there are many or they must travel. A
+// script of one-record commits thus costs as little to store and send as one
+// large commit.
+const (
+	smallCommitBytes = 128 << 10
+	blockBytes       = 4 << 20
+)
+
+// An openRun is the journal's commits. It is never changed: adding a commit
+// makes a new one, which shares the old one's slices.
+type openRun struct {
+	run    history.Run
+	info   history.Info
+	hashes []chunk.Hash
+	edits  []record.Edit
+	dots   []record.Dot // of each edit
+	bytes  int
+}
+
+// A journalEntry is one commit. The journal's first entry starts the run.
+type journalEntry struct {
+	_       struct{} `cbor:",toarray"`
+	Start   *history.Run
+	Time    int64
+	Message string
+	Edits   [][]byte
+}
+
+func (o *openRun) version() history.Version { return o.run.Parent.With(o.info.LastTip()) }
+
+// with returns o, or a new run if the entry starts one, with the entry's commit added.
+func (o *openRun) with(entry journalEntry) (*openRun, error) {
+	var next openRun
+	if entry.Start != nil {
+		r := *entry.Start
+		next = openRun{run: r, info: history.Info{Writer: r.Writer(), First: r.First, Last: r.First - 1, Prev: r.Prev, Tip: r.Prev, Parent: r.Parent}}
+	} else if o == nil {
+		return nil, fmt.Errorf("a commit belongs to no run")
+	} else {
+		next = *o
+	}
+	dot := record.Dot{Time: entry.Time, Writer: next.info.Writer, Seq: next.info.Last + 1}
+	var digest history.EditDigest
+	for _, b := range entry.Edits {
+		e, err := record.DecodeEdit(b)
+		if err != nil {
+			return nil, err
+		}
+		digest.Add(e)
+		next.edits, next.dots, next.bytes = append(next.edits, e), append(next.dots, dot), next.bytes+len(b)
+	}
+	next.run.Commits = append(next.run.Commits, history.Commit{Time: entry.Time, Message: entry.Message, Edits: uint64(len(entry.Edits))})
+	next.run.Tip = next.run.CommitHash(dot.Writer, len(next.hashes), next.info.Tip, digest.Sum())
+	next.hashes = append(next.hashes, next.run.Tip)
+	next.info.Append(next.run.Commits[len(next.hashes)-1], next.run.Tip)
+	return &next, nil
+}
+
+// replayJournal opens the journal, and adds its commits to the head.
+func (db *DB) replayJournal(ctx context.Context) error {
+	journal, entries, err := db.store.Journal("commits")
+	if err != nil {
+		return err
+	}
+	db.journal = journal
+	var open *openRun
+	for i, b := range entries {
+		var entry journalEntry
+		if err = history.Unmarshal(b, &entry); err == nil {
+			open, err = open.with(entry)
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d of the commit journal: %w", i+1, err)
+		}
+	}
+	if open == nil {
+		return nil
+	}
+	tip := open.info.LastTip()
+	sealed, err := db.shelf.Runs(history.Stretch{Writer: tip.Writer, From: tip.Seq, To: tip.Seq})
+	if err != nil {
+		return err
+	}
+	if len(sealed) > 0 { // the process ended between sealing and clearing
+		return journal.Reset()
+	}
+	// Only the store is asked: a boat must open without a link.
+	if db.state.Head, err = history.Join(ctx, db.store, db.state.Head, open.version()); err != nil {
+		return fmt.Errorf("add the commit journal to the head: %w", err)
+	}
+	db.open, db.state.Own = open, own{Nonce: open.run.Nonce, Tip: tip}
+	return nil
+}
+
+// startRun returns an empty run on parent: of this folder's writer if that is
+// safe, and otherwise of a new one. The caller holds writeMu, and has sealed.
+func (db *DB) startRun(ctx context.Context, parent history.Version) (history.Run, error) {
+	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
+	last := db.state.Own
+	past := history.NewPast(ctx, db.reader, parent)
+	if last.Tip.Seq > 0 && past.Seq(last.Tip.Writer) == last.Tip.Seq && db.continuity.claim(last.Tip) {
+		run.Nonce, run.First, run.Prev = last.Nonce, last.Tip.Seq+1, last.Tip.Hash
+	} else {
+		run.Nonce = history.NewNonce(time.Now())
+	}
+	return run, past.Err()
+}
+
+// commitSmall appends a commit to the journal. The caller holds writeMu.
+func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
+	entry := journalEntry{Time: time.Now().UnixMilli(), Message: message, Edits: edits}
+	if o := db.open; o == nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
+		!o.version().Equal(parent) || !db.continuity.claim(o.info.LastTip()) {
+		if err := db.seal(); err != nil {
+			return chunk.Hash{}, err
+		}
+		run, err := db.startRun(ctx, parent)
+		if err != nil {
+			return chunk.Hash{}, err
+		}
+		// The parent's chunks may have been fetched, and must not be lost before the commit is.
+		if err := db.store.Sync(); err != nil {
+			return chunk.Hash{}, err
+		}
+		entry.Start = &run
+	}
+	open, err := db.open.with(entry)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	next, err := db.withCommit(ctx, parent, open.run.Nonce, open.info.LastTip())
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	if err := db.journal.Append(history.Marshal(entry)); err != nil {
+		return chunk.Hash{}, err
+	}
+	db.mu.Lock()
+	db.state, db.open = next, open
+	db.mu.Unlock()
+	db.continuity.note(next.Own.Tip)
+	return open.run.Tip, nil
+}
+
+// withCommit returns the state once this folder has written tip on parent.
+func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce history.Nonce, tip history.Tip) (state, error) {
+	next := db.state
+	next.Own = own{Nonce: nonce, Tip: tip}
+	if parent.Equal(next.Head) {
+		next.Head = parent.With(tip)
+		return next, nil
+	}
+	var err error
+	next.Head, err = history.Join(ctx, db.reader, next.Head, parent.With(tip))
+	return next, err
+}
+
+// Seal turns the journal's commits into a run, so that other peers can have them.
+func (db *DB) Seal() error {
+	if _, open := db.snapshot(); open == nil {
+		return nil
+	}
+	db.writeMu.Lock()
+	defer db.writeMu.Unlock()
+	return db.seal()
+}
+
+// seal leaves the journal empty, even of an entry whose write had failed.
+func (db *DB) seal() error {
+	if db.open != nil {
+		run := db.open.run
+		if len(db.open.edits) > 0 {
+			block, err := db.putBlock(db.open.edits)
+			if err != nil {
+				return err
+			}
+			run.Blocks = []chunk.Hash{block}
+		}
+		var b chunk.Batch
+		if err := db.putRun(&b, &run, db.open.hashes); err != nil {
+			return err
+		}
+		if err := db.save(&b, db.state); err != nil {
+			return err
+		}
+		db.mu.Lock()
+		db.open = nil
+		db.mu.Unlock()
+	}
+	return db.journal.Reset()
+}
+
+func (db *DB) putBlock(edits []record.Edit) (chunk.Hash, error) {
+	block := chunk.New(editblock.Encode(edits))
+	return block.Hash, db.store.PutFrame(chunk.Raw(block))
+}
+
+// putRun signs and stores a run whose blocks are stored, and shelves it as part of b.
+func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
+	c := run.Sign(db.cfg.Signer)
+	db.shelf.Add(b, history.NewInfo(c.Hash, run, commits))
+	return db.store.Put(c, chunk.Chunk{})
+}

@@ -1,0 +1,199 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+)
+
+const (
+	keepPrefix   = "keep/"
+	earlierBases = 4
+)
+
+func keepKey(f index.Filter) string { return keepPrefix + chunk.Sum(history.Marshal(f)).String() }
+
+// Kept returns the queries that are held for offline use, each with the range that holds it.
+func (db *DB) Kept() (kept []index.Selection, err error) {
+	err = history.ScanNotes(db.store, keepPrefix, func(_ string, s index.Selection) error {
+		kept = append(kept, s)
+		return nil
+	})
+	return kept, err
+}
+
+// Measure returns at most how many records keeping a filter would fetch.
+func (db *DB) Measure(ctx context.Context, filter index.Filter) (uint64, error) {
+	m, err := index.Compile(filter)
+	if err != nil {
+		return 0, err
+	}
+	base, err := db.base(ctx, db.Head())
+	if err != nil {
+		return 0, err
+	}
+	_, entries, err := db.smallest(ctx, base, filter, worthwhileRanges(filter, m))
+	return entries, err
+}
+
+// Keep fetches a filter's data and holds it from now on. It returns the version
+// that it read, and how many records match there.
+func (db *DB) Keep(ctx context.Context, filter index.Filter) (history.Version, int64, error) {
+	db.keepMu.Lock()
+	defer db.keepMu.Unlock()
+	head := db.Head()
+	var records int64
+	reading, err := db.Query(ctx, head, Query{Filter: filter}, func([]byte, record.State) error { records++; return nil })
+	if err != nil {
+		return head, 0, err
+	}
+	var b chunk.Batch
+	b.Set(keepKey(filter), history.Marshal(index.Selection{Range: reading.Range, Filter: filter}))
+	return head, records, db.persist(&b)
+}
+
+// Release stops keeping a filter, or all of them if it is nil, and returns how
+// many. Records with pending edits stay pinned.
+func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
+	db.keepMu.Lock()
+	defer db.keepMu.Unlock()
+	kept, err := db.Kept()
+	if err != nil {
+		return 0, err
+	}
+	if filter != nil {
+		if kept = slices.DeleteFunc(kept, func(k index.Selection) bool { return keepKey(k.Filter) != keepKey(*filter) }); len(kept) == 0 {
+			return 0, op.BadInput("that query is not kept; status lists those that are")
+		}
+	}
+	if len(kept) == 0 {
+		return 0, nil
+	}
+	var b chunk.Batch
+	for _, k := range kept {
+		b.Delete(keepKey(k.Filter))
+	}
+	db.writeMu.Lock()
+	defer db.writeMu.Unlock()
+	if err := db.pin(ctx, &b); err != nil {
+		return 0, err
+	}
+	return len(kept), db.persist(&b)
+}
+
+// ErrDiverged matches an Advance to a root that lacks some of the head's settled commits.
+var ErrDiverged = errors.New("does not hold this peer's settled root")
+
+// Advance makes root the head's base, unless the head has it already. Whatever
+// is kept is fetched first, so a peer never gives up a root that it can read
+// for one that it can't. Commits that root lacks stay pending.
+func (db *DB) Advance(ctx context.Context, root history.Root) error {
+	db.keepMu.Lock()
+	defer db.keepMu.Unlock()
+	old := db.Head()
+	if slices.Contains(old.Bases, root.Hash) {
+		return nil
+	}
+	if err := db.reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves); err != nil {
+		return err
+	}
+	if err := db.store.Put(root.Chunk(), chunk.Chunk{}); err != nil {
+		return err
+	}
+	bases, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(old.Bases), root.Hash))
+	if err != nil || !slices.Contains(bases, root) {
+		return err
+	}
+	if len(bases) > 1 {
+		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
+	}
+	if err := db.refreshKept(ctx, old, root); err != nil {
+		return err
+	}
+
+	db.writeMu.Lock()
+	defer db.writeMu.Unlock()
+	next, err := db.advanced(ctx, root)
+	if err != nil {
+		return err
+	}
+	var b chunk.Batch
+	if named, ok, err := db.names.Get(root.Hash); err != nil {
+		return err
+	} else if !ok || named.MadeOf != nil || named.Collected {
+		db.names.AddRoot(&b, root.Hash)
+	}
+	if len(next.Head.Tips) == 0 {
+		b.Delete(pinsKey)
+	}
+	return db.save(&b, next)
+}
+
+// advanced returns the state with root as its base. The caller holds writeMu.
+func (db *DB) advanced(ctx context.Context, root history.Root) (state, error) {
+	next := db.state
+	for _, tip := range next.Head.Tips {
+		if settled, err := root.Tip(ctx, db.reader, tip.Writer); err != nil {
+			return next, err
+		} else if settled.Seq == tip.Seq && settled.Hash != tip.Hash {
+			return next, fmt.Errorf("root %s holds another commit %d of writer %s than this peer does", root.Hash.Short(), tip.Seq, tip.Writer)
+		}
+	}
+	old, err := history.LoadRoot(ctx, db.reader, next.Head.Bases[0])
+	if err != nil {
+		return next, err
+	}
+	next.Earlier = append([]chunk.Hash{old.Top}, next.Earlier[:min(len(next.Earlier), earlierBases-1)]...)
+	if next.Head, err = history.Join(ctx, db.reader, next.Head, history.Settled(root.Hash)); err != nil {
+		return next, err
+	}
+	carried, err := history.Join(ctx, db.reader, history.Version{Bases: []chunk.Hash{root.Hash}, Tips: next.Carried})
+	if err != nil {
+		return next, err
+	}
+	next.Carried = carried.Tips
+	if db.cfg.Ashore {
+		return next, nil
+	}
+	return next, db.fetchPriors(ctx, next.Head)
+}
+
+// fetchPriors makes sure that the store holds the base's state of every record
+// that a version's pending edits depend on.
+func (db *DB) fetchPriors(ctx context.Context, version history.Version) error {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.eachPrior(ctx, func(places prolly.Keys) error {
+		return db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: index.Selection{Keys: places}})
+	})
+}
+
+// refreshKept fetches what is kept as it is in root. Each step shows what the
+// next need not ask for: unchanged segments, then unchanged leaves.
+func (db *DB) refreshKept(ctx context.Context, _ history.Version, root history.Root) error {
+	kept, err := db.Kept()
+	if err != nil {
+		return err
+	}
+	for i, k := range kept {
+		op.Report(ctx, op.Progress{Stage: "refreshing kept areas", Done: int64(i), Total: int64(len(kept))})
+		for _, depth := range []fetch.Depth{fetch.Top, fetch.Inner, fetch.Leaves} {
+			if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth}); err != nil {
+				return fmt.Errorf("refresh a kept area: %w", err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// A Logged is one commit.
+type Logged struct {
+	history.Commit
+	Hash   chunk.Hash
+	Author [32]byte
+	Dot    record.Dot
+	parent history.Version
+}
+
+func newestFirst(a, b Logged) int { return b.Dot.Compare(a.Dot) }
+
+// readLogged returns the commits of a run, and passes each of its edits to f.
+func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
+	run, hashes, err := db.shop.ReadRun(ctx, info, f)
+	if err != nil {
+		return nil, err
+	}
+	commits := make([]Logged, len(hashes))
+	parent, writer := run.Parent, run.Writer()
+	for i, c := range run.Commits {
+		dot := record.Dot{Time: c.Time, Writer: writer, Seq: run.First + uint64(i)}
+		commits[i] = Logged{Commit: c, Hash: hashes[i], Author: run.Author, Dot: dot, parent: parent}
+		parent = parent.With(history.Tip{Writer: writer, Seq: dot.Seq, Hash: hashes[i]})
+	}
+	return commits, nil
+}
+
+// Log returns the latest commits of a version by their writers' clocks, newest
+// first: all of them, if limit is 0.
+func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Logged, error) {
+	all := history.Version{Tips: version.Tips}
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return nil, err
+		}
+		tips, err := history.Beyond(ctx, db.reader, db.Empty(), base)
+		if err != nil {
+			return nil, err
+		}
+		all = all.With(tips...)
+	}
+	want := make([]history.Stretch, len(all.Tips))
+	for i, t := range all.Tips {
+		want[i] = history.Stretch{Writer: t.Writer, From: 1, To: t.Seq}
+	}
+	runs, err := db.FindRuns(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Last, a.Last)) })
+	var log []Logged
+	for _, info := range runs {
+		if limit > 0 && len(log) == limit && log[limit-1].Time > info.Time {
+			break
+		}
+		commits, err := db.readLogged(ctx, info, func(record.Dot, record.Edit) error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		log = append(log, slices.DeleteFunc(commits, func(c Logged) bool { return c.Dot.Seq > all.Seq(c.Dot.Writer) })...)
+		if limit > 0 {
+			log = distinct(log)
+			log = log[:min(len(log), limit)]
+		}
+	}
+	return distinct(log), nil
+}
+
+func distinct(log []Logged) []Logged {
+	slices.SortFunc(log, newestFirst)
+	return slices.CompactFunc(log, func(a, b Logged) bool { return a.Hash == b.Hash })
+}
+
+// A Change is one commit's edit of one record.
+type Change struct {
+	Logged
+	Edit record.Edit
+}
+
+// History returns the edits of one record that a version holds, newest first.
+// A state names the commits whose values it holds, and their parents' states
+// name those before; so the trail ends early at a parent that was collected.
+func (db *DB) History(ctx context.Context, version history.Version, id string) ([]Change, error) {
+	var changes []Change
+	seen := map[record.Dot]bool{}
+	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
+		state, err := db.Get(ctx, todo[0], id)
+		if errors.Is(err, ErrCollected) && len(changes) > 0 {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		var dots []record.Dot
+		state.Dots(func(d record.Dot) { dots = append(dots, d) })
+		for _, dot := range dots {
+			if seen[dot] {
+				continue
+			}
+			change, err := db.change(ctx, dot, []byte(id))
+			if err != nil {
+				return nil, err
+			}
+			seen[dot], changes, todo = true, append(changes, change), append(todo, change.parent)
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return changes, nil
+}
+
+// change returns what the commit of dot did to a record.
+func (db *DB) change(ctx context.Context, dot record.Dot, id []byte) (Change, error) {
+	runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}})
+	if err != nil {
+		return Change{}, err
+	}
+	for _, info := range runs {
+		var change Change
+		commits, err := db.readLogged(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d == dot && bytes.Equal(e.ID, id) {
+				change.Edit = e.Clone()
+			}
+			return nil
+		})
+		if err != nil {
+			return Change{}, err
+		}
+		if change.Edit.Op != 0 {
+			change.Logged = commits[dot.Seq-commits[0].Dot.Seq]
+			return change, nil
+		}
+	}
+	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s", dot.Seq, dot.Writer)
+}

@@ -1,0 +1,224 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+// A record's state is in every index as well as in the documents. A boat keeps
+// leaves of an index, so it finds a record by id through a locator: the index
+// key of each record that it keeps, or has pinned. The locator is only a hint;
+// states are always read from verified leaves of the root asked for.
+
+// pinsKey holds the hashes of chunks that list pinned index keys: where the
+// records under pending edits lie, once their area is no longer kept.
+const pinsKey = "pins"
+
+// baseStates returns the states in base of the documents with the given keys, which must ascend.
+func (db *DB) baseStates(ctx context.Context, base history.Root, keys prolly.Keys) ([]record.State, error) {
+	states := make([]record.State, len(keys))
+	places, err := db.places(ctx, base, keys)
+	if err != nil {
+		return nil, err
+	}
+	var key []byte
+	note := func(place, state []byte) {
+		key = index.DocKey(key[:0], index.ID(place))
+		if i, ok := slices.BinarySearchFunc(keys, key, bytes.Compare); ok {
+			states[i] = bytes.Clone(state)
+		}
+	}
+	if err := db.readKeys(ctx, base, places, note); err != nil {
+		return nil, err
+	}
+	// A hint that was wrong proves nothing: only the documents can show that a record is absent.
+	var rest prolly.Keys
+	for i, key := range keys {
+		if _, asked := slices.BinarySearchFunc(places, key, bytes.Compare); states[i] == nil && !asked {
+			rest = append(rest, key)
+		}
+	}
+	return states, db.readKeys(ctx, base, rest, note)
+}
+
+// readKeys calls f for each of the keys that base has.
+func (db *DB) readKeys(ctx context.Context, base history.Root, keys prolly.Keys, f func(key, value []byte)) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	w := fetch.Want{From: history.Tree(base.Top), Select: index.Selection{Keys: keys}}
+	return db.reader.Scan(ctx, w, func(key, value []byte) error {
+		for len(keys) > 0 && bytes.Compare(keys[0], key) < 0 {
+			keys = keys[1:]
+		}
+		if len(keys) > 0 && bytes.Equal(keys[0], key) {
+			f(key, value)
+		}
+		return nil
+	})
+}
+
+// places returns, in order, the keys under which to read the given documents:
+// their own, unless the store lacks those but holds them in an index.
+func (db *DB) places(ctx context.Context, base history.Root, keys prolly.Keys) (prolly.Keys, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	_, lacked, err := db.splitHeld(ctx, base, keys)
+	if err != nil || len(lacked) == 0 {
+		return keys, err
+	}
+	locator, release, err := db.locator(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	it := locator.Read(nil, nil)
+	defer it.Close()
+	var hints prolly.Keys
+	for _, key := range lacked {
+		if it.Seek(key, append(slices.Clip(key), 0)); it.Next() {
+			hints = append(hints, bytes.Clone(it.Value()))
+		}
+	}
+	if err := it.Err(); err != nil {
+		return nil, err
+	}
+	if hints, _, err = db.splitHeld(ctx, base, settle.SortKeys(hints)); err != nil {
+		return nil, err
+	}
+	hinted := make(map[string]bool, len(hints))
+	for _, hint := range hints {
+		hinted[string(index.ID(hint))] = true
+	}
+	unhinted := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return hinted[string(index.ID(key))] })
+	return settle.SortKeys(append(hints, unhinted...)), nil
+}
+
+// splitHeld separates the keys that the store alone can look up in base from the others.
+func (db *DB) splitHeld(ctx context.Context, base history.Root, keys prolly.Keys) (held, lacked prolly.Keys, err error) {
+	missing, err := fetch.Missing(ctx, db.store, history.Tree(base.Top), keys, fetch.Leaves)
+	for _, key := range keys {
+		for len(missing) > 0 && missing[0].Span.Hi != nil && bytes.Compare(missing[0].Span.Hi, key) <= 0 {
+			missing = missing[1:]
+		}
+		if len(missing) > 0 && missing[0].Span.Contains(key) {
+			lacked = append(lacked, key)
+		} else {
+			held = append(held, key)
+		}
+	}
+	return held, lacked, err
+}
+
+// locator returns rows from document key to index key, for what is kept or pinned in base.
+func (db *DB) locator(ctx context.Context, base history.Root) (*sheet.Set, func(), error) {
+	kept, err := db.Kept()
+	if err != nil {
+		return nil, nil, err
+	}
+	pins, _, err := history.ReadNote[[]chunk.Hash](db.store, pinsKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins})), func() (*sheet.Set, error) {
+		set := db.cfg.Space.NewSet()
+		w := set.NewWriter()
+		var docKey []byte
+		add := func(key, _ []byte) error {
+			docKey = index.DocKey(docKey[:0], index.ID(key))
+			return w.Add(docKey, key)
+		}
+		err := db.eachPin(ctx, pins, func(key []byte) error { return add(key, nil) })
+		for _, k := range kept {
+			if err == nil && k.Range != index.Documents {
+				err = db.scanHeld(ctx, base, k, add)
+			}
+		}
+		if err = errors.Join(err, w.Close()); err != nil {
+			set.Close()
+			return nil, err
+		}
+		return set, nil
+	})
+}
+
+// walkHeld walks those of the selected nodes that the store holds.
+func (db *DB) walkHeld(ctx context.Context, base history.Root, s index.Selection, visit func(prolly.Subtree, *prolly.Node) error) error {
+	sel, err := s.Selector()
+	if err != nil {
+		return err
+	}
+	held := func(s prolly.Subtree) bool { return db.store.Has(s.Hash) }
+	return prolly.Walk(ctx, db.reader, history.Tree(base.Top), sel, held, visit)
+}
+
+func (db *DB) scanHeld(ctx context.Context, base history.Root, s index.Selection, f func(key, value []byte) error) error {
+	return db.walkHeld(ctx, base, s, func(_ prolly.Subtree, n *prolly.Node) error { return fetch.Entries(n, f) })
+}
+
+// eachPin calls f for each key in the given lists. A list that is lost only
+// means that its records must be fetched by id.
+func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte) error) error {
+	for _, h := range lists {
+		var keys [][]byte
+		c, err := chunk.GetOne(ctx, db.store, h)
+		if err != nil || history.Unmarshal(c.Data, &keys) != nil {
+			continue
+		}
+		for _, key := range keys {
+			if len(key) > 1 {
+				if err := f(key); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// eachPrior passes f, in batches, the keys under which this peer reads the
+// base's state of the records that the view's pending edits depend on.
+func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
+	return v.eachEdited(nil, func(batch []edited) error {
+		places, err := v.db.places(ctx, v.base, keysNeedingBase(batch))
+		if err != nil || len(places) == 0 {
+			return err
+		}
+		return f(places)
+	})
+}
+
+// putPins stores a list of keys, and returns its chunk.
+func (db *DB) putPins(keys prolly.Keys) (chunk.Chunk, error) {
+	c := chunk.New(history.Marshal(keys))
+	return c, db.store.Put(c, chunk.Chunk{})
+}
+
+// pin notes, as part of b, where the records under the head's pending edits lie.
+func (db *DB) pin(ctx context.Context, b *chunk.Batch) error {
+	v, err := db.view(ctx, db.Head())
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	var lists []chunk.Hash
+	err = v.eachPrior(ctx, func(places prolly.Keys) error {
+		c, err := db.putPins(places)
+		lists = append(lists, c.Hash)
+		return err
+	})
+	b.Set(pinsKey, history.Marshal(lists))
+	return err
+}

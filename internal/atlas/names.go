@@ -1,0 +1,246 @@
+package atlas
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+const tagPrefix = "tag/"
+
+// minPrefix is the fewest hex digits that may stand for a root.
+const minPrefix = 4
+
+func isHashPrefix(s string) bool {
+	return len(s) >= minPrefix && len(s) <= 2*len(chunk.Hash{}) && strings.Trim(s, "0123456789abcdef") == ""
+}
+
+// Name returns the root hash of v, and makes sure that this peer can resolve it from now on.
+func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error) {
+	named := history.Named{Version: v, Time: time.Now().Unix()}
+	var err error
+	if named.Hash, err = db.hashOf(ctx, v); err != nil {
+		return named, err
+	}
+	if slices.ContainsFunc(v.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }) {
+		return named, nil
+	}
+	if known, ok, err := db.names.Get(named.Hash); ok || err != nil {
+		named.MadeOf = known.MadeOf
+		return named, err
+	}
+	var b chunk.Batch
+	db.names.Set(&b, named)
+	return named, db.persist(&b)
+}
+
+func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error) {
+	if v.IsSettled() {
+		return v.Bases[0], nil
+	}
+	base, err := history.LoadRoot(ctx, db.reader, v.Bases[0])
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	_, open := db.snapshot()
+	parts, err := db.cover(ctx, base, v.Tips, open)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	var parents []history.Version
+	for _, p := range parts {
+		if p.To == v.Seq(p.Writer) {
+			parents = append(parents, p.Parent)
+		}
+	}
+	return history.Name(ctx, db.reader, v, parents)
+}
+
+// nameMerge lists a root that this peer merged from v, once its chunks are durable.
+func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Version) error {
+	named, known, err := db.names.Get(root.Hash)
+	if err != nil {
+		return err
+	}
+	if !known {
+		madeOf, err := db.shared(ctx, v)
+		if err != nil {
+			return err
+		}
+		named = history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), MadeOf: &madeOf}
+	}
+	named.Time, named.Collected = time.Now().Unix(), false
+	var b chunk.Batch
+	db.names.Set(&b, named)
+	return db.persist(&b)
+}
+
+// shared rewrites v in terms of roots that stations know.
+func (db *DB) shared(ctx context.Context, v history.Version) (history.Version, error) {
+	pieces := []history.Version{{Tips: v.Tips}}
+	for _, h := range v.Bases {
+		named, _, err := db.names.Get(h)
+		if err != nil {
+			return v, err
+		}
+		if named.MadeOf == nil {
+			named.MadeOf = new(history.Settled(h))
+		}
+		pieces = append(pieces, *named.MadeOf)
+	}
+	return history.Join(ctx, db.reader, pieces...)
+}
+
+// Parent returns the version that a commit on the named root has as its parent.
+func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version, error) {
+	if named.MadeOf != nil {
+		named.Version = *named.MadeOf
+	}
+	return db.shared(ctx, named.Version)
+}
+
+// Resolve returns the root that ref stands for: a tag, a hash or a unique
+// prefix of one, or the head if ref is empty. It asks other peers if it must.
+func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
+	head, err := db.Name(ctx, db.Head())
+	if ref == "" || err != nil {
+		return head, err
+	}
+	tagged, isTag, err := history.ReadNote[history.Named](db.store, tagPrefix+ref)
+	if err != nil {
+		return head, err
+	}
+	prefix := strings.ToLower(ref)
+	if isTag {
+		prefix = tagged.Hash.String()
+	} else if !isHashPrefix(prefix) {
+		return head, op.BadInput("%q is neither a tag nor %d or more digits of a root", ref, minPrefix)
+	}
+	if prefix == head.Hash.String() {
+		return head, nil
+	}
+	found, err := db.Known(ctx, prefix)
+	if err == nil && len(found) == 0 && !db.reader.Alone() {
+		found, err = db.locate(ctx, prefix)
+	}
+	switch {
+	case err != nil:
+		return head, err
+	case len(found) > 1:
+		return head, op.BadInput("%q could be root %s or %s; give more digits", ref, found[0].Hash, found[1].Hash)
+	case len(found) == 0 && db.reader.Alone():
+		return head, op.BadInput("there is no root %s", ref)
+	case len(found) == 0:
+		return head, op.Unreachable("no peer in reach knows a root %s", ref)
+	case found[0].Hash == head.Hash:
+		return head, nil // the head's way of writing it is the one that is kept readable
+	case found[0].Collected:
+		return head, collectedError(found[0].Hash)
+	}
+	return found[0], nil
+}
+
+// Known returns the roots that this peer knows whose hashes start with the given hex digits.
+func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, err error) {
+	if !isHashPrefix(prefix) {
+		return nil, op.BadInput("%q is not the start of a root", prefix)
+	}
+	add := func(named history.Named) error {
+		if strings.HasPrefix(named.Hash.String(), prefix) && !slices.ContainsFunc(found, func(n history.Named) bool { return n.Hash == named.Hash }) {
+			found = append(found, named)
+		}
+		return nil
+	}
+	if err := db.names.Each(prefix, add); err != nil || len(found) == 1 && found[0].Hash.String() == prefix {
+		return found, err
+	}
+	addCommits := func(info history.Info, hashes []chunk.Hash) {
+		for i, h := range hashes {
+			_ = add(history.Named{Hash: h, Version: info.Parent.With(history.Tip{Writer: info.Writer, Seq: info.First + uint64(i), Hash: h})})
+		}
+	}
+	start, _ := hex.DecodeString(prefix[:len(prefix)&^1])
+	if _, open := db.snapshot(); open != nil && open.info.MayHold(start) {
+		addCommits(open.info, open.hashes)
+	}
+	err = db.shelf.Each(func(info history.Info) (err error) {
+		if !info.MayHold(start) {
+			return nil
+		}
+		hashes := []chunk.Hash{info.Tip}
+		if info.First < info.Last {
+			_, hashes, err = db.shop.Commits(ctx, info)
+		}
+		addCommits(info, hashes)
+		return err
+	})
+	return found, err
+}
+
+// locate asks other peers for roots, and keeps the answers that prove true.
+func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	claims, err := db.cfg.Network.Locate(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	// A peer that still has a root counts for more than one that collected it.
+	slices.SortStableFunc(claims, func(a, b history.Named) int { return strings.Compare(fmt.Sprint(a.Collected), fmt.Sprint(b.Collected)) })
+	for _, claim := range claims {
+		if !claim.Version.WellFormed() || !strings.HasPrefix(claim.Hash.String(), prefix) ||
+			slices.ContainsFunc(found, func(n history.Named) bool { return n.Hash == claim.Hash }) {
+			continue
+		}
+		if claim.MadeOf != nil && !claim.MadeOf.WellFormed() {
+			continue
+		}
+		if h, hashErr := db.hashOf(ctx, claim.Version); hashErr != nil {
+			err = hashErr
+		} else if h == claim.Hash {
+			found = append(found, claim)
+		}
+	}
+	if len(found) > 0 {
+		return found, nil
+	}
+	return nil, err
+}
+
+// Tag gives a root a name on this peer.
+func (db *DB) Tag(name string, root history.Named) error {
+	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) {
+		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
+	}
+	var b chunk.Batch
+	b.Set(tagPrefix+name, history.Marshal(root))
+	return db.persist(&b)
+}
+
+// Untag removes a tag.
+func (db *DB) Untag(name string) error {
+	if _, ok, err := db.store.Meta(tagPrefix + name); err != nil {
+		return err
+	} else if !ok {
+		return op.BadInput("there is no tag %q", name)
+	}
+	var b chunk.Batch
+	b.Delete(tagPrefix + name)
+	return db.persist(&b)
+}
+
+// Tags returns every tag's root.
+func (db *DB) Tags() (map[string]history.Named, error) {
+	tags := map[string]history.Named{}
+	err := history.ScanNotes(db.store, tagPrefix, func(key string, root history.Named) error {
+		tags[strings.TrimPrefix(key, tagPrefix)] = root
+		return nil
+	})
+	return tags, err
+}

@@ -1,0 +1,276 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// Stop, returned by a query's callback, ends the query without an error.
+//
+//lint:ignore ST1012 not a failure; named like fs.SkipAll
+var Stop = errors.New("stop")
+
+// A Query asks for the records that match a filter.
+type Query struct {
+	Filter index.Filter
+	Range  index.Range // to read; 0 lets the planner choose
+	After  []byte      // a key from an earlier answer at the same root, to go on after
+}
+
+// Reading says how a query was answered.
+type Reading struct {
+	Range                  index.Range
+	Nodes, Leaves, Entries int64
+	PendingEdits           int64 // documents with pending edits
+	Fetched                fetch.Stats
+}
+
+// Query calls f for each match, in the order of the range that it reads. Both
+// arguments are valid during the call. The calls are the whole answer only if
+// the error is nil.
+func (db *DB) Query(ctx context.Context, version history.Version, q Query, f func(key []byte, state record.State) error) (Reading, error) {
+	m, err := index.Compile(q.Filter)
+	if err != nil {
+		return Reading{}, err
+	}
+	if len(q.After) > 0 {
+		if q.Range = index.Range(q.After[0]); !slices.Contains(m.Ranges(), q.Range) {
+			return Reading{}, op.BadInput("the place to go on from belongs to another query")
+		}
+	}
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return Reading{}, err
+	}
+	defer v.close()
+	if q.Range == 0 {
+		if q.Range, err = db.plan(ctx, v.base, q.Filter, m); err != nil {
+			return Reading{}, err
+		}
+	}
+	selection := index.Selection{Range: q.Range, Filter: q.Filter}
+	if q.Range == index.Conflicts {
+		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
+	}
+	if len(q.After) > 0 {
+		selection.Spans = prolly.Spans{{Lo: q.After}}
+	}
+	reading, err := v.read(ctx, q.Range, selection, func(key []byte, state record.State) bool {
+		return bytes.Compare(key, q.After) > 0 && m.Match(index.ID(key), state)
+	}, f)
+	if errors.Is(err, Stop) {
+		err = nil
+	}
+	return reading, err
+}
+
+// read merges the base's selected entries of one range with what the pending
+// edits put there, and passes f those that match.
+func (v *view) read(ctx context.Context, r index.Range, selection index.Selection,
+	match func(key []byte, state record.State) bool, f func(key []byte, state record.State) error) (Reading, error) {
+	reading := Reading{Range: r}
+	pending := v.db.cfg.Space.NewSet()
+	defer pending.Close()
+	superseded, err := v.pendingEntries(ctx, r, match, pending)
+	if err != nil {
+		return reading, err
+	}
+	reading.PendingEdits = int64(len(superseded.hashes))
+	it := pending.Read(nil, nil)
+	defer it.Close()
+	more := it.Next()
+	pendingBefore := func(key []byte) error {
+		for ; more && (key == nil || bytes.Compare(it.Key(), key) < 0); more = it.Next() {
+			if err := f(it.Key(), it.Value()); err != nil {
+				return err
+			}
+		}
+		return it.Err()
+	}
+	entry := func(key, state []byte) error {
+		if key[0] != byte(r) || !match(key, state) || superseded.has(index.ID(key)) {
+			return nil
+		}
+		if err := pendingBefore(key); err != nil {
+			return err
+		}
+		return f(key, state)
+	}
+
+	w := fetch.Want{From: history.Tree(v.base.Top), Select: selection}
+	if err := v.db.skipCached(ctx, v.base, w); err != nil {
+		return reading, err
+	}
+	reading.Fetched, err = v.db.reader.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error {
+		if reading.Nodes++; n.Kind() == prolly.Leaf {
+			reading.Leaves, reading.Entries = reading.Leaves+1, reading.Entries+int64(n.Len())
+		}
+		if reading.Nodes%256 == 0 {
+			op.Report(ctx, op.Progress{Stage: "reading", Unit: "records", Done: reading.Entries})
+		}
+		return fetch.Entries(n, entry)
+	})
+	if err != nil {
+		return reading, err
+	}
+	return reading, pendingBefore(nil)
+}
+
+// pendingEntries adds to out the matching entries that documents with pending
+// edits have in range r. It returns those documents' ids.
+func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]byte, record.State) bool, out *sheet.Set) (*idSet, error) {
+	ids := newIDSet()
+	w := out.NewWriter()
+	add := func(key, state []byte) error {
+		if key[0] != byte(r) || !match(key, state) {
+			return nil
+		}
+		return w.Add(key, state)
+	}
+	var deriver index.Deriver
+	err := v.overlay(ctx, nil, func(key []byte, state record.State) error {
+		ids.add(index.ID(key))
+		if r == index.Documents {
+			return add(key, state)
+		}
+		return deriver.Changes(index.ID(key), nil, state, add)
+	})
+	ids.sort()
+	return ids, errors.Join(err, w.Close())
+}
+
+// An idSet holds 128 bits of each id, keyed afresh so that nobody can aim for a collision.
+type idSet struct {
+	seeds  [2]maphash.Seed
+	hashes [][2]uint64
+}
+
+func newIDSet() *idSet { return &idSet{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}} }
+
+func (s *idSet) hash(id []byte) [2]uint64 {
+	return [2]uint64{maphash.Bytes(s.seeds[0], id), maphash.Bytes(s.seeds[1], id)}
+}
+
+func compareIDHashes(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }
+
+func (s *idSet) add(id []byte) { s.hashes = append(s.hashes, s.hash(id)) }
+func (s *idSet) sort()         { slices.SortFunc(s.hashes, compareIDHashes) }
+
+func (s *idSet) has(id []byte) bool {
+	if len(s.hashes) == 0 {
+		return false
+	}
+	_, ok := slices.BinarySearchFunc(s.hashes, s.hash(id), compareIDHashes)
+	return ok
+}
+
+// plan picks the range to read: the smallest of those that the store holds
+// whole, which is how a kept query answers any narrower one offline; or else
+// the smallest of all.
+func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, m *index.Matcher) (index.Range, error) {
+	worthwhile := worthwhileRanges(filter, m)
+	kept, err := db.Kept()
+	if err != nil {
+		return 0, err
+	}
+	candidates := slices.DeleteFunc(slices.Clone(m.Ranges()), func(r index.Range) bool {
+		return !slices.Contains(worthwhile, r) && !slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Range == r })
+	})
+	if len(candidates) == 1 {
+		return candidates[0], nil
+	}
+	var best index.Range
+	least := uint64(math.MaxUint64)
+	for _, r := range candidates {
+		entries, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(r), least)
+		if err != nil {
+			return 0, err
+		}
+		if whole {
+			best, least = r, entries
+		}
+	}
+	switch {
+	case best != 0:
+		return best, nil
+	case len(worthwhile) == 1 || db.reader.Alone():
+		return worthwhile[0], nil
+	}
+	best, _, err = db.smallest(ctx, base, filter, worthwhile)
+	return best, err
+}
+
+// worthwhileRanges leaves out the documents where nothing narrows them and an index would do.
+func worthwhileRanges(filter index.Filter, m *index.Matcher) []index.Range {
+	ranges := slices.Clone(m.Ranges())
+	if len(ranges) == 1 || filter.IDFrom != "" || filter.IDTo != "" {
+		return ranges
+	}
+	return slices.DeleteFunc(ranges, func(r index.Range) bool { return r == index.Documents })
+}
+
+// smallest returns the range in which the filter selects the fewest entries, and how many.
+func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filter, ranges []index.Range) (index.Range, uint64, error) {
+	selections, counts := make([]index.Selection, len(ranges)), make([]uint64, len(ranges))
+	sure := true
+	for i, r := range ranges {
+		selections[i] = index.Selection{Range: r, Filter: filter}
+		sel, err := selections[i].Selector()
+		if err != nil {
+			return 0, 0, err
+		}
+		var lacked []prolly.Subtree
+		if counts[i], lacked, err = fetch.Count(ctx, db.store, history.Tree(base.Top), sel); err != nil {
+			return 0, 0, err
+		}
+		sure = sure && len(lacked) == 0
+	}
+	if !sure && !db.reader.Alone() {
+		var err error
+		if counts, err = db.cfg.Network.Estimate(ctx, base.Top, selections); err != nil {
+			return 0, 0, err
+		}
+	}
+	least := slices.Min(counts)
+	return ranges[slices.Index(counts, least)], least, nil
+}
+
+// warmLeaves is how many cached leaves are worth an extra round trip.
+const warmLeaves = 64
+
+// skipCached fetches w's inner nodes ahead of its leaves if the same area was
+// read at an earlier base, so that leaves that haven't changed aren't sent again.
+func (db *DB) skipCached(ctx context.Context, base history.Root, w fetch.Want) error {
+	if db.reader.Alone() {
+		return nil
+	}
+	sel, err := w.Select.Selector()
+	if err != nil {
+		return err
+	}
+	s, _ := db.snapshot()
+	for _, top := range s.Earlier {
+		if top == base.Top {
+			continue
+		}
+		if warm, err := fetch.HoldsAtLeast(ctx, db.store, history.Tree(top), sel, warmLeaves); err != nil {
+			return err
+		} else if warm {
+			w.Depth = fetch.Inner
+			return db.reader.Ensure(ctx, w)
+		}
+	}
+	return nil
+}

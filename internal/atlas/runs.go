@@ -1,0 +1,169 @@
+package atlas
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// parts returns the commits up to tips that base lacks, in an order in which they can be applied.
+func (db *DB) parts(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) ([]history.Part, error) {
+	parts, err := db.cover(ctx, base, tips, open)
+	if err != nil || len(parts) == 0 {
+		return nil, err
+	}
+	ready, waiting, err := history.Order(ctx, db.reader, base, parts)
+	if err == nil && len(waiting) > 0 {
+		err = fmt.Errorf("commit %d of writer %s builds on commits that this root does not hold", waiting[0].From, waiting[0].Writer)
+	}
+	return ready, err
+}
+
+// Cover returns the commits up to tips that base lacks, each writer's in order.
+// It fetches and shelves any run that this peer doesn't hold.
+func (db *DB) Cover(ctx context.Context, base history.Root, tips []history.Tip) ([]history.Part, error) {
+	if err := db.Seal(); err != nil {
+		return nil, err
+	}
+	return db.cover(ctx, base, tips, nil)
+}
+
+func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) ([]history.Part, error) {
+	parts, lacking, err := db.coverLocally(ctx, base, tips, open)
+	if err != nil || len(lacking) == 0 {
+		return parts, err
+	}
+	if !db.reader.Alone() {
+		runs, err := db.cfg.Network.Runs(ctx, lacking)
+		if err != nil {
+			return nil, err
+		}
+		if err := db.Shelve(ctx, runs); err != nil {
+			return nil, err
+		}
+		if parts, lacking, err = db.coverLocally(ctx, base, tips, open); err != nil || len(lacking) == 0 {
+			return parts, err
+		}
+	}
+	return nil, op.Unreachable("no peer in reach has commits %d to %d of writer %s", lacking[0].From, lacking[0].To, lacking[0].Writer)
+}
+
+func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) (parts []history.Part, lacking []history.Stretch, err error) {
+	for _, tip := range tips {
+		held, err := base.Tip(ctx, db.reader, tip.Writer)
+		if err != nil {
+			return nil, nil, err
+		}
+		if held.Seq >= tip.Seq {
+			continue
+		}
+		runs, err := db.runsFrom(tip.Writer, held.Seq+1)
+		if err != nil {
+			return nil, nil, err
+		}
+		if open != nil {
+			runs = append(slices.Clip(runs), open.info)
+		}
+		own, ok := history.Cover(runs, held.Seq, tip)
+		if parts = append(parts, own...); !ok {
+			lacking = append(lacking, history.Stretch{Writer: tip.Writer, From: held.Seq + 1, To: tip.Seq})
+		}
+	}
+	return parts, lacking, nil
+}
+
+// runsFrom returns the shelved runs of w that hold commit from or a later one.
+// It remembers its answers, as each patch in a script of commits asks again.
+func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
+	want := history.Stretch{Writer: w, From: from, To: math.MaxUint64}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if runs, ok := db.runs[want]; ok {
+		return runs, nil
+	}
+	runs, err := db.shelf.Runs(want)
+	if err == nil {
+		if db.runs == nil {
+			db.runs = map[history.Stretch][]history.Info{}
+		}
+		db.runs[want] = runs
+	}
+	return runs, err
+}
+
+// Shelve fetches runs that other peers have described, checks everything about
+// them, and lists them on the shelf, durably.
+func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
+	checked := make([]history.Info, len(runs))
+	err := settle.Each(ctx, len(runs), func(ctx context.Context, i int) error {
+		if db.shelf.Has(runs[i]) {
+			return nil
+		}
+		run, commits, err := db.shop.ReadRun(ctx, runs[i], func(_ record.Dot, e record.Edit) error { return e.Validate() })
+		if err == nil {
+			err = db.cfg.Authorize(run)
+			checked[i] = history.NewInfo(runs[i].Hash, run, commits)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var b chunk.Batch
+	return db.ShelveChecked(&b, slices.DeleteFunc(checked, func(i history.Info) bool { return i.Hash.IsZero() }))
+}
+
+// ShelveChecked lists runs that are in the store and have been checked, and makes them and b durable.
+func (db *DB) ShelveChecked(b *chunk.Batch, runs []history.Info) error {
+	for _, info := range runs {
+		db.shelf.Add(b, info)
+	}
+	err := db.persist(b)
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.runs = nil
+	return err
+}
+
+// HeldRuns returns this peer's runs that overlap the stretches.
+func (db *DB) HeldRuns(want []history.Stretch) ([]history.Info, error) {
+	var held []history.Info
+	for _, stretch := range want {
+		if _, open := db.snapshot(); open != nil && open.info.Writer == stretch.Writer && open.info.First <= stretch.To {
+			if err := db.Seal(); err != nil {
+				return nil, err
+			}
+		}
+		runs, err := db.shelf.Runs(stretch)
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, runs...)
+	}
+	return held, nil
+}
+
+// FindRuns describes runs that hold the stretches, from here or from other
+// peers, without fetching them. Descriptions from other peers are unchecked.
+func (db *DB) FindRuns(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
+	held, err := db.HeldRuns(want)
+	if err != nil {
+		return nil, err
+	}
+	lacking := history.Uncovered(want, held)
+	if len(lacking) == 0 {
+		return held, nil
+	}
+	if db.reader.Alone() {
+		return nil, op.Unreachable("commits %d to %d of writer %s are missing, and there is no other peer to get them from", lacking[0].From, lacking[0].To, lacking[0].Writer)
+	}
+	found, err := db.cfg.Network.Runs(ctx, lacking)
+	return history.Distinct(append(held, found...)), err
+}

@@ -1,0 +1,258 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+// A view reads one version: a settled base, and pending edits laid over it.
+// It is for one goroutine.
+type view struct {
+	db   *DB
+	base history.Root
+
+	parts    []history.Part
+	batch    *settle.Batch
+	holding  []bool       // for each part, whether its parent holds all of base
+	sealed   []*sheet.Set // the edits of the parts' runs, by id
+	open     *openRun     // nil unless one of the parts is in it
+	releases []func()
+}
+
+func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
+	v := &view{db: db}
+	_, open := db.snapshot()
+	if v.base, err = db.base(ctx, version); err != nil {
+		return nil, err
+	}
+	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil || len(v.parts) == 0 {
+		return v, err
+	}
+	v.batch = settle.NewBatch(ctx, db.reader, v.parts)
+	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {
+		return nil, err
+	}
+	for _, p := range v.parts {
+		if p.Hash.IsZero() {
+			v.open = open
+			continue
+		}
+		set, release, err := db.overlays.acquire(p.Hash, func() (*sheet.Set, error) {
+			lot, err := db.shop.Stage(ctx, []history.Info{p.Info})
+			if err != nil {
+				return nil, err
+			}
+			return lot.Rows, nil
+		})
+		if err != nil {
+			v.close()
+			return nil, err
+		}
+		v.sealed, v.releases = append(v.sealed, set), append(v.releases, release)
+	}
+	return v, nil
+}
+
+func (v *view) close() {
+	for _, release := range v.releases {
+		release()
+	}
+}
+
+// An edited is a document with pending edits.
+type edited struct {
+	key  []byte
+	rows [][]byte
+	// needsBase is false if what the document shows doesn't depend on its state
+	// in the base, which is why a put can be made and read offline.
+	needsBase bool
+}
+
+// eachEdited passes f the documents with pending edits, in order, in batches.
+// If only is not nil, it leaves out all other documents.
+func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
+	if len(v.parts) == 0 {
+		return nil
+	}
+	recent, err := v.openRows(only)
+	if err != nil {
+		return err
+	}
+	defer recent.Close()
+	sets := append(slices.Clip(v.sealed), recent)
+	spans := []prolly.Span{{}}
+	if only != nil {
+		spans = spans[:0]
+		for _, key := range only {
+			spans = append(spans, prolly.Span{Lo: key, Hi: append(slices.Clip(key), 0)})
+		}
+	}
+	it := sheet.Merge(sets, spans[0].Lo, spans[0].Hi)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	var batch []edited
+	var size int
+	for i, span := range spans {
+		if i > 0 {
+			groups.Seek(span)
+		}
+		for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
+			e, n, err := v.edited(groups.Take())
+			if err != nil {
+				return err
+			} else if n == 0 {
+				continue
+			}
+			if batch, size = append(batch, e), size+n; len(batch) == lookupKeys || size >= lookupBytes {
+				if err := f(batch); err != nil {
+					return err
+				}
+				batch, size = nil, 0
+			}
+		}
+		if err := it.Err(); err != nil {
+			return err
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return f(batch)
+}
+
+// openRows sorts the journal's edits, or just those of the given documents.
+func (v *view) openRows(only prolly.Keys) (*sheet.Set, error) {
+	lot := v.db.shop.NewLot()
+	if v.open == nil {
+		return lot.Rows, nil
+	}
+	w := v.db.shop.NewLotWriter(lot)
+	var err error
+	for i, e := range v.open.edits {
+		_, wanted := slices.BinarySearchFunc(only, e.ID, func(key, id []byte) int { return bytes.Compare(key[1:], id) })
+		if err == nil && (wanted || only == nil) {
+			err = w.Add(v.open.dots[i], e)
+		}
+	}
+	if err = errors.Join(err, w.Close()); err != nil {
+		lot.Rows.Close()
+		return nil, err
+	}
+	return lot.Rows, nil
+}
+
+// edited copies a document's rows, and returns their size: 0 if none belongs to this version.
+func (v *view) edited(key []byte, rows [][]byte) (e edited, size int, err error) {
+	var few [2]settle.Step
+	steps, err := v.batch.Steps(few[:0], index.ID(key), rows)
+	if err != nil || len(steps) == 0 {
+		return e, 0, err
+	}
+	replaced, onlyDeleted := false, true
+	for _, s := range steps {
+		replaced = replaced || s.Edit.Op == record.Put && v.holding[s.Part]
+		onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
+	}
+	e = edited{key: bytes.Clone(key), needsBase: !replaced && !onlyDeleted}
+	for _, row := range rows {
+		e.rows, size = append(e.rows, bytes.Clone(row)), size+len(row)
+	}
+	return e, size, nil
+}
+
+func keysNeedingBase(batch []edited) (keys prolly.Keys) {
+	for _, e := range batch {
+		if e.needsBase {
+			keys = append(keys, e.key)
+		}
+	}
+	return keys
+}
+
+// overlay passes f the state of each document with pending edits, in order. The
+// state is valid during the call. A deleted one may lack its fields.
+func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
+	if len(v.parts) == 0 {
+		return nil
+	}
+	update := v.batch.NewUpdater()
+	err := v.eachEdited(only, func(batch []edited) error {
+		priors, err := v.db.baseStates(ctx, v.base, keysNeedingBase(batch))
+		if err != nil {
+			return err
+		}
+		for _, e := range batch {
+			var prior record.State
+			if e.needsBase {
+				prior, priors = priors[0], priors[1:]
+			}
+			state, err := update(index.ID(e.key), prior, e.rows)
+			if err == nil {
+				err = f(e.key, state)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.batch.Err()
+}
+
+// states returns the states of the documents with the given keys, which must ascend.
+func (v *view) states(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
+	states := make([]record.State, len(keys))
+	if len(keys) == 0 {
+		return states, nil
+	}
+	err := v.overlay(ctx, keys, func(key []byte, state record.State) error {
+		i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
+		states[i] = bytes.Clone(state)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var rest prolly.Keys
+	for i, key := range keys {
+		if states[i] == nil {
+			rest = append(rest, key)
+		}
+	}
+	settled, err := v.db.baseStates(ctx, v.base, rest)
+	if err != nil {
+		return nil, err
+	}
+	for i := range states {
+		if states[i] == nil {
+			states[i], settled = settled[0], settled[1:]
+		}
+	}
+	return states, nil
+}
+
+// Get returns a record's state at a version: nil if it was never written.
+func (db *DB) Get(ctx context.Context, version history.Version, id string) (record.State, error) {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	states, err := v.states(ctx, prolly.Keys{index.DocKey(nil, []byte(id))})
+	if err != nil {
+		return nil, err
+	}
+	return states[0], nil
+}

@@ -1,0 +1,169 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/prolly"
+)
+
+// handOverBytes bounds the chunks that wait in memory between their arrival and
+// their turn in the walk. The rest are read back from the store.
+const handOverBytes = 16 << 20
+
+// Stats counts what a walk had to fetch.
+type Stats struct{ Nodes, Bytes int64 }
+
+// Walk visits the wanted nodes in key order, parent first. At the first that
+// the store lacks, it asks for everything missing at once, and carries on as
+// nodes arrive.
+func (r Reader) Walk(ctx context.Context, w Want, visit func(prolly.Subtree, *prolly.Node) error) (Stats, error) {
+	sel, err := w.Select.Selector()
+	if err != nil {
+		return Stats{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	in := &inflow{reader: r, want: w, sel: sel, arrived: map[chunk.Hash]chunk.Chunk{}}
+	in.changed.L = &in.mu
+	err = Descend(ctx, in, w.From, sel, w.Depth.Reaches, visit)
+	cancel()
+	in.fetches.Wait()
+	return in.stats, err
+}
+
+// Scan calls f for every entry of the wanted leaves, in key order.
+func (r Reader) Scan(ctx context.Context, w Want, f func(key, value []byte) error) error {
+	_, err := r.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return Entries(n, f) })
+	return err
+}
+
+// Entries calls f for each entry of n, if n is a leaf.
+func Entries(n *prolly.Node, f func(key, value []byte) error) error {
+	if n.Kind() != prolly.Leaf {
+		return nil
+	}
+	for i := range n.Len() {
+		if err := f(n.Key(i), n.Value(i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// An inflow is the store, and a fetch into it that a reader can wait on.
+type inflow struct {
+	reader  Reader
+	want    Want
+	sel     prolly.Selector
+	fetches sync.WaitGroup
+
+	mu       sync.Mutex
+	changed  sync.Cond
+	fetching bool
+	err      error // of the last fetch
+	arrived  map[chunk.Hash]chunk.Chunk
+	waiting  int // bytes in arrived
+	awaited  chunk.Hash
+	stats    Stats
+}
+
+func (in *inflow) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, error) {
+	chunks := make([]chunk.Chunk, len(hashes))
+	for i, h := range hashes {
+		var err error
+		if chunks[i], err = in.get(ctx, h); err != nil {
+			return nil, err
+		}
+	}
+	return chunks, nil
+}
+
+// get starts at most two fetches for one chunk: a fetch that was under way may
+// have been planned before the chunk was found to be damaged or was evicted.
+func (in *inflow) get(ctx context.Context, h chunk.Hash) (chunk.Chunk, error) {
+	for started := 0; ; {
+		if c, ok := in.take(h); ok {
+			return c, nil
+		}
+		c, err := chunk.GetOne(ctx, in.reader.Store, h)
+		missing, ok := errors.AsType[*chunk.MissingError](err)
+		if !ok {
+			return c, err
+		}
+		if in.reader.Alone() {
+			return c, noCopy(missing)
+		}
+		waited, fetchErr := in.await(h)
+		switch {
+		case waited:
+		case fetchErr != nil:
+			return c, fetchErr
+		case started == 2:
+			return c, err
+		default:
+			started++
+			in.start(ctx)
+		}
+	}
+}
+
+// take returns h if it is waiting in memory. Otherwise it makes sure that h
+// will be, should it arrive after this call.
+func (in *inflow) take(h chunk.Hash) (chunk.Chunk, bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	c, ok := in.arrived[h]
+	delete(in.arrived, h)
+	in.waiting -= len(c.Data)
+	in.awaited = h
+	return c, ok
+}
+
+// await waits until h has arrived or the fetch has ended. It reports whether
+// anything may have changed since take, and if not, how the last fetch ended.
+func (in *inflow) await(h chunk.Hash) (bool, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for waited := false; ; waited = true {
+		if _, ok := in.arrived[h]; ok {
+			return true, nil
+		}
+		if !in.fetching {
+			return waited, in.err
+		}
+		in.changed.Wait()
+	}
+}
+
+func (in *inflow) start(ctx context.Context) {
+	in.mu.Lock()
+	in.fetching = true
+	in.mu.Unlock()
+	in.fetches.Go(func() {
+		w := in.want
+		var err error
+		if w.From, err = Missing(ctx, in.reader.Store, w.From, in.sel, w.Depth); err == nil && len(w.From) > 0 {
+			err = in.reader.Remote.Fetch(ctx, w, in.got)
+		}
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.fetching, in.err = false, err
+		in.changed.Broadcast()
+	})
+}
+
+func (in *inflow) got(c chunk.Chunk) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.stats.Nodes++
+	in.stats.Bytes += int64(len(c.Data))
+	if _, ok := in.arrived[c.Hash]; !ok && (c.Hash == in.awaited || in.waiting < handOverBytes) {
+		in.arrived[c.Hash] = c
+		in.waiting += len(c.Data)
+	}
+	if c.Hash == in.awaited {
+		in.changed.Broadcast()
+	}
+}

@@ -1,0 +1,280 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/record"
+)
+
+// markSize is how much of each commit's hash an Info keeps.
+const markSize = 8
+
+// Info describes a run well enough to find, order and schedule it unread.
+type Info struct {
+	Hash        chunk.Hash // of the run's chunk
+	Writer      record.Writer
+	First, Last uint64
+	Prev, Tip   chunk.Hash
+	Parent      Version
+	Edits       uint64
+	Time        int64  // of its latest commit
+	Marks       []byte // the start of each commit's hash
+}
+
+// NewInfo describes the run with chunk hash h, whose commits have the given hashes.
+func NewInfo(h chunk.Hash, r *Run, commits []chunk.Hash) Info {
+	info := Info{Hash: h, Writer: r.Writer(), First: r.First, Last: r.First - 1, Prev: r.Prev, Parent: r.Parent}
+	for i, c := range r.Commits {
+		info.Append(c, commits[i])
+	}
+	return info
+}
+
+// Append describes one more commit.
+func (i *Info) Append(c Commit, hash chunk.Hash) {
+	i.Last, i.Tip = i.Last+1, hash
+	i.Edits += c.Edits
+	i.Time = max(i.Time, c.Time)
+	i.Marks = append(i.Marks, hash[:markSize]...)
+}
+
+// WellFormed reports whether an Info from another peer is safe to use.
+func (i Info) WellFormed() bool {
+	return i.First > 0 && i.Last >= i.First && i.Last-i.First < MaxCommits &&
+		uint64(len(i.Marks)) == (i.Last-i.First+1)*markSize && i.Parent.WellFormed()
+}
+
+// LastTip returns the run's last commit.
+func (i Info) LastTip() Tip { return Tip{Writer: i.Writer, Seq: i.Last, Hash: i.Tip} }
+
+// Agrees reports whether t, a commit of the same writer, can be on the same
+// chain as the run. Only commits in the run or just before it can disagree.
+func (i Info) Agrees(t Tip) bool {
+	switch {
+	case t.Seq+1 == i.First:
+		return t.Hash == i.Prev
+	case t.Seq >= i.First && t.Seq <= i.Last:
+		return bytes.HasPrefix(i.Marks[(t.Seq-i.First)*markSize:], t.Hash[:markSize])
+	}
+	return true
+}
+
+// MayHold reports whether one of the run's commits may have a hash that starts with prefix.
+func (i Info) MayHold(prefix []byte) bool {
+	prefix = prefix[:min(len(prefix), markSize)]
+	for mark := range slices.Chunk(i.Marks, markSize) {
+		if bytes.HasPrefix(mark, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Stretch is the commits From to To of one writer.
+type Stretch struct {
+	Writer   record.Writer
+	From, To uint64
+}
+
+// A Part is the commits From to To of one run. Parts are needed because a root
+// can be named in mid-run, and because a copied folder seals the same commits
+// into a shorter run.
+type Part struct {
+	Info
+	From, To uint64
+}
+
+// Cover returns parts of the given runs that make up the commits of tip's
+// writer after number held, in order. It reports whether the runs sufficed.
+func Cover(runs []Info, held uint64, tip Tip) ([]Part, bool) {
+	var parts []Part
+	for tip.Seq > held {
+		i := slices.IndexFunc(runs, func(r Info) bool {
+			return r.Writer == tip.Writer && r.First <= tip.Seq && tip.Seq <= r.Last && r.Agrees(tip)
+		})
+		if i < 0 {
+			return nil, false
+		}
+		parts = append(parts, Part{Info: runs[i], From: max(runs[i].First, held+1), To: tip.Seq})
+		tip.Seq, tip.Hash = runs[i].First-1, runs[i].Prev
+	}
+	slices.Reverse(parts)
+	return parts, true
+}
+
+// Order sorts parts so that each comes after those that hold its past, given
+// that base is applied already. Parts whose past is incomplete are returned apart.
+func Order(ctx context.Context, src chunk.Source, base Root, parts []Part) (ready, waiting []Part, err error) {
+	past := NewPast(ctx, src, Settled(base.Hash))
+	applied := map[record.Writer]uint64{}
+	holds := func(t Tip) bool { return max(applied[t.Writer], past.Seq(t.Writer)) >= t.Seq }
+	beyond, err := beyondBase(ctx, src, base, parts)
+	if err != nil {
+		return nil, nil, err
+	}
+	isReady := func(p Part) bool {
+		needs := append(slices.Clip(p.Parent.Tips), Tip{Writer: p.Writer, Seq: p.From - 1})
+		for _, b := range p.Parent.Bases {
+			needs = append(needs, beyond[b]...)
+		}
+		return !slices.ContainsFunc(needs, func(t Tip) bool { return !holds(t) })
+	}
+	// A parent with fewer tips tends to be older, so one or two passes are the rule.
+	waiting = slices.SortedStableFunc(slices.Values(parts), func(a, b Part) int {
+		return cmp.Or(cmp.Compare(len(a.Parent.Tips), len(b.Parent.Tips)), cmp.Compare(a.From, b.From))
+	})
+	for before := -1; before < len(ready); {
+		before = len(ready)
+		waiting = slices.DeleteFunc(waiting, func(p Part) bool {
+			if !isReady(p) {
+				return false
+			}
+			ready, applied[p.Writer] = append(ready, p), p.To
+			return true
+		})
+	}
+	return ready, waiting, past.Err()
+}
+
+// beyondBase returns, for each base of the parts' parents, its tips that base lacks.
+func beyondBase(ctx context.Context, src chunk.Source, base Root, parts []Part) (map[chunk.Hash][]Tip, error) {
+	beyond := map[chunk.Hash][]Tip{base.Hash: nil}
+	for _, p := range parts {
+		for _, h := range p.Parent.Bases {
+			if _, ok := beyond[h]; ok {
+				continue
+			}
+			other, err := LoadRoot(ctx, src, h)
+			if err != nil {
+				return nil, err
+			}
+			if beyond[h], err = Beyond(ctx, src, base, other); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return beyond, nil
+}
+
+// Beyond returns the tips of other that base does not hold.
+func Beyond(ctx context.Context, src chunk.Source, base, other Root) (tips []Tip, err error) {
+	err = DiffLogs(ctx, src, base, other, func(ours, theirs Tip) error {
+		if ours.Seq < theirs.Seq {
+			tips = append(tips, theirs)
+		}
+		return nil
+	})
+	return tips, err
+}
+
+// A Shelf lists the runs that a store holds whole, by writer.
+type Shelf struct{ Store *chunk.Store }
+
+const shelfPrefix = "run/"
+
+func shelfKey(i Info) string {
+	return fmt.Sprintf("%s%s/%012x/%s", shelfPrefix, i.Writer, i.Last, i.Hash.Short())
+}
+
+// Add lists a run, whose chunks must be in the store, as part of b.
+func (Shelf) Add(b *chunk.Batch, info Info) { b.Set(shelfKey(info), Marshal(info)) }
+
+// Remove unlists a run as part of b.
+func (Shelf) Remove(b *chunk.Batch, info Info) { b.Delete(shelfKey(info)) }
+
+// Has reports whether the run is listed.
+func (s Shelf) Has(info Info) bool {
+	_, ok, err := s.Store.Meta(shelfKey(info))
+	return ok && err == nil
+}
+
+// Runs returns the runs that overlap a stretch.
+func (s Shelf) Runs(want Stretch) (runs []Info, err error) {
+	prefix := fmt.Sprintf("%s%s/", shelfPrefix, want.Writer)
+	from := fmt.Sprintf("%s%012x", prefix, want.From)
+	err = s.Store.ScanMeta(prefix, func(key string, value []byte) error {
+		if key < from {
+			return nil
+		}
+		var info Info
+		if err := Unmarshal(value, &info); err != nil {
+			return fmt.Errorf("read %s: %w", key, err)
+		}
+		if info.First <= want.To {
+			runs = append(runs, info)
+		}
+		return nil
+	})
+	return runs, err
+}
+
+// Each calls f for every listed run.
+func (s Shelf) Each(f func(Info) error) error {
+	return ScanNotes(s.Store, shelfPrefix, func(_ string, info Info) error { return f(info) })
+}
+
+// Marshal encodes a note for the store's metadata. Notes are never hashed.
+func Marshal(note any) []byte {
+	b, err := cbor.Marshal(note)
+	if err != nil {
+		panic(fmt.Sprintf("history: %T can't be a note: %v", note, err))
+	}
+	return b
+}
+
+// Unmarshal reads what Marshal wrote.
+func Unmarshal(b []byte, note any) error { return cbor.Unmarshal(b, note) }
+
+// ReadNote reads the note under key.
+func ReadNote[T any](s *chunk.Store, key string) (note T, ok bool, err error) {
+	b, ok, err := s.Meta(key)
+	if ok && err == nil {
+		err = Unmarshal(b, &note)
+	}
+	if err != nil {
+		return note, false, fmt.Errorf("read %s: %w", key, err)
+	}
+	return note, ok, nil
+}
+
+// ScanNotes calls f for each note whose key starts with prefix, in order.
+func ScanNotes[T any](s *chunk.Store, prefix string, f func(key string, note T) error) error {
+	return s.ScanMeta(prefix, func(key string, value []byte) error {
+		var note T
+		if err := Unmarshal(value, &note); err != nil {
+			return fmt.Errorf("read %s: %w", key, err)
+		}
+		return f(key, note)
+	})
+}
+
+// Uncovered returns the stretches that have a commit in none of the runs.
+func Uncovered(want []Stretch, runs []Info) []Stretch {
+	byWriter := map[record.Writer][]Info{}
+	for _, r := range slices.SortedFunc(slices.Values(runs), func(a, b Info) int { return cmp.Compare(a.First, b.First) }) {
+		byWriter[r.Writer] = append(byWriter[r.Writer], r)
+	}
+	return slices.DeleteFunc(slices.Clone(want), func(s Stretch) bool {
+		for _, r := range byWriter[s.Writer] {
+			if r.First <= s.From {
+				s.From = max(s.From, r.Last+1)
+			}
+		}
+		return s.From > s.To
+	})
+}
+
+// Distinct orders runs by writer and number, and drops repeats.
+func Distinct(runs []Info) []Info {
+	slices.SortFunc(runs, func(a, b Info) int {
+		return cmp.Or(compareWriters(a.Writer, b.Writer), cmp.Compare(a.First, b.First), a.Hash.Compare(b.Hash))
+	})
+	return slices.CompactFunc(runs, func(a, b Info) bool { return a.Hash == b.Hash })
+}

@@ -1,0 +1,321 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/record"
+	"tidewater/internal/wire"
+)
+
+// A Version is a set of commits: those of some settled roots, and every
+// writer's tip above them. Tips is complete, so no commit has to be read to
+// learn what a version holds.
+type Version struct {
+	Bases []chunk.Hash // ascending; nearly always one
+	Tips  []Tip        // ascending by writer
+}
+
+// Settled returns the version of a settled root.
+func Settled(root chunk.Hash) Version { return Version{Bases: []chunk.Hash{root}} }
+
+// IsSettled reports whether v is just one settled root.
+func (v Version) IsSettled() bool { return len(v.Bases) == 1 && len(v.Tips) == 0 }
+
+// Equal reports whether both are written the same way.
+func (v Version) Equal(o Version) bool {
+	return slices.Equal(v.Bases, o.Bases) && slices.Equal(v.Tips, o.Tips)
+}
+
+// With returns v and the given tips.
+func (v Version) With(tips ...Tip) Version {
+	return Version{Bases: v.Bases, Tips: latest(slices.Concat(v.Tips, tips))}
+}
+
+// Seq returns the number of w's tip above the bases, or 0.
+func (v Version) Seq(w record.Writer) uint64 {
+	i, ok := slices.BinarySearchFunc(v.Tips, w, func(t Tip, w record.Writer) int { return compareWriters(t.Writer, w) })
+	if !ok {
+		return 0
+	}
+	return v.Tips[i].Seq
+}
+
+func compareWriters(a, b record.Writer) int { return bytes.Compare(a[:], b[:]) }
+
+// latest returns the last of each writer's tips, ordered by writer.
+func latest(tips []Tip) []Tip {
+	tips = slices.Clone(tips)
+	slices.SortFunc(tips, func(a, b Tip) int {
+		return cmp.Or(compareWriters(a.Writer, b.Writer), cmp.Compare(b.Seq, a.Seq), a.Hash.Compare(b.Hash))
+	})
+	return slices.CompactFunc(tips, func(a, b Tip) bool { return a.Writer == b.Writer })
+}
+
+func (v Version) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(v.Bases)))
+	for _, b := range v.Bases {
+		dst = append(dst, b[:]...)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(v.Tips)))
+	for _, t := range v.Tips {
+		dst = append(append(dst, t.Writer[:]...), t.logValue()...)
+	}
+	return dst
+}
+
+// Digest identifies v as written. It is what the first commit of a run names as its parent.
+func (v Version) Digest() chunk.Hash { return chunk.Sum(v.append([]byte{kindVersion})) }
+
+// WellFormed reports whether v, which may have come from another peer, is ordered and has a base.
+func (v Version) WellFormed() bool {
+	for i, t := range v.Tips {
+		if t.Seq == 0 || i > 0 && compareWriters(v.Tips[i-1].Writer, t.Writer) >= 0 {
+			return false
+		}
+	}
+	for i := 1; i < len(v.Bases); i++ {
+		if v.Bases[i-1].Compare(v.Bases[i]) >= 0 {
+			return false
+		}
+	}
+	return len(v.Bases) > 0
+}
+
+func readVersion(in *wire.Reader) Version {
+	v := Version{Bases: make([]chunk.Hash, in.Count(len(chunk.Hash{})))}
+	for i := range v.Bases {
+		in.Fill(v.Bases[i][:])
+	}
+	for range in.Count(len(chunk.Hash{})) {
+		var t Tip
+		in.Fill(t.Writer[:])
+		t.Seq = in.Uvarint()
+		in.Fill(t.Hash[:])
+		v.Tips = append(v.Tips, t)
+	}
+	if !v.WellFormed() {
+		in.Fail()
+	}
+	return v
+}
+
+// Join returns the version that holds the commits of all the given ones,
+// without any base or tip that another base implies.
+func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, error) {
+	var hashes []chunk.Hash
+	var tips []Tip
+	for _, v := range versions {
+		hashes, tips = append(hashes, v.Bases...), append(tips, v.Tips...)
+	}
+	bases, err := MaximalRoots(ctx, src, hashes)
+	if err != nil {
+		return Version{}, err
+	}
+	var joined Version
+	for _, b := range bases {
+		joined.Bases = append(joined.Bases, b.Hash)
+	}
+	settled := NewPast(ctx, src, joined)
+	for _, t := range latest(tips) {
+		if settled.Seq(t.Writer) < t.Seq {
+			joined.Tips = append(joined.Tips, t)
+		}
+	}
+	return joined, settled.Err()
+}
+
+// MaximalRoots returns, in ascending order, those roots that no other contains.
+// Two different roots contain each other only if a writer has signed two commits
+// with one number; the lower hash then wins, so that all peers still agree.
+func MaximalRoots(ctx context.Context, src chunk.Source, hashes []chunk.Hash) ([]Root, error) {
+	var maximal []Root
+next:
+	for _, h := range slices.Compact(slices.SortedFunc(slices.Values(hashes), chunk.Hash.Compare)) {
+		root, err := LoadRoot(ctx, src, h)
+		if err != nil {
+			return nil, err
+		}
+		var others []Root
+		for _, m := range maximal {
+			if implied, err := m.Contains(ctx, src, root); err != nil {
+				return nil, err
+			} else if implied {
+				continue next
+			}
+			if implies, err := root.Contains(ctx, src, m); err != nil {
+				return nil, err
+			} else if !implies {
+				others = append(others, m)
+			}
+		}
+		maximal = append(others, root)
+	}
+	return maximal, nil
+}
+
+// Name returns the root hash of v, given the parent of each of its tips' runs:
+// its one maximal commit or settled root, or else the hash of their list.
+func Name(ctx context.Context, src chunk.Source, v Version, parents []Version) (chunk.Hash, error) {
+	implied := map[record.Writer]uint64{}
+	for _, p := range parents {
+		for _, t := range p.Tips {
+			implied[t.Writer] = max(implied[t.Writer], t.Seq)
+		}
+	}
+	var maximal []chunk.Hash
+	for _, t := range v.Tips {
+		if implied[t.Writer] < t.Seq {
+			maximal = append(maximal, t.Hash)
+		}
+	}
+	below := Version{Tips: v.Tips}
+	for _, p := range parents {
+		below.Bases = append(below.Bases, p.Bases...)
+	}
+	slices.SortFunc(below.Bases, chunk.Hash.Compare)
+	below.Bases = slices.Compact(below.Bases)
+	for _, base := range v.Bases {
+		held, err := NewPast(ctx, src, below).HasRoot(base)
+		if err != nil {
+			return chunk.Hash{}, err
+		}
+		if !held {
+			maximal = append(maximal, base)
+		}
+	}
+	if len(maximal) == 1 {
+		return maximal[0], nil
+	}
+	slices.SortFunc(maximal, chunk.Hash.Compare)
+	union := []byte{kindUnion}
+	for _, h := range maximal {
+		union = append(union, h[:]...)
+	}
+	return chunk.Sum(union), nil
+}
+
+// A Past answers "does this version hold that commit?". It reads the bases'
+// logs one writer at a time, and remembers. It is safe for concurrent use.
+//
+// The merge rule wants a plain predicate, so a failed read is not returned but
+// kept: nothing computed from a Past counts until Err has returned nil.
+type Past struct {
+	ctx     context.Context
+	src     chunk.Source
+	version Version
+	settled *settledSeqs
+}
+
+// settledSeqs is the part of a Past that depends on the bases alone.
+type settledSeqs struct {
+	mu   sync.RWMutex
+	seqs map[record.Writer]uint64
+	err  error
+}
+
+// NewPast returns the past of v. It reads from src under ctx.
+func NewPast(ctx context.Context, src chunk.Source, v Version) *Past {
+	return &Past{ctx: ctx, src: src, version: v, settled: &settledSeqs{seqs: map[record.Writer]uint64{}}}
+}
+
+// Pasts returns the past of each part's parent. Those on the same bases share what they read.
+func Pasts(ctx context.Context, src chunk.Source, parts []Part) []*Past {
+	shared := map[chunk.Hash]*settledSeqs{}
+	pasts := make([]*Past, len(parts))
+	for i, part := range parts {
+		pasts[i] = NewPast(ctx, src, part.Parent)
+		bases := Version{Bases: part.Parent.Bases}.Digest()
+		if s, ok := shared[bases]; ok {
+			pasts[i].settled = s
+		}
+		shared[bases] = pasts[i].settled
+	}
+	return pasts
+}
+
+// Has reports whether the commit that made d is in the version.
+func (p *Past) Has(d record.Dot) bool { return p.Seq(d.Writer) >= d.Seq }
+
+// Seq returns the number of w's last commit in the version, or 0.
+func (p *Past) Seq(w record.Writer) uint64 {
+	s := p.settled
+	s.mu.RLock()
+	seq, ok := s.seqs[w]
+	s.mu.RUnlock()
+	if !ok {
+		var err error
+		seq, err = p.readSeq(w)
+		s.mu.Lock()
+		s.seqs[w], s.err = seq, cmp.Or(s.err, err)
+		s.mu.Unlock()
+	}
+	return max(seq, p.version.Seq(w))
+}
+
+func (p *Past) readSeq(w record.Writer) (seq uint64, err error) {
+	for _, h := range p.version.Bases {
+		base, err := LoadRoot(p.ctx, p.src, h)
+		if err != nil {
+			return 0, err
+		}
+		tip, err := base.Tip(p.ctx, p.src, w)
+		if err != nil {
+			return 0, err
+		}
+		seq = max(seq, tip.Seq)
+	}
+	return seq, nil
+}
+
+// Err returns the first failure to read a log.
+func (p *Past) Err() error {
+	p.settled.mu.RLock()
+	defer p.settled.mu.RUnlock()
+	return p.settled.err
+}
+
+// HasRoot reports whether the version holds every commit of a settled root.
+func (p *Past) HasRoot(h chunk.Hash) (bool, error) {
+	if len(p.version.Bases) == 0 || slices.Contains(p.version.Bases, h) {
+		return len(p.version.Bases) > 0, nil
+	}
+	ours, err := LoadRoot(p.ctx, p.src, p.version.Bases[0])
+	if err != nil {
+		return false, err
+	}
+	theirs, err := LoadRoot(p.ctx, p.src, h)
+	if err != nil {
+		return false, err
+	}
+	err = DiffLogs(p.ctx, p.src, ours, theirs, func(inOurs, inTheirs Tip) error {
+		if inOurs.Seq < inTheirs.Seq && p.Seq(inTheirs.Writer) < inTheirs.Seq {
+			return errStop
+		}
+		return nil
+	})
+	if err == errStop {
+		return false, p.Err()
+	}
+	return err == nil, cmp.Or(err, p.Err())
+}
+
+// HasVersion reports whether the version holds every commit of v.
+func (p *Past) HasVersion(v Version) (bool, error) {
+	for _, t := range v.Tips {
+		if p.Seq(t.Writer) < t.Seq {
+			return false, p.Err()
+		}
+	}
+	for _, base := range v.Bases {
+		if ok, err := p.HasRoot(base); !ok {
+			return false, err
+		}
+	}
+	return true, p.Err()
+}

@@ -1,0 +1,183 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// A Job is one peer's share of a stage.
+type Job struct {
+	Tasks []prolly.Task // in key order
+	Rows  []*sheet.Set  // at least all those in the tasks' spans
+	// Build makes one segment. It is called concurrently.
+	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
+}
+
+// Outcome is what the document stage tells the index stage.
+type Outcome struct {
+	Segments       []prolly.Subtree
+	Cells          []uint32 // of the grid, in which indexes change; ascending
+	Added, Removed [][]byte // index anchors; ascending
+	Conflicts      []Conflicts
+}
+
+// MaxConflictIDs bounds the ids that Conflicts lists.
+const MaxConflictIDs = 100
+
+// Conflicts counts the edited documents that ended in a conflict to which Writer is a party.
+type Conflicts struct {
+	Writer record.Writer
+	Count  int64
+	IDs    []string
+}
+
+// Add folds another share of the same stage into o.
+func (o *Outcome) Add(other Outcome) {
+	o.Segments = append(o.Segments, other.Segments...)
+	o.Cells = slices.Compact(slices.Sorted(slices.Values(append(o.Cells, other.Cells...))))
+	o.Added = SortKeys(append(o.Added, other.Added...))
+	o.Removed = SortKeys(append(o.Removed, other.Removed...))
+	for _, c := range other.Conflicts {
+		o.noteConflicts(c)
+	}
+}
+
+func (o *Outcome) noteConflicts(c Conflicts) {
+	i, found := slices.BinarySearchFunc(o.Conflicts, c.Writer, func(c Conflicts, w record.Writer) int { return bytes.Compare(c.Writer[:], w[:]) })
+	if !found {
+		o.Conflicts = slices.Insert(o.Conflicts, i, Conflicts{Writer: c.Writer})
+	}
+	sum := &o.Conflicts[i]
+	sum.Count += c.Count
+	sum.IDs = append(sum.IDs, c.IDs[:min(len(c.IDs), MaxConflictIDs-len(sum.IDs))]...)
+}
+
+// Documents builds document segments, and adds the changes that follow for the
+// other ranges to out, where an empty value removes its key.
+func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out *sheet.Set) (Outcome, error) {
+	var mu sync.Mutex
+	var sum Outcome
+	segments, err := job.run(ctx, "settling documents", func(groups *Groups) (prolly.Edits, func() error) {
+		e := &documentEdits{Groups: groups, update: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter(), touched: make([]bool, len(grid))}
+		e.emit = e.change
+		return e, func() error {
+			for cell, touched := range e.touched {
+				if touched {
+					e.outcome.Cells = append(e.outcome.Cells, uint32(cell))
+				}
+			}
+			mu.Lock()
+			sum.Add(e.outcome)
+			mu.Unlock()
+			return e.out.Close()
+		}
+	})
+	sum.Segments = segments
+	return sum, cmp.Or(rule.Err(), err)
+}
+
+// Indexes builds the segments of the other ranges from what Documents derived.
+func (s Shop) Indexes(ctx context.Context, job Job) ([]prolly.Subtree, error) {
+	return job.run(ctx, "settling indexes", func(groups *Groups) (prolly.Edits, func() error) {
+		return indexEdits{groups}, func() error { return nil }
+	})
+}
+
+// run builds every task. Each worker gets its edits from start, and calls finish at its end.
+func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e prolly.Edits, finish func() error)) ([]prolly.Subtree, error) {
+	segments := make([]prolly.Subtree, len(j.Tasks))
+	var done atomic.Int64
+	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
+		i, ok := next()
+		if !ok {
+			return nil
+		}
+		it := sheet.Merge(j.Rows, j.Tasks[i].Span.Lo, j.Tasks[i].Span.Hi)
+		defer it.Close()
+		groups := NewGroups(it)
+		edits, finish := start(groups)
+		defer func() { err = cmp.Or(err, finish()) }()
+		for {
+			segments[i], err = j.Build(ctx, j.Tasks[i], edits)
+			if err = cmp.Or(it.Err(), err); err != nil {
+				return err
+			}
+			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: done.Add(1), Total: int64(len(j.Tasks))})
+			if i, ok = next(); !ok {
+				return nil
+			}
+			groups.Seek(j.Tasks[i].Span)
+		}
+	})
+	return segments, err
+}
+
+// documentEdits updates documents as a segment is built, and derives as it goes.
+type documentEdits struct {
+	*Groups
+	update  Updater
+	bits    int
+	grid    Grid
+	deriver index.Deriver
+	emit    func(key, value []byte) error
+	out     *sheet.Writer
+	touched []bool
+	outcome Outcome
+}
+
+func (e *documentEdits) Apply(old []byte) ([]byte, error) {
+	key, rows := e.Take()
+	id := index.ID(key)
+	state, err := e.update(id, old, rows)
+	if err != nil || bytes.Equal(state, old) {
+		return old, err
+	}
+	if state.HasConflict() {
+		e.noteConflict(id, state)
+	}
+	return state, e.deriver.Changes(id, old, state, e.emit)
+}
+
+func (e *documentEdits) change(key, value []byte) error {
+	e.touched[e.grid.Cell(key)] = true
+	if prolly.IsAnchor(key, e.bits) {
+		list := &e.outcome.Added
+		if value == nil {
+			list = &e.outcome.Removed
+		}
+		*list = append(*list, bytes.Clone(key))
+	}
+	return e.out.Add(key, value)
+}
+
+func (e *documentEdits) noteConflict(id []byte, state record.State) {
+	var parties []record.Writer
+	for _, c := range state.Conflicts() {
+		for _, v := range c.Values {
+			if !slices.Contains(parties, v.Dot.Writer) {
+				parties = append(parties, v.Dot.Writer)
+				e.outcome.noteConflicts(Conflicts{Writer: v.Dot.Writer, Count: 1, IDs: []string{string(id)}})
+			}
+		}
+	}
+}
+
+// indexEdits sets or removes each key as its one row says.
+type indexEdits struct{ *Groups }
+
+func (e indexEdits) Apply([]byte) ([]byte, error) {
+	if _, rows := e.Take(); len(rows[0]) > 0 {
+		return rows[0], nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,293 @@
+// Package settle turns commits into a settled root.
+//
+// The work has two stages. The first applies sorted rows to the document
+// segments that they touch, and derives the changes to the indexes. The second
+// applies those to the index segments. Each segment is built on its own, so a
+// [Shop] can do all of them ([Shop.Apply], [Shop.Merge]), or stations can share
+// them out; the root is the same.
+package settle
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// maxWorkers bounds the memory of one stage on a large machine.
+const maxWorkers = 16
+
+// Workers is how many goroutines a stage keeps busy.
+func Workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+
+// A Shop is where one peer settles: its chunks, and its room for sorting.
+type Shop struct {
+	Reader fetch.Reader
+	Space  *sheet.Space
+	Bits   int // one key in 2^Bits is an anchor
+}
+
+// Apply returns the settled root of base and parts, which must be in the order
+// that history.Order gives. The root's chunks are in the store, but not yet synced.
+func (s Shop) Apply(ctx context.Context, base history.Root, parts []history.Part) (history.Root, error) {
+	if len(parts) == 0 {
+		return base, nil
+	}
+	runs, tips := make([]history.Info, len(parts)), make([]history.Tip, len(parts))
+	for i, p := range parts {
+		var err error
+		runs[i] = p.Info
+		if tips[i], err = s.TipOf(ctx, p); err != nil {
+			return history.Root{}, err
+		}
+	}
+	lot, err := s.Stage(ctx, runs)
+	if err != nil {
+		return history.Root{}, err
+	}
+	defer lot.Rows.Close()
+	batch := NewBatch(ctx, s.Reader, parts)
+	return s.alone(ctx, base, lot.Rows, batch.Anchors(lot.Anchors), batch, tips)
+}
+
+// Merge returns the settled root of all that a and b hold, by diffing them.
+// It reads and writes in proportion to their difference.
+func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error) {
+	tips, err := history.Beyond(ctx, s.Reader, a, b)
+	if err != nil || len(tips) == 0 {
+		return a, err
+	}
+	if contained, err := b.Contains(ctx, s.Reader, a); err != nil || contained {
+		return b, err
+	}
+	rows := s.Space.NewSet()
+	defer rows.Close()
+	var mu sync.Mutex
+	var anchors [][]byte
+	err = s.DiffDocuments(ctx, a, b, rows, func(w *sheet.Writer, key, _, theirs []byte) error {
+		if theirs == nil {
+			return nil
+		}
+		if prolly.IsAnchor(key, s.Bits) {
+			mu.Lock()
+			anchors = append(anchors, bytes.Clone(key))
+			mu.Unlock()
+		}
+		return w.Add(key, theirs)
+	})
+	if err != nil {
+		return history.Root{}, err
+	}
+	rule := mergeRule{
+		ours:   history.NewPast(ctx, s.Reader, history.Settled(a.Hash)),
+		theirs: history.NewPast(ctx, s.Reader, history.Settled(b.Hash)),
+	}
+	return s.alone(ctx, a, rows, SortKeys(anchors), rule, tips)
+}
+
+// DiffDocuments calls f, concurrently, for each document whose stored state in a
+// and b differs. f may add rows to out through the writer that it is given.
+func (s Shop) DiffDocuments(ctx context.Context, a, b history.Root, out *sheet.Set, f func(w *sheet.Writer, key, inA, inB []byte) error) error {
+	documents := prolly.Spans{prolly.RangeSpan(byte(index.Documents))}
+	var sides [2][]prolly.Subtree
+	cuts := [][]byte{documents[0].Lo, documents[0].Hi}
+	for i, root := range []history.Root{a, b} {
+		var err error
+		if sides[i], err = prolly.Segments(ctx, s.Reader, root.Top, documents); err != nil {
+			return err
+		}
+		for _, seg := range sides[i] {
+			cuts = append(cuts, seg.Anchor)
+		}
+	}
+	cuts = SortKeys(cuts)
+	return each(ctx, len(cuts)-1, func(ctx context.Context, next func() (int, bool)) error {
+		w := out.NewWriter()
+		for i, ok := next(); ok; i, ok = next() {
+			span := prolly.Span{Lo: cuts[i], Hi: cuts[i+1]}
+			inA, inB := segmentAt(sides[0], span.Lo), segmentAt(sides[1], span.Lo)
+			src := s.Reader.Source(slices.Concat(inB, inA, []prolly.Subtree{{}})[0].Anchor)
+			err := prolly.Diff(ctx, src, inA, inB, prolly.Spans{span}, func(key, av, bv []byte) error {
+				if !span.Contains(key) {
+					return nil
+				}
+				return f(w, key, av, bv)
+			})
+			if err != nil {
+				w.Close()
+				return err
+			}
+		}
+		return w.Close()
+	})
+}
+
+// segmentAt returns the one of segs that holds key, if any.
+func segmentAt(segs []prolly.Subtree, key []byte) []prolly.Subtree {
+	i, found := slices.BinarySearchFunc(segs, key, func(s prolly.Subtree, key []byte) int { return bytes.Compare(s.Anchor, key) })
+	if found {
+		i++
+	}
+	return segs[max(i-1, 0):i]
+}
+
+// alone runs both stages on this peer, fetching the leaves that it needs.
+func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anchors [][]byte, rule Rule, tips []history.Tip) (history.Root, error) {
+	grid, err := s.Grid(ctx, base)
+	if err != nil {
+		return history.Root{}, err
+	}
+	documents, err := s.localJob(ctx, base, anchors, nil, rows, rowSelector{rows})
+	if err != nil {
+		return history.Root{}, err
+	}
+	changes := s.Space.NewSet()
+	defer changes.Close()
+	outcome, err := s.Documents(ctx, documents, rule, grid, changes)
+	if err != nil {
+		return history.Root{}, err
+	}
+	rows.Close() // its scratch space is as large as the edits
+	indexes, err := s.localJob(ctx, base, outcome.Added, outcome.Removed, changes, grid.Spans(outcome.Cells))
+	if err != nil {
+		return history.Root{}, err
+	}
+	built, err := s.Indexes(ctx, indexes)
+	if err != nil {
+		return history.Root{}, err
+	}
+	return s.Assemble(ctx, s.Reader.Store, base, slices.Concat(documents.Tasks, indexes.Tasks), append(outcome.Segments, built...), tips)
+}
+
+func (s Shop) localJob(ctx context.Context, base history.Root, added, removed [][]byte, rows *sheet.Set, touched prolly.Selector) (Job, error) {
+	tasks, err := prolly.Plan(ctx, s.Reader, base.Top, added, removed, touched)
+	if err != nil {
+		return Job{}, err
+	}
+	if !s.Reader.Alone() {
+		if err := s.Reader.Refresh(ctx, OldSegments(tasks), rowSelector{rows}, fetch.Leaves); err != nil {
+			return Job{}, err
+		}
+	}
+	build := func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
+		return prolly.BuildSegment(ctx, s.Source(t), s.Reader.Store, t.Span, t.Old, e)
+	}
+	return Job{Tasks: tasks, Rows: []*sheet.Set{rows}, Build: build}, nil
+}
+
+// Source returns where the nodes of a task's old segments come from.
+func (s Shop) Source(t prolly.Task) chunk.Source {
+	if len(t.Old) == 0 {
+		return s.Reader
+	}
+	return s.Reader.Source(t.Old[0].Anchor)
+}
+
+// OldSegments returns the segments that the tasks start from, each once.
+func OldSegments(tasks []prolly.Task) (old []prolly.Subtree) {
+	for _, t := range tasks {
+		old = append(old, t.Old...)
+	}
+	return slices.CompactFunc(old, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash })
+}
+
+// Assemble makes the root that has the built segments in place of the tasks'
+// old ones, and the tips in its log.
+func (s Shop) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, tasks []prolly.Task, built []prolly.Subtree, tips []history.Tip) (history.Root, error) {
+	built = slices.Clone(built)
+	for _, t := range tasks {
+		for _, anchor := range t.Drops {
+			built = append(built, prolly.Subtree{Anchor: anchor})
+		}
+	}
+	slices.SortFunc(built, func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
+	top, err := prolly.EditTop(ctx, s.Reader, sink, base.Top, built)
+	if err != nil {
+		return history.Root{}, err
+	}
+	log, err := base.AdvanceLog(ctx, s.Reader, sink, tips)
+	if err != nil {
+		return history.Root{}, err
+	}
+	root := history.NewRoot(s.Bits, top, log)
+	return root, sink.Put(root.Chunk(), chunk.Chunk{})
+}
+
+// rowSelector selects the keys that a set has rows for.
+type rowSelector struct{ rows *sheet.Set }
+
+func (r rowSelector) Overlaps(lo, hi []byte) bool {
+	it := r.rows.Read(lo, hi)
+	defer it.Close()
+	return it.Next() || it.Err() != nil // whoever reads the rows will meet the error
+}
+
+// mergeRule merges a record's state with the one row that holds its state in another root.
+type mergeRule struct{ ours, theirs *history.Past }
+
+func (m mergeRule) NewUpdater() Updater {
+	var buf record.State
+	ours, theirs := m.ours.Has, m.theirs.Has
+	return func(_ []byte, old record.State, rows [][]byte) (_ record.State, err error) {
+		buf, err = record.Merge(buf, old, rows[0], ours, theirs)
+		return buf, err
+	}
+}
+
+func (m mergeRule) Err() error {
+	if err := m.ours.Err(); err != nil {
+		return err
+	}
+	return m.theirs.Err()
+}
+
+// SortKeys sorts keys in place, and drops repeats.
+func SortKeys(keys [][]byte) [][]byte {
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// each runs workers that share out the numbers below n. Each worker draws its
+// numbers in ascending order, and next reports false once any worker has failed.
+func each(ctx context.Context, n int, worker func(ctx context.Context, next func() (int, bool)) error) error {
+	g, workCtx := errgroup.WithContext(ctx)
+	var mu sync.Mutex
+	drawn := 0
+	next := func() (int, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		drawn++
+		return drawn - 1, drawn <= n && workCtx.Err() == nil
+	}
+	for range min(n, Workers()) {
+		g.Go(func() error { return worker(workCtx, next) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// Each calls f for every number below n, on as many goroutines as a stage uses,
+// and stops at the first failure.
+func Each(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
+	return each(ctx, n, func(ctx context.Context, next func() (int, bool)) error {
+		for i, ok := next(); ok; i, ok = next() {
+			if err := f(ctx, i); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

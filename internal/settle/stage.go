@@ -1,0 +1,153 @@
+package settle
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/editblock"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// A Lot is the edits of some runs, sorted by id: each row has a document's key
+// and one edit of it. Runs keep the order in which edits were written, because
+// that compresses far better.
+type Lot struct {
+	Rows *sheet.Set
+
+	mu      sync.Mutex
+	Anchors []Anchor
+}
+
+// An Anchor is a document key that starts a segment once the commit of Dot is applied.
+type Anchor struct {
+	Key []byte
+	Dot record.Dot
+}
+
+// NewLot returns an empty lot. Closing its Rows frees it.
+func (s Shop) NewLot() *Lot { return &Lot{Rows: s.Space.NewSet()} }
+
+// Stage sorts the edits of runs whose chunks the reader can get.
+func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
+	var done, total atomic.Int64
+	for _, r := range runs {
+		total.Add(int64(r.Edits))
+	}
+	lot := s.NewLot()
+	err := each(ctx, len(runs), func(ctx context.Context, next func() (int, bool)) error {
+		w := s.NewLotWriter(lot)
+		for i, ok := next(); ok; i, ok = next() {
+			if _, _, err := s.ReadRun(ctx, runs[i], w.Add); err != nil {
+				w.Close()
+				return err
+			}
+			op.Report(ctx, op.Progress{Stage: "sorting edits", Unit: "records", Done: done.Add(int64(runs[i].Edits)), Total: total.Load()})
+		}
+		return w.Close()
+	})
+	if err != nil {
+		lot.Rows.Close()
+		return nil, err
+	}
+	return lot, nil
+}
+
+// A LotWriter adds rows to a lot from one goroutine.
+type LotWriter struct {
+	lot      *Lot
+	bits     int
+	rows     *sheet.Writer
+	key, row []byte
+}
+
+// NewLotWriter returns a writer whose rows are in lot once it is closed.
+func (s Shop) NewLotWriter(lot *Lot) *LotWriter {
+	return &LotWriter{lot: lot, bits: s.Bits, rows: lot.Rows.NewWriter()}
+}
+
+// Add takes one edit of the commit that made dot.
+func (w *LotWriter) Add(dot record.Dot, e record.Edit) error {
+	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], dot, e)
+	if prolly.IsAnchor(w.key, w.bits) {
+		w.lot.mu.Lock()
+		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Dot: dot})
+		w.lot.mu.Unlock()
+	}
+	return w.rows.Add(w.key, w.row)
+}
+
+// Close ends the writer.
+func (w *LotWriter) Close() error { return w.rows.Close() }
+
+// ReadRun passes f each edit of a run, and returns the run and its commits' hashes.
+// What f saw is only known to be what the author signed if the error is nil.
+func (s Shop) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
+	src := s.Reader.Source(info.Writer[:])
+	c, err := chunk.GetOne(ctx, src, info.Hash)
+	if err != nil {
+		return nil, nil, err
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	replay := history.NewReplay(run)
+	for hashes := range slices.Chunk(run.Blocks, 8) {
+		blocks, err := src.Get(ctx, hashes)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, b := range blocks {
+			if err := ReadBlock(replay, b, f); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	commits, err := replay.Finish()
+	return run, commits, err
+}
+
+// ReadBlock passes f each edit of a run's next block.
+func ReadBlock(replay *history.Replay, block chunk.Chunk, f func(record.Dot, record.Edit) error) error {
+	edits, err := editblock.Decode(block.Data)
+	if err != nil {
+		return fmt.Errorf("block %s: %w", block.Hash.Short(), err)
+	}
+	for _, e := range edits {
+		dot, err := replay.Next(e)
+		if err != nil {
+			return err
+		}
+		if err := f(dot, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Commits returns a run and the hashes of its commits.
+func (s Shop) Commits(ctx context.Context, info history.Info) (*history.Run, []chunk.Hash, error) {
+	return s.ReadRun(ctx, info, func(record.Dot, record.Edit) error { return nil })
+}
+
+// TipOf returns the last commit of a part.
+func (s Shop) TipOf(ctx context.Context, p history.Part) (history.Tip, error) {
+	if p.To == p.Last {
+		return p.LastTip(), nil
+	}
+	_, commits, err := s.Commits(ctx, p.Info)
+	if err != nil {
+		return history.Tip{}, err
+	}
+	return history.Tip{Writer: p.Writer, Seq: p.To, Hash: commits[p.To-p.First]}, nil
+}
