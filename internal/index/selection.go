@@ -9,8 +9,9 @@ import (
 )
 
 // A Selection is a Selector in a form that can be sent to another peer. With a
-// Range it is that range's keys for Filter. Without, it is Keys or Spans,
-// whichever is not nil, or everything if both are. An empty list selects nothing.
+// Range it is that range's keys for Filter, within Spans if there are any.
+// Without, it is Keys or Spans, whichever is not nil, or everything if both
+// are. An empty list selects nothing.
 type Selection struct {
 	Range  Range         `json:"range,omitempty" cbor:"1,keyasint,omitempty"`
 	Filter Filter        `json:"filter,omitzero" cbor:"2,keyasint,omitempty"`
@@ -21,6 +22,8 @@ type Selection struct {
 // Selector checks s and returns what it stands for: nil for everything.
 func (s Selection) Selector() (prolly.Selector, error) {
 	switch {
+	case !slices.IsSortedFunc(s.Keys, bytes.Compare) || !ascending(s.Spans):
+		return nil, op.BadInput("the selection's keys or spans are out of order")
 	case s.Range != 0:
 		if s.Range.layout() == nil {
 			return nil, op.BadInput("the selection names an unknown %v", s.Range)
@@ -29,11 +32,12 @@ func (s Selection) Selector() (prolly.Selector, error) {
 		if err != nil {
 			return nil, err
 		}
+		if len(s.Spans) > 0 {
+			return both{prolly.Spans(s.Spans), m.Selector(s.Range)}, nil
+		}
 		return m.Selector(s.Range), nil
 	case len(s.Keys) > 0 && len(s.Spans) > 0:
 		return nil, op.BadInput("the selection has both keys and spans")
-	case !slices.IsSortedFunc(s.Keys, bytes.Compare) || !ascending(s.Spans):
-		return nil, op.BadInput("the selection's keys or spans are out of order")
 	case s.Keys != nil && len(s.Spans) == 0:
 		return prolly.Keys(s.Keys), nil
 	case s.Spans != nil:
@@ -51,3 +55,8 @@ func ascending(spans []prolly.Span) bool {
 	}
 	return true
 }
+
+// both selects what each of two selectors does.
+type both [2]prolly.Selector
+
+func (b both) Overlaps(lo, hi []byte) bool { return b[0].Overlaps(lo, hi) && b[1].Overlaps(lo, hi) }
