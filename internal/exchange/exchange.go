@@ -1,0 +1,231 @@
+// Package exchange is how peers get chunks, runs and roots from each other:
+// both ends of the requests that any member may make. docs/protocol.md has the messages.
+//
+// A station asks a segment's custodians directly. A boat asks one station,
+// which gathers for it and caches what passes through: that costs a hop ashore,
+// and saves the boat a handshake and a slow start for each custodian.
+package exchange
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// A Library is the part of a peer's database that other peers may ask about.
+type Library interface {
+	HeldRuns([]history.Stretch) ([]history.Info, error)
+	Known(ctx context.Context, prefix string) ([]history.Named, error)
+}
+
+// An Exchange is one peer's end. It implements atlas.Network.
+type Exchange struct {
+	Self   *member.Identity
+	Book   *member.Book
+	Node   *link.Node
+	Store  *chunk.Store
+	Health *Health
+	Log    *slog.Logger
+
+	library Library
+
+	mu         sync.Mutex
+	neighbours []link.Target // boats that have answered lately
+}
+
+// New returns an exchange that can ask, but answers nothing until Serve.
+func New(self *member.Identity, book *member.Book, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
+	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log}
+}
+
+// Serve starts answering other members.
+func (x *Exchange) Serve(library Library) {
+	x.library = library
+	x.Node.Handle(walkMethod, x.serveWalk)
+	x.Node.Handle(bulkWalkMethod, x.serveWalk)
+	link.HandleCall(x.Node, seekMethod, x.serveSeek)
+	link.HandleCall(x.Node, countMethod, x.serveCount)
+	link.HandleCall(x.Node, estimateMethod, x.serveEstimate)
+	link.HandleCall(x.Node, runsMethod, x.serveRuns)
+	link.HandleCall(x.Node, locateMethod, x.serveLocate)
+	link.HandleCall(x.Node, rosterMethod, x.serveRoster)
+}
+
+func (x *Exchange) isStation() bool { return x.Self.Role() == member.Station }
+
+func (x *Exchange) reader() fetch.Reader { return fetch.Reader{Store: x.Store, Remote: x} }
+
+// Alone implements fetch.Remote: it is true of the only station of an atlas, while no boat is in touch.
+func (x *Exchange) Alone() bool {
+	roster := x.Book.Roster()
+	return x.isStation() && len(roster.Former()) == 0 && len(x.Node.Attending()) == 0 &&
+		!slices.ContainsFunc(roster.Stations(), func(s member.Entry) bool { return s.ID != x.Self.ID() })
+}
+
+// others lists the other stations, retired ones too, as they may hold a last copy.
+func (x *Exchange) others() (ids []member.ID) {
+	roster := x.Book.Roster()
+	for _, s := range slices.Concat(roster.Stations(), roster.Former()) {
+		if s.ID != x.Self.ID() {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// Meet remembers a boat that may hold what no station in reach does.
+func (x *Exchange) Meet(boat link.Target) {
+	const most = 16
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	rest := slices.DeleteFunc(slices.Clone(x.neighbours), func(t link.Target) bool { return t.ID == boat.ID })
+	x.neighbours = append([]link.Target{boat}, rest[:min(len(rest), most-1)]...)
+}
+
+// Neighbours lists the boats met lately, after listening on the LAN for more.
+func (x *Exchange) Neighbours(ctx context.Context) []link.Target {
+	for _, t := range x.Node.Neighbours(ctx) {
+		if _, station := x.Book.Roster().Station(t.ID); !station {
+			x.Meet(t)
+		}
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.neighbours
+}
+
+// askAll makes one call to each target at once, and passes f the answers one at
+// a time until it has had enough. It returns how many answered.
+func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m link.Method, req Req, f func(link.Target, Resp) (enough bool)) (answered int) {
+	ctx, cancel := context.WithTimeout(ctx, askAllTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	enough := false
+	for _, t := range to {
+		wg.Go(func() {
+			resp, err := link.Call[Req, Resp](ctx, x.Node, t, m, req)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil || enough {
+				return
+			}
+			answered++
+			if enough = f(t, resp); enough {
+				cancel()
+			}
+		})
+	}
+	wg.Wait()
+	return answered
+}
+
+// askAllTimeout bounds a question to many, some of whom are sure to be away.
+const askAllTimeout = 5 * time.Second
+
+func targets(ids []member.ID) []link.Target {
+	to := make([]link.Target, len(ids))
+	for i, id := range ids {
+		to[i].ID = id
+	}
+	return to
+}
+
+// Retry calls attempt until it reports that it is done, or the operation's
+// patience runs out. attempt may call advanced to renew that patience.
+func Retry(ctx context.Context, what string, attempt func(ctx context.Context, advanced func()) (done bool, err error)) error {
+	waitCtx, patience := op.Wait(ctx)
+	defer patience.End()
+	var last error
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		done, err := attempt(waitCtx, patience.Advanced)
+		if done {
+			return err
+		}
+		if waitCtx.Err() == nil || last == nil {
+			last = err
+		}
+		if op.Sleep(waitCtx, pause) == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if last == nil || last == op.ErrUnreachable {
+			return op.Unreachable("could not %s in time", what)
+		}
+		return op.Unreachable("could not %s in time: %v", what, last)
+	}
+}
+
+// dialPatience is how long a boat tries for a station before it also looks for boats.
+const dialPatience = 2 * time.Second
+
+// viaStation runs a boat's request on the nearest station. While there is none,
+// or if that fails, it runs it on the boats nearby. ask reports whether it is done.
+func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
+	type found struct {
+		id  member.ID
+		err error
+	}
+	nearest := make(chan found, 1)
+	dialCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		id, err := x.Nearest(dialCtx)
+		nearest <- found{id, err}
+	}()
+	askBoats := func() bool {
+		for _, boat := range x.Neighbours(ctx) {
+			if done, err := ask(boat, false); done && err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	var station found
+	select {
+	case station = <-nearest:
+	case <-time.After(dialPatience):
+		if askBoats() {
+			return true, nil
+		}
+		station = <-nearest
+	}
+	err := station.err
+	if err == nil {
+		var done bool
+		if done, err = ask(link.Target{ID: station.id}, true); done {
+			return true, err
+		}
+		x.Health.Failed(station.id)
+	}
+	if isRefusal(err) {
+		return true, err
+	}
+	if askBoats() {
+		return true, nil
+	}
+	return false, err
+}
+
+// Nearest picks a station to talk to, other than those that have just failed, if there is one.
+func (x *Exchange) Nearest(ctx context.Context) (member.ID, error) {
+	if slices.ContainsFunc(x.others(), x.Health.Down) {
+		briefly, cancel := context.WithTimeout(ctx, dialPatience)
+		defer cancel()
+		if id, err := x.Node.Nearest(briefly, x.Health.Down); err == nil {
+			return id, nil
+		}
+	}
+	return x.Node.Nearest(ctx, nil)
+}

@@ -1,0 +1,286 @@
+package exchange
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+// A source that sends nothing for this long is passed over. The limit doubles
+// with each pass, so that a fleet that is merely slow still gets there.
+const (
+	custodianStall = 1500 * time.Millisecond
+	gatherStall    = 6 * time.Second
+	maxStall       = time.Minute
+)
+
+// likelyHolders is how many stations of a key's order are asked one by one: its
+// custodians, and those who stood in for them. After that, everyone is asked at once.
+const likelyHolders = member.Copies + 2
+
+// A job is one Fetch.
+type job struct {
+	x        *Exchange
+	want     fetch.Want
+	sel      prolly.Selector
+	got      func(chunk.Chunk)
+	advanced func()
+	stall    time.Duration
+
+	mu    sync.Mutex
+	cause error // why a source last failed
+	fatal error // a failure of this peer's own
+}
+
+// Fetch implements fetch.Remote.
+func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	j, err := x.newJob(w, got)
+	if err != nil {
+		return err
+	}
+	todo := w.From
+	return Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
+		j.advanced = advanced
+		if x.isStation() {
+			todo = j.fromCustodians(ctx, todo)
+		} else {
+			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+				todo = j.from(ctx, to, todo, station)
+				return len(todo) == 0 || j.fatal != nil, j.cause
+			})
+		}
+		j.stall = min(2*j.stall, maxStall)
+		switch {
+		case j.fatal != nil || len(todo) == 0:
+			return true, j.fatal
+		case err == nil:
+			err = errors.New("no peer in reach has chunk " + todo[0].Hash.Short())
+		}
+		return done, err
+	})
+}
+
+func (x *Exchange) newJob(w fetch.Want, got func(chunk.Chunk)) (*job, error) {
+	j := &job{x: x, want: w, got: got, advanced: func() {}, stall: gatherStall}
+	if x.isStation() {
+		j.stall = custodianStall
+	}
+	if got == nil {
+		j.got = func(chunk.Chunk) {}
+	}
+	var err error
+	j.sel, err = w.Select.Selector()
+	return j, err
+}
+
+// fromCustodians makes one pass over everyone who may hold todo, and returns what is left.
+func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
+	if j.want.Depth < fetch.Top {
+		// Every station has the top tree; only below it do custodians differ.
+		var tops, rest []prolly.Subtree
+		for _, s := range todo {
+			if s.Anchor == nil {
+				tops = append(tops, s)
+			} else {
+				rest = append(rest, s)
+			}
+		}
+		if len(tops) > 0 {
+			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall}
+			top.want.Depth = fetch.Top
+			if left := top.fromCustodians(ctx, tops); len(left) > 0 {
+				j.fatal = top.fatal
+				return todo
+			}
+			below, err := fetch.Missing(ctx, j.x.Store, tops, j.sel, j.want.Depth)
+			if j.fatal = err; err != nil {
+				return todo
+			}
+			todo = inKeyOrder(append(rest, below...))
+		}
+	}
+	todo = j.inTurn(ctx, todo, j.holders)
+	if len(todo) == 0 || ctx.Err() != nil {
+		return todo
+	}
+	if todo = j.fromBoats(ctx, todo); len(todo) == 0 {
+		return nil
+	}
+	found := j.seek(ctx, todo)
+	return j.inTurn(ctx, todo, func([]byte) []member.ID { return found })
+}
+
+func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
+	slices.SortStableFunc(subtrees, func(a, b prolly.Subtree) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) })
+	return subtrees
+}
+
+// holders lists the stations likeliest to hold what lies under an anchor.
+func (j *job) holders(anchor []byte) []member.ID {
+	roster, self := j.x.Book.Roster(), j.x.Self.ID()
+	var ids []member.ID
+	for _, hint := range j.want.Hint {
+		ids = append(ids, hint)
+	}
+	if anchor == nil {
+		ids, anchor = append(ids, roster.Witnesses()...), self[:]
+	}
+	ranked := roster.Rank(anchor)
+	seen := map[member.ID]bool{self: true}
+	ids = slices.DeleteFunc(append(ids, ranked[:min(len(ranked), likelyHolders)]...), func(id member.ID) bool {
+		skip := seen[id] || j.x.Health.Down(id)
+		seen[id] = true
+		return skip
+	})
+	return ids
+}
+
+// inTurn asks each subtree's first candidate, all at once; whatever one doesn't
+// supply goes to the next without waiting for the others. It returns what is left.
+func (j *job) inTurn(ctx context.Context, todo []prolly.Subtree, candidates func(anchor []byte) []member.ID) (left []prolly.Subtree) {
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	known := map[string][]member.ID{}
+	var ask func(todo []prolly.Subtree, turn int)
+	ask = func(todo []prolly.Subtree, turn int) {
+		mu.Lock()
+		defer mu.Unlock()
+		shares := map[member.ID][]prolly.Subtree{}
+		for _, s := range todo {
+			ids, ok := known[string(s.Anchor)]
+			if !ok {
+				ids = candidates(s.Anchor)
+				known[string(s.Anchor)] = ids
+			}
+			if turn >= len(ids) || ctx.Err() != nil {
+				left = append(left, s)
+			} else {
+				shares[ids[turn]] = append(shares[ids[turn]], s)
+			}
+		}
+		for id, share := range shares {
+			wg.Go(func() { ask(j.from(ctx, link.Target{ID: id}, share, false), turn+1) })
+		}
+	}
+	ask(todo, 0)
+	wg.Wait()
+	return inKeyOrder(left)
+}
+
+// from asks one peer, and returns what it did not supply. Bare leaves go in a
+// request of their own, where they cost only their hashes.
+func (j *job) from(ctx context.Context, to link.Target, todo []prolly.Subtree, gather bool) []prolly.Subtree {
+	var kinds [2][]prolly.Subtree
+	for _, s := range todo {
+		if s.Kind == prolly.Leaf || j.want.Depth == fetch.Single {
+			kinds[0] = append(kinds[0], s)
+		} else {
+			kinds[1] = append(kinds[1], s)
+		}
+	}
+	var wg sync.WaitGroup
+	for i, depth := range []fetch.Depth{fetch.Single, j.want.Depth} {
+		if len(kinds[i]) == 0 {
+			continue
+		}
+		wg.Go(func() {
+			var err error
+			if kinds[i], err = j.walk(ctx, to, kinds[i], depth, gather); err != nil {
+				j.failed(ctx, to, err)
+			}
+		})
+	}
+	wg.Wait()
+	return inKeyOrder(append(kinds[0], kinds[1]...))
+}
+
+// A storeError is a failure to keep what was received, which no other source would mend.
+type storeError struct{ error }
+
+func (j *job) failed(ctx context.Context, from link.Target, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if local, ok := errors.AsType[storeError](err); ok {
+		j.fatal = cmp.Or(j.fatal, local.error)
+		return
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	j.cause = err
+	if _, answered := errors.AsType[*link.RemoteError](err); !answered {
+		j.x.Health.Failed(from.ID)
+	}
+	if !errors.Is(err, op.ErrUnreachable) {
+		j.x.Log.Warn("passing over a source", "peer", from, "error", err)
+	}
+}
+
+// fromBoats asks the boats that attend this station, and returns what is left.
+func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
+	var holders []member.ID
+	askAll(ctx, j.x, targets(j.x.Node.Attending()), seekMethod, newWalkRequest(j.want.Select, todo, j.want.Depth), func(boat link.Target, holds bool) bool {
+		if holds {
+			holders = append(holders, boat.ID)
+		}
+		return len(holders) == member.Copies
+	})
+	return j.inTurn(ctx, todo, func([]byte) []member.ID { return holders })
+}
+
+var seekMethod = link.Method{Name: "seek", MaxConcurrent: 16, MaxBytes: maxWalkRequest}
+
+// seekGrace is how long a seek waits for more holders once one has answered.
+const seekGrace = 300 * time.Millisecond
+
+// seek asks every other station who holds any of todo, or can get it from its boats.
+func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member.ID) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	askAll(ctx, j.x, targets(j.x.others()), seekMethod, newWalkRequest(j.want.Select, todo, j.want.Depth), func(station link.Target, holds bool) bool {
+		if holds {
+			holders = append(holders, station.ID)
+			time.AfterFunc(seekGrace, cancel)
+		}
+		return false
+	})
+	return holders
+}
+
+// serveSeek reports whether this peer holds any of what is asked for. A station
+// first brings ashore what its boats have of it.
+func (x *Exchange) serveSeek(ctx context.Context, _ member.Member, req walkRequest) (bool, error) {
+	w, err := req.want()
+	if err != nil {
+		return false, err
+	}
+	holdsAny := func() bool {
+		return slices.ContainsFunc(w.From, func(s prolly.Subtree) bool { return x.Store.Has(s.Hash) })
+	}
+	if !x.isStation() || len(x.Node.Attending()) == 0 {
+		return holdsAny(), nil
+	}
+	j, err := x.newJob(w, nil)
+	if err != nil {
+		return false, err
+	}
+	missing, err := fetch.Missing(ctx, x.Store, w.From, j.sel, w.Depth)
+	if err == nil && len(missing) > 0 {
+		// In time for the asker's next pass, if not for this one.
+		ctx, cancel := context.WithTimeout(ctx, askAllTimeout/2)
+		defer cancel()
+		j.fromBoats(ctx, missing)
+	}
+	return holdsAny(), err
+}

@@ -1,0 +1,63 @@
+package exchange
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+// suspicion is how long a failure counts against a peer that nobody hears from again.
+const suspicion = 8 * time.Second
+
+// Health is this peer's guess at who is down. It only decides whom to ask
+// first: nothing that must be right depends on it.
+type Health struct {
+	mu     sync.Mutex
+	failed map[member.ID]time.Time
+}
+
+func newHealth() *Health { return &Health{failed: map[member.ID]time.Time{}} }
+
+// Failed notes that id could not be reached, or answered wrongly.
+func (h *Health) Failed(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failed[id] = time.Now()
+}
+
+// Answered notes that id is up.
+func (h *Health) Answered(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.failed, id)
+}
+
+// Down reports whether id has failed lately.
+func (h *Health) Down(id member.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at, ok := h.failed[id]
+	return ok && time.Since(at) < suspicion
+}
+
+// UpFirst moves the peers that are down to the end of ids, and keeps the order otherwise.
+func (h *Health) UpFirst(ids []member.ID) []member.ID {
+	var down []member.ID
+	up := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool {
+		if !h.Down(id) {
+			return false
+		}
+		down = append(down, id)
+		return true
+	})
+	return append(up, down...)
+}
+
+// isRefusal reports an error that asking again won't change.
+func isRefusal(err error) bool {
+	return errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrClosed)
+}

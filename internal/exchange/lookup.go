@@ -1,0 +1,160 @@
+package exchange
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+var (
+	runsMethod   = link.Method{Name: "runs", Least: member.Reader, MaxConcurrent: 8}
+	locateMethod = link.Method{Name: "locate", Least: member.Reader, MaxConcurrent: 8}
+	rosterMethod = link.Method{Name: "roster", Least: member.Reader, MaxConcurrent: 4, MaxBytes: 4 << 20}
+)
+
+// reach says how far a station looks for an answer that it doesn't have.
+type reach byte
+
+const (
+	itself reach = iota
+	itsBoats
+	everyone
+)
+
+type runsRequest struct {
+	Want  []history.Stretch
+	Reach reach
+}
+
+// Runs implements atlas.Network.
+func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
+	err = Retry(ctx, "find the commits", func(ctx context.Context, _ func()) (bool, error) {
+		covered := func(found []history.Info) (bool, error) {
+			runs = history.Distinct(append(runs, wellFormed(found)...))
+			if want = history.Uncovered(want, runs); len(want) > 0 {
+				return false, fmt.Errorf("no peer in reach has commits %d to %d of writer %s", want[0].From, want[0].To, want[0].Writer)
+			}
+			return true, nil
+		}
+		if x.isStation() {
+			return covered(x.findRuns(ctx, want, everyone))
+		}
+		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, runsRequest{Want: want, Reach: everyone})
+			if err != nil {
+				return false, err
+			}
+			return covered(found)
+		})
+	})
+	return runs, err
+}
+
+func wellFormed(runs []history.Info) []history.Info {
+	return slices.DeleteFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
+}
+
+func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
+	held, err := x.library.HeldRuns(req.Want)
+	if err != nil || req.Reach == itself || !x.isStation() {
+		return held, err
+	}
+	return append(held, x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)...), nil
+}
+
+// findRuns asks the writers' custodians, and then whoever else is within reach.
+func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info) {
+	var mu sync.Mutex
+	ask := func(to []member.ID, want []history.Stretch, r reach) {
+		if len(want) == 0 {
+			return
+		}
+		askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: want, Reach: r}, func(_ link.Target, found []history.Info) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			runs = append(runs, wellFormed(found)...)
+			return len(history.Uncovered(want, runs)) == 0
+		})
+	}
+	if r == everyone {
+		shares, j := map[member.ID][]history.Stretch{}, job{x: x}
+		for _, stretch := range want {
+			if holders := j.holders(stretch.Writer[:]); len(holders) > 0 {
+				shares[holders[0]] = append(shares[holders[0]], stretch)
+			}
+		}
+		var wg sync.WaitGroup
+		for id, share := range shares {
+			wg.Go(func() { ask([]member.ID{id}, share, itself) })
+		}
+		wg.Wait()
+		ask(x.others(), history.Uncovered(want, runs), itsBoats)
+	}
+	ask(x.Node.Attending(), history.Uncovered(want, runs), itself)
+	return history.Distinct(runs)
+}
+
+type locateRequest struct {
+	Prefix string
+	Reach  reach
+}
+
+// Locate implements atlas.Network. It fails only if nobody could be asked.
+func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	if x.isStation() {
+		return x.locate(ctx, prefix, everyone), context.Cause(ctx)
+	}
+	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
+		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
+			var err error
+			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})
+			if err == nil && len(found) == 0 {
+				err = fmt.Errorf("%s knows of no such root", to)
+			}
+			return err == nil, err
+		})
+	})
+	return found, err
+}
+
+func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
+	found, err := x.library.Known(ctx, req.Prefix)
+	if err != nil || len(found) > 0 || req.Reach == itself || !x.isStation() {
+		return found, err
+	}
+	return x.locate(ctx, req.Prefix, req.Reach), nil
+}
+
+func (x *Exchange) locate(ctx context.Context, prefix string, r reach) (found []history.Named) {
+	to := x.Node.Attending()
+	if r == everyone {
+		to = append(to, x.others()...)
+	}
+	whole := len(prefix) == 2*len(chunk.Hash{})
+	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, func(from link.Target, named []history.Named) bool {
+		found = append(found, named...)
+		_, station := x.Book.Roster().Station(from.ID)
+		return whole && station && len(named) > 0
+	})
+	return found
+}
+
+// ShareRoster leaves this peer and another with all that either knows of the roster.
+func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
+	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Book.Roster().Encode())
+	if err == nil {
+		_, err = x.Book.MergeEncoded(theirs)
+	}
+	return err
+}
+
+func (x *Exchange) serveRoster(_ context.Context, _ member.Member, theirs []byte) ([]byte, error) {
+	_, err := x.Book.MergeEncoded(theirs)
+	return x.Book.Roster().Encode(), err
+}

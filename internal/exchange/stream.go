@@ -1,0 +1,176 @@
+package exchange
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/link"
+	"tidewater/internal/nodebatch"
+)
+
+// Nodes travel in one of two forms. Between stations, each goes as it is
+// stored, which costs neither end a compression. To a boat, whose link is the
+// scarce thing, many are compressed together.
+
+// A receiver returns the next node of a walk, which must have the given hash,
+// with its stored form if it came in that.
+type receiver func(chunk.Hash) (frame chunk.Frame, c chunk.Chunk, held bool, err error)
+
+// sendFrame writes a length and a body. An empty one marks a lacking node.
+func sendFrame(w io.Writer, body []byte) error {
+	if _, err := w.Write(binary.AppendUvarint(nil, uint64(len(body)))); err != nil {
+		return err
+	}
+	_, err := w.Write(body)
+	return err
+}
+
+type byteStream interface {
+	io.Reader
+	io.ByteReader
+}
+
+func readFrame(in byteStream) ([]byte, error) {
+	n, err := binary.ReadUvarint(in)
+	if err != nil || n == 0 {
+		return nil, err
+	}
+	if n > link.MaxMessage {
+		return nil, fmt.Errorf("it announced a frame of %d bytes", n)
+	}
+	body := make([]byte, n)
+	_, err = io.ReadFull(in, body)
+	return body, err
+}
+
+func frameReceiver(in byteStream) receiver {
+	return func(h chunk.Hash) (frame chunk.Frame, c chunk.Chunk, held bool, err error) {
+		frame.Hash = h
+		if frame.Body, err = readFrame(in); err != nil || frame.Body == nil {
+			return frame, c, false, err
+		}
+		if c, err = chunk.Unpack(frame); err != nil {
+			return frame, c, false, wrongChunk(h)
+		}
+		return frame, c, true, nil
+	}
+}
+
+func batchReceiver(in byteStream) receiver {
+	var nodes [][]byte
+	return func(h chunk.Hash) (frame chunk.Frame, c chunk.Chunk, held bool, err error) {
+		if len(nodes) == 0 {
+			batch, err := readFrame(in)
+			if err == nil {
+				nodes, err = nodebatch.Decode(batch)
+			}
+			if err != nil {
+				return frame, c, false, err
+			}
+		}
+		data := nodes[0]
+		if nodes = nodes[1:]; len(data) == 0 {
+			return frame, c, false, nil
+		}
+		if c = chunk.New(data); c.Hash != h {
+			return frame, c, false, wrongChunk(h)
+		}
+		return frame, c, true, nil
+	}
+}
+
+// Batches start small, so that the link is busy at once, and grow, so that they compress well.
+const (
+	firstBatchBytes = 128 << 10
+	maxBatchBytes   = 2 << 20
+	batchWait       = 50 * time.Millisecond // for more nodes, while the link is idle
+	batchesAhead    = 3
+)
+
+// A batchSender compresses batches of nodes in parallel, and writes them in order.
+type batchSender struct {
+	ctx     context.Context
+	writer  *errgroup.Group
+	encoded chan chan []byte
+
+	mu    sync.Mutex
+	nodes [][]byte
+	bytes int
+	limit int
+}
+
+func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
+	b := &batchSender{encoded: make(chan chan []byte, batchesAhead), limit: firstBatchBytes}
+	b.writer, b.ctx = errgroup.WithContext(ctx)
+	b.writer.Go(func() error {
+		idle := time.NewTicker(batchWait)
+		defer idle.Stop()
+		for {
+			select {
+			case batch, ok := <-b.encoded:
+				if !ok {
+					return nil
+				}
+				if err := sendFrame(s, <-batch); err != nil {
+					return err
+				}
+				if err := s.Flush(); err != nil {
+					return err
+				}
+				idle.Reset(batchWait)
+			case <-idle.C:
+				// If send holds the lock, it may be waiting for this goroutine.
+				if b.mu.TryLock() {
+					if len(b.encoded) == 0 {
+						_ = b.flush()
+					}
+					b.mu.Unlock()
+				}
+			}
+		}
+	})
+	return b
+}
+
+// send queues a node, or with nil, the mark that one is lacking.
+func (b *batchSender) send(node []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.nodes, b.bytes = append(b.nodes, node), b.bytes+len(node)+len(chunk.Hash{})
+	if b.bytes < b.limit {
+		return nil
+	}
+	b.limit = min(2*b.limit, maxBatchBytes)
+	return b.flush()
+}
+
+func (b *batchSender) flush() error {
+	if len(b.nodes) == 0 {
+		return nil
+	}
+	nodes, batch := b.nodes, make(chan []byte, 1)
+	b.nodes, b.bytes = nil, 0
+	select {
+	case b.encoded <- batch:
+		go func() { batch <- nodebatch.Encode(nodes) }()
+		return nil
+	case <-b.ctx.Done():
+		return context.Cause(b.ctx)
+	}
+}
+
+// close sends what is queued.
+func (b *batchSender) close() error {
+	b.mu.Lock()
+	_ = b.flush() // it fails only if the writer has
+	close(b.encoded)
+	b.mu.Unlock()
+	return b.writer.Wait()
+}

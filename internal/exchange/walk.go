@@ -1,0 +1,284 @@
+package exchange
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/index"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+// A walk is one request for many nodes. The sender goes through the selected
+// nodes depth first, and sends each, or a mark that it lacks it. The receiver
+// repeats the walk, so it knows which hash each node must have, and when the
+// answer is complete. Nothing else is sent, and nothing is taken on trust.
+
+const maxWalkRequest = 64 << 20
+
+var (
+	walkMethod     = link.Method{Name: "walk", Least: member.Reader, MaxBytes: maxWalkRequest}
+	bulkWalkMethod = link.Method{Name: "walk.bulk", Least: member.Reader, MaxBytes: maxWalkRequest, Bulk: true}
+)
+
+// bulkEntries is the size from which a walk keeps out of the way of small requests.
+const bulkEntries = 4096
+
+type walkRequest struct {
+	From   []prolly.Subtree `cbor:"1,keyasint,omitempty"`
+	Chunks []chunkList      `cbor:"2,keyasint,omitempty"` // in place of From, for fetch.Single
+	Select index.Selection  `cbor:"3,keyasint,omitzero"`
+	Depth  fetch.Depth      `cbor:"4,keyasint,omitempty"`
+	// Gather is how long a station may wait for other peers to supply what it
+	// lacks. If it is zero, the sender sends only what it holds.
+	Gather time.Duration `cbor:"5,keyasint,omitempty"`
+	// Batched asks for nodes compressed together, not framed as they are stored.
+	Batched bool `cbor:"6,keyasint,omitempty"`
+}
+
+// A chunkList is chunks with the same custodians.
+type chunkList struct {
+	_      struct{} `cbor:",toarray"`
+	Anchor []byte
+	Hashes []byte
+}
+
+func newWalkRequest(s index.Selection, from []prolly.Subtree, depth fetch.Depth) walkRequest {
+	req := walkRequest{Depth: depth}
+	if depth != fetch.Single {
+		req.From, req.Select = from, s
+		if s.Keys != nil {
+			spans := make(prolly.Spans, len(from))
+			for i := range from {
+				spans[i] = from[i].Span
+			}
+			req.Select.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(key []byte) bool { return !spans.Overlaps(key, append(slices.Clip(key), 0)) })
+		}
+		return req
+	}
+	for i, s := range from {
+		if i == 0 || !bytes.Equal(s.Anchor, from[i-1].Anchor) {
+			req.Chunks = append(req.Chunks, chunkList{Anchor: s.Anchor})
+		}
+		list := &req.Chunks[len(req.Chunks)-1]
+		list.Hashes = append(list.Hashes, s.Hash[:]...)
+	}
+	return req
+}
+
+func (r walkRequest) want() (fetch.Want, error) {
+	w := fetch.Want{From: r.From, Select: r.Select, Depth: r.Depth}
+	if r.Depth > fetch.Single {
+		return w, op.BadInput("unknown depth of walk")
+	}
+	for _, list := range r.Chunks {
+		for h := range slices.Chunk(list.Hashes, len(chunk.Hash{})) {
+			if len(h) != len(chunk.Hash{}) {
+				return w, op.BadInput("a list of hashes is cut short")
+			}
+			w.From = append(w.From, prolly.Subtree{Hash: chunk.Hash(h), Anchor: list.Anchor})
+		}
+	}
+	return w, nil
+}
+
+// traverse goes through a walk as both its ends do. next supplies each node in
+// turn, or reports that it is lacking. traverse returns the subtrees that were
+// lacking or, after an error, not reached.
+func traverse(from []prolly.Subtree, sel prolly.Selector, depth fetch.Depth,
+	next func(prolly.Subtree) (c chunk.Chunk, held bool, err error)) (left []prolly.Subtree, err error) {
+	var stack []prolly.Subtree
+	push := func(subtrees []prolly.Subtree) {
+		for _, s := range slices.Backward(subtrees) {
+			if depth == fetch.Single || depth.Reaches(s) && (sel == nil || sel.Overlaps(s.Span.Lo, s.Span.Hi)) {
+				stack = append(stack, s)
+			}
+		}
+	}
+	for push(from); len(stack) > 0; {
+		s := stack[len(stack)-1]
+		c, held, err := next(s)
+		var children []prolly.Subtree
+		if err == nil && held && depth != fetch.Single && s.Kind != prolly.Leaf {
+			var n *prolly.Node
+			if n, err = s.Open(c); err == nil && n.Kind() != prolly.Leaf {
+				children = n.Children(s)
+			}
+		}
+		if err != nil {
+			slices.Reverse(stack)
+			return append(left, stack...), err
+		}
+		if stack = stack[:len(stack)-1]; !held {
+			left = append(left, s)
+		}
+		push(children)
+	}
+	return left, nil
+}
+
+// gatherPatience is the longest that a station keeps a boat waiting before it admits defeat.
+const gatherPatience = 20 * time.Second
+
+var errStalled = op.Unreachable("it stopped sending")
+
+// walk makes one request, keeps what it brings, and returns what it did not.
+func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, depth fetch.Depth, gather bool) ([]prolly.Subtree, error) {
+	req := newWalkRequest(j.want.Select, from, depth)
+	req.Batched = !j.x.isStation()
+	if gather {
+		req.Gather = min(cmp.Or(op.Timeout(ctx), gatherPatience), gatherPatience)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s, err := j.x.Node.Open(ctx, to, methodFor(from))
+	if err != nil {
+		return from, err
+	}
+	defer s.Close()
+	if err := errors.Join(s.Queue(req), s.CloseSend()); err != nil {
+		return from, err
+	}
+	stalled := time.AfterFunc(j.stall, func() { cancel(errStalled) })
+	defer stalled.Stop()
+	in := &watchedReader{Stream: s, moved: func() { stalled.Reset(j.stall) }}
+	receive := frameReceiver(in)
+	if req.Batched {
+		receive = batchReceiver(in)
+	}
+
+	var keepers errgroup.Group
+	keepers.SetLimit(4) // compressing for the store is the slowest step
+	left, err := traverse(from, j.sel, depth, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
+		frame, c, held, err := receive(sub.Hash)
+		if !held || err != nil {
+			return c, false, err
+		}
+		j.advanced()
+		stalled.Reset(j.stall)
+		if frame.Body != nil {
+			return c, true, j.keep(frame, c)
+		}
+		keepers.Go(func() error { return j.keep(chunk.Pack(c, chunk.Chunk{}), c) })
+		return c, true, nil
+	})
+	if keepErr := keepers.Wait(); keepErr != nil {
+		return from, keepErr
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("its answer ended early")
+	} else if err != nil && context.Cause(ctx) == errStalled {
+		err = errStalled
+	}
+	return left, err
+}
+
+func (j *job) keep(frame chunk.Frame, c chunk.Chunk) error {
+	if err := j.x.Store.PutFrame(frame); err != nil {
+		return storeError{err}
+	}
+	j.got(c)
+	return nil
+}
+
+func methodFor(from []prolly.Subtree) link.Method {
+	if entriesIn(from) >= bulkEntries {
+		return bulkWalkMethod
+	}
+	return walkMethod
+}
+
+// A watchedReader tells when its stream is moving. A trickle doesn't count.
+type watchedReader struct {
+	*link.Stream
+	moved func()
+	since int
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.Stream.Read(p)
+	if r.since += n; r.since >= 16<<10 {
+		r.since = 0
+		r.moved()
+	}
+	return n, err
+}
+
+func wrongChunk(want chunk.Hash) error {
+	return fmt.Errorf("it sent something else in place of chunk %s", want.Short())
+}
+
+func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
+	var req walkRequest
+	if err := s.Recv(&req); err != nil {
+		return err
+	}
+	w, err := req.want()
+	if err != nil {
+		return err
+	}
+	if !req.Batched {
+		return x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
+			frame, c, err := x.Store.Frame(h)
+			if err = lacking(err); err != nil {
+				return c, false, err
+			}
+			return c, frame.Body != nil, sendFrame(s, frame.Body)
+		})
+	}
+	out := newBatchSender(ctx, s)
+	send := func(h chunk.Hash) (chunk.Chunk, bool, error) {
+		c, err := chunk.GetOne(ctx, x.Store, h)
+		if err = lacking(err); err != nil {
+			return c, false, err
+		}
+		return c, c.Data != nil, out.send(c.Data)
+	}
+	ctx = op.WithTimeout(ctx, min(req.Gather, gatherPatience))
+	switch {
+	case req.Gather <= 0 || !x.isStation():
+		err = x.sendHeld(ctx, w, send)
+	case w.Depth == fetch.Single:
+		if err = x.reader().Ensure(ctx, w); err == nil || errors.Is(err, op.ErrUnreachable) {
+			err = x.sendHeld(ctx, w, send)
+		}
+	default:
+		_, err = x.reader().Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return out.send(n.Chunk().Data) })
+	}
+	return cmp.Or(out.close(), err)
+}
+
+// lacking drops the error of a chunk that is merely not there.
+func lacking(err error) error {
+	if _, ok := errors.AsType[*chunk.MissingError](err); ok {
+		return nil
+	}
+	return err
+}
+
+// sendHeld walks w through send, which sends a chunk or the mark that it is lacking.
+func (x *Exchange) sendHeld(ctx context.Context, w fetch.Want, send func(chunk.Hash) (chunk.Chunk, bool, error)) error {
+	sel, err := w.Select.Selector()
+	if err != nil {
+		return err
+	}
+	_, err = traverse(w.From, sel, w.Depth, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
+		if ctx.Err() != nil {
+			return chunk.Chunk{}, false, context.Cause(ctx)
+		}
+		return send(s.Hash)
+	})
+	return err
+}
