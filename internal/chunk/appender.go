@@ -185,7 +185,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	added, size := a.added, a.pack.size.Load()
 	err := syncFile(a.file)
 	if err == nil && a.synced == 0 {
-		err = syncNames(a.shelf.disk, a.shelf.dir)
+		err = syncNames(a.shelf.disk, a.shelf.dir, a.pack.id == 1)
 	}
 	if a.suspect = err != nil; err != nil {
 		return writeError(a.pack.path, err)
@@ -234,6 +234,7 @@ func (a *appender) roll(full *pack) error {
 	p := a.shelf.describe(a.end().pack+1, rand.Uint32())
 	file, err := a.shelf.disk.Create(p.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
+		_ = a.shelf.disk.Remove(p.path) // if it exists after all, its id must be free for the next try
 		return writeError(p.path, err)
 	}
 	a.closeFile()

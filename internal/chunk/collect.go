@@ -132,6 +132,9 @@ func (c *collection) drop(ctx context.Context) error {
 				c.count(r.entry)
 			}
 		}
+		if len(doomed) == 0 {
+			return nil
+		}
 		err := s.exclusive(func() error {
 			for ; len(doomed) > 0; doomed = doomed[1:] {
 				if err := c.dropUnlessRenewed(doomed[0]); err != nil {
@@ -182,22 +185,9 @@ func (c *collection) compact(ctx context.Context) error {
 		}
 		return p.id > c.start.pack || 3*c.used[p.id] >= 2*size
 	})
-	if len(sparse) == 0 {
-		return nil
-	}
-	// Neither the appender nor the checkpoint may be left in a pack that is removed.
-	if err := s.shared(func() error { return s.out.roll(sparse[len(sparse)-1]) }); err != nil {
-		return err
-	}
-	if _, err := s.saveIndex(); err != nil {
-		return err
-	}
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {
-		moved, err := s.evacuate(ctx, p)
-		if err == nil {
-			err = s.removePack(p)
-		}
+		moved, err := s.rewritePack(ctx, p)
 		if err != nil {
 			return err
 		}
@@ -205,79 +195,4 @@ func (c *collection) compact(ctx context.Context) error {
 		c.stats.BytesFreed += p.size.Load() - moved
 	}
 	return nil
-}
-
-// evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
-func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) {
-	names, holes := map[string]bool{}, false
-	sc := p.scan(0, p.size.Load())
-	for err == nil && sc.next() {
-		switch {
-		case ctx.Err() != nil:
-			err = context.Cause(ctx)
-		case sc.rec == nil:
-			holes = true
-			s.reportDamage(p.path, sc.offset)
-		case sc.kind() == kindMeta:
-			err = addNames(names, sc.payload())
-		default:
-			var n int64
-			n, err = s.move(p, sc)
-			moved += n
-		}
-	}
-	if err = cmp.Or(err, sc.err); err == nil && holes {
-		err = s.addLiveNames(names) // the index may have the last copy of what a hole held
-	}
-	if err != nil {
-		return 0, err
-	}
-	return moved, s.restate(names, p != s.shelf.all()[0])
-}
-
-// move appends the scanner's record again, if it is a frame that the index refers to.
-func (s *Store) move(p *pack, sc *scanner) (moved int64, err error) {
-	f, ok := frameOf(sc.rec)
-	if !ok {
-		return 0, nil
-	}
-	k, here := keyOf(f.Hash), location{p.id, uint32(sc.offset), uint32(sc.size)}
-	err = s.shared(func() error {
-		if e, err := s.index.get(k); err != nil || e.location != here {
-			return err
-		}
-		if err := s.checkpointIfDue(); err != nil {
-			return err
-		}
-		if err := s.out.lockFor(len(sc.rec), true); err != nil {
-			return err
-		}
-		defer s.out.mu.Unlock()
-		e, err := s.index.get(k) // it may have been renewed or mended meanwhile
-		if err == nil && e.location == here && !e.damaged {
-			e.location, moved = s.out.add(sc.rec), sc.size
-			s.index.set(k, e)
-		}
-		return err
-	})
-	return moved, err
-}
-
-// removePack deletes a pack once all that was moved out of it is durable.
-func (s *Store) removePack(p *pack) error {
-	if err := s.Sync(); err != nil {
-		return err
-	}
-	err := s.exclusive(func() error {
-		p.close()
-		if err := s.disk.Remove(p.path); err != nil {
-			return err
-		}
-		s.shelf.set(p.id, nil)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return writeError(s.dir, syncDir(s.disk, s.dir))
 }

@@ -69,27 +69,19 @@ func syncDir(disk vfs.FS, dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
-// syncNames makes dir's entries durable, and its own entry too if its parent may be read.
-func syncNames(disk vfs.FS, dir string) error {
-	if err := syncDir(disk, disk.PathDir(dir)); err != nil && !errors.Is(err, fs.ErrPermission) {
-		return err
+// syncNames makes dir's entries durable. With ancestors it does the same for the
+// folders above, which a process that was interrupted may have left unsynced.
+func syncNames(disk vfs.FS, dir string, ancestors bool) error {
+	err := syncDir(disk, dir)
+	for ; err == nil && ancestors && disk.PathDir(dir) != dir; dir = disk.PathDir(dir) {
+		err = syncDir(disk, disk.PathDir(dir))
+		for _, notOurs := range []error{fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS} {
+			if errors.Is(err, notOurs) {
+				return nil
+			}
+		}
 	}
-	return syncDir(disk, dir)
-}
-
-// makeDir creates dir and its missing parents, durably.
-func makeDir(disk vfs.FS, dir string) error {
-	parent := disk.PathDir(dir)
-	if _, err := disk.Stat(dir); err == nil || parent == dir {
-		return nil
-	}
-	if err := makeDir(disk, parent); err != nil {
-		return err
-	}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncNames(disk, dir)
+	return err
 }
 
 func lockDir(disk vfs.FS, dir string) (io.Closer, error) {

@@ -3,6 +3,7 @@ package chunk
 import (
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,8 +11,11 @@ import (
 )
 
 // A guard is the file system, logger and listener of one opening of Pebble.
-// Pebble ends the process when it can't trust its files. Ours can be rebuilt,
-// so the guard notes the fault instead, and the table gives that opening up.
+//
+// If Pebble can't update its manifest it ends the process or, denied that,
+// retries for ever. So the guard hides the first such fault, and from then on
+// only pretends to change the folder. On disk that looks like a crash, from
+// which Pebble recovers; the table closes this opening and makes another.
 type guard struct {
 	vfs.FS
 	log     *slog.Logger
@@ -57,39 +61,79 @@ func (g *guard) Errorf(format string, args ...any) {
 // Fatalf implements pebble.Logger, and returns.
 func (g *guard) Fatalf(format string, args ...any) { g.fail(fmt.Errorf(format, args...)) }
 
-// Create implements vfs.FS.
+// change runs f, unless there has been a fault, and notes a failure as one.
+func (g *guard) change(f func() error) {
+	if g.failure() == nil {
+		if err := f(); err != nil {
+			g.fail(err)
+		}
+	}
+}
+
+// Create implements vfs.FS. Pebble copes with failures in writing sstables, so it is told of those.
 func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.watch(g.FS.Create(name, category))
+	f := guardedFile{File: vfs.NewMemFile(nil), guard: g, honest: strings.HasSuffix(name, ".sst")}
+	created := false
+	g.change(func() error {
+		file, err := g.FS.Create(name, category)
+		if created = err == nil; created {
+			f.File = file
+		}
+		return err
+	})
+	if f.honest && !created {
+		return nil, g.failure()
+	}
+	return f, nil
 }
 
 // OpenDir implements vfs.FS.
-func (g *guard) OpenDir(name string) (vfs.File, error) { return g.watch(g.FS.OpenDir(name)) }
-
-func (g *guard) watch(f vfs.File, err error) (vfs.File, error) {
+func (g *guard) OpenDir(name string) (vfs.File, error) {
+	f, err := g.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	return guardedFile{f, g}, nil
+	return guardedFile{File: f, guard: g}, nil
+}
+
+// Rename implements vfs.FS.
+func (g *guard) Rename(from, to string) error {
+	g.change(func() error { return g.FS.Rename(from, to) })
+	return nil
+}
+
+// Remove implements vfs.FS. After a fault, the manifest on disk may still need the file.
+func (g *guard) Remove(name string) error {
+	if g.failure() != nil {
+		return nil
+	}
+	return g.FS.Remove(name)
 }
 
 type guardedFile struct {
 	vfs.File
-	guard *guard
+	guard  *guard
+	honest bool
 }
 
-func (f guardedFile) Write(b []byte) (int, error) {
-	n, err := f.File.Write(b)
-	f.guard.written.Add(int64(n))
-	if err != nil {
-		f.guard.fail(err) // before Pebble flattens it into a message
-	}
-	return n, err
-}
-
-// Sync hides a failure from Pebble, which would panic. What it goes on to write is checksummed.
-func (f guardedFile) Sync() error {
-	if err := f.File.Sync(); err != nil {
-		f.guard.fail(err)
+func (f guardedFile) change(do func() error) error {
+	if f.guard.change(do); f.honest {
+		return f.guard.failure()
 	}
 	return nil
 }
+
+func (f guardedFile) Write(b []byte) (int, error) {
+	err := f.change(func() error {
+		n, err := f.File.Write(b)
+		f.guard.written.Add(int64(n))
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+func (f guardedFile) Sync() error     { return f.change(f.File.Sync) }
+func (f guardedFile) SyncData() error { return f.change(f.File.SyncData) }

@@ -26,6 +26,7 @@ type Journal struct {
 	file   vfs.File // nil until the file is known to hold exactly the entries
 	size   int64    // of the part of the file that counts
 	count  uint64
+	rooted bool // the folders above are known to be durable
 	closed bool
 }
 
@@ -47,7 +48,7 @@ func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 	if lost > 0 {
 		s.reportLoss(j.path, lost)
 	}
-	j.size = int64(len(data))
+	j.size, j.count = int64(len(data)), uint64(len(entries))
 	// The last entry may never have been synced, and a copy may have decayed.
 	// On a full disk this can wait for the next Append.
 	if len(data) > 0 {
@@ -78,7 +79,7 @@ func decodeJournal(data []byte) (entries [][]byte, damage []int64, lost uint64) 
 	decayed := 0
 	for sc := newScanner(bytes.NewReader(data), 0, 0, int64(len(data))); sc.next(); {
 		if sc.rec == nil || sc.kind() != kindJournal {
-			if offByOneBit(data[sc.offset:][:sc.size], 0, sc.offset) {
+			if sc.decayed() {
 				damage, decayed = append(damage, sc.offset), decayed+1
 			} else {
 				holes = append(holes, sc.offset)
@@ -143,6 +144,9 @@ func (j *Journal) ready() error {
 		return fmt.Errorf("reading %s: %w", j.path, err)
 	}
 	entries, _, _ := decodeJournal(data[:min(j.size, int64(len(data)))])
+	if n := uint64(len(entries)); n < j.count {
+		j.store.reportLoss(j.path, j.count-n)
+	}
 	return j.replace(entries)
 }
 
@@ -174,9 +178,10 @@ func (j *Journal) replace(entries [][]byte) error {
 	}
 	j.store.out.written.Add(int64(len(b)))
 	j.size, j.count = int64(len(b)), uint64(len(entries))
-	if err := syncNames(disk, j.store.dir); err != nil {
+	if err := syncNames(disk, j.store.dir, !j.rooted); err != nil {
 		return writeError(j.path, err)
 	}
+	j.rooted = true
 	file, err := disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		j.file = file

@@ -67,31 +67,31 @@ func intact(rec []byte, salt uint32, offset int64) bool {
 	return len(rec) >= headerSize && recordSize(rec, salt, offset) == len(rec) && syndrome(rec) == 0
 }
 
-// offByOneBit reports whether flipping one bit of b would make it an intact
-// record. That is the work of decay, not of a write that was cut short.
-func offByOneBit(b []byte, salt uint32, offset int64) bool {
+// offByOneBit returns the size of the record that b would start with if one bit
+// were flipped, or 0. That is the work of decay, not of a write that was cut short.
+func offByOneBit(b []byte, salt uint32, offset int64) int {
 	if len(b) < headerSize {
-		return false
+		return 0
 	}
 	if recordSize(b, salt, offset) == len(b) {
 		// A CRC is linear: a flip i bits from the end changes it by x^i, modulo its polynomial.
 		want, s := syndrome(b), uint32(1)
 		for range 8 * (len(b) - headerSize) {
 			if s = s>>1 ^ -(s&1)&crc32.Castagnoli; s == want {
-				return true
+				return len(b)
 			}
 		}
-		return false
+		return 0
 	}
 	b = slices.Clone(b)
 	for bit := range 8 * headerSize {
 		b[bit/8] ^= 1 << (bit % 8)
-		if intact(b, salt, offset) {
-			return true
+		if n := recordSize(b, salt, offset); n > 0 && n <= len(b) && syndrome(b[:n]) == 0 {
+			return n
 		}
 		b[bit/8] ^= 1 << (bit % 8)
 	}
-	return false
+	return 0
 }
 
 // A scanner reads a stretch of a file as records, and as holes where it finds no intact record.
@@ -132,6 +132,16 @@ func (sc *scanner) next() bool {
 		sc.size++
 	}
 	return sc.err == nil
+}
+
+// decayed reports whether the current hole starts with a record that is off by
+// one bit and, if so, narrows the hole to that record.
+func (sc *scanner) decayed() bool {
+	n := offByOneBit(sc.peek(sc.offset, min(sc.size, headerSize+maxPayload)), sc.salt, sc.offset)
+	if n > 0 {
+		sc.size = int64(n)
+	}
+	return n > 0
 }
 
 func (sc *scanner) sizeAt(offset int64) int64 {

@@ -108,10 +108,10 @@ func (s *Store) recover() error {
 	from, err := s.loadCheckpoint()
 	var r *replay
 	if err == nil {
-		r, err = s.replayFrom(from)
+		r, err = s.replayFrom(from, position{})
 	}
 	if errors.Is(err, errIndex) {
-		r, err = s.rebuild(err)
+		r, err = s.rebuild(err, from)
 	}
 	if err != nil || r.pack == nil {
 		return err
@@ -124,13 +124,14 @@ func (s *Store) recover() error {
 	return nil
 }
 
-func (s *Store) rebuild(cause error) (*replay, error) {
+// rebuild makes the index anew. reached is a position that the packs once had, if one is known.
+func (s *Store) rebuild(cause error, reached position) (*replay, error) {
 	s.log.Warn("rebuilding the index from the packs", "dir", s.dir, "reason", cause)
 	s.rebuilds++
 	if err := s.index.discard(); err != nil {
 		return nil, err
 	}
-	r, err := s.replayFrom(position{})
+	r, err := s.replayFrom(position{}, reached)
 	if err != nil {
 		s.index.abandon(err) // half an index would give wrong answers
 	}
@@ -147,7 +148,7 @@ func (s *Store) rebuildAfter(rebuilds int, cause error) error {
 	if err := s.out.sync(); err != nil {
 		return err
 	}
-	if _, err := s.rebuild(cause); err != nil {
+	if _, err := s.rebuild(cause, s.out.end()); err != nil {
 		return fmt.Errorf("rebuilding the index of %s: %w", s.dir, err)
 	}
 	if err := s.checkpoint(); err != nil {
@@ -157,7 +158,8 @@ func (s *Store) rebuildAfter(rebuilds int, cause error) error {
 }
 
 // replayFrom indexes the records after a checkpoint, and returns the replay of the newest pack.
-func (s *Store) replayFrom(from position) (*replay, error) {
+// It reports the loss of any metadata between the end of the packs and reached.
+func (s *Store) replayFrom(from, reached position) (*replay, error) {
 	s.savedIn.Store(from.pack)
 	s.savedAt = from.offset
 	r := &replay{}
@@ -181,6 +183,12 @@ func (s *Store) replayFrom(from position) (*replay, error) {
 		if err := r.run(); err != nil {
 			return nil, fmt.Errorf("reading %s: %w", p.path, err)
 		}
+		if p.id == reached.pack {
+			r.reach(reached.ordinal)
+		}
+	}
+	if reached.pack > s.shelf.newest.Load() && reached.ordinal > 0 {
+		s.reportLoss(s.dir, reached.ordinal)
 	}
 	return r, nil
 }

@@ -2,74 +2,40 @@ package chunk
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater/internal/wire"
 )
 
-// A replay reads one pack into the index.
-//
-// A hole is either damage or a torn write. Damage costs only its own record.
-// A torn write ends the pack: what follows was never confirmed, and metadata
-// there might name chunks that are gone. A later mark tells the two apart.
+// A replay reads one pack into the index, and learns the state of its tail.
 type replay struct {
 	tail
-	store       *Store
-	now         int64
-	lastData    int64 // the offset of the last record that is not a mark
-	lookedAhead bool
+	store    *Store
+	now      int64
+	lastData int64 // the offset of the last record that is not a mark
 }
 
 func (r *replay) run() error {
 	var holes []int64
-	sc := r.pack.scan(r.synced, r.pack.size.Load())
-	for !r.torn && sc.next() {
-		if sc.rec != nil {
-			if err := r.record(sc); err != nil {
-				return fmt.Errorf("the record at offset %d: %w", sc.offset, err)
-			}
-		} else if err := r.hole(sc); err != nil {
-			return err
-		} else if !r.torn {
-			holes = append(holes, sc.offset)
+	sv := r.pack.survey(r.synced)
+	for sv.next() && !sv.torn {
+		if sv.rec == nil {
+			r.store.reportDamage(r.pack.path, sv.offset)
+			holes = append(holes, sv.offset)
+		} else if err := r.record(sv.scanner); err != nil {
+			return fmt.Errorf("the record at offset %d: %w", sv.offset, err)
 		}
 	}
-	for _, offset := range holes {
-		if offset >= r.synced {
-			r.holes++
-		}
+	if sv.err != nil {
+		return sv.err
 	}
-	return sc.err
-}
-
-func (r *replay) hole(sc *scanner) error {
-	if sc.offset >= r.synced && !r.lookedAhead {
-		if err := r.lookAhead(sc.offset); err != nil {
-			return err
-		}
+	if r.synced, r.torn = sv.synced, sv.torn; r.torn {
+		r.store.log.Warn("ignoring a write that was cut short", "file", r.pack.path, "offset", sv.offset, "bytes", sv.end-sv.offset)
+		r.pack.size.Store(sv.offset)
 	}
-	if sc.offset < r.synced || sc.size <= headerSize+maxPayload && offByOneBit(sc.peek(sc.offset, sc.size), sc.salt, sc.offset) {
-		r.store.reportDamage(r.pack.path, sc.offset)
-		return nil
-	}
-	if sc.err == nil {
-		r.store.log.Warn("ignoring a write that was cut short", "file", r.pack.path, "offset", sc.offset, "bytes", sc.end-sc.offset)
-		r.torn = true
-		r.pack.size.Store(sc.offset)
-	}
-	return sc.err
-}
-
-// lookAhead learns from the remaining marks how much of the pack was synced.
-func (r *replay) lookAhead(from int64) error {
-	r.lookedAhead = true
-	sc := r.pack.scan(from, r.pack.size.Load())
-	for sc.next() {
-		if sc.rec != nil && sc.kind() == kindSynced {
-			in := wire.NewReader(sc.payload())
-			r.synced = max(r.synced, min(int64(in.Uvarint()), sc.offset))
-		}
-	}
-	return sc.err
+	confirmed, _ := slices.BinarySearch(holes, r.synced)
+	r.holes = len(holes) - confirmed
+	return nil
 }
 
 func (r *replay) record(sc *scanner) error {
@@ -88,8 +54,8 @@ func (r *replay) record(sc *scanner) error {
 	case kindMeta:
 		return r.batch(in.Uvarint(), in.Rest())
 	case kindSynced:
-		r.synced = max(r.synced, min(int64(in.Uvarint()), sc.offset))
-		r.reach(in.Uvarint())
+		_, ordinal := decodeMark(sc.payload())
+		r.reach(ordinal)
 	case kindTouch:
 		var k key
 		in.Fill(k[:])
@@ -130,6 +96,6 @@ func (s *Store) reportDamage(path string, offset int64) {
 
 func (s *Store) reportLoss(path string, n uint64) {
 	s.metaLost.Add(int64(n))
-	s.log.Error("metadata is LOST: both of its copies are damaged, so this peer may have gone back to an older state; "+
+	s.log.Error("metadata is LOST: no copy of it is intact, so this peer may have gone back to an older state; "+
 		"check the disk, and restore the folder from a backup or sync with other peers", "file", path, "records", n)
 }

@@ -1,13 +1,6 @@
 package chunk
 
-import (
-	"cmp"
-	"context"
-	"maps"
-	"slices"
-
-	"tidewater/internal/wire"
-)
+import "context"
 
 // Scrub reads everything in the store. It calls damaged with each chunk that
 // can't be read, and writes metadata again if one of its copies has decayed.
@@ -81,55 +74,36 @@ func (s *Store) salvageHash(r row) (h Hash) {
 	return h
 }
 
-// scrubMeta restates the names in every batch that is down to one copy and,
-// if a batch has none left, all that the index still knows.
+// scrubMeta rewrites every pack in which a batch has lost a copy.
 func (s *Store) scrubMeta(ctx context.Context) error {
-	names := map[string]bool{}
 	for _, p := range s.shelf.all() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		lost, err := s.weakBatches(p, names)
-		if err == nil && lost {
-			s.log.Error("both copies of some metadata are damaged; restoring it from the index", "file", p.path)
-			err = s.addLiveNames(names)
+		weak, err := lacksCopies(p)
+		if err == nil && weak {
+			s.log.Warn("a copy of some metadata is damaged; writing it again", "file", p.path)
+			_, err = s.rewritePack(ctx, p)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	return cmp.Or(s.restate(names, true), s.Sync())
+	return nil
 }
 
-// weakBatches adds the names of p's batches that have one copy, and reports whether any has none.
-func (s *Store) weakBatches(p *pack, names map[string]bool) (lost bool, err error) {
-	single := map[uint64][]byte{}
-	var last uint64
-	sc := p.scan(0, p.size.Load())
-	for sc.next() {
-		if sc.rec == nil {
-			continue
-		}
-		r := wire.NewReader(sc.payload())
-		switch n := r.Uvarint(); {
-		case sc.kind() == kindSynced:
-			lost = lost || r.Uvarint() > last
-		case sc.kind() == kindMeta && n == last:
-			delete(single, n)
-		case sc.kind() == kindMeta:
-			lost = lost || n > last+1
-			single[n], last = slices.Clone(sc.payload()), n
+// lacksCopies reports whether p has fewer than two intact copies of any batch.
+func lacksCopies(p *pack) (bool, error) {
+	var copies uint64
+	sv := p.survey(0)
+	for sv.next() && !sv.torn {
+		if sv.rec != nil && sv.kind() == kindMeta {
+			copies++
+		} else if sv.rec != nil && sv.kind() == kindSynced {
+			if _, batches := decodeMark(sv.payload()); copies < 2*batches {
+				return true, nil
+			}
 		}
 	}
-	for payload := range maps.Values(single) {
-		s.damaged.Add(1)
-		s.log.Warn("one copy of some metadata is damaged; writing it again", "file", p.path)
-		if err := addNames(names, payload); err != nil {
-			return false, err
-		}
-	}
-	return lost, sc.err
+	return false, sv.err
 }

@@ -91,7 +91,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 		o.Log = slog.Default()
 	}
 	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now()}
-	if err := makeDir(s.disk, dir); err != nil {
+	if err := s.disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, writeError(dir, err)
 	}
 	if s.lock, err = lockDir(s.disk, dir); err != nil {

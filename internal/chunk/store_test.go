@@ -76,3 +76,102 @@ func TestSecondOpenIsRefused(t *testing.T) {
 	check(t, err)
 	check(t, s.Close())
 }
+
+func TestRewritesStayOneDeltaFromAWholeChunk(t *testing.T) {
+	r, s := seeded(1), mustOpen(t, vfs.NewMem(), roomy)
+	c, wholes := testLeaf(r, 32), 0
+	check(t, s.Put(c, Chunk{}))
+	for range 200 {
+		like := mustGet(t, s, c)
+		c = edited(r, like)
+		check(t, s.Put(c, like))
+		rows, err := s.chain(nil, keyOf(c.Hash))
+		if check(t, err); len(rows) > 2 {
+			t.Fatalf("a chain of %d frames", len(rows))
+		} else if len(rows) == 1 {
+			wholes++
+		}
+	}
+	if wholes == 0 || wholes > 20 {
+		t.Errorf("%d of 200 rewrites were stored whole", wholes)
+	}
+	f, _, err := s.Frame(c.Hash)
+	check(t, err)
+	_, err = Unpack(f)
+	check(t, err)
+}
+
+func TestShippedDeltas(t *testing.T) {
+	r, s := seeded(1), mustOpen(t, vfs.NewMem(), roomy)
+	base := testLeaf(r, 16)
+	c := edited(r, base)
+	if missing, ok := errors.AsType[*MissingError](s.PutFrame(Pack(c, base))); !ok || missing.Hashes[0] != base.Hash {
+		t.Fatalf("a delta without its base: %v", missing)
+	}
+	check(t, s.Put(c, base)) // whole, as the base is not here
+	for range 2 * maxReadChain {
+		base, c = c, edited(r, c)
+		check(t, s.PutFrame(Pack(c, base)))
+		mustGet(t, s, c)
+	}
+
+	wrong := Pack(edited(r, c), c)
+	wrong.Hash = Hash{1}
+	if s.PutFrame(wrong) == nil {
+		if _, err := GetOne(t.Context(), s, wrong.Hash); err == nil || s.Has(wrong.Hash) {
+			t.Error("a frame with the wrong hash was served")
+		}
+	}
+	mustGet(t, s, c)
+}
+
+func TestDeltasNeverFormALoop(t *testing.T) {
+	r, disk := seeded(1), vfs.NewMem()
+	s, a := mustOpen(t, disk, roomy), testLeaf(r, 16)
+	b := edited(r, a)
+	check(t, errors.Join(s.Put(a, Chunk{}), s.Put(b, a), s.Sync()))
+	like := mustGet(t, s, b)
+	alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[100] ^= 1 })
+	if _, err := GetOne(t.Context(), s, a.Hash); err == nil || s.Has(b.Hash) {
+		t.Fatal("the damage went unnoticed")
+	}
+	if err := s.PutFrame(Pack(a, b)); !errors.As(err, new(*MissingError)) {
+		t.Fatalf("a base sent as a delta of its own delta: %v", err)
+	}
+	check(t, s.Put(a, like))
+	mustGet(t, s, b)
+}
+
+func TestScanMeta(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem(), tiny)
+	for _, name := range []string{"b/3", "a", "b/1", "c", "b", "b/\xff", "b/2", "b0"} {
+		check(t, setMeta(s, name, ""))
+	}
+	var got []string
+	check(t, s.ScanMeta("b/", func(name string, _ []byte) error {
+		var b Batch
+		b.Delete(name)
+		got = append(got, name)
+		return s.Apply(&b)
+	}))
+	if want := []string{"b/1", "b/2", "b/3", "b/\xff"}; !slices.Equal(got, want) {
+		t.Errorf("scanned %q, want %q", got, want)
+	}
+	for name, want := range map[string]bool{"a": true, "b0": true, "b/1": false, "never": false} {
+		if _, ok, err := s.Meta(name); ok != want || err != nil {
+			t.Errorf("Meta(%q) = %v, %v", name, ok, err)
+		}
+	}
+}
+
+func TestShortCommandsLeaveFewFiles(t *testing.T) {
+	r, disk := seeded(1), vfs.NewMem()
+	for i := range 150 {
+		s, err := tryOpen(disk, limits{packSize: 1 << 20, backlog: 1000, replay: 500, cacheSize: 1 << 20})
+		check(t, err)
+		check(t, errors.Join(s.Put(New(noise(r, 100)), Chunk{}), setMeta(s, "head", fmt.Sprint(i)), s.Close()))
+	}
+	if files := append(filesIn(t, disk, testDir, ""), filesIn(t, disk, testDir+"/index", "")...); len(files) > 20 {
+		t.Errorf("the folder has %q", files)
+	}
+}

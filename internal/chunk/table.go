@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,13 +178,15 @@ func (t *table) ingest(fill func(put func(k, value []byte))) error {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if t.guard == g {
-		path := t.disk.PathJoin(t.dir, "incoming.tmp")
+		path := t.disk.PathJoin(t.dir, "incoming.sst")
 		if err = t.writeFile(path, fill); err == nil {
 			err = t.db.Ingest(context.Background(), []string{path})
 		}
 		if err != nil {
-			_ = t.disk.Remove(path) // to give its space back; the next try replaces it anyway
 			g.fail(err)
+		}
+		if g.failure() != nil {
+			_ = t.disk.Remove(path) // to give its space back; the next try replaces it anyway
 		}
 	}
 	if err := g.corruption(); err != nil {
@@ -199,14 +202,16 @@ func (t *table) makeWritable() (*guard, error) {
 		return nil, fmt.Errorf("%w: %w", errIndex, t.lost)
 	}
 	existed := t.db != nil
-	if existed && !t.options.ReadOnly {
+	if existed && !t.options.ReadOnly && t.guard.corruption() != nil {
+		return nil, fmt.Errorf("%w: %w", errIndex, t.guard.corruption())
+	} else if existed && !t.options.ReadOnly && t.guard.failure() == nil {
 		return t.guard, nil
 	}
 	err := t.reopen(false)
-	if err == nil {
+	if err = cmp.Or(t.guard.failure(), err); err == nil {
 		return t.guard, nil
 	}
-	if t.guard = nil; existed {
+	if t.closeDB(); existed {
 		t.lost = t.reopen(true)
 	} else {
 		_ = t.disk.RemoveAll(t.dir) // if this fails too, Open finds it damaged

@@ -1,0 +1,144 @@
+package chunk
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestCollectKeepsWhatItMust(t *testing.T) {
+	r, s := seeded(1), mustOpen(t, vfs.NewMem(), tiny)
+	put := func(like Chunk) Chunk {
+		c := New(noise(r, 1000))
+		if like.Data != nil {
+			c = edited(r, like)
+		}
+		check(t, s.Put(c, like))
+		return c
+	}
+	base := put(Chunk{})
+	kept := put(put(base)) // a chain of three, as like did not come from the store
+	garbage, putAgain, lateBase := put(put(Chunk{})), put(put(Chunk{})), put(Chunk{})
+	for range 20 {
+		put(Chunk{})
+	}
+	packBytes := func() (n int) {
+		for _, path := range filesIn(t, s.disk, testDir, ".pack") {
+			n += len(readAll(t, s.disk, path))
+		}
+		return n
+	}
+	check(t, s.Sync())
+	before := packBytes()
+
+	if st, err := s.Collect(t.Context(), time.Hour, keepOnly()); err != nil || st.Dropped > 0 {
+		t.Fatalf("within the grace: %+v, %v", st, err)
+	}
+	failed := errors.New("the tree could not be walked")
+	if st, err := s.Collect(t.Context(), 0, func(func(Hash) bool) error { return failed }); err != failed || st.Dropped > 0 {
+		t.Fatalf("after a failed mark: %+v, %v", st, err)
+	}
+	var late Chunk
+	st, err := s.Collect(t.Context(), 0, func(keep func(Hash) bool) error {
+		for _, h := range []Hash{kept.Hash, {1}} {
+			if keep(h) || !keep(h) {
+				t.Errorf("keep is wrong about having had %s", h.Short())
+			}
+		}
+		late = put(lateBase)
+		return s.Put(putAgain, Chunk{})
+	})
+	check(t, err)
+	for _, c := range []Chunk{kept, putAgain, late} {
+		mustGet(t, s, c)
+	}
+	if st.Dropped != 22 || s.Has(garbage.Hash) || packBytes() > before/3 {
+		t.Errorf("%+v, and %d of %d bytes are left", st, packBytes(), before)
+	}
+}
+
+func TestRenewedGraceSurvivesACrash(t *testing.T) {
+	disk, renewed, stale := newFaultFS(func(_, _ string) error { return nil }), New([]byte("renewed")), New([]byte("stale"))
+	s := mustOpen(t, disk, roomy)
+	check(t, errors.Join(s.Put(renewed, Chunk{}), s.Put(stale, Chunk{})))
+	for _, c := range []Chunk{renewed, stale} {
+		e, _ := s.index.get(keyOf(c.Hash))
+		e.putAt -= 2 * time.Hour.Microseconds()
+		s.index.set(keyOf(c.Hash), e)
+	}
+	check(t, s.Close())
+	s = mustOpen(t, disk, roomy)
+	check(t, errors.Join(s.Put(renewed, Chunk{}), s.Sync()))
+	s = mustOpen(t, disk.crash(0, 0), roomy)
+	_, err := s.Collect(t.Context(), time.Hour, keepOnly())
+	if err != nil || !s.Has(renewed.Hash) || s.Has(stale.Hash) {
+		t.Errorf("renewed is held: %v; stale is held: %v; %v", s.Has(renewed.Hash), s.Has(stale.Hash), err)
+	}
+}
+
+func TestMarksTellSharedPrefixesApart(t *testing.T) {
+	a, b := Hash{1, 10: 1}, Hash{1, 10: 2}
+	m := marks{exact: map[Hash]bool{}}
+	m.add(keyOf(a), false)
+	m.add(keyOf(b), false)
+	if m.keep(a) || m.keep(b) || !m.keep(b) || !m.needs(keyOf(a)) {
+		t.Error("two chunks with one prefix were confused")
+	}
+}
+
+// Writers rewrite their own chunk, often back to an earlier one, while Collect keeps only the latest.
+func TestCollectBesideReadsAndWrites(t *testing.T) {
+	disk := vfs.NewMem()
+	s := mustOpen(t, disk, limits{packSize: 16 << 10, backlog: 400, cacheSize: 1 << 20})
+	var publishing sync.RWMutex // makes a Put and its head one step, as a grace would
+	var heads [4]Chunk
+	var collections atomic.Int64
+	var writers sync.WaitGroup
+	for w := range heads {
+		r := seeded(uint64(w))
+		heads[w] = New(noise(r, 600))
+		check(t, s.Put(heads[w], Chunk{}))
+		writers.Go(func() {
+			past := []Chunk{heads[w]}
+			for !t.Failed() && (len(past) < 150 || collections.Load() < 5) {
+				publishing.RLock()
+				old, err := GetOne(t.Context(), s, heads[w].Hash)
+				next := past[r.IntN(len(past))]
+				if err == nil && r.IntN(3) > 0 {
+					next = edited(r, old)
+				}
+				err = errors.Join(err, s.Put(next, old), setMeta(s, fmt.Sprint(w), next.Hash.String()))
+				heads[w], past = next, append(past, next)
+				publishing.RUnlock()
+				if err = errors.Join(err, s.Sync()); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	var done atomic.Bool
+	go func() { writers.Wait(); done.Store(true) }()
+	for !done.Load() {
+		if _, err := s.Collect(t.Context(), 0, func(keep func(Hash) bool) error {
+			publishing.Lock()
+			defer publishing.Unlock()
+			return keepOnly(heads[:]...)(keep)
+		}); err != nil {
+			t.Error(err)
+		}
+		collections.Add(1)
+	}
+	check(t, s.Close())
+	dropIndex(t, disk)
+	s = mustOpen(t, disk, roomy)
+	for w, c := range heads {
+		if mustGet(t, s, c); allMeta(t, s)[fmt.Sprint(w)] != c.Hash.String() {
+			t.Errorf("writer %d's head was lost", w)
+		}
+	}
+}

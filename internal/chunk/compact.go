@@ -1,0 +1,101 @@
+package chunk
+
+import (
+	"cmp"
+	"context"
+)
+
+// rewritePack moves what is current in p to the newest pack, removes p, and
+// returns the bytes of chunks moved. The caller holds maintenance.
+func (s *Store) rewritePack(ctx context.Context, p *pack) (moved int64, err error) {
+	// Neither the appender nor the checkpoint may be left in a pack that is removed.
+	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
+		return 0, err
+	}
+	if s.savedIn.Load() <= p.id {
+		if _, err := s.saveIndex(); err != nil {
+			return 0, err
+		}
+	}
+	if moved, err = s.evacuate(ctx, p); err != nil {
+		return 0, err
+	}
+	return moved, s.removePack(p)
+}
+
+// evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
+func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) {
+	names, holes := map[string]bool{}, false
+	sc := p.survey(0) // and on past a torn write, in case the index knows better
+	for err == nil && sc.next() {
+		switch {
+		case ctx.Err() != nil:
+			err = context.Cause(ctx)
+		case sc.rec == nil:
+			holes = true
+			if !sc.torn {
+				s.reportDamage(p.path, sc.offset)
+			}
+		case sc.kind() == kindMeta:
+			err = addNames(names, sc.payload())
+		default:
+			var n int64
+			n, err = s.move(p, sc.scanner)
+			moved += n
+		}
+	}
+	if err = cmp.Or(err, sc.err); err == nil && holes {
+		err = s.addLiveNames(names) // the index may have the last copy of what a hole held
+	}
+	if err != nil {
+		return 0, err
+	}
+	return moved, s.restate(names, p != s.shelf.all()[0])
+}
+
+// move appends the scanner's record again, if it is a frame that the index refers to.
+func (s *Store) move(p *pack, sc *scanner) (moved int64, err error) {
+	f, ok := frameOf(sc.rec)
+	if !ok {
+		return 0, nil
+	}
+	k, here := keyOf(f.Hash), location{p.id, uint32(sc.offset), uint32(sc.size)}
+	err = s.shared(func() error {
+		if e, err := s.index.get(k); err != nil || e.location != here {
+			return err
+		}
+		if err := s.checkpointIfDue(); err != nil {
+			return err
+		}
+		if err := s.out.lockFor(len(sc.rec), true); err != nil {
+			return err
+		}
+		defer s.out.mu.Unlock()
+		e, err := s.index.get(k) // it may have been renewed or mended meanwhile
+		if err == nil && e.location == here && !e.damaged {
+			e.location, moved = s.out.add(sc.rec), sc.size
+			s.index.set(k, e)
+		}
+		return err
+	})
+	return moved, err
+}
+
+// removePack deletes a pack once all that was moved out of it is durable.
+func (s *Store) removePack(p *pack) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	err := s.exclusive(func() error {
+		p.close()
+		if err := s.disk.Remove(p.path); err != nil {
+			return err
+		}
+		s.shelf.set(p.id, nil)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return writeError(s.dir, syncDir(s.disk, s.dir))
+}

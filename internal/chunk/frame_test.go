@@ -1,0 +1,140 @@
+package chunk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestPackChoosesTheCodec(t *testing.T) {
+	r := seeded(1)
+	leaf := testLeaf(r, 32)
+	for name, c := range map[string]struct {
+		chunk, like Chunk
+		codec       byte
+	}{
+		"empty":             {New(nil), leaf, codecRaw},
+		"noise":             {New(noise(r, 500)), Chunk{}, codecRaw},
+		"rows":              {leaf, Chunk{}, codecZstd},
+		"like itself":       {leaf, leaf, codecZstd},
+		"like another leaf": {testLeaf(r, 32), leaf, codecZstd},
+		"edited":            {edited(r, leaf), leaf, codecDelta},
+	} {
+		f := Pack(c.chunk, c.like)
+		got, err := Unpack(f)
+		if f.Body[0] != c.codec || (err == nil) == (c.codec == codecDelta) || err == nil && !bytes.Equal(got.Data, c.chunk.Data) {
+			t.Errorf("%s: codec %d, want %d; Unpack: %v", name, f.Body[0], c.codec, err)
+		}
+	}
+}
+
+func TestDeltaCostsLittleMoreThanItsEdits(t *testing.T) {
+	r := seeded(1)
+	for range 200 {
+		base := testLeaf(r, 64).Data
+		rows, limit := bytes.SplitAfter(base, []byte("\n")), 16
+		for range 1 + r.IntN(6) {
+			switch i, row := r.IntN(len(rows)-1), testRow(r); r.IntN(3) {
+			case 0:
+				rows, limit = slices.Insert(rows, i, row), limit+len(row)
+			case 1:
+				rows, limit = slices.Delete(rows, i, i+1), limit+24
+			default:
+				rows[i], limit = edited(r, Chunk{Data: rows[i]}).Data, limit+32
+			}
+		}
+		target := bytes.Join(rows, nil)
+		delta, ok := appendDelta(nil, base, target, limit)
+		if got, err := applyDelta(base, delta); !ok || err != nil || !bytes.Equal(got, target) {
+			t.Fatalf("a delta of %d bytes, with a limit of %d: %v", len(delta), limit, err)
+		}
+	}
+}
+
+func TestUnpackRefuses(t *testing.T) {
+	leaf := testLeaf(seeded(1), 8)
+	body := Pack(leaf, Chunk{}).Body
+	_, n := binary.Uvarint(body[1:])
+	claim := func(size uint64) []byte { return append(binary.AppendUvarint([]byte{codecZstd}, size), body[1+n:]...) }
+	for name, body := range map[string][]byte{
+		"nothing": nil, "other data": Raw(New([]byte("other"))).Body, "half": body[:len(body)/2],
+		"more than it claims": claim(10), "a huge claim": claim(MaxSize + 1),
+	} {
+		if _, err := Unpack(Frame{Hash: leaf.Hash, Body: body}); err == nil {
+			t.Errorf("Unpack accepted %s", name)
+		}
+	}
+}
+
+func FuzzDelta(f *testing.F) {
+	r := seeded(1)
+	leaf := testLeaf(r, 4)
+	next := edited(r, leaf)
+	f.Add(leaf.Data, next.Data)
+	f.Add(leaf.Data, Pack(next, leaf).Body)
+	f.Add(make([]byte, 40), make([]byte, 200))
+	f.Add([]byte{}, []byte{})
+	f.Fuzz(func(t *testing.T, base, target []byte) {
+		applyDelta(base, target)
+		delta, _ := appendDelta(nil, base, target, math.MaxInt32/2)
+		if got, err := applyDelta(base, delta); err != nil || !bytes.Equal(got, target) {
+			t.Fatalf("the delta gives %q, %v", got, err)
+		}
+	})
+}
+
+func FuzzUnpack(f *testing.F) {
+	f.Add(Pack(testLeaf(seeded(1), 4), Chunk{}).Body)
+	f.Add([]byte{codecRaw, 1})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		data, err := decodeWhole(body)
+		if _, unpackErr := Unpack(Frame{Hash: Sum(data), Body: body}); (err == nil) != (unpackErr == nil) {
+			t.Fatalf("decoding gives %v, but Unpack %v", err, unpackErr)
+		}
+		if c, err := Unpack(Pack(New(body), Chunk{})); err != nil || !bytes.Equal(c.Data, body) {
+			t.Fatalf("a round trip gives %q, %v", c.Data, err)
+		}
+	})
+}
+
+func FuzzEntry(f *testing.F) {
+	f.Add(entry{location{1, 2, 3}, true, 4, key{5}}.append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if e, err := decodeEntry(b); err == nil {
+			if again, err := decodeEntry(e.append(nil)); err != nil || again != e {
+				t.Fatalf("%+v became %+v, %v", e, again, err)
+			}
+		}
+	})
+}
+
+// Whatever a pack holds, under good checksums or bad, the store reads it without panic, and serves nothing wrong.
+func FuzzPack(f *testing.F) {
+	var b Batch
+	b.Set("name", []byte("value"))
+	c := New([]byte("data"))
+	f.Add(byte(kindWhole), slices.Concat(c.Hash[:], Raw(c).Body), []byte("junk"))
+	f.Add(byte(kindDelta), slices.Concat(c.Hash[:], c.Hash[:], []byte{codecDelta, 0}), []byte{})
+	f.Add(byte(kindMeta), append([]byte{1}, b.body...), make([]byte, 30))
+	f.Add(byte(kindSynced), []byte{100, 3}, []byte{})
+	f.Fuzz(func(t *testing.T, k byte, payload, junk []byte) {
+		disk, rec := vfs.NewMem(), appendRecord(nil, kind(k), payload)
+		seal(rec, 0, 0)
+		check(t, disk.MkdirAll(testDir, 0o700))
+		check(t, writeSynced(disk, testDir+"/00000001-00000000.pack", append(rec, junk...)))
+		s, err := tryOpen(disk, crashLimits)
+		if err != nil {
+			return
+		}
+		defer s.Close()
+		var h Hash
+		copy(h[:], payload)
+		if got, err := GetOne(t.Context(), s, h); err == nil && Sum(got.Data) != h {
+			t.Fatal("a wrong chunk was served")
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package chunk
+
+import "tidewater/internal/wire"
+
+// A survey scans a pack and tells its holes apart: each is damage, or a torn write.
+//
+// Damage costs only its own record. A torn write ends the pack: what follows
+// was never confirmed, and metadata there might name chunks that are gone.
+// A hole is damage if a later mark says that an fsync had covered it, or if it
+// is one bit away from being a record.
+type survey struct {
+	*scanner
+	synced      int64 // the most that any mark has claimed
+	torn        bool  // the current record or hole is at or after a torn write
+	lookedAhead bool
+}
+
+// survey starts at an offset that is known to be durable.
+func (p *pack) survey(from int64) *survey {
+	return &survey{scanner: p.scan(from, p.size.Load()), synced: from}
+}
+
+func (sv *survey) next() bool {
+	if !sv.scanner.next() {
+		return false
+	}
+	if sv.rec != nil {
+		sv.noteMark(sv.scanner)
+	} else if !sv.torn && !sv.confirmed() {
+		sv.torn = !sv.decayed()
+	}
+	return sv.err == nil
+}
+
+// confirmed reports whether an fsync had covered the current hole.
+func (sv *survey) confirmed() bool {
+	if sv.offset >= sv.synced && !sv.lookedAhead {
+		sv.lookedAhead = true
+		ahead := newScanner(sv.file, sv.salt, sv.offset, sv.end)
+		for ahead.next() {
+			sv.noteMark(ahead)
+		}
+		sv.err = ahead.err
+	}
+	return sv.offset < sv.synced
+}
+
+func (sv *survey) noteMark(sc *scanner) {
+	if sc.rec != nil && sc.kind() == kindSynced {
+		offset, _ := decodeMark(sc.payload())
+		sv.synced = max(sv.synced, min(offset, sc.offset))
+	}
+}
+
+// decodeMark returns the offset that was synced, and the ordinal of the last batch before the mark.
+func decodeMark(payload []byte) (offset int64, ordinal uint64) {
+	r := wire.NewReader(payload)
+	return int64(r.Uvarint()), r.Uvarint()
+}
