@@ -98,3 +98,32 @@ func (l *line) pace(sent int64) {
 		setUnsentLimit(l.tcp, limit)
 	}
 }
+
+// A startupCheck gives BBR a second opinion on a boat's link.
+//
+// BBR doubles its rate until three round trips bring no gain, and from then on
+// adds a quarter every eight. A few unlucky losses look like no gain, and leave
+// a download at a tenth of the link's rate for ten seconds. So a start-up is
+// believed only if it overflowed a queue, or if another one finds no more.
+type startupCheck struct{ last cruise }
+
+type cruise struct {
+	rate         uint64 // BBR's estimate, in bytes a second
+	sent, resent uint64 // bytes so far
+}
+
+func (s *startupCheck) review(c *net.TCPConn) {
+	if now, ok := cruising(c); ok && s.doubts(now) {
+		restartBBR(c)
+	}
+}
+
+func (s *startupCheck) doubts(now cruise) bool {
+	last := s.last
+	if now.rate <= last.rate+last.rate/5 {
+		return false
+	}
+	s.last = now
+	overflowed := now.resent-last.resent > (now.sent-last.sent)/25
+	return !overflowed
+}

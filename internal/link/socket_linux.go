@@ -60,3 +60,27 @@ func betterSendBuffer() int {
 	}
 	return 0
 }
+
+// cruising describes a socket that has data waiting and whose BBR has ended its
+// start-up. For any other, ok is false.
+func cruising(c *net.TCPConn) (now cruise, ok bool) {
+	const cruisingGain = 2 << 8 // BBR's window gain in PROBE_BW, in its fixed point
+	withFD(c, func(fd int) error {
+		bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		if err != nil || bbr.Cwnd_gain != cruisingGain {
+			return err
+		}
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if ok = err == nil && info.Notsent_bytes > 0; ok {
+			now = cruise{uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo), info.Bytes_sent, info.Bytes_retrans}
+		}
+		return err
+	})
+	return now, ok
+}
+
+// restartBBR begins a new start-up from the present window, by leaving BBR for an instant.
+func restartBBR(c *net.TCPConn) {
+	withFD(c, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
+	useBBR(c)
+}

@@ -16,3 +16,7 @@ func setUnsentLimit(*net.TCPConn, int) {}
 func bytesArrived(*net.TCPConn) uint64 { return 0 }
 
 func betterSendBuffer() int { return 0 }
+
+func cruising(*net.TCPConn) (now cruise, ok bool) { return cruise{}, false }
+
+func restartBBR(*net.TCPConn) {}

@@ -37,7 +37,8 @@ type watch struct {
 
 	received, sent int64  // as of the last tick
 	arrived        uint64 // by the kernel's count, as of the last silent tick
-	silent, mute   int    // ticks with nothing received, and with nothing sent
+	startup        startupCheck
+	silent, mute   int // ticks with nothing received, and with nothing sent
 }
 
 // begin notes a new stream, and returns the function that notes its end.
@@ -163,6 +164,9 @@ func (w *watch) count() {
 	}
 	if l.tcp != nil {
 		l.pace(sent - w.sent)
+		if w.patience == seaPatience && sent != w.sent {
+			w.startup.review(l.tcp)
+		}
 	}
 	w.received, w.sent = received, sent
 }
