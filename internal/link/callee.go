@@ -69,6 +69,10 @@ func (n *Node) runHandler(c *conn, h *handler, w http.ResponseWriter, r *http.Re
 	return h.run(ctx, s)
 }
 
+// Idleness is counted in checks and not by the clock, so that a stall of this
+// process is not blamed on the caller.
+const idleChecks = 32
+
 // callee is a handler's end of a stream.
 type callee struct {
 	method  Method
@@ -83,8 +87,8 @@ type callee struct {
 	returned bool // the handler has
 	finished bool // and net/http must no longer be touched
 	aborted  error
-	waiting  int       // reads and writes under way
-	moved    time.Time // when one last began or ended
+	waiting  int // reads and writes under way
+	stalled  int // idle checks since one last began or ended
 	idle     *time.Timer
 }
 
@@ -129,9 +133,9 @@ func (e *callee) send(p []byte, _ bool) (err error) {
 func (e *callee) wait(change int) (returned bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.waiting, e.moved = e.waiting+change, time.Now()
+	e.waiting, e.stalled = e.waiting+change, 0
 	if e.idle == nil && !e.finished && e.method.Idle != Forever {
-		e.idle = time.AfterFunc(e.method.Idle, e.checkIdle)
+		e.idle = time.AfterFunc(e.method.Idle/idleChecks, e.checkIdle)
 	}
 	return e.returned
 }
@@ -139,10 +143,10 @@ func (e *callee) wait(change int) (returned bool) {
 func (e *callee) checkIdle() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if left := e.method.Idle - time.Since(e.moved); e.waiting == 0 || e.finished {
+	if e.stalled++; e.waiting == 0 || e.finished {
 		e.idle = nil
-	} else if left > 0 {
-		e.idle.Reset(left)
+	} else if e.stalled <= idleChecks {
+		e.idle.Reset(e.method.Idle / idleChecks)
 	} else {
 		e.reset(errors.New("the caller was idle for too long"))
 	}
