@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/wire"
 )
@@ -65,6 +66,8 @@ const (
 	checkpointKey = 'z'
 )
 
+func isChunkKey(k []byte) bool { return len(k) == 1+len(key{}) && k[0] == chunkPrefix }
+
 // A layer holds changes that the table does not have yet.
 type layer struct {
 	chunks    map[key]entry
@@ -77,7 +80,8 @@ func newLayer() layer { return layer{chunks: map[key]entry{}, meta: map[string][
 // The index finds chunks and holds the current metadata. Changes gather in
 // memory, and reach the table only once the records behind them are durable.
 type index struct {
-	table *table
+	table  *table
+	filter atomic.Pointer[filter] // nil, or has every key in the table
 
 	mu     sync.RWMutex
 	recent layer
@@ -106,6 +110,9 @@ func (x *index) isRecent(k key) bool {
 func (x *index) get(k key) (e entry, err error) {
 	if e, ok := x.unsaved(k); ok {
 		return e, nil
+	}
+	if f := x.filter.Load(); f != nil && !f.mayHave(k) {
+		return entry{}, nil
 	}
 	err = x.table.get(append([]byte{chunkPrefix}, k[:]...), func(value []byte) (err error) {
 		e, err = decodeEntry(value)
@@ -136,7 +143,7 @@ func (x *index) page(last []row) ([]row, error) {
 	}
 	rows := make([]row, 0, pageRows)
 	err := x.table.scan(from, func(k, value []byte) (bool, error) {
-		if k[0] != chunkPrefix || len(k) != 1+len(key{}) {
+		if !isChunkKey(k) {
 			return false, nil
 		}
 		e, err := decodeEntry(value)
@@ -228,7 +235,11 @@ func (x *index) freeze() {
 // save moves the frozen changes to the table, in one step with the checkpoint that they reach.
 func (x *index) save(checkpoint []byte) error {
 	rows := make([]row, 0, len(x.frozen.chunks))
+	f := x.filter.Load()
 	for k, e := range x.frozen.chunks {
+		if f != nil && !f.mayHave(k) {
+			f.add(k)
+		}
 		rows = append(rows, row{k, e})
 	}
 	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(a.key[:], b.key[:]) })
@@ -259,6 +270,7 @@ func (x *index) save(checkpoint []byte) error {
 // discard empties the index. Nothing else may be using it.
 func (x *index) discard() error {
 	x.recent, x.frozen = newLayer(), layer{}
+	x.filter.Store(nil)
 	if err := x.table.destroy(); err != nil {
 		return errors.Join(errIndex, err)
 	}

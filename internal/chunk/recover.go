@@ -99,7 +99,10 @@ func (s *Store) checkpointIfDue() error {
 	if !due() {
 		return nil
 	}
-	return s.checkpoint()
+	if err := s.checkpoint(); err != nil {
+		return err
+	}
+	return s.index.refilter()
 }
 
 // recover brings the index up to date with the packs, and finds where to append.

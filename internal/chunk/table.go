@@ -81,6 +81,7 @@ func (t *table) pebbleOptions(g *guard, readOnly bool) *pebble.Options {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
+	o.Experimental.FileCacheShards = 4 // each is a goroutine
 	o.EnsureDefaults()
 	return o
 }
