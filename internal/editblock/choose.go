@@ -1,6 +1,10 @@
 package editblock
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"tidewater/internal/coding"
+)
 
 // lanes keep apart what is recent among puts and among other edits: a file may
 // interleave a day's new records with corrections from anywhere.
@@ -39,7 +43,7 @@ type chooser struct {
 type chooserLane struct {
 	last, lastButOne, key entry
 	way                   uint8
-	odds                  [keyStates][ways][byCount]odds
+	odds                  [keyStates][ways][byCount]coding.Odds
 }
 
 // code codes want, which is an earlier entry, or anything else for a new value.
@@ -53,13 +57,13 @@ func (m *chooser) code(c *coder, lane uint8, key, want entry) (e entry, isNew bo
 	guess := m.guesses[key]
 	o := &l.odds[keyState(key, l.key, guess)][l.way]
 	switch {
-	case guess != none && c.flag(&o[byGuess], want == guess):
+	case guess != none && c.Flag(&o[byGuess], want == guess):
 		e, l.way = guess, byGuess
-	case m.runs && l.last != none && l.last != guess && c.flag(&o[byLast], want == l.last):
+	case m.runs && l.last != none && l.last != guess && c.Flag(&o[byLast], want == l.last):
 		e, l.way = l.last, byLast
-	case m.runs && l.lastButOne != none && l.lastButOne != guess && c.flag(&o[byLastButOne], want == l.lastButOne):
+	case m.runs && l.lastButOne != none && l.lastButOne != guess && c.Flag(&o[byLastButOne], want == l.lastButOne):
 		e, l.way = l.lastButOne, byLastButOne
-	case !m.counted || m.size == 0 || c.flag(&o[byNothing], want == none || want > m.size):
+	case !m.counted || m.size == 0 || c.Flag(&o[byNothing], want == none || want > m.size):
 		m.size++
 		if e, l.way = m.size, byNothing; m.counted {
 			m.counts.grow()
@@ -108,16 +112,16 @@ func (t *counts) grow() {
 }
 
 func (t *counts) code(c *coder, e entry) entry {
-	unit := c.width / uint64(t.total)
+	unit := c.Unit(uint64(t.total))
 	var below uint32
-	if c.decoding {
-		e, below = t.find(uint32(min(c.low/unit, uint64(t.total-1))))
+	if c.Decoding {
+		e, below = t.find(uint32(c.Target(unit, uint64(t.total))))
 	} else {
 		for i := e - 1; i > 0; i &= i - 1 {
 			below += t.sums[i-1]
 		}
 	}
-	c.narrow(unit*uint64(below), unit*uint64(t.weights[e-1]))
+	c.Narrow(unit*uint64(below), unit*uint64(t.weights[e-1]))
 	t.weights[e-1] += pickWeight
 	t.total += pickWeight
 	for i := int(e); i <= len(t.sums); i += i & -i {

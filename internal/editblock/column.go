@@ -3,8 +3,14 @@ package editblock
 import (
 	"slices"
 
+	"tidewater/internal/coding"
 	"tidewater/internal/record"
 )
+
+// An entry numbers one of a column's distinct values.
+type entry = coding.Entry
+
+const none = coding.None
 
 // A column is one field's values, in the rows that have it. A field that is
 // sometimes a string and sometimes not is two columns.
@@ -13,7 +19,7 @@ type column struct {
 	quoted bool
 	rows   []int32 // ascending
 	cells  []entry // for each of rows
-	values dictionary
+	values coding.Dictionary
 	plan
 }
 
@@ -67,7 +73,7 @@ func (k *cursor) source(row int32) []byte {
 	if e == none {
 		return nil
 	}
-	value := k.values.value(e)
+	value := k.values.Value(e)
 	return value[:min(len(value), maxSource)]
 }
 
@@ -103,13 +109,13 @@ func (m *columnCoder) choose(c *coder, row int32, lane uint8, want entry) (e ent
 // encode writes the column's first n cells by plan p.
 func (col *column) encode(c *coder, p plan, laneOf []uint8, n int) {
 	m, t := newColumnCoder(p), tokenizer{style: p.style}
-	coded := make([]entry, 1+min(n, col.values.len())) // the decoder's latest entry for each of ours
+	coded := make([]entry, 1+min(n, col.values.Len())) // the decoder's latest entry for each of ours
 	for i, row := range col.rows[:n] {
 		cell := col.cells[i]
 		e, isNew := m.choose(c, row, laneOf[row], coded[cell])
 		if coded[cell] = e; isNew {
 			source := m.sources.source(row)
-			m.speller.code(c, nil, laneOf[row], source, t.spell(col.values.value(cell), source))
+			m.speller.code(c, nil, laneOf[row], source, t.spell(col.values.Value(cell), source))
 		}
 	}
 }
@@ -124,11 +130,11 @@ func (col *column) decode(c *coder, laneOf []uint8) {
 	for i, row := range col.rows {
 		e, isNew := m.choose(c, row, laneOf[row], none)
 		if isNew {
-			values.reserve()
-			values.data = m.speller.code(c, values.data, laneOf[row], m.sources.source(row), spelling{})
-			values.seal()
+			values.Reserve()
+			values.Data = m.speller.code(c, values.Data, laneOf[row], m.sources.source(row), spelling{})
+			values.Seal()
 		}
-		if col.cells[i] = e; !c.spend(len(values.value(e))) {
+		if col.cells[i] = e; !c.spend(len(values.Value(e))) {
 			return
 		}
 	}
@@ -137,32 +143,32 @@ func (col *column) decode(c *coder, laneOf []uint8) {
 // dropDuplicates gives a decoded column one entry for each value, as the
 // encoder's has and a counted one has anyway. A parent needs that.
 func (col *column) dropDuplicates() {
-	var distinct dictionary
+	var distinct coding.Dictionary
 	for i, e := range col.cells {
-		col.cells[i] = distinct.intern(col.values.value(e), lastOf(col.cells[:i]))
+		col.cells[i] = distinct.Intern(col.values.Value(e), lastOf(col.cells[:i]))
 	}
 	col.values, col.counted = distinct, true
 }
 
 // code codes what the decoder must know of a plan.
 func (p *plan) code(c *coder, o *planOdds, earlier []*column) {
-	if p.constant = c.flag(&o.constant, p.constant); p.constant {
+	if p.constant = c.Flag(&o.constant, p.constant); p.constant {
 		return
 	}
 	p.parent = codeColumn(c, &o.parent, p.parent, earlier)
 	p.source = codeColumn(c, &o.source, p.source, earlier)
-	p.cyclic = c.flag(&o.cyclic, p.cyclic)
-	p.runs = c.flag(&o.runs, p.runs)
-	p.counted = c.flag(&o.counted, p.counted)
-	p.byWord = c.flag(&o.byWord, p.byWord)
+	p.cyclic = c.Flag(&o.cyclic, p.cyclic)
+	p.runs = c.Flag(&o.runs, p.runs)
+	p.counted = c.Flag(&o.counted, p.counted)
+	p.byWord = c.Flag(&o.byWord, p.byWord)
 }
 
-type planOdds struct{ constant, parent, source, cyclic, runs, counted, byWord odds }
+type planOdds struct{ constant, parent, source, cyclic, runs, counted, byWord coding.Odds }
 
 // codeColumn codes nil, or one of some columns.
-func codeColumn(c *coder, some *odds, col *column, among []*column) *column {
-	if len(among) == 0 || !c.flag(some, col != nil) {
+func codeColumn(c *coder, some *coding.Odds, col *column, among []*column) *column {
+	if len(among) == 0 || !c.Flag(some, col != nil) {
 		return nil
 	}
-	return among[c.uniform(uint64(len(among)), uint64(slices.Index(among, col)))]
+	return among[c.Uniform(uint64(len(among)), uint64(slices.Index(among, col)))]
 }

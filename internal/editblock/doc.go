@@ -10,7 +10,7 @@
 //	spell.go    a new value: a template, and the numbers and random digits that fill it
 //	number.go   a number, as its distance from the best of a few predictions
 //	text.go     a new template: word by word, or left to zstd
-//	coder.go    the arithmetic coder that all of these write to
+//	coder.go    what all of these write to: the coder of package coding, and a heap of text
 //
 // A layer has one method for both directions wherever it can. It takes the
 // value to write, which decoding ignores, and returns the value written or

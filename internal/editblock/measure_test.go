@@ -126,12 +126,12 @@ func printColumns(edits []record.Edit) {
 	perEdit := func(b []byte) float64 { return float64(len(b)) / float64(len(edits)) }
 	c := newEncoder()
 	t.codeShapes(c)
-	fmt.Printf("%d edits, %d shapes at %.2f B/edit\n", len(edits), len(t.shapes), perEdit(c.stream))
+	fmt.Printf("%d edits, %d shapes at %.2f B/edit\n", len(edits), len(t.shapes), perEdit(c.Finish()))
 	for _, col := range t.choosePlans() {
 		c := newEncoder()
 		if col.encode(c, col.plan, t.laneOf, len(col.rows)); !col.constant {
 			fmt.Printf("%-26.26s %6.2f + text %5.2f B/edit %6d values of %6d parent=%s source=%s cyclic=%t runs=%t counted=%t words=%t %v\n",
-				name(col), perEdit(c.stream), perEdit(squeeze(c.heap)), col.values.len(), len(col.cells),
+				name(col), perEdit(c.Finish()), perEdit(squeeze(c.heap)), col.values.Len(), len(col.cells),
 				name(col.parent), name(col.source), col.cyclic, col.runs, col.counted, col.byWord, col.style)
 		}
 	}

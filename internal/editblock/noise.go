@@ -1,5 +1,7 @@
 package editblock
 
+import "tidewater/internal/coding"
+
 // An alphabet is the digits of some kind of random text: hashes, UUIDs, keys.
 // Such text is coded at exactly the bits that its digits hold.
 type alphabet struct {
@@ -43,7 +45,7 @@ func makeAlphabets(digits ...string) []alphabet {
 		for v := range len(d) {
 			a.values[d[v]] = int8(v)
 		}
-		for n := len(d); n <= 1<<maxUniformBits; n *= len(d) {
+		for n := len(d); n <= 1<<coding.MaxUniformBits; n *= len(d) {
 			a.batch++
 		}
 	}
@@ -68,12 +70,12 @@ func (a *alphabet) code(c *coder, text []byte) {
 		text = text[len(batch):]
 		v, limit := uint32(0), uint32(1)
 		for i := range batch {
-			if !c.decoding {
+			if !c.Decoding {
 				v += limit * uint32(a.values[batch[i]])
 			}
 			limit *= base
 		}
-		if v = uint32(c.uniform(uint64(limit), uint64(v))); c.decoding {
+		if v = uint32(c.Uniform(uint64(limit), uint64(v))); c.Decoding {
 			a.fill(batch, v)
 		}
 	}

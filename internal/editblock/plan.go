@@ -19,11 +19,11 @@ const (
 // and are often made of other fields.
 func (t *table) choosePlans() []*column {
 	order := slices.Clone(t.fields)
-	slices.SortStableFunc(order, func(a, b *column) int { return b.values.len() - a.values.len() })
+	slices.SortStableFunc(order, func(a, b *column) int { return b.values.Len() - a.values.Len() })
 	order = append(order, t.keys)
 	var varied []*column
 	for _, col := range order {
-		if col.constant = col.values.len() == 1; col.constant {
+		if col.constant = col.values.Len() == 1; col.constant {
 			continue
 		}
 		t.chooseRepeats(col, varied)
@@ -38,7 +38,7 @@ func (t *table) choosePlans() []*column {
 
 // chooseRepeats decides how the column's repeated values are predicted.
 func (t *table) chooseRepeats(col *column, earlier []*column) {
-	if col.counted = col.values.len() < len(col.cells); !col.counted {
+	if col.counted = col.values.Len() < len(col.cells); !col.counted {
 		return
 	}
 	s := newSurvey(col, t.laneOf)
@@ -53,7 +53,7 @@ func (t *table) chooseRepeats(col *column, earlier []*column) {
 	try(nil, false)
 	try(nil, true)
 	for _, parent := range earlier {
-		if parent.values.len() < len(parent.cells) {
+		if parent.values.Len() < len(parent.cells) {
 			try(parent, false)
 		}
 	}
@@ -109,7 +109,7 @@ func newSurvey(col *column, laneOf []uint8) *survey {
 func (s *survey) estimate(parent *column, cyclic bool) (with, without float64) {
 	s.guesses = append(s.guesses[:0], make([]entry, 1+len(s.cells))...)
 	if parent != nil {
-		s.guesses = append(s.guesses, make([]entry, parent.values.len())...)
+		s.guesses = append(s.guesses, make([]entry, parent.values.Len())...)
 	}
 	var tally [lanes][keyStates][ways]int
 	var lastKey [lanes]entry

@@ -3,6 +3,8 @@ package editblock
 import (
 	"strconv"
 	"time"
+
+	"tidewater/internal/coding"
 )
 
 // A quantity is a decimal or a time, held exactly as a count of its last place.
@@ -81,7 +83,7 @@ func appendDecimal(dst []byte, q quantity, width int) []byte {
 		dst = append(dst, '-')
 	}
 	var buf [20]byte
-	digits, places := strconv.AppendUint(buf[:0], magnitude(q.units), 10), int(q.scale)
+	digits, places := strconv.AppendUint(buf[:0], coding.Magnitude(q.units), 10), int(q.scale)
 	for n := len(digits); n < width+places; n++ {
 		dst = append(dst, '0')
 	}

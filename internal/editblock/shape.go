@@ -1,23 +1,26 @@
 package editblock
 
-import "tidewater/internal/record"
+import (
+	"tidewater/internal/coding"
+	"tidewater/internal/record"
+)
 
 // codeShapes codes the shape of every row. Shapes repeat as values do.
 func (t *table) codeShapes(c *coder) {
-	var runs odds
-	choice := chooser{counted: true, runs: c.flag(&runs, !c.decoding && t.shapesRun())}
+	var runs coding.Odds
+	choice := chooser{counted: true, runs: c.Flag(&runs, !c.Decoding && t.shapesRun())}
 	m := shapeModel{columns: make([]shapeColumn, len(t.fields))}
 	var costs []int // by shape: the least that a row adds to the edits
 	for row, want := range t.shapeOf {
 		n, isNew := choice.code(c, 0, none, want)
-		if isNew && !c.decoding {
+		if isNew && !c.Decoding {
 			m.code(c, t.fields, t.shapes[n-1])
 		} else if isNew {
 			s := m.code(c, t.fields, shape{})
 			t.shapes, costs = append(t.shapes, s), append(costs, s.overhead())
 			c.failed = c.failed || len(t.shapes)*len(t.fields) > maxShapeBits
 		}
-		if c.decoding {
+		if c.Decoding {
 			if t.shapeOf[row], t.laneOf[row] = n, t.shapes[n-1].lane(); !c.spend(costs[n-1]) {
 				return
 			}
@@ -36,22 +39,22 @@ func (s shape) overhead() int {
 
 // A shapeModel codes a new shape as its op and one answer for each column.
 type shapeModel struct {
-	ops     [4]odds
+	ops     [4]coding.Odds
 	columns []shapeColumn
 	// By lane, whether the lane's last two new shapes had the column, and
 	// whether the column before it is present, and was in the last.
-	has [lanes][4][4]odds
+	has [lanes][4][4]coding.Odds
 }
 
 type shapeColumn [lanes]uint8 // the last two answers, as bits
 
 func (m *shapeModel) code(c *coder, columns []*column, want shape) shape {
-	s := shape{op: record.Op(c.tree(m.ops[:], 2, uint64(want.op)))}
+	s := shape{op: record.Op(c.Tree(m.ops[:], 2, uint64(want.op)))}
 	c.failed = c.failed || s.op < record.Put
 	lane, before := s.lane(), uint8(0)
 	for i, col := range columns {
 		had := &m.columns[i][lane]
-		has := c.flag(&m.has[lane][*had][before], len(want.fields) > len(s.fields) && want.fields[len(s.fields)] == col)
+		has := c.Flag(&m.has[lane][*had][before], len(want.fields) > len(s.fields) && want.fields[len(s.fields)] == col)
 		if has {
 			s.fields = append(s.fields, col)
 		}

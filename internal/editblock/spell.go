@@ -1,6 +1,10 @@
 package editblock
 
-import "bytes"
+import (
+	"bytes"
+
+	"tidewater/internal/coding"
+)
 
 // A template is a value with its varying parts replaced by tokens: a mark and
 // two arguments. No byte of it is zero, so arguments that can be are stored plus one.
@@ -88,7 +92,7 @@ type spellerLane struct {
 	slots  [2][maxSlots]*slot // for decimals, and for times
 	source []byte
 	noise  []byte // the first run of noise in the last value
-	shared *integers
+	shared *coding.Integers
 }
 
 // A spelling is a value taken apart. Decoding passes an empty one.
@@ -117,7 +121,7 @@ func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp spell
 		for plain < len(template) && template[plain] >= marks {
 			plain++
 		}
-		if c.decoding {
+		if c.Decoding {
 			dst = append(dst, template[:plain]...)
 		}
 		if template = template[plain:]; len(template) == 0 {
@@ -127,7 +131,7 @@ func (s *speller) code(c *coder, dst []byte, lane uint8, source []byte, sp spell
 		if len(template) >= tokenSize {
 			dst = s.codeToken(c, dst, l, [tokenSize]byte(template), &at, &sp)
 		}
-		if c.decoding && (len(dst) == before || len(dst) > limit) {
+		if c.Decoding && (len(dst) == before || len(dst) > limit) {
 			c.failed = true
 			break
 		}
@@ -148,16 +152,16 @@ type progress struct {
 func (s *speller) codeToken(c *coder, dst []byte, l *spellerLane, token [tokenSize]byte, at *progress, sp *spelling) []byte {
 	switch mark, a, b := token[0], token[1], token[2]; {
 	case mark == markDecimal && a <= maxDigits && b-1 <= maxDigits:
-		if q := l.codeNumber(c, scale(b-1), at, sp); c.decoding {
+		if q := l.codeNumber(c, scale(b-1), at, sp); c.Decoding {
 			return appendDecimal(dst, q, int(a))
 		}
 	case mark == markTime && scale(a).isTime() && scale(a) < scales:
-		if q := l.codeNumber(c, scale(a), at, sp); c.decoding {
+		if q := l.codeNumber(c, scale(a), at, sp); c.Decoding {
 			return appendTime(dst, q, b)
 		}
 	case mark == markNoise && int(a) < len(alphabets):
 		var text []byte
-		if text, sp.noises = shift(sp.noises); c.decoding {
+		if text, sp.noises = shift(sp.noises); c.Decoding {
 			dst = append(dst, make([]byte, b)...)
 			text = dst[len(dst)-int(b):]
 		}
@@ -167,7 +171,7 @@ func (s *speller) codeToken(c *coder, dst []byte, l *spellerLane, token [tokenSi
 			l.codeFirstNoise(c, &alphabets[a], text)
 		}
 		at.noisy = true
-	case !c.decoding:
+	case !c.Decoding:
 	case mark == markCopy:
 		s.source.split(at.source)
 		return append(dst, s.source.span(a, b)...)
@@ -199,14 +203,14 @@ func (l *spellerLane) codeNumber(c *coder, sc scale, at *progress, sp *spelling)
 // shares with the last value's, as sorted hashes and time-ordered ids do.
 func (l *spellerLane) codeFirstNoise(c *coder, a *alphabet, text []byte) {
 	if l.shared == nil {
-		l.shared = new(integers)
+		l.shared = new(coding.Integers)
 	}
 	shared := commonPrefix(text, l.noise)
 	if shared < 2 {
 		shared = 0 // one digit is usually chance, and not worth saying
 	}
-	shared = int(min(uint64(l.shared.code(c, int64(shared))), uint64(min(len(text), len(l.noise)))))
-	if c.decoding {
+	shared = int(min(uint64(l.shared.Code(&c.Coder, int64(shared))), uint64(min(len(text), len(l.noise)))))
+	if c.Decoding {
 		copy(text, l.noise[:shared])
 	}
 	a.code(c, text[shared:])

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/coding"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )
@@ -41,7 +42,7 @@ func compareColumns(a, b *column) int {
 // A builder sorts edits into a table.
 type builder struct {
 	table
-	signatures dictionary // of shapes: the op, then the fields without their values
+	signatures coding.Dictionary // of shapes: the op, then the fields without their values
 	signature  []byte
 	values     [][]byte
 }
@@ -57,7 +58,7 @@ func (b *builder) add(e record.Edit) bool {
 		b.signature = record.AppendField(b.signature, name, record.Text{Quoted: value.Quoted})
 		b.values, list = append(b.values, value.Bytes), rest
 	}
-	n := b.signatures.intern(b.signature, lastOf(b.shapeOf))
+	n := b.signatures.Intern(b.signature, lastOf(b.shapeOf))
 	if int(n) > len(b.shapes) && !b.addShape(e) {
 		return false
 	}
@@ -78,7 +79,7 @@ func lastOf(entries []entry) entry {
 }
 
 func (col *column) add(row int32, value []byte) {
-	col.rows, col.cells = append(col.rows, row), append(col.cells, col.values.intern(value, lastOf(col.cells)))
+	col.rows, col.cells = append(col.rows, row), append(col.cells, col.values.Intern(value, lastOf(col.cells)))
 }
 
 func (b *builder) addShape(e record.Edit) bool {
@@ -125,7 +126,7 @@ func (t *table) encode(order []*column) []byte {
 	t.codeShapes(c)
 	t.codeColumns(c, order)
 	block := binary.AppendUvarint([]byte{codecTable}, uint64(len(t.shapeOf)))
-	return append(wire.AppendBytes(block, squeeze(c.heap)), c.finish()...)
+	return append(wire.AppendBytes(block, squeeze(c.heap)), c.Finish()...)
 }
 
 func decodeTable(block []byte) ([]record.Edit, error) {
@@ -145,7 +146,7 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 		t.placeRows()
 		t.codeColumns(c, nil)
 	}
-	if c.failed || len(c.heap) > 0 || len(c.stream) > 0 {
+	if c.failed || len(c.heap) > 0 || c.Unread() > 0 {
 		return nil, wire.ErrMalformed
 	}
 	return t.edits(MaxRaw - c.budget)
@@ -154,41 +155,41 @@ func decodeTable(block []byte) ([]record.Edit, error) {
 // codeNames codes which columns there are. A name is its distance from the
 // code before, and then its spelling if it has one.
 func (t *table) codeNames(c *coder) {
-	var steps integers
-	var quoted odds
+	var steps coding.Integers
+	var quoted coding.Odds
 	var spellings spellingModel
-	count := c.uniform(maxColumns+1, uint64(len(t.fields)))
+	count := c.Uniform(maxColumns+1, uint64(len(t.fields)))
 	for i, code := 0, byte(0); i < int(count) && !c.failed; i++ {
-		if c.decoding {
+		if c.Decoding {
 			t.fields = append(t.fields, &column{name: record.Name{0}})
 		}
 		col := t.fields[i]
-		code += byte(steps.code(c, int64(col.name[0]-code)))
+		code += byte(steps.Code(&c.Coder, int64(col.name[0]-code)))
 		name := record.Name{code}
 		if !isName(name) {
 			name = append(name, spellings.code(c, col.name[1:])...)
 			c.failed = c.failed || !isName(name)
 		}
-		col.name, col.quoted = name, c.flag(&quoted, col.quoted)
+		col.name, col.quoted = name, c.Flag(&quoted, col.quoted)
 	}
 }
 
 // A spellingModel codes the rest of a name that is not a term. That may hold
 // zeros, so it can't go to the heap.
 type spellingModel struct {
-	sizes   integers
-	letters [256]odds
+	sizes   coding.Integers
+	letters [256]coding.Odds
 }
 
 func (m *spellingModel) code(c *coder, given []byte) []byte {
-	size := uint64(m.sizes.code(c, int64(len(given))))
+	size := uint64(m.sizes.Code(&c.Coder, int64(len(given))))
 	if size >= maxNameSize {
 		return nil
 	}
 	spelling := make([]byte, size)
 	copy(spelling, given)
 	for i, letter := range spelling {
-		spelling[i] = byte(c.tree(m.letters[:], 8, uint64(letter)))
+		spelling[i] = byte(c.Tree(m.letters[:], 8, uint64(letter)))
 	}
 	return spelling
 }
@@ -205,9 +206,9 @@ func (t *table) codeColumns(c *coder, order []*column) {
 	for waiting := append([]*column{t.keys}, t.fields...); len(waiting) > 0 && !c.failed; {
 		var next *column
 		next, order = shift(order)
-		at := int(c.uniform(uint64(len(waiting)), uint64(slices.Index(waiting, next))))
+		at := int(c.Uniform(uint64(len(waiting)), uint64(slices.Index(waiting, next))))
 		col := waiting[at]
-		if col.plan.code(c, &o, done); c.decoding {
+		if col.plan.code(c, &o, done); c.Decoding {
 			col.decode(c, t.laneOf)
 		} else {
 			col.encode(c, col.plan, t.laneOf, len(col.rows))
@@ -238,5 +239,5 @@ func (t *table) edits(size int) ([]record.Edit, error) {
 func (col *column) next() []byte {
 	e := col.cells[0]
 	col.cells = col.cells[1:]
-	return col.values.value(e)
+	return col.values.Value(e)
 }

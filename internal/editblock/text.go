@@ -1,16 +1,18 @@
 package editblock
 
+import "tidewater/internal/coding"
+
 // A phrasebook codes a sequence of byte strings that hold no zero.
 type phrasebook struct {
-	phrases dictionary
+	phrases coding.Dictionary
 	choice  chooser
 }
 
 // pick codes which phrase b is. If it is new, the caller codes its bytes and,
 // when decoding, adds it to phrases.
 func (p *phrasebook) pick(c *coder, lane uint8, key entry, b []byte) (e entry, isNew bool) {
-	if !c.decoding {
-		e = p.phrases.intern(b, p.choice.lanes[lane].last)
+	if !c.Decoding {
+		e = p.phrases.Intern(b, p.choice.lanes[lane].last)
 	}
 	return p.choice.code(c, lane, key, e)
 }
@@ -18,8 +20,8 @@ func (p *phrasebook) pick(c *coder, lane uint8, key entry, b []byte) (e entry, i
 // templates codes the templates of one column's values.
 type templates struct {
 	whole phrasebook
-	words *phrasebook // nil if new templates go to the heap whole
-	ends  [2][16]odds // that a template ends: after a gap or a word, by its pieces so far
+	words *phrasebook        // nil if new templates go to the heap whole
+	ends  [2][16]coding.Odds // that a template ends: after a gap or a word, by its pieces so far
 }
 
 func newTemplates(byWord bool) templates {
@@ -36,35 +38,35 @@ func (t *templates) code(c *coder, lane uint8, template []byte) []byte {
 	if isNew {
 		if t.words != nil {
 			t.codeWords(c, template)
-		} else if template = c.text(template); c.decoding {
-			known.data = append(known.data, template...)
+		} else if template = c.text(template); c.Decoding {
+			known.Data = append(known.Data, template...)
 		}
-		if c.decoding {
-			known.seal()
+		if c.Decoding {
+			known.Seal()
 		}
 	}
-	return known.value(e)
+	return known.Value(e)
 }
 
 // codeWords codes a template as words and the gaps between them, each guessed
 // from the one before. A gap of one space goes without saying. Decoding appends
 // to the dictionary of templates.
 func (t *templates) codeWords(c *coder, template []byte) {
-	out := &t.whole.phrases.data
+	out := &t.whole.phrases.Data
 	start, before, afterWord := len(*out), none, false
-	for n := 0; !c.failed && !c.flag(&t.ends[one(afterWord)][min(n, len(t.ends[0])-1)], len(template) == 0); n++ {
+	for n := 0; !c.failed && !c.Flag(&t.ends[one(afterWord)][min(n, len(t.ends[0])-1)], len(template) == 0); n++ {
 		var piece []byte
-		if !c.decoding {
+		if !c.Decoding {
 			piece, template = cutPiece(template)
 		}
 		e, isNew := t.words.pick(c, uint8(min(n, lanes-1)), before, piece)
 		if isNew {
-			if piece = c.text(piece); c.decoding {
-				t.words.phrases.add(piece)
+			if piece = c.text(piece); c.Decoding {
+				t.words.phrases.Add(piece)
 			}
 		}
-		piece, before = t.words.phrases.value(e), e
-		if c.decoding {
+		piece, before = t.words.phrases.Value(e), e
+		if c.Decoding {
 			if afterWord && isWord(piece) {
 				*out = append(*out, ' ')
 			}

@@ -3,6 +3,8 @@ package editblock
 import (
 	"math/bits"
 	"slices"
+
+	"tidewater/internal/coding"
 )
 
 // Trials run the real coder on a sample, so they are kept to few and small ones.
@@ -25,7 +27,7 @@ func (t *table) effort(most int) int {
 // a few stretches, as numbers need their neighbours and a column may change its habits.
 func (col *column) sample(n int) *column {
 	stretches := min(4, 1+n/32)
-	period, length := max(1, col.values.len()/stretches), n/stretches
+	period, length := max(1, col.values.Len()/stretches), n/stretches
 	s, newest, start := new(column), none, 0
 	for i, e := range col.cells {
 		if e <= newest {
@@ -33,10 +35,10 @@ func (col *column) sample(n int) *column {
 		}
 		at := int(newest) % period
 		if newest = e; at == 0 {
-			start = len(s.values.data)
+			start = len(s.values.Data)
 		}
-		if at < length && len(s.values.data)-start < sampleBytes/stretches {
-			s.rows, s.cells = append(s.rows, col.rows[i]), append(s.cells, s.values.add(col.values.value(e)))
+		if at < length && len(s.values.Data)-start < sampleBytes/stretches {
+			s.rows, s.cells = append(s.rows, col.rows[i]), append(s.cells, s.values.Add(col.values.Value(e)))
 		}
 	}
 	return s
@@ -51,7 +53,7 @@ func (t *table) cost(col *column, p plan, n int) int {
 	if len(c.heap) > 256 {
 		heap = 8 * len(squeeze(c.heap))
 	}
-	return 8*len(c.stream) + 64 - bits.Len64(c.width) + heap
+	return c.Bits() + heap
 }
 
 // A contest keeps the cheapest way to spell a sample.
@@ -86,7 +88,7 @@ func (t *table) chooseSpelling(col *column, earlier []*column) {
 		k.try(func(p *plan) { p.source = source })
 	}
 	if col.quoted || col.name == nil || !sample.allNumbers() {
-		if slices.ContainsFunc(sample.values.data, isDigit) {
+		if slices.ContainsFunc(sample.values.Data, isDigit) {
 			k.try(func(p *plan) { p.style.numeric = false })
 		}
 		if sample.wordy(k.best) {
@@ -118,7 +120,7 @@ func (col *column) screened() []entry { return col.cells[:min(len(col.cells), sc
 // allNumbers reports whether the first values start with decimals or dates.
 func (col *column) allNumbers() bool {
 	return !slices.ContainsFunc(col.screened(), func(e entry) bool {
-		_, _, n := parseDecimal(col.values.value(e))
+		_, _, n := parseDecimal(col.values.Value(e))
 		return n == 0
 	})
 }
@@ -126,21 +128,21 @@ func (col *column) allNumbers() bool {
 // wordy reports whether plan p leaves the sample with many templates of several words.
 func (col *column) wordy(p plan) bool {
 	t, sources := tokenizer{style: p.style}, cursor{column: p.source}
-	var seen dictionary
+	var seen coding.Dictionary
 	for i, e := range col.cells {
-		template := t.spell(col.values.value(e), sources.source(col.rows[i])).template
+		template := t.spell(col.values.Value(e), sources.source(col.rows[i])).template
 		if _, rest := cutPiece(template); len(rest) > 0 {
-			seen.intern(template, none)
+			seen.Intern(template, none)
 		}
 	}
-	return seen.len() > max(4, len(col.cells)/8)
+	return seen.Len() > max(4, len(col.cells)/8)
 }
 
 // fixedPrefix measures what all values start with, up to its last punctuation.
 func (col *column) fixedPrefix() int {
-	prefix := col.values.value(1)
-	for e := 2; e <= col.values.len() && len(prefix) > 0; e++ {
-		prefix = prefix[:commonPrefix(prefix, col.values.value(entry(e)))]
+	prefix := col.values.Value(1)
+	for e := 2; e <= col.values.Len() && len(prefix) > 0; e++ {
+		prefix = prefix[:commonPrefix(prefix, col.values.Value(entry(e)))]
 	}
 	n := len(prefix)
 	for n > 0 && class(prefix[n-1]) != classOther {
@@ -157,7 +159,7 @@ func (col *column) likelyNoise(prefix int) (likely []noiseKind) {
 		for _, kind := range [...]noiseKind{{a, longNoise}, {a, shortNoise}} {
 			n := 0
 			for _, e := range col.screened() {
-				value := col.values.value(e)
+				value := col.values.Value(e)
 				n += kind.cover(value[prefix:min(len(value), prefix+maxSource)])
 			}
 			if n >= 2*len(col.screened()) && !slices.Contains(covered, n) {
@@ -221,17 +223,17 @@ func (col *column) borrowing(source *column, t *tokenizer) int {
 	sources := cursor{column: source}
 	var copied int
 	var last quantity
-	var misses [predictions]int
+	var misses [coding.Predictions]int
 	for i, e := range col.screened() {
-		value, text := col.values.value(e), sources.source(col.rows[i])
+		value, text := col.values.Value(e), sources.source(col.rows[i])
 		value = value[:min(len(value), maxSource)]
 		if len(text) > 0 {
 			t.source.split(text)
 			copied += t.copyable(value)
 		}
 		q := leadingQuantity(value)
-		for j, p := range [predictions]quantity{fromLast: last, fromNeighbour: leadingQuantity(text)} {
-			misses[j] += bits.Len64(magnitude(q.units - p.in(q.scale)))
+		for j, p := range [coding.Predictions]quantity{fromLast: last, fromNeighbour: leadingQuantity(text)} {
+			misses[j] += bits.Len64(coding.Magnitude(q.units - p.in(q.scale)))
 		}
 		last = q
 	}

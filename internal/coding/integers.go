@@ -1,0 +1,80 @@
+package coding
+
+import "math/bits"
+
+// An Integers model codes signed integers as a length in bits, a sign, and the
+// bits themselves. It learns the leading bits of each length, so it picks up
+// both a distribution's slope and favourite values such as a fixed time step.
+type Integers struct {
+	zero, sign, long Odds
+	lengths          [16 + 64]Odds // trees for lengths up to 16, and for the rest
+	leading          [64][]Odds
+}
+
+// learnedBits is how many bits after the first are modelled, for a length.
+func learnedBits(length int) int {
+	if length <= 12 {
+		return min(length-1, 5)
+	}
+	return 2
+}
+
+// Code codes v.
+func (m *Integers) Code(c *Coder, v int64) int64 {
+	if c.Flag(&m.zero, v == 0) {
+		return 0
+	}
+	negative, size := c.Flag(&m.sign, v < 0), Magnitude(v)
+	rest := uint64(bits.Len64(size) - 1) // bits after the first
+	if c.Flag(&m.long, rest >= 16) {
+		rest = c.Tree(m.lengths[16:], 6, rest)
+	} else {
+		rest = c.Tree(m.lengths[:16], 4, rest)
+	}
+	learned := learnedBits(int(rest) + 1)
+	if m.leading[rest] == nil {
+		m.leading[rest] = make([]Odds, 1<<learned)
+	}
+	raw := int(rest) - learned
+	top := 1<<learned | c.Tree(m.leading[rest], learned, size>>raw)
+	if size = top<<raw | c.Raw(raw, size); negative {
+		return -int64(size)
+	}
+	return int64(size)
+}
+
+// Magnitude is the absolute value of v.
+func Magnitude(v int64) uint64 {
+	if v < 0 {
+		return -uint64(v)
+	}
+	return uint64(v)
+}
+
+// Predictions is how many guesses a Forecast chooses among.
+const Predictions = 3
+
+// A Forecast codes numbers as their distance from whichever of a few
+// predictions has lately been closest. Both sides know which that is.
+type Forecast struct {
+	misses [Predictions]int32 // a running mean of the bits by which each is off
+	models [Predictions]*Integers
+}
+
+// Code codes v. Overflow wraps alike on both sides.
+func (f *Forecast) Code(c *Coder, v int64, predicted [Predictions]int64) int64 {
+	best := 0
+	for i, miss := range f.misses {
+		if miss < f.misses[best] {
+			best = i
+		}
+	}
+	if f.models[best] == nil {
+		f.models[best] = new(Integers)
+	}
+	v = predicted[best] + f.models[best].Code(c, v-predicted[best])
+	for i, p := range predicted {
+		f.misses[i] += (int32(bits.Len64(Magnitude(v-p)))<<12 - f.misses[i]) >> 5
+	}
+	return v
+}
