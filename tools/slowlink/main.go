@@ -104,7 +104,7 @@ func connect(name string, mtu int, link netem.Link) (host, guest *netem.Port, er
 	if err != nil {
 		return nil, nil, err
 	}
-	inner, err := netem.OpenTUN(outer.Name() + "ns")
+	inner, err := netem.OpenTUN(outer.Name + "ns")
 	if err != nil {
 		return nil, nil, err
 	}
@@ -112,19 +112,19 @@ func connect(name string, mtu int, link netem.Link) (host, guest *netem.Port, er
 	err = netem.IP("",
 		// Outlives us, so late packets for a dead link never take the default route.
 		"route replace unreachable "+subnet,
-		netem.Tune(outer.Name(), mtu),
-		fmt.Sprintf("addr add %s/30 dev %s", hostIP, outer.Name()),
-		fmt.Sprintf("link set %s up", outer.Name()),
-		fmt.Sprintf("link set %s netns %s", inner.Name(), name))
+		netem.Tune(outer.Name, mtu),
+		fmt.Sprintf("addr add %s/30 dev %s", hostIP, outer.Name),
+		fmt.Sprintf("link set %s up", outer.Name),
+		fmt.Sprintf("link set %s netns %s", inner.Name, name))
 	if err != nil {
 		return nil, nil, err
 	}
 	err = netem.IP(name,
-		netem.Tune(inner.Name(), mtu),
-		fmt.Sprintf("addr add %s/30 dev %s", hostIP.Next(), inner.Name()),
-		fmt.Sprintf("link set %s up", inner.Name()),
+		netem.Tune(inner.Name, mtu),
+		fmt.Sprintf("addr add %s/30 dev %s", hostIP.Next(), inner.Name),
+		fmt.Sprintf("link set %s up", inner.Name),
 		"link set lo up",
-		fmt.Sprintf("route add %s dev %s", subnet, inner.Name()))
+		fmt.Sprintf("route add %s dev %s", subnet, inner.Name))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -136,7 +136,7 @@ func connect(name string, mtu int, link netem.Link) (host, guest *netem.Port, er
 
 // claimLink creates the first free device slowN. Holding that name reserves
 // the subnet 10.213.N.0/30 against other instances.
-func claimLink() (*os.File, byte, error) {
+func claimLink() (*netem.TUN, byte, error) {
 	for n := range maxLinks {
 		if tun, err := netem.OpenTUN(fmt.Sprint("slow", n)); !errors.Is(err, unix.EBUSY) {
 			return tun, byte(n), err

@@ -26,7 +26,8 @@ type Machine struct {
 
 // AddMachine makes a machine with the given IPv4 address.
 func (n *Network) AddMachine(addr netip.Addr, link Link) (*Machine, error) {
-	var namespace, tun *os.File
+	var namespace *os.File
+	var tun *TUN
 	err := elsewhere(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, func() (err error) {
 		if namespace, err = os.Open(threadNamespace); err != nil {
 			return err
@@ -38,7 +39,9 @@ func (n *Network) AddMachine(addr netip.Addr, link Link) (*Machine, error) {
 			"link set net0 up", "route add default dev net0")
 	})
 	if err != nil {
-		tun.Close()
+		if tun != nil {
+			tun.Close()
+		}
 		namespace.Close()
 		return nil, fmt.Errorf("make a network namespace for %s (this needs root, /dev/net/tun and ip): %w", addr, err)
 	}
@@ -76,9 +79,17 @@ func elsewhere(enter, f func() error) error {
 	return f()
 }
 
-// OpenTUN creates a device that lasts until the file is closed. It fails with EBUSY if the
-// name is taken.
-func OpenTUN(name string) (*os.File, error) {
+// A TUN is a network device. It is no os.File, which would wake a thread for every packet.
+type TUN struct {
+	Name string
+	fd   int
+}
+
+// Close removes the device.
+func (t *TUN) Close() error { return unix.Close(t.fd) }
+
+// OpenTUN creates a device. It fails with EBUSY if the name is taken.
+func OpenTUN(name string) (*TUN, error) {
 	ifr, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
@@ -95,7 +106,7 @@ func OpenTUN(name string) (*os.File, error) {
 		unix.Close(fd)
 		return nil, fmt.Errorf("create %s: %w", name, err)
 	}
-	return os.NewFile(uintptr(fd), name), nil
+	return &TUN{name, fd}, nil
 }
 
 // Tune returns the ip command that prepares a device: a queue so long that only the

@@ -5,11 +5,15 @@ package netem
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func TestQueueDropsItsTail(t *testing.T) {
@@ -33,15 +37,16 @@ func TestQueueDropsItsTail(t *testing.T) {
 // pair makes a machine with a perfect link and one with the given link.
 func pair(t testing.TB, link Link) (n *Network, shore, boat *Machine) {
 	n = new(Network)
-	add := func(addr string, link Link) *Machine {
-		m, err := n.AddMachine(netip.MustParseAddr(addr), link)
-		if err != nil {
-			t.Skip(err)
-		}
-		t.Cleanup(func() { m.Close() })
-		return m
+	return n, addMachine(t, n, "10.0.0.1", Link{}), addMachine(t, n, "10.0.0.2", link)
+}
+
+func addMachine(t testing.TB, n *Network, addr string, link Link) *Machine {
+	m, err := n.AddMachine(netip.MustParseAddr(addr), link)
+	if err != nil {
+		t.Skip(err)
 	}
-	return n, add("10.0.0.1", Link{}), add("10.0.0.2", link)
+	t.Cleanup(func() { m.Close() })
+	return m
 }
 
 // offer makes m send data to whoever connects.
@@ -53,8 +58,10 @@ func offer(t testing.TB, m *Machine, data []byte) {
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
-			c.Write(data)
-			c.Close()
+			go func() {
+				c.Write(data)
+				c.Close()
+			}()
 		}
 	}()
 }
@@ -106,18 +113,32 @@ func TestNATAndCutsStopConnections(t *testing.T) {
 	}
 }
 
-// BenchmarkForward compares packets one by one with bursts, on links that are no obstacle.
-func BenchmarkForward(b *testing.B) {
-	for name, link := range map[string]Link{"packets": {Down: 1e6, Queue: 1, RTT: time.Millisecond}, "bursts": {RTT: time.Millisecond}} {
-		b.Run(name, func(b *testing.B) {
-			_, shore, boat := pair(b, link)
-			offer(b, shore, make([]byte, 64<<20))
-			b.SetBytes(64 << 20)
-			for b.Loop() {
-				if err := fetch(boat, shore, time.Minute, io.Discard); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
+// BenchmarkBoats has 16 boats download at once over standard links. Its CPU time includes
+// both ends of each transfer.
+func BenchmarkBoats(b *testing.B) {
+	const boats, size = 16, 50 << 20
+	link := Link{RTT: 150 * time.Millisecond, Down: 50, Up: 10, Loss: 0.5}
+	n, shore, _ := pair(b, link)
+	offer(b, shore, make([]byte, size))
+	var machines []*Machine
+	for i := range boats {
+		machines = append(machines, addMachine(b, n, fmt.Sprint("10.0.1.", i+1), link))
 	}
+	start := cpuSeconds()
+	for b.Loop() {
+		var g errgroup.Group
+		for _, m := range machines {
+			g.Go(func() error { return fetch(m, shore, time.Minute, io.Discard) })
+		}
+		if err := g.Wait(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric((cpuSeconds()-start)/float64(b.N*boats*size)*1e8, "CPU-s/100MB")
+}
+
+func cpuSeconds() float64 {
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
 }

@@ -10,10 +10,11 @@ package netem
 
 import (
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Network forwards IPv4 packets between its ports. The zero value is an empty network.
@@ -22,6 +23,8 @@ type Network struct {
 	ports    map[netip.Addr]*Port
 	gateway  *Port
 	distance func(a, b netip.Addr) time.Duration
+	pumps    [maxPumps]pump
+	attached int // ports so far, to deal them out to the pumps
 }
 
 // SetDistance sets the round trip between any two addresses, on top of their own links'.
@@ -56,17 +59,17 @@ type Port struct {
 	Addr netip.Addr
 
 	network  *Network
-	tun      *os.File
+	pump     *pump
+	tun      *TUN
 	link     Link
 	cut      atomic.Bool
 	up, down direction
-	arrivals *timetable
-	running  sync.WaitGroup
+	arrivals timetable
 }
 
-// Attach connects a device from OpenTUN, whose address is addr. The port owns the device.
-func (n *Network) Attach(tun *os.File, addr netip.Addr, link Link) *Port {
-	p := &Port{Addr: addr, network: n, tun: tun, link: link, arrivals: newTimetable()}
+// Attach connects a device whose address is addr. The port owns the device.
+func (n *Network) Attach(tun *TUN, addr netip.Addr, link Link) *Port {
+	p := &Port{Addr: addr, network: n, tun: tun, link: link}
 	p.up.configure(link, link.Up)
 	p.down.configure(link, link.Down)
 	n.mu.Lock()
@@ -74,9 +77,10 @@ func (n *Network) Attach(tun *os.File, addr netip.Addr, link Link) *Port {
 		n.ports = map[netip.Addr]*Port{}
 	}
 	n.ports[addr] = p
+	p.pump = &n.pumps[n.attached%pumpCount()]
+	n.attached++
 	n.mu.Unlock()
-	p.running.Go(p.read)
-	p.running.Go(func() { p.arrivals.run(p.deliver) })
+	p.pump.add(p)
 	return p
 }
 
@@ -91,38 +95,28 @@ func (p *Port) Close() error {
 	p.network.mu.Lock()
 	delete(p.network.ports, p.Addr)
 	p.network.mu.Unlock()
-	p.arrivals.stop()
-	err := p.tun.Close()
-	p.running.Wait()
-	return err
+	p.pump.remove(p)
+	return p.tun.Close()
 }
 
-// read forwards what the machine sends, until the device closes.
-func (p *Port) read() {
-	buf := make([]byte, maxFrame)
-	for {
-		n, err := p.tun.Read(buf)
-		if err != nil {
-			return
-		}
-		f := frame(buf[:n])
-		if !f.isIPv4() {
-			continue
-		}
-		to, distance := p.network.route(p.Addr, f.destination())
-		if to == nil || to.link.NAT && f.opensConnection() {
-			continue
-		}
-		now := time.Now()
-		send := func(f frame) {
-			now = now.Add(time.Nanosecond) // equal times could be delivered in either order
-			p.send(f, to, now, distance)
-		}
-		if p.link.shaped() || to.link.shaped() {
-			f.split(send)
-		} else {
-			send(f.clone()) // nothing treats its packets differently, so a burst costs one write
-		}
+// forward sends on what the machine has sent. It keeps no part of f.
+func (p *Port) forward(f frame) {
+	if !f.isIPv4() {
+		return
+	}
+	to, distance := p.network.route(p.Addr, f.destination())
+	if to == nil || to.link.NAT && f.opensConnection() {
+		return
+	}
+	now := time.Now()
+	send := func(f frame) {
+		now = now.Add(time.Nanosecond) // equal times could be delivered in either order
+		p.send(f, to, now, distance)
+	}
+	if p.link.shaped() || to.link.shaped() {
+		f.split(send)
+	} else {
+		send(f.clone()) // nothing treats its packets differently, so a burst costs one write
 	}
 }
 
@@ -140,6 +134,6 @@ func (p *Port) send(f frame, to *Port, now time.Time, distance time.Duration) {
 func (p *Port) deliver(a arrival) {
 	size := a.frame.size()
 	if a.from.up.arrive(size, a.from.cut.Load()) && p.down.arrive(size, p.cut.Load()) {
-		p.tun.Write(a.frame) // fails only if the device is down or gone, which is loss like any other
+		unix.Write(p.tun.fd, a.frame) // fails only if the device is down, which is loss like any other
 	}
 }

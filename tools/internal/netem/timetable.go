@@ -19,65 +19,23 @@ type arrival struct {
 type timetable struct {
 	mu      sync.Mutex
 	waiting arrivalHeap
-	earlier chan struct{} // there is a new first arrival
-	stopped chan struct{}
-}
-
-// tick is the shortest sleep. Waking for each packet of a fast link costs more than
-// forwarding it, so packets may be this late.
-const tick = 500 * time.Microsecond
-
-func newTimetable() *timetable {
-	return &timetable{earlier: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 func (t *timetable) add(a arrival) {
 	t.mu.Lock()
-	first := len(t.waiting) == 0 || a.due.Before(t.waiting[0].due)
+	defer t.mu.Unlock()
 	heap.Push(&t.waiting, a)
-	t.mu.Unlock()
-	if first {
-		select {
-		case t.earlier <- struct{}{}:
-		default:
-		}
-	}
 }
 
-// next removes an arrival that is due, or else says how long to wait.
-func (t *timetable) next() (a arrival, wait time.Duration) {
+// next removes the first arrival, if it is due.
+func (t *timetable) next(now time.Time) (arrival, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.waiting) == 0 {
-		return a, time.Hour
+	if len(t.waiting) == 0 || t.waiting[0].due.After(now) {
+		return arrival{}, false
 	}
-	if wait := time.Until(t.waiting[0].due); wait > 0 {
-		return a, max(wait, tick)
-	}
-	return heap.Pop(&t.waiting).(arrival), 0
+	return heap.Pop(&t.waiting).(arrival), true
 }
-
-// run delivers each arrival when it is due, until stop.
-func (t *timetable) run(deliver func(arrival)) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		a, wait := t.next()
-		if wait == 0 {
-			deliver(a)
-			continue
-		}
-		timer.Reset(wait)
-		select {
-		case <-timer.C:
-		case <-t.earlier:
-		case <-t.stopped:
-			return
-		}
-	}
-}
-
-func (t *timetable) stop() { close(t.stopped) }
 
 type arrivalHeap []arrival
 
