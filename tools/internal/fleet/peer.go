@@ -36,6 +36,8 @@ type Peer struct {
 	API       string `json:"api,omitempty"`
 	Site      string `json:"site,omitempty"`
 	Manual    bool   `json:"manual,omitempty"` // serve with --sync manual
+	// Retention, if set, is how long the trees of old roots are kept.
+	Retention time.Duration `json:"retention,omitempty"`
 	// Detached lets the serving process outlive this one.
 	Detached bool `json:"detached,omitempty"`
 	PID      int  `json:"pid,omitempty"` // of the last serving process

@@ -69,6 +69,9 @@ func (p *Peer) serveArgs() []string {
 			args = append(args, flag[:]...)
 		}
 	}
+	if p.Retention > 0 {
+		args = append(args, "--retention", p.Retention.String())
+	}
 	if p.Manual {
 		args = append(args, "--sync", "manual")
 	}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/tools/checker/judge"
+	"tidewater/tools/internal/fleet"
+)
+
+func campaignCommand(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("campaign [FLAGS] [-- FLAGS OF RUN]", flag.ExitOnError)
+	binary := flags.String("binary", "", "the tidewater binary (default: build it)")
+	dir := flags.String("dir", "", "a new folder for the runs that fail (default: a temporary one)")
+	first := flags.Int("first", 1, "the first seed")
+	seeds := flags.Int("seeds", 50, "the number of seeds")
+	parallel := flags.Int("parallel", 3, "runs at once; each keeps two or three cores busy")
+	flags.Parse(args)
+	folder, err := newFolder(*dir)
+	if err != nil {
+		return err
+	}
+	if *binary, err = fleet.Locate(ctx, *binary, folder); err != nil {
+		return err
+	}
+	c := campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}}}
+	var group errgroup.Group
+	group.SetLimit(*parallel)
+	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
+		name := fmt.Sprint(seed)
+		args := append([]string{"run", "--seed", name, "--binary", *binary, "--dir", filepath.Join(folder, name)}, flags.Args()...)
+		group.Go(func() error { c.run(ctx, seed, args); return nil })
+	}
+	group.Wait()
+	c.print()
+	if slices.Sort(c.failed); len(c.failed) > 0 {
+		return fmt.Errorf("seeds %v failed; see %s", c.failed, folder)
+	}
+	return os.RemoveAll(folder)
+}
+
+type campaign struct {
+	mu     sync.Mutex
+	totals judge.Totals
+	runs   int
+	failed []int
+}
+
+func (c *campaign) run(ctx context.Context, seed int, args []string) {
+	var stderr bytes.Buffer
+	cmd := self(ctx, args)
+	cmd.Stderr = &stderr
+	stdout, err := cmd.Output()
+	var t judge.Totals
+	if unreadable := json.Unmarshal(stdout, &t); err == nil {
+		err = unreadable
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.add(t)
+	result := "passed"
+	if err != nil {
+		c.failed, result = append(c.failed, seed), "FAILED"
+	}
+	fmt.Printf("seed %d %s: %d faults, %d commits merged\n%s", seed, result, sum(t.Faults), t.Merged, stderr.Bytes())
+}
+
+func (c *campaign) add(t judge.Totals) {
+	c.runs++
+	for kind, n := range t.Faults {
+		c.totals.Faults[kind] += n
+	}
+	for command, n := range t.Calls {
+		c.totals.Calls[command] += n
+	}
+	c.totals.Merged += t.Merged
+	c.totals.InDoubt += t.InDoubt
+	c.totals.Records += t.Records
+	c.totals.ConflictLines += t.ConflictLines
+	c.totals.Unread += t.Unread
+	c.totals.Unsure += t.Unsure
+}
+
+func (c *campaign) print() {
+	t := c.totals
+	fmt.Printf("\n%d seeds, of which %d failed\n", c.runs, len(c.failed))
+	fmt.Printf("%d faults injected: %v\n", sum(t.Faults), t.Faults)
+	fmt.Printf("%d commits merged, %d of them with an unknown outcome\n", t.Merged, t.InDoubt)
+	fmt.Printf("%d calls answered: %v\n", sum(t.Calls), t.Calls)
+	fmt.Printf("%d records and %d conflicts checked; %d answers and %d records could not be\n", t.Records, t.ConflictLines, t.Unread, t.Unsure)
+}
+
+func sum(counts map[string]int) (total int) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
+}

@@ -1,0 +1,136 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A disk holds one peer's folder. If it is the peer's own, it is an ext4 file system on a
+// loop device, which can fill up and lose power; otherwise it is just a folder.
+type disk struct {
+	mount string
+	own   bool
+}
+
+func (d disk) folder() string   { return filepath.Join(d.mount, "peer") }
+func (d disk) store() string    { return filepath.Join(d.folder(), "store") }
+func (d disk) image() string    { return d.mount + ".img" }
+func (d disk) volatile() string { return d.mount + ".run" }
+
+func command(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, args, err, out)
+	}
+	return nil
+}
+
+func (d disk) create() error {
+	err := errors.Join(os.Mkdir(d.mount, 0o700), os.Mkdir(d.volatile(), 0o700))
+	if err == nil && d.own {
+		err = errors.Join(command("mkfs.ext4", "-q", "-m0", "-Jsize=16", "-Tlargefile", "-Elazy_itable_init=1", d.image(), "8G"), d.attach())
+	}
+	return errors.Join(err, os.Mkdir(d.folder(), 0o700))
+}
+
+// attach mounts the image. The options stop ext4 from saving what nobody asked it to.
+func (d disk) attach() error {
+	return command("mount", "-o", "loop,discard,noinit_itable,noauto_da_alloc,commit=600", d.image(), d.mount)
+}
+
+// detach unmounts the image. A process that was just killed may hold it a moment longer.
+func (d disk) detach() (err error) {
+	for range 500 {
+		if err = unix.Unmount(d.mount, 0); err != unix.EBUSY {
+			break
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return os.NewSyscallError("unmount "+d.mount, err)
+}
+
+// discard frees what it can now; the rest goes when the run ends.
+func (d disk) discard() {
+	if d.own && d.detach() == nil {
+		os.Remove(d.image())
+	}
+}
+
+// losePower drops every write that wasn't synced, and what was in volatile storage.
+func (d disk) losePower() error {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	top, err := os.Open(d.mount)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(unix.IoctlSetPointerInt(int(top.Fd()), shutdown, withoutFlush), top.Close(), d.detach()); err != nil {
+		return err
+	}
+	return errors.Join(d.attach(), os.RemoveAll(d.volatile()), os.Mkdir(d.volatile(), 0o700))
+}
+
+// flush makes the checker's own changes durable, lest a later loss of power undo half of them.
+func (d disk) flush() error {
+	top, err := os.Open(d.mount)
+	if err != nil {
+		return err
+	}
+	defer top.Close()
+	if !d.own {
+		return nil
+	}
+	return unix.Syncfs(int(top.Fd()))
+}
+
+// fill takes all free space but about spare bytes.
+func (d disk) fill(spare int64) (free func() error, err error) {
+	ballast, err := os.Create(filepath.Join(d.mount, "ballast"))
+	if err != nil {
+		return nil, err
+	}
+	defer ballast.Close()
+	var size int64
+	for step := int64(1 << 30); step >= 4096; step /= 4 {
+		for unix.Fallocate(int(ballast.Fd()), 0, size, step) == nil {
+			size += step
+		}
+	}
+	free = func() error { return errors.Join(os.Remove(ballast.Name()), d.flush()) }
+	return free, ballast.Truncate(max(0, size-spare))
+}
+
+// restore replaces the folder with a copy of another.
+func (d disk) restore(from string) error {
+	return errors.Join(os.RemoveAll(d.folder()), command("cp", "-a", from, d.folder()), d.flush())
+}
+
+// flipBits flips one bit in each of some files of the store, and says where.
+func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
+	var paths []string
+	err = filepath.WalkDir(d.store(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	for ; err == nil && count > 0 && len(paths) > 0; count-- {
+		path := paths[rng.IntN(len(paths))]
+		var data []byte
+		if data, err = os.ReadFile(path); len(data) > 0 {
+			at := rng.IntN(len(data))
+			data[at] ^= 1 << rng.IntN(8)
+			places = append(places, fmt.Sprintf("%s@%d/%d", path[len(d.store()):], at, len(data)))
+			err = os.WriteFile(path, data, 0)
+		}
+	}
+	return places, errors.Join(err, d.flush())
+}

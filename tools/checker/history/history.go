@@ -1,0 +1,265 @@
+// Package history is the record of a run: every call that a client made, what came back,
+// and the faults that struck meanwhile. It is all that recording and checking share.
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Every commit puts one marker: a record whose id is MarkerPrefix and the commit's name,
+// which nothing edits again. The markers at a root thus say which commits it holds.
+const (
+	MarkerPrefix = "~m/"
+	MarkerEnd    = "~m0" // the first id after all markers
+)
+
+// Exit statuses that no process returned.
+const (
+	Unknown = -1 // killed, or the record ends before the answer
+	Hung    = -2 // still running long after its timeout
+)
+
+// A Call is one run of the command line.
+type Call struct {
+	// Disk names the peer's folder. A folder that loses data gets a new name.
+	Disk string `json:"disk"`
+	// Args starts with the command. Flags have the form --name=value.
+	Args []string `json:"args"`
+	// Other is the disk at the far end of a swap between boats.
+	Other string `json:"other,omitempty"`
+	// Must says why the call has to succeed, if it does.
+	Must string `json:"must,omitempty"`
+	// Final marks the last status of a disk that survived the run.
+	Final  bool      `json:"final,omitempty"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end,omitzero"`
+	Exit   int       `json:"exit"`
+	Stderr string    `json:"stderr,omitempty"`
+
+	Stdin, Stdout []string `json:"-"`
+	// Where is the file and line at which the call ends.
+	Where string `json:"-"`
+}
+
+// Flag returns the value of --name, and whether it was given.
+func (c *Call) Flag(name string) (string, bool) {
+	for _, arg := range c.Args[1:] {
+		if flag, value, _ := strings.Cut(arg, "="); flag == "--"+name {
+			return value, true
+		}
+	}
+	return "", false
+}
+
+// Operands returns the arguments that are not flags.
+func (c *Call) Operands() []string {
+	return slices.DeleteFunc(slices.Clone(c.Args[1:]), func(a string) bool { return strings.HasPrefix(a, "-") })
+}
+
+// A Report is what a command prints with --json.
+type Report struct {
+	Root, Token, Peer, Coordinator string
+	Settled, Fresh, OK             bool
+	Records, Pending               int
+	AllCopies                      bool `json:"all_copies"`
+}
+
+var namedRoot = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
+
+// Report returns what the call reported. For a query, that is the root named on stderr.
+func (c *Call) Report() (r Report) {
+	if _, ok := c.Flag("json"); ok {
+		json.Unmarshal([]byte(strings.Join(c.Stdout, "\n")), &r) // the judge notices an empty report
+	} else if c.Args[0] == "query" && c.Exit == 0 {
+		r.Root = namedRoot.FindString(c.Stderr)
+	}
+	return r
+}
+
+func (c *Call) String() string {
+	return fmt.Sprintf("%s %s-%s on %s: %.400s -> exit %d %q", c.Where, c.Start.Format("15:04:05.000"),
+		c.End.Format("05.000"), c.Disk, strings.Join(c.Args, " "), c.Exit, c.Stderr[max(0, len(c.Stderr)-400):])
+}
+
+// The kinds of note.
+const (
+	Fault   = "fault"
+	Healed  = "healed"
+	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
+)
+
+// A Note is something that happened outside any call.
+type Note struct {
+	Time time.Time `json:"time"`
+	Kind string    `json:"kind"`
+	Text string    `json:"text"`
+}
+
+// An entry is one line of a history file. The same records come back from query after
+// query, so each distinct line of input or output is written once, then named by its rank.
+type entry struct {
+	Text *string `json:"text,omitempty"`
+	Note *Note   `json:"note,omitempty"`
+	ID   int     `json:"id,omitempty"`
+	Call *Call   `json:"call,omitempty"`
+	In   []int   `json:"in,omitempty"`
+	Out  []int   `json:"out,omitempty"`
+}
+
+// A Writer appends to a history file. It is safe for concurrent use.
+type Writer struct {
+	mu    sync.Mutex
+	file  *os.File
+	ranks map[string]int
+	calls int
+	err   error
+}
+
+// Create starts a history file, which must not exist.
+func Create(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	return &Writer{file: file, ranks: map[string]int{}}, err
+}
+
+// Begin records a call before it is made, so that it counts as unknown if the recorder
+// dies. The returned function records its outcome.
+func (w *Writer) Begin(c *Call) (end func()) {
+	w.mu.Lock()
+	w.calls++
+	id := w.calls
+	w.mu.Unlock()
+	c.Start, c.Exit = time.Now(), Unknown
+	if c.Stdin != nil {
+		w.write(entry{ID: id, Call: c})
+	}
+	return func() {
+		c.End = time.Now()
+		w.write(entry{ID: id, Call: c})
+	}
+}
+
+// Note records an event.
+func (w *Writer) Note(kind, format string, args ...any) {
+	w.write(entry{Note: &Note{time.Now(), kind, fmt.Sprintf(format, args...)}})
+}
+
+func (w *Writer) write(e entry) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var buf bytes.Buffer
+	enc := json.NewEncoder(&buf)
+	rank := func(lines []string) (ranks []int) {
+		for _, line := range lines {
+			if _, ok := w.ranks[line]; !ok {
+				w.ranks[strings.Clone(line)] = len(w.ranks)
+				enc.Encode(entry{Text: &line})
+			}
+			ranks = append(ranks, w.ranks[line])
+		}
+		return ranks
+	}
+	if e.Call != nil {
+		e.In, e.Out = rank(e.Call.Stdin), rank(e.Call.Stdout)
+	}
+	enc.Encode(e)
+	if _, err := w.file.Write(buf.Bytes()); err != nil {
+		w.err = err
+	}
+}
+
+// Close reports whether everything was recorded.
+func (w *Writer) Close() error { return errors.Join(w.err, w.file.Close()) }
+
+// A History is the content of some history files. Calls are in the order of their start.
+type History struct {
+	Calls []*Call
+	Notes []Note
+}
+
+// Load reads the files of one run.
+func Load(paths ...string) (*History, error) {
+	h := new(History)
+	for _, path := range paths {
+		if err := h.load(path); err != nil {
+			return nil, fmt.Errorf("read the history %s: %w", path, err)
+		}
+	}
+	slices.SortStableFunc(h.Calls, func(a, b *Call) int { return cmp.Compare(a.Start.UnixNano(), b.Start.UnixNano()) })
+	return h, nil
+}
+
+func (h *History) load(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var texts []string
+	calls := map[int]*Call{}
+	for in, number := bufio.NewReader(file), 1; ; number++ {
+		line, err := in.ReadBytes('\n')
+		if err == io.EOF { // a last line without its end was cut off with the recorder
+			break
+		} else if err != nil {
+			return err
+		}
+		var e entry
+		if err := json.Unmarshal(line, &e); err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+		switch {
+		case e.Text != nil:
+			texts = append(texts, *e.Text)
+		case e.Note != nil:
+			h.Notes = append(h.Notes, *e.Note)
+		case e.Call != nil:
+			if slices.ContainsFunc(slices.Concat(e.In, e.Out), func(r int) bool { return r < 0 || r >= len(texts) }) {
+				return fmt.Errorf("line %d names a text that isn't there", number)
+			}
+			e.Call.Stdin, e.Call.Stdout = pick(texts, e.In), pick(texts, e.Out)
+			e.Call.Where = fmt.Sprintf("%s:%d", path, number)
+			calls[e.ID] = e.Call
+		}
+	}
+	for _, c := range calls {
+		h.Calls = append(h.Calls, c)
+	}
+	return nil
+}
+
+func pick(texts []string, ranks []int) (lines []string) {
+	for _, r := range ranks {
+		lines = append(lines, texts[r])
+	}
+	return lines
+}
+
+// ParseLog returns the message and the root of a commit from a line of `log --json`.
+func ParseLog(line string) (message, root string) {
+	var c struct{ Message, Root string }
+	json.Unmarshal([]byte(line), &c) // the log is only a hint: the markers at that root decide
+	return c.Message, c.Root
+}
+
+// LogArgs is the call that lists every commit in a root.
+func LogArgs(root string) []string { return []string{"log", "--json", "--root=" + root, "--limit=1000000"} }
+
+// Err returns nil if the call succeeded.
+func (c *Call) Err() error {
+	if c.Exit == 0 {
+		return nil
+	}
+	return errors.New(c.String())
+}

@@ -1,0 +1,86 @@
+package judge
+
+import (
+	"encoding/json"
+	"math/big"
+	"strings"
+	"time"
+
+	"tidewater/tools/checker/history"
+)
+
+// A filter is a range of ids, and a test for each field that it looks at.
+type filter struct {
+	idFrom, idTo string
+	tests        map[string]func(value string) bool
+}
+
+func parseFilter(c *history.Call) filter {
+	f := filter{tests: map[string]func(string) bool{}}
+	f.idFrom, _ = c.Flag("id-from")
+	f.idTo, _ = c.Flag("id-to")
+	if name, ok := c.Flag("species"); ok {
+		f.tests["scientificName"] = func(value string) bool { return unquote(value) == name }
+	}
+	if box, ok := c.Flag("bbox"); ok {
+		edges := strings.Split(box, ",")
+		f.tests["decimalLongitude"] = between(edges[0], edges[2], 180)
+		f.tests["decimalLatitude"] = between(edges[1], edges[3], 90)
+	}
+	from, hasFrom := c.Flag("from")
+	to, hasTo := c.Flag("to")
+	if hasFrom || hasTo {
+		start, _ := instant(from)
+		end, _ := instant(to)
+		f.tests["eventDate"] = func(value string) bool {
+			t, ok := instant(unquote(value))
+			return ok && (!hasFrom || !t.Before(start)) && (!hasTo || t.Before(end))
+		}
+	}
+	return f
+}
+
+func (f filter) spans(id string) bool { return id >= f.idFrom && (f.idTo == "" || id < f.idTo) }
+
+// passes reports whether the filter holds for every value that the fields may show.
+func (f filter) passes(options func(field string) []string) bool {
+	for field, test := range f.tests {
+		for _, value := range options(field) {
+			if !test(value) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func unquote(value string) (s string) {
+	json.Unmarshal([]byte(value), &s) // what isn't a string matches no name and is no date
+	return s
+}
+
+// between tests a coordinate exactly. If low is above high, the range wraps around.
+func between(low, high string, limit int64) func(string) bool {
+	lo, _ := new(big.Rat).SetString(low)
+	hi, _ := new(big.Rat).SetString(high)
+	wraps, bound := lo.Cmp(hi) > 0, big.NewRat(limit, 1)
+	return func(value string) bool {
+		x, ok := new(big.Rat).SetString(value)
+		if !ok || new(big.Rat).Abs(x).Cmp(bound) > 0 {
+			return false
+		}
+		above, below := x.Cmp(lo) >= 0, x.Cmp(hi) <= 0
+		return above && below || wraps && (above || below)
+	}
+}
+
+// instant returns the first instant of a time, date, month, year or interval.
+func instant(text string) (time.Time, bool) {
+	start, _, _ := strings.Cut(text, "/")
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02", "2006-01", "2006"} {
+		if t, err := time.Parse(layout, start); err == nil {
+			return t, true
+		}
+	}
+	return time.Time{}, false
+}

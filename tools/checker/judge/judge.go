@@ -1,0 +1,257 @@
+// Package judge checks a history against the promises in docs/promises.md. It has its own
+// model of the merge rule and of filters, and imports nothing from the product.
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/tools/checker/history"
+)
+
+// A Promise is a number in docs/promises.md.
+type Promise int
+
+// The promises that violations name.
+const (
+	Saved       Promise = 1
+	SameRoot    Promise = 2
+	Snapshot    Promise = 3
+	IndexIsScan Promise = 4
+	Conflicts   Promise = 5
+	Atomic      Promise = 6
+	Parents     Promise = 7
+	HeadGrows   Promise = 8
+	SyncSettles Promise = 9
+	Fresh       Promise = 10
+	HandedOver  Promise = 11
+	MergeUnites Promise = 12
+	Diff        Promise = 13
+	Statuses    Promise = 14
+	Available   Promise = 15
+	Converges   Promise = 16
+	Recovers    Promise = 17
+)
+
+// A Violation is a broken promise, with the calls that show it.
+type Violation struct {
+	Promise Promise
+	Text    string
+}
+
+// Totals say how much a history put to the test.
+type Totals struct {
+	Faults map[string]int // by kind
+	Calls  map[string]int // that succeeded, by command
+	// Merged counts the commits in the final root, and InDoubt those of them whose call failed.
+	Merged, InDoubt int
+	// Records and ConflictLines count what was compared with the model.
+	Records, ConflictLines int
+	// Unread counts answers at roots whose markers were never read, and Unsure records that
+	// depend on a commit whose past was never learned. Neither could be checked.
+	Unread, Unsure int
+}
+
+// A Verdict is the result of a check.
+type Verdict struct {
+	Violations []Violation
+	Totals
+}
+
+type judge struct {
+	Verdict
+	calls   []*history.Call
+	reports map[*history.Call]history.Report
+	slack   time.Duration
+
+	commits []*commit // by bit
+	named   map[string]*commit
+	sent    map[*history.Call]*commit
+	records map[string]*record
+	ids     []string // sorted
+	holds   map[string]set
+
+	ranking ranking
+	docs    map[string]doc
+	fitted  map[fit]bool
+	later   []func() // checks that wait until the ranking is complete
+}
+
+// Check judges a history. Its clocks may disagree by up to slack.
+func Check(h *history.History, slack time.Duration) Verdict {
+	j := &judge{
+		calls: h.Calls, slack: slack, reports: map[*history.Call]history.Report{},
+		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
+		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, fitted: map[fit]bool{},
+	}
+	j.Faults, j.Calls = map[string]int{}, map[string]int{}
+	j.readNotes(h.Notes)
+	for _, c := range j.calls {
+		j.reports[c] = c.Report()
+		j.checkStatus(c)
+		j.readCommit(c)
+	}
+	j.ids = slices.Sorted(maps.Keys(j.records))
+	j.readMarkers()
+	j.learnPasts()
+	j.checkCommits()
+	j.checkRoots()
+	j.checkHeads()
+	j.checkSyncs()
+	j.checkEnd()
+	j.checkAnswers()
+	return j.Verdict
+}
+
+func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
+	for _, c := range calls {
+		text += "\n    " + c.String()
+	}
+	j.Violations = append(j.Violations, Violation{p, text})
+}
+
+func (j *judge) readNotes(notes []history.Note) {
+	for _, n := range notes {
+		switch n.Kind {
+		case history.Fault:
+			kind, _, _ := strings.Cut(n.Text, " ")
+			j.Faults[kind]++
+		case history.Trouble:
+			j.fail(Recovers, n.Time.Format("15:04:05.000 ")+n.Text)
+		}
+	}
+}
+
+// checkStatus checks what can be said of a call without knowing any data.
+func (j *judge) checkStatus(c *history.Call) {
+	command := c.Args[0]
+	reads := slices.Contains([]string{"query", "get", "diff", "conflicts"}, command)
+	namesRoot := slices.Contains([]string{"query", "commit", "import", "keep", "sync", "merge", "status"}, command)
+	switch {
+	case c.Exit == history.Hung:
+		j.fail(Statuses, "a call never ended", c)
+	case c.Exit > 3 || strings.Contains(c.Stderr, "goroutine "):
+		j.fail(Statuses, "a command crashed", c)
+	case c.Exit != 0 && c.Must != "":
+		j.fail(Available, "a call failed, although "+c.Must, c)
+	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0:
+		j.fail(Snapshot, "a failed query printed records", c)
+	case c.Exit == 2 && command != "get" && (reads || command == "sync"):
+		j.fail(Statuses, "good input was called bad", c)
+	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
+		j.fail(Statuses, "a command named no root", c)
+	case c.Exit == 0 && command == "verify" && !j.reports[c].OK:
+		j.fail(Statuses, "verify exited 0 without ok", c)
+	case c.Exit == 0:
+		j.Calls[command]++
+	}
+}
+
+func (j *judge) readCommit(call *history.Call) {
+	if call.Args[0] != "commit" && call.Args[0] != "import" {
+		return
+	}
+	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}}
+	for _, line := range call.Stdin {
+		c.add(line)
+	}
+	for id, e := range c.edits {
+		if name, ok := strings.CutPrefix(id, history.MarkerPrefix); ok {
+			c.name = name
+		}
+		if j.records[id] == nil {
+			j.records[id] = &record{views: map[string]*view{}}
+		}
+		j.records[id].edits = append(j.records[id].edits, e)
+	}
+	j.commits, j.named[c.name], j.sent[call] = append(j.commits, c), c, c
+}
+
+// readMarkers learns which commits each root holds, from the first answer that shows all its
+// markers. Every other answer at that root is then held against this one.
+func (j *judge) readMarkers() {
+	for _, c := range j.calls {
+		root := j.reports[c].Root
+		if c.Args[0] != "query" || root == "" || j.holds[root] != nil {
+			continue
+		}
+		if f := parseFilter(c); len(f.tests) > 0 || !f.spans(history.MarkerPrefix) || !f.spans(history.MarkerPrefix+"\x7f") {
+			continue
+		}
+		s := new(big.Int)
+		for _, line := range c.Stdout {
+			if name, ok := strings.CutPrefix(j.doc(line).id, history.MarkerPrefix); ok && j.named[name] != nil {
+				s.SetBit(s, j.named[name].bit, 1)
+			}
+		}
+		j.holds[root] = s
+	}
+}
+
+// learnPasts finds each commit's past: what the parent that it named holds, or else what its
+// own root holds besides itself. The log gives the roots of commits whose answer was lost.
+func (j *judge) learnPasts() {
+	logged := map[string]string{}
+	for _, c := range j.calls {
+		for _, line := range c.Stdout {
+			if c.Args[0] == "log" {
+				name, root := history.ParseLog(line)
+				logged[name] = root
+			}
+		}
+	}
+	for _, c := range j.commits {
+		root := j.reports[c.call].Root
+		if root == "" {
+			root = logged[c.name]
+		}
+		if parent, ok := c.call.Flag("root"); ok && j.holds[parent] != nil {
+			c.past = j.holds[parent]
+			if root != "" && j.holds[root] == nil {
+				j.holds[root] = with(c.past, c)
+			}
+		} else if s := j.holds[root]; s != nil {
+			c.past = new(big.Int).SetBit(s, c.bit, 0)
+		}
+	}
+}
+
+// names lists the first few commits of a set.
+func (j *judge) names(s set) string {
+	var names []string
+	for _, c := range j.commits {
+		if has(s, c) {
+			names = append(names, c.name)
+		}
+	}
+	return fmt.Sprintf("%d commits %v", len(names), names[:min(len(names), 6)])
+}
+
+// A doc is a record as it was printed.
+type doc struct {
+	id     string
+	values map[string]string
+}
+
+func (d doc) value(field string) string {
+	if value, ok := d.values[field]; ok {
+		return value
+	}
+	return null
+}
+
+func (j *judge) doc(line string) doc {
+	d, ok := j.docs[line]
+	if !ok {
+		var f fields
+		json.Unmarshal([]byte(line), &f) // garbage is a record without an id, which fits nothing
+		d = doc{f.id(), f.text()}
+		j.docs[line] = d
+	}
+	return d
+}

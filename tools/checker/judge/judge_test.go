@@ -1,0 +1,143 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/tools/checker/history"
+)
+
+// A story is a history written by hand, whose calls can be found by label.
+type story struct {
+	history.History
+	call map[string]*history.Call
+}
+
+func root(name string) string { return fmt.Sprintf("%064x", name) }
+
+func (s *story) add(label, disk, args string, stdin []string, stdout ...string) *history.Call {
+	start := time.Unix(int64(2*len(s.Calls)), 0)
+	c := &history.Call{Disk: disk, Args: strings.Fields(args), Stdin: stdin, Stdout: stdout, Start: start, End: start.Add(time.Second)}
+	s.Calls, s.call[label] = append(s.Calls, c), c
+	return c
+}
+
+func markers(names string) (lines []string) {
+	for _, name := range names {
+		lines = append(lines, fmt.Sprintf(`{"occurrenceID":"~m/%c"}`, name))
+	}
+	return lines
+}
+
+func (s *story) query(label, at, flags string, stdout ...string) {
+	s.add(label, "reader", "query --root="+root(at)+" "+flags, nil, stdout...).Stderr = "root " + root(at)
+}
+
+func (s *story) reveal(name, commits string) {
+	s.query("markers of "+name, name, "--id-from=~m/ --id-to=~m0", markers(commits)...)
+}
+
+func (s *story) commit(disk, name, flags string, edits ...string) {
+	edits = append(edits, `{"op":"put","doc":`+markers(name)[0]+`}`)
+	s.add("commit "+name, disk, "commit - --json "+flags, edits, `{"root":"`+root(name)+`"}`)
+}
+
+func settled(name string) []string {
+	return []string{`{"root":"` + root(name) + `","settled":true,"fresh":true}`}
+}
+
+const (
+	cod0 = `{"occurrenceID":"x","scientificName":"cod","n":0,"m":0}`
+	cod  = `{"occurrenceID":"x","scientificName":"cod","n":2,"m":2}`
+	eel0 = `{"occurrenceID":"y","scientificName":"eel"}`
+	eel  = `{"occurrenceID":"y","scientificName":"eel","n":2}`
+
+	clash   = `{"id":"x","field":"n","values":[{"value":1,"time":"2020-01-01T00:00:00Z"},{"value":2,"time":"2020-01-02T00:00:00Z"}]}`
+	revived = `{"id":"y","field":"_deleted","values":[{"value":true,"time":"2020-01-01T00:00:00Z"},{"value":false,"time":"2020-01-02T00:00:00Z"}]}`
+)
+
+// honest has two boats edit the same records, b and c being concurrent, and then call at port.
+func honest() *story {
+	s := &story{call: map[string]*history.Call{}}
+	s.commit("one", "a", "", `{"op":"put","doc":`+cod0+`}`, `{"op":"put","doc":`+eel0+`}`)
+	s.commit("one", "b", "", `{"op":"patch","id":"x","set":{"n":1}}`, `{"op":"delete","id":"y"}`)
+	s.commit("two", "c", "--root="+root("a"), `{"op":"patch","id":"x","set":{"n":2,"m":2}}`, `{"op":"patch","id":"y","set":{"n":2}}`)
+	s.commit("two", "d", "--root="+root("a"), `{"op":"delete","id":"absent"}`)
+	s.call["commit d"].Exit = 2
+	s.add("first sync", "one", "sync --json", nil, settled("S1")...)
+	s.add("second sync", "two", "sync --json", nil, settled("S2")...)
+	s.add("merge", "one", "merge --json "+root("b")+" "+root("c"), nil, settled("S2")...)
+	for name, commits := range map[string]string{"a": "a", "b": "ab", "c": "ac", "S1": "ab", "S2": "abc", "twin": "abc", "stale": "ac"} {
+		s.reveal(name, commits)
+	}
+	s.query("all", "S2", "--id-to=z", cod, eel)
+	s.query("index", "S2", "--species=cod", cod)
+	s.query("scan", "S2", "--species=cod --scan", cod)
+	s.query("old", "a", "--id-to=z", cod0, eel0)
+	s.add("conflicts", "one", "conflicts --root="+root("S2"), nil, clash, revived)
+	s.add("diff", "one", "diff "+root("c")+" "+root("S2"), nil, `{"id":"~m/b","before":null,"after":{"occurrenceID":"~m/b"}}`)
+	s.add("end of one", "one", "status --json", nil, settled("S2")...).Final = true
+	s.add("end of two", "two", "status --json", nil, settled("S2")...).Final = true
+	return s
+}
+
+func TestAnHonestHistoryPasses(t *testing.T) {
+	if v := Check(&honest().History, 0); len(v.Violations) > 0 || v.Merged != 3 || v.Unread+v.Unsure > 0 {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestEachLieIsCaught(t *testing.T) {
+	prints := func(label string, lines ...string) func(*story) {
+		return func(s *story) { s.call[label].Stdout = lines }
+	}
+	exits := func(label string, status int) func(*story) {
+		return func(s *story) { s.call[label].Exit = status }
+	}
+	endAt := func(s *story, name string) {
+		s.call["end of one"].Stdout, s.call["end of two"].Stdout = settled(name), settled(name)
+	}
+	for name, lie := range map[string]struct {
+		promise Promise
+		tell    func(*story)
+	}{
+		"a commit is lost":                 {Saved, func(s *story) { endAt(s, "S1") }},
+		"one set has two roots":            {SameRoot, prints("merge", settled("twin")...)},
+		"an answer is cut short":           {Snapshot, prints("all", cod)},
+		"a record is repeated":             {Snapshot, prints("all", cod, eel, eel)},
+		"a replaced value is back":         {Snapshot, prints("all", cod0, eel)},
+		"an old root shows a new value":    {Snapshot, prints("old", cod0, eel)},
+		"the winner changes":               {Snapshot, prints("scan", strings.Replace(cod, `"n":2`, `"n":1`, 1))},
+		"a filter is ignored":              {Snapshot, prints("index", cod, eel)},
+		"a failed query prints":            {Snapshot, exits("all", 3)},
+		"an index update is skipped":       {IndexIsScan, prints("index")},
+		"a concurrent value is dropped":    {Conflicts, prints("conflicts", revived)},
+		"a concurrent delete is dropped":   {Conflicts, prints("conflicts", clash)},
+		"the lesser dot is shown":          {Conflicts, prints("conflicts", strings.Replace(clash, "2020-01-01", "2021-01-01", 1), revived)},
+		"a refused commit takes effect":    {Atomic, prints("markers of S2", markers("abcd")...)},
+		"bad input is accepted":            {Atomic, exits("commit d", 0)},
+		"good input is refused":            {Atomic, exits("commit c", 2)},
+		"a commit ignores its parent":      {Parents, prints("markers of c", markers("abc")...)},
+		"a root lacks an ancestor":         {Parents, prints("markers of S1", markers("b")...)},
+		"a head goes back":                 {HeadGrows, prints("second sync", settled("S1")...)},
+		"sync doesn't settle":              {SyncSettles, prints("first sync", `{"root":"`+root("b")+`"}`)},
+		"a stale root is called fresh":     {Fresh, prints("second sync", settled("stale")...)},
+		"a hand-over dies with its boat":   {HandedOver, func(s *story) { endAt(s, "stale"); s.call["end of one"].Final = false }},
+		"a merge leaves a side out":        {MergeUnites, prints("merge", settled("S1")...)},
+		"a diff leaves a change out":       {Diff, prints("diff")},
+		"a call hangs":                     {Statuses, exits("merge", history.Hung)},
+		"a port call fails in an outage":   {Available, func(s *story) { s.call["merge"].Exit, s.call["merge"].Must = 3, "two are down" }},
+		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+	} {
+		s := honest()
+		lie.tell(s)
+		got := Check(&s.History, 0).Violations
+		if !slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == lie.promise }) {
+			t.Errorf("%s: want promise %d broken, got %v", name, lie.promise, got)
+		}
+	}
+}

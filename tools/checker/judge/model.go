@@ -1,0 +1,207 @@
+package judge
+
+import (
+	"encoding/json"
+	"maps"
+	"math/big"
+	"slices"
+
+	"tidewater/tools/checker/history"
+)
+
+// The model states the merge rule without dots, logs or trees: a commit's value for a field
+// stands at a root unless another commit there, which had it in its past, wrote that field
+// or put the record.
+
+const (
+	null    = "null"
+	deleted = "_deleted"
+)
+
+// A set of commits has one bit for each. Sets are never changed once made; nil is unknown.
+type set = *big.Int
+
+func has(s set, c *commit) bool { return s.Bit(c.bit) == 1 }
+func with(s set, c *commit) set { return new(big.Int).SetBit(s, c.bit, 1) }
+func union(a, b set) set        { return new(big.Int).Or(a, b) }
+func minus(a, b set) set        { return new(big.Int).AndNot(a, b) }
+
+// A commit is what one call of commit or import sent.
+type commit struct {
+	name  string
+	bit   int
+	call  *history.Call
+	past  set
+	edits map[string]*edit
+	// needs lists the records that must exist in the past.
+	needs []string
+	// malformed is true if the input is bad whatever the past.
+	malformed bool
+}
+
+// An edit is all that one commit does to one record. Values are JSON text.
+type edit struct {
+	by     *commit
+	put    bool
+	values map[string]string
+}
+
+type fields map[string]json.RawMessage
+
+func (f fields) text() map[string]string {
+	values := make(map[string]string, len(f))
+	for name, value := range f {
+		values[name] = string(value)
+	}
+	return values
+}
+
+func (f fields) id() (id string) {
+	json.Unmarshal(f["occurrenceID"], &id) // no id is the empty one, which no record has
+	return id
+}
+
+// add folds one line of input into the commit.
+func (c *commit) add(line string) {
+	var in struct {
+		Op, ID   string
+		Doc, Set fields
+		Unset    []string
+	}
+	if c.call.Args[0] == "import" {
+		line = `{"op":"put","doc":` + line + `}`
+	}
+	if json.Unmarshal([]byte(line), &in) != nil {
+		c.malformed = true
+		return
+	}
+	switch in.Op {
+	case "put":
+		c.edits[in.Doc.id()] = &edit{c, true, in.Doc.text()}
+		c.edits[in.Doc.id()].values[deleted] = "false"
+	case "patch":
+		e := c.existing(in.ID)
+		maps.Copy(e.values, in.Set.text())
+		for _, name := range in.Unset {
+			e.values[name] = null
+		}
+	case "delete":
+		*c.existing(in.ID) = edit{c, false, map[string]string{deleted: "true"}}
+	default:
+		c.malformed = true
+	}
+}
+
+// existing returns the edit so far of a record that has to exist.
+func (c *commit) existing(id string) *edit {
+	if c.edits[id] == nil {
+		c.needs = append(c.needs, id)
+		c.edits[id] = &edit{c, false, map[string]string{deleted: "false"}}
+	}
+	c.malformed = c.malformed || c.edits[id].values[deleted] == "true"
+	return c.edits[id]
+}
+
+// A version is one of the values that stand side by side in a field.
+type version struct {
+	by    *commit
+	value string
+}
+
+// A view is a record at some root.
+type view struct {
+	fields map[string][]version
+	live   bool
+	// unsure is true if the past of a commit that matters here was never learned.
+	unsure bool
+}
+
+// A record is every edit that was ever sent for one id.
+type record struct {
+	edits []*edit
+	views map[string]*view // by which of the edits a root holds
+}
+
+func (r *record) at(s set) *view {
+	if r == nil {
+		return &view{}
+	}
+	key := make([]byte, len(r.edits))
+	for i, e := range r.edits {
+		key[i] = byte(s.Bit(e.by.bit))
+	}
+	v := r.views[string(key)]
+	if v == nil {
+		v = merge(slices.DeleteFunc(slices.Clone(r.edits), func(e *edit) bool { return !has(s, e.by) }))
+		r.views[string(key)] = v
+	}
+	return v
+}
+
+func merge(edits []*edit) *view {
+	v := &view{fields: map[string][]version{}}
+	for _, e := range edits {
+		if e.by.past == nil && len(edits) > 1 {
+			return &view{unsure: true}
+		}
+	}
+	for _, e := range edits {
+		for name, value := range e.values {
+			if !(e.put && value == null) && !slices.ContainsFunc(edits, func(later *edit) bool { return later.replaces(e, name) }) {
+				v.fields[name] = append(v.fields[name], version{e.by, value})
+			}
+		}
+	}
+	v.live = slices.ContainsFunc(v.fields[deleted], func(x version) bool { return x.value == "false" })
+	return v
+}
+
+func (e *edit) replaces(earlier *edit, field string) bool {
+	return e != earlier && has(e.by.past, earlier.by) && (e.put || e.values[field] != "")
+}
+
+func differ(versions []version) bool {
+	return slices.ContainsFunc(versions, func(x version) bool { return x.value != versions[0].value })
+}
+
+// A ranking is what the answers have given away about the order of dots, which depends on
+// clocks that the checker doesn't see. Any order will do, if all answers agree on one.
+type ranking map[*commit]map[*commit]bool
+
+// learn notes that a beats b, and reports whether that agrees with all known so far.
+func (r ranking) learn(a, b *commit) bool {
+	if r[a][b] {
+		return true
+	}
+	if r.beats(b, a, map[*commit]bool{}) {
+		return false
+	}
+	if r[a] == nil {
+		r[a] = map[*commit]bool{}
+	}
+	r[a][b] = true
+	return true
+}
+
+func (r ranking) beats(a, b *commit, seen map[*commit]bool) bool {
+	seen[a] = true
+	for c := range r[a] {
+		if c == b || !seen[c] && r.beats(c, b, seen) {
+			return true
+		}
+	}
+	return false
+}
+
+// options returns the values that a field may show.
+func (r ranking) options(versions []version) (values []string) {
+	if len(versions) == 0 {
+		return []string{null}
+	}
+	for _, x := range versions {
+		if !slices.ContainsFunc(versions, func(y version) bool { return r[y.by][x.by] }) {
+			values = append(values, x.value)
+		}
+	}
+	return values
+}

@@ -1,0 +1,251 @@
+package judge
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"slices"
+
+	"tidewater/tools/checker/history"
+)
+
+// This file checks which commits each root holds; answers.go checks what it shows.
+
+// held returns the commits in the root that a call returned, or nil.
+func (j *judge) held(c *history.Call) set {
+	if c.Exit != 0 {
+		return nil
+	}
+	return j.holds[j.reports[c].Root]
+}
+
+func (j *judge) before(a, b *history.Call) bool {
+	return !a.End.IsZero() && a.End.Add(j.slack).Before(b.Start)
+}
+
+func (j *judge) checkCommits() {
+	for _, c := range j.commits {
+		bad, sure := j.badInput(c)
+		switch s := j.held(c.call); {
+		case sure && bad && c.call.Exit == 0:
+			j.fail(Atomic, "bad input was committed", c.call)
+		case sure && !bad && c.call.Exit == 2:
+			j.fail(Atomic, "a good commit was refused as bad input", c.call)
+		case s != nil && c.past != nil && s.Cmp(with(c.past, c)) != 0:
+			want := with(c.past, c)
+			j.fail(Parents, fmt.Sprintf("a commit's root isn't its parent plus itself: it lacks %s and adds %s",
+				j.names(minus(want, s)), j.names(minus(s, want))), c.call)
+		case c.call.Args[0] == "import" && c.call.Exit == 0 && j.reports[c.call].Records != len(c.call.Stdin):
+			j.fail(Atomic, "import miscounted its records", c.call)
+		}
+	}
+}
+
+func (j *judge) badInput(c *commit) (bad, sure bool) {
+	if c.malformed {
+		return true, true
+	}
+	for _, id := range c.needs {
+		if c.past == nil || j.records[id].at(c.past).unsure {
+			return false, false
+		}
+		if !j.records[id].at(c.past).live {
+			return true, true
+		}
+	}
+	return false, true
+}
+
+func (j *judge) checkRoots() {
+	type content struct {
+		settled bool
+		commits string
+	}
+	first, seen := map[content]*history.Call{}, map[string]bool{}
+	for _, c := range j.calls {
+		s, r := j.held(c), j.reports[c]
+		if s == nil {
+			continue
+		}
+		if !seen[r.Root] {
+			seen[r.Root] = true
+			j.checkMembers(c, s)
+		}
+		if c.Args[0] == "merge" {
+			j.checkMerge(c, s)
+		}
+		if slices.Contains([]string{"sync", "status", "merge", "commit"}, c.Args[0]) {
+			key := content{r.Settled || c.Args[0] == "merge", s.Text(62)}
+			if other := first[key]; other == nil {
+				first[key] = c
+			} else if root := j.reports[other].Root; root != r.Root {
+				j.fail(SameRoot, fmt.Sprintf("roots %s and %s hold the same %s", root, r.Root, j.names(s)), other, c)
+			}
+		}
+	}
+}
+
+func (j *judge) checkMembers(call *history.Call, s set) {
+	for _, c := range j.commits {
+		switch {
+		case !has(s, c):
+			continue
+		case c.call.Exit == 2 || c.malformed:
+			j.fail(Atomic, "a root holds a refused commit", c.call, call)
+		case j.before(call, c.call):
+			j.fail(Snapshot, "a root gained a commit after it was returned", call, c.call)
+		case c.past != nil && minus(c.past, s).Sign() != 0:
+			j.fail(Parents, fmt.Sprintf("a root holds %s without its ancestors, %s", c.name, j.names(minus(c.past, s))), call)
+		default:
+			continue
+		}
+		return
+	}
+}
+
+func (j *judge) checkMerge(c *history.Call, s set) {
+	want := new(big.Int)
+	for _, root := range c.Operands() {
+		if j.holds[root] == nil {
+			return
+		}
+		want = union(want, j.holds[root])
+	}
+	if s.Cmp(want) != 0 {
+		j.fail(MergeUnites, fmt.Sprintf("a merge lacks %s and adds %s", j.names(minus(want, s)), j.names(minus(s, want))), c)
+	}
+}
+
+// head returns what a call shows the peer's head to hold, or nil. If whole is false, the
+// head may hold more.
+func (j *judge) head(c *history.Call) (s set, whole bool) {
+	if _, named := c.Flag("root"); c.Exit != 0 {
+		return nil, false
+	} else if commit := j.sent[c]; commit != nil && j.held(c) == nil {
+		return with(new(big.Int), commit), false
+	} else if commit != nil {
+		return j.held(c), !named
+	} else if !named && slices.Contains([]string{"status", "query", "sync", "keep"}, c.Args[0]) {
+		return j.held(c), true
+	}
+	return nil, false
+}
+
+// A claim is that some commits had reached a place by the end of a call.
+type claim struct {
+	call    *history.Call
+	commits set
+}
+
+// expect checks that s, returned by c, bears out the claims that were made before c began.
+func (j *judge) expect(p Promise, what string, claims []claim, c *history.Call, s set) {
+	for _, earlier := range claims {
+		if lost := minus(earlier.commits, s); lost.Sign() != 0 && j.before(earlier.call, c) {
+			j.fail(p, fmt.Sprintf("%s lacks %s", what, j.names(lost)), earlier.call, c)
+			return
+		}
+	}
+}
+
+func (j *judge) checkHeads() {
+	claims := map[string][]claim{}
+	for _, c := range j.calls {
+		s, whole := j.head(c)
+		if s == nil {
+			continue
+		}
+		if whole {
+			j.expect(HeadGrows, "a later head", claims[c.Disk], c, s)
+		}
+		claims[c.Disk] = append(claims[c.Disk], claim{c, s})
+	}
+}
+
+func (j *judge) checkSyncs() {
+	var fresh []claim
+	for _, c := range j.calls {
+		if c.Args[0] != "sync" || c.Exit != 0 || c.Other != "" {
+			continue
+		}
+		r := j.reports[c]
+		if !r.Settled {
+			j.fail(SyncSettles, "sync with the shore exited 0 without a settled root", c)
+		}
+		if s := j.held(c); s != nil && r.Fresh {
+			j.expect(Fresh, "a root called fresh", fresh, c, s)
+			fresh = append(fresh, claim{c, s})
+		}
+	}
+}
+
+// saidHandedOver matches a sync that could hand over but not settle.
+var saidHandedOver = regexp.MustCompile(`handed over, but`)
+
+// checkEnd checks that the disks that survived are at one root, which holds all that the
+// fleet answered for. Only a commit that never left a lost disk may be missing.
+func (j *judge) checkEnd() {
+	survived := map[string]bool{}
+	var last *history.Call
+	for _, c := range j.calls {
+		if !c.Final {
+			continue
+		}
+		if r := j.reports[c]; !r.Settled || r.Pending != 0 {
+			j.fail(Converges, "a peer ends with pending commits", c)
+		} else if last != nil && r.Root != j.reports[last].Root {
+			j.fail(Converges, "peers end at different roots", last, c)
+		}
+		survived[c.Disk], last = true, c
+	}
+	if last == nil || j.held(last) == nil {
+		j.fail(Converges, "the history has no final root whose markers were read")
+		return
+	}
+	var saved, handed []claim
+	local := map[string][]claim{}
+	for _, c := range j.calls {
+		s, _ := j.head(c)
+		if s != nil {
+			local[c.Disk] = append(local[c.Disk], claim{c, s})
+		}
+		if s != nil && survived[c.Disk] {
+			saved = append(saved, claim{c, s})
+		}
+		if j.delivered(c, survived) {
+			handed = append(handed, claim{c, j.heldBefore(local[c.Disk], c)})
+		}
+	}
+	final := j.held(last)
+	j.expect(Saved, "the final root", saved, last, final)
+	j.expect(HandedOver, "the final root", handed, last, final)
+	for _, c := range j.commits {
+		if has(final, c) {
+			j.Merged++
+			if c.call.Exit != 0 {
+				j.InDoubt++
+			}
+		}
+	}
+}
+
+// delivered reports whether a call put its peer's commits where they must survive.
+func (j *judge) delivered(c *history.Call, survived map[string]bool) bool {
+	switch {
+	case c.Args[0] != "sync":
+		return false
+	case c.Other != "":
+		return c.Exit == 0 && survived[c.Other]
+	}
+	return c.Exit == 0 || c.Exit == 3 && saidHandedOver.MatchString(c.Stderr)
+}
+
+// heldBefore unites what a peer held when a sync began, and the settled root that it got.
+func (j *judge) heldBefore(claims []claim, sync *history.Call) set {
+	s := new(big.Int)
+	for _, c := range claims {
+		if j.before(c.call, sync) || c.call == sync && sync.Other == "" {
+			s = union(s, c.commits)
+		}
+	}
+	return s
+}

@@ -1,0 +1,76 @@
+//go:build linux
+
+// Checker drives real peers while faults strike, records what every client sent and got
+// back, and checks that record against docs/promises.md. See README.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"time"
+
+	"tidewater/tools/checker/history"
+	"tidewater/tools/checker/judge"
+	"tidewater/tools/internal/fleet"
+)
+
+const usage = `usage: checker COMMAND [FLAGS]
+
+  run       one seed on a local fleet: record, then check
+  campaign  many seeds, several at once, with totals
+  drive     record traffic on peers that something else runs and breaks
+  finish    record the end of such a run, once the fleet has healed
+  check     check history files`
+
+func main() {
+	fleet.Main("checker", func(ctx context.Context) error {
+		commands := map[string]func(context.Context, []string) error{
+			"run": runCommand, "campaign": campaignCommand, "drive": driveCommand, "finish": finishCommand, "check": checkCommand,
+		}
+		if len(os.Args) < 2 || commands[os.Args[1]] == nil {
+			return errors.New(usage)
+		}
+		return commands[os.Args[1]](ctx, os.Args[2:])
+	})
+}
+
+func checkCommand(_ context.Context, args []string) error {
+	flags := flag.NewFlagSet("check [FLAGS] HISTORY...", flag.ExitOnError)
+	slack := flags.Duration("clock-slack", 0, "the most by which the recorders' clocks may have disagreed")
+	flags.Parse(args)
+	verdict, err := check(*slack, flags.Args()...)
+	if err != nil {
+		return err
+	}
+	return report(verdict)
+}
+
+func check(slack time.Duration, paths ...string) (judge.Verdict, error) {
+	h, err := history.Load(paths...)
+	if err != nil {
+		return judge.Verdict{}, err
+	}
+	return judge.Check(h, slack), nil
+}
+
+// report prints the first violations of each promise on stderr, and the totals on stdout.
+func report(v judge.Verdict) error {
+	const shown = 3
+	counts := map[judge.Promise]int{}
+	for _, violation := range v.Violations {
+		if counts[violation.Promise]++; counts[violation.Promise] <= shown {
+			fmt.Fprintf(os.Stderr, "promise %d broken: %s\n", violation.Promise, violation.Text)
+		}
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(v.Totals); err != nil {
+		return err
+	}
+	if len(v.Violations) > 0 {
+		return fmt.Errorf("%d violations (by promise: %v); see docs/promises.md", len(v.Violations), counts)
+	}
+	return nil
+}

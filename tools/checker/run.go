@@ -1,0 +1,137 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tidewater/tools/checker/history"
+	"tidewater/tools/checker/traffic"
+	"tidewater/tools/internal/fleet"
+)
+
+type options struct {
+	binary, dir     string
+	seed            uint64
+	stations, boats int
+	rounds, large   int
+	pace            time.Duration
+	only            string
+	plain, keep     bool
+}
+
+func (o *options) trafficFlags(flags *flag.FlagSet) {
+	flags.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
+	flags.Uint64Var(&o.seed, "seed", 1, "decides the data, the faults and the fleet's settings, though not the timing")
+	flags.IntVar(&o.large, "large", 3000, "edits in a large commit, of about 800 bytes each")
+	flags.DurationVar(&o.pace, "pace", 100*time.Millisecond, "mean pause between a boat's steps")
+}
+
+func (o *options) traffic(w *history.Writer) *traffic.Traffic {
+	return &traffic.Traffic{Binary: o.binary, History: w, Seed: o.seed, Large: o.large, Pace: o.pace}
+}
+
+// isolatedVariable tells the checker that it runs in its own mount namespace.
+const isolatedVariable = "TIDEWATER_CHECKER_ISOLATED"
+
+func runCommand(ctx context.Context, args []string) (err error) {
+	var o options
+	flags := flag.NewFlagSet("run", flag.ExitOnError)
+	o.trafficFlags(flags)
+	flags.StringVar(&o.dir, "dir", "", "a new folder for the history and the logs (default: a temporary one)")
+	flags.IntVar(&o.stations, "stations", 6, "stations, at least 5, in three sites")
+	flags.IntVar(&o.boats, "boats", 4, "boats, at least 2")
+	flags.IntVar(&o.rounds, "rounds", 12, "rounds of faults")
+	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
+	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
+	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
+	flags.Parse(args)
+	if o.stations < 5 || o.boats < 2 {
+		return errors.New("the faults need at least 5 stations and 2 boats")
+	}
+	if !o.plain && os.Getenv(isolatedVariable) == "" {
+		if err := canIsolate(); err == nil {
+			return isolated(ctx, args)
+		} else {
+			fmt.Fprintf(os.Stderr, "checker: no network faults, power loss or full disks here: %v\n", err)
+		}
+		o.plain = true
+	}
+	if o.dir, err = newFolder(o.dir); err != nil {
+		return err
+	}
+	if o.binary, err = fleet.Locate(ctx, o.binary, o.dir); err != nil {
+		return err
+	}
+	if err := recordAndCheck(ctx, o); err != nil {
+		return fmt.Errorf("seed %d failed; its history and the peers' logs are in %s: %w", o.seed, o.dir, err)
+	}
+	if o.keep {
+		return nil
+	}
+	return os.RemoveAll(o.dir)
+}
+
+func newFolder(dir string) (string, error) {
+	if dir == "" {
+		return os.MkdirTemp("", "checker")
+	}
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return "", err
+	}
+	return filepath.Abs(dir)
+}
+
+func recordAndCheck(ctx context.Context, o options) error {
+	path := filepath.Join(o.dir, "history.ndjson")
+	w, err := history.Create(path)
+	if err != nil {
+		return err
+	}
+	recording := errors.Join(newRig(ctx, o, w).record(), w.Close())
+	verdict, err := check(0, path)
+	if err != nil {
+		return errors.Join(recording, err)
+	}
+	return errors.Join(recording, report(verdict))
+}
+
+// canIsolate says why peers can't have their own networks and file systems, if they can't.
+func canIsolate() error {
+	for _, device := range []string{"/dev/net/tun", "/dev/loop-control"} {
+		file, err := os.OpenFile(device, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		file.Close()
+	}
+	probe := exec.Command("sh", "-c", "command -v ip && command -v mkfs.ext4")
+	probe.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWNET}
+	if err := probe.Run(); err != nil {
+		return fmt.Errorf("they need root, ip and mkfs.ext4: %w", err)
+	}
+	return nil
+}
+
+// isolated repeats the command in a new mount namespace, so that no mount outlives it.
+func isolated(ctx context.Context, args []string) error {
+	cmd := self(ctx, append([]string{"run"}, args...))
+	cmd.Env = append(os.Environ(), isolatedVariable+"=1")
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
+	return cmd.Run()
+}
+
+func self(ctx context.Context, args []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}

@@ -1,0 +1,306 @@
+package traffic
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/tools/checker/history"
+)
+
+// A client is the one user of a peer.
+type client struct {
+	dice
+	t       *Traffic
+	peer    *Peer
+	commits atomic.Int64
+	busy    sync.Mutex // held during a step
+	seen    []string   // hot records as they once were, to revert to
+}
+
+func (c *client) step() {
+	c.busy.Lock()
+	defer c.busy.Unlock()
+	steps := []struct {
+		weight int
+		do     func()
+	}{
+		{60, c.edit}, {2, c.editMany}, {3, c.importNew}, {24, c.sync}, {8, c.swap},
+		{12, c.queryHead}, {12, c.queryOld}, {3, c.get}, {5, c.conflicts}, {4, c.diff}, {3, c.merge},
+		{6, c.keep}, {1, c.release}, {5, c.status}, {3, c.maintain},
+	}
+	total := 0
+	for _, s := range steps {
+		total += s.weight
+	}
+	draw := c.IntN(total)
+	for _, s := range steps {
+		if draw -= s.weight; draw < 0 {
+			s.do()
+			return
+		}
+	}
+}
+
+func (c *client) try(args ...string) *history.Call { return c.t.Try(c.peer, Brief, args...) }
+
+// nearRoot returns a root that this peer can expect to read: its own, or one from the shore.
+func (c *client) nearRoot() string {
+	disk := c.peer.Disk()
+	return c.t.pick(c.dice, func(r *root) bool { return r.ashore || r.disk == disk })
+}
+
+// anyRoot may also return a root that only some other peer holds.
+func (c *client) anyRoot() string {
+	if c.chance(70) {
+		return c.nearRoot()
+	}
+	return c.t.pick(c.dice, func(*root) bool { return true })
+}
+
+// newCommit returns a call that commits the edits and a marker, on parent or else on the head.
+func (c *client) newCommit(parent string, edits []string) *history.Call {
+	disk := c.peer.Disk()
+	name := fmt.Sprintf("%s/%d.%d", disk, c.t.Seed, c.commits.Add(1))
+	call := &history.Call{Disk: disk, Args: []string{"commit", "-", "--json", "-m=" + name}, Stdin: append(edits, put(marker(name)))}
+	if parent != "" {
+		call.Args = append(call.Args, "--root="+parent)
+	}
+	return call
+}
+
+// look reads records to edit, and chooses the parent of the commit that edits them: the
+// head, the root just read, or an old one. If the read fails, there are only puts to make.
+func (c *client) look(filter []string) (parent string, docs []string, ok bool) {
+	args := append([]string{"query"}, filter...)
+	if c.chance(12) {
+		if parent = c.nearRoot(); parent != "" {
+			args = queryAt(parent, filter)
+		}
+	}
+	read := c.t.Try(c.peer, Brief/4, args...)
+	if read.Exit == 0 {
+		docs = read.Stdout
+	}
+	if parent == "" && (c.t.Forgetful || c.chance(30)) {
+		if parent = read.Report().Root; parent == "" {
+			parent = c.try("status", "--json").Report().Root
+		}
+	}
+	return parent, docs, parent != "" || !c.t.Forgetful
+}
+
+func idOf(doc string) string {
+	var d struct{ OccurrenceID string }
+	json.Unmarshal([]byte(doc), &d) // the judge reports garbage
+	return d.OccurrenceID
+}
+
+func (c *client) edit() {
+	parent, docs, ok := c.look(hotFilter())
+	if !ok {
+		return
+	}
+	var edits []string
+	for range 1 + c.skewed(16) {
+		edits = append(edits, c.hotEdit(docs))
+	}
+	if c.chance(3) {
+		edits = append(edits, oneOf(c.dice, `{"op":"put","doc":`, remove("never/put"), c.patch("never/put")))
+	}
+	c.t.call(c.peer, c.newCommit(parent, edits), Brief)
+}
+
+func (c *client) hotEdit(docs []string) string {
+	draw := c.IntN(100)
+	switch {
+	case draw < 10 && len(c.seen) > 0:
+		return put(oneOf(c.dice, c.seen...))
+	case draw < 35 || len(docs) == 0:
+		return put(c.doc(c.hotID(), 0))
+	}
+	doc := docs[c.skewed(len(docs))]
+	c.seen = append(c.seen[max(0, len(c.seen)-20):], doc)
+	if draw < 45 {
+		return remove(idOf(doc))
+	}
+	return c.patch(idOf(doc))
+}
+
+// editMany makes a commit that takes a while to upload and to settle.
+func (c *client) editMany() {
+	count := min(bulkRecords, oneOf(c.dice, c.t.Large, c.t.Large/10))
+	start := c.IntN(bulkRecords - count + 1)
+	parent, docs, ok := c.look(idRange(bulkID(start), bulkID(start+count)))
+	if !ok {
+		return
+	}
+	exists := map[string]bool{}
+	for _, doc := range docs {
+		exists[idOf(doc)] = true
+	}
+	var edits []string
+	for i, deletes := start, oneOf(c.dice, 5, 5, 90); i < start+count; i++ {
+		switch id := bulkID(i); {
+		case exists[id] && c.chance(deletes):
+			edits = append(edits, remove(id))
+		case exists[id] && c.chance(15):
+			edits = append(edits, c.patch(id))
+		default:
+			edits = append(edits, put(c.doc(id, 450)))
+		}
+	}
+	c.t.call(c.peer, c.newCommit(parent, edits), Brief)
+	c.sync()
+}
+
+// importNew adds only new ids: an import can't name its parent, and then its past doesn't matter.
+func (c *client) importNew() {
+	disk := c.peer.Disk()
+	name := fmt.Sprintf("%s/%d.%d", disk, c.t.Seed, c.commits.Add(1))
+	docs := []string{marker(name)}
+	for i := range 1 + c.skewed(c.t.Large/5) {
+		docs = append(docs, c.doc(fmt.Sprintf("i/%s/%d", name, i), 0))
+	}
+	c.t.call(c.peer, &history.Call{Disk: disk, Args: []string{"import", "-", "--json"}, Stdin: docs}, Brief)
+}
+
+func (c *client) other(station bool) *Peer {
+	peers := slices.DeleteFunc(c.t.peers(), func(p *Peer) bool { return p == c.peer || p.Station != station || p.Addr == "" })
+	if len(peers) == 0 {
+		return nil
+	}
+	return oneOf(c.dice, peers...)
+}
+
+func (c *client) sync() {
+	args := []string{"sync", "--json"}
+	if p := c.other(true); p != nil && !c.peer.Station && c.chance(40) {
+		args = append(args, "--peer="+p.Addr)
+	}
+	c.t.Try(c.peer, oneOf(c.dice, Brief, 2*Brief), args...)
+}
+
+func (c *client) swap() {
+	if p := c.other(false); p != nil && !c.peer.Station {
+		c.t.call(c.peer, &history.Call{Args: []string{"sync", "--json", "--peer=" + p.Addr}, Other: p.Disk()}, Brief)
+	}
+}
+
+func (c *client) queryHead() { c.queryTwice(append([]string{"query"}, c.filter()...)) }
+
+func (c *client) queryOld() {
+	if root := c.anyRoot(); root != "" {
+		c.queryTwice(queryAt(root, c.filter()))
+	}
+}
+
+// queryTwice often repeats a query as a scan of the same root.
+func (c *client) queryTwice(args []string) {
+	call := c.try(args...)
+	if _, named := call.Flag("root"); call.Exit == 0 && c.chance(30) {
+		if !named {
+			args = queryAt(call.Report().Root, args[1:])
+		}
+		c.try(append(args, "--scan")...)
+	}
+}
+
+func (c *client) get() {
+	if root := c.nearRoot(); root != "" {
+		c.try("get", c.hotID(), "--root="+root)
+	}
+}
+
+func (c *client) conflicts() {
+	if root := c.anyRoot(); root != "" {
+		c.try("conflicts", "--root="+root)
+	}
+}
+
+func (c *client) diff() {
+	if a, b := c.anyRoot(), c.nearRoot(); a != "" && b != "" {
+		c.try("diff", a, b)
+	}
+}
+
+func (c *client) merge() {
+	if a, b := c.anyRoot(), c.nearRoot(); a != "" && b != "" {
+		c.try("merge", a, b, "--json")
+	}
+}
+
+func (c *client) keep() {
+	filter := oneOf(c.dice, hotFilter(), hotFilter(), markerFilter(), []string{"--species=" + c.species()}, c.filter())
+	if !c.peer.Station && len(filter) > 0 {
+		c.try(append([]string{"keep", "--json"}, filter...)...)
+	}
+}
+
+func (c *client) release()  { c.try(append([]string{"release"}, oneOf(c.dice, nil, hotFilter())...)...) }
+func (c *client) status()   { c.try("status", "--json") }
+func (c *client) maintain() { c.try(oneOf(c.dice, "gc", "gc", "repair"), "--json") }
+
+// aside returns a second client of a peer, for scripted calls beside the first one's.
+func (t *Traffic) aside(p *Peer) (main *client, d dice) {
+	main = t.client(p)
+	return main, dice{rand.New(rand.NewPCG(t.Seed, uint64(main.commits.Add(1))))}
+}
+
+// Put commits new values for a few hot records on the head. If why isn't empty, it must succeed.
+func (t *Traffic) Put(p *Peer, why string) *history.Call {
+	c, d := t.aside(p)
+	parent := ""
+	if t.Forgetful {
+		parent = t.Try(p, Patient, "status", "--json").Report().Root
+	}
+	call := c.newCommit(parent, []string{put(d.doc(d.hotID(), 0)), put(d.doc(d.hotID(), 0))})
+	call.Must = why
+	return t.call(p, call, Patient)
+}
+
+// PortCall commits, syncs and queries the new root, all of which must succeed.
+func (t *Traffic) PortCall(p *Peer, why string) {
+	_, d := t.aside(p)
+	t.Put(p, why)
+	if sync := t.Must(p, why, "sync", "--json"); sync.Exit == 0 {
+		t.Must(p, why, append([]string{"query"}, d.filter()...)...)
+	}
+}
+
+// KeepHot keeps the hot records, and reports whether it could.
+func (t *Traffic) KeepHot(p *Peer) bool {
+	return t.Try(p, 5*time.Second, append([]string{"keep", "--json"}, hotFilter()...)...).Exit == 0
+}
+
+// WorkOffline puts, reads and patches hot records, which must succeed as the peer keeps them.
+func (t *Traffic) WorkOffline(p *Peer) {
+	const why = "the records are kept"
+	c, d := t.aside(p)
+	t.Put(p, why)
+	read := t.Must(p, why, append([]string{"query"}, hotFilter()...)...)
+	if read.Exit != 0 || len(read.Stdout) == 0 {
+		return
+	}
+	call := c.newCommit(read.Report().Root, []string{d.patch(idOf(oneOf(d, read.Stdout...))), remove(idOf(oneOf(d, read.Stdout...)))})
+	call.Must = why
+	t.call(p, call, Patient)
+	t.Must(p, why, append([]string{"query", "--species=" + d.species()}, hotFilter()...)...)
+}
+
+// Unload syncs a peer between two steps of its client. If that succeeds, the peer has
+// nothing pending, and is left closed so that it stays so.
+func (t *Traffic) Unload(p *Peer) bool {
+	c := t.client(p)
+	c.busy.Lock()
+	defer c.busy.Unlock()
+	if t.Try(p, 3*Brief, "sync", "--json").Exit != 0 {
+		return false
+	}
+	p.Close()
+	return true
+}

@@ -1,0 +1,136 @@
+package traffic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/tools/checker/history"
+)
+
+const healed = "every fault is over"
+
+func each(peers []*Peer, do func(*Peer)) {
+	var wg sync.WaitGroup
+	for _, p := range peers {
+		wg.Go(func() { do(p) })
+	}
+	wg.Wait()
+}
+
+// Recall learns the roots of an earlier history, so that Finish reads those still unread.
+func (t *Traffic) Recall(h *history.History) {
+	peers := t.peers()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range h.Calls {
+		if i := slices.IndexFunc(peers, func(p *Peer) bool { return p.Disk() == c.Disk }); i >= 0 && c.Exit == 0 && c.Report().Root != "" {
+			t.note(c.Report().Root, peers[i], c.Disk)
+		}
+	}
+}
+
+// Deliver syncs every peer, and reports whether all succeeded. The fleet must be healed.
+func (t *Traffic) Deliver() bool {
+	var group errgroup.Group
+	for _, p := range t.peers() {
+		group.Go(func() error { return t.Must(p, healed, "sync", "--json").Err() })
+	}
+	return group.Wait() == nil
+}
+
+// AwaitCopies waits until every station is at one root and says that all has its copies.
+// The fleet must be healed and take no writes.
+func (t *Traffic) AwaitCopies() bool {
+	stations := slices.DeleteFunc(t.peers(), func(p *Peer) bool { return !p.Station })
+	for deadline := time.Now().Add(Patient); ; time.Sleep(300 * time.Millisecond) {
+		var root string
+		var lagging *history.Call
+		for _, p := range stations {
+			status := t.Try(p, Patient, "status", "--json")
+			if r := status.Report(); !r.AllCopies || root != "" && r.Root != root {
+				lagging = status
+				break
+			}
+			root = status.Report().Root
+		}
+		if lagging == nil {
+			return true
+		}
+		if time.Now().After(deadline) {
+			t.History.Note(history.Trouble, "%v after the last fault, %s still lags or lacks copies: %s", Patient, lagging.Disk, lagging.Stdout)
+			return false
+		}
+	}
+}
+
+// Repair has every peer mend what it holds. The fleet must be healed.
+func (t *Traffic) Repair() {
+	each(t.peers(), func(p *Peer) { t.Must(p, healed, "repair", "--json") })
+}
+
+// Finish ends a run on a healed fleet whose commits have all been delivered. It records the
+// root that each peer ends at, verifies and reads it, and reads the markers of every root.
+func (t *Traffic) Finish() {
+	peers := t.peers()
+	each(peers, func(p *Peer) {
+		t.Must(p, healed, "sync", "--json")
+		t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: healed, Final: true}, Patient)
+	})
+	t.Repair()
+	t.AwaitCopies()
+	d := dice{rand.New(rand.NewPCG(t.Seed, 0))}
+	final := t.Must(peers[0], healed, append([]string{"query"}, markerFilter()...)...).Report().Root
+	if final == "" {
+		return
+	}
+	for _, p := range []*Peer{peers[0], peers[len(peers)-1]} {
+		t.Must(p, healed, "verify", "--json")
+		t.Must(p, healed, "conflicts", "--root="+final)
+		t.Must(p, healed, "query", "--scan")
+		for range 4 {
+			t.Must(p, healed, queryAt(final, d.filter())...)
+		}
+	}
+	t.readRest(peers[0], final)
+}
+
+// readRest reads the markers of the roots still unread, and of the commits whose roots
+// only the log knows.
+func (t *Traffic) readRest(station *Peer, final string) {
+	log := t.Must(station, healed, history.LogArgs(final)...)
+	t.mu.Lock()
+	for _, line := range log.Stdout {
+		if name, hash := history.ParseLog(line); strings.Contains(name, "/") {
+			t.note(hash, station, station.Disk()).ashore = true
+		}
+	}
+	var unread []root
+	for _, r := range t.roots {
+		if !r.read {
+			unread = append(unread, *r)
+		}
+	}
+	t.mu.Unlock()
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, r := range unread {
+		group.Go(func() error {
+			args := queryAt(r.hash, markerFilter())
+			switch survived := r.peer.isOpen() && r.peer.Disk() == r.disk; {
+			case t.Forgetful || !survived && !r.ashore:
+				t.Try(station, Brief/4, args...)
+			case survived:
+				return t.Must(r.peer, "this peer returned the root, and "+healed, args...).Err()
+			default:
+				return t.Must(station, "the root reached the shore, and "+healed, args...).Err()
+			}
+			return nil
+		})
+	}
+	group.Wait() // the judge reports the failures
+}
