@@ -16,6 +16,7 @@ web:
 
 test: lint test-tools web
 	go test -race ./...
+	go test ./internal/atlas # under the race detector, its long tests run only a sample
 
 test-tools:
 	@tools/install-test-tools

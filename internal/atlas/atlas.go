@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -42,6 +44,8 @@ type Config struct {
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string
+	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
+	Now func() time.Time
 }
 
 // DB is safe for concurrent use.
@@ -55,6 +59,8 @@ type DB struct {
 	overlays cache[chunk.Hash] // each sealed pending run's edits, by id
 	locators cache[chunk.Hash] // where kept records are, by id
 	merged   sync.Map          // digest of several bases → their history.Root
+
+	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete
 
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
 	keepMu sync.Mutex
@@ -88,6 +94,9 @@ const stateKey = "head"
 
 // Open returns the database in cfg.Store, which is empty if the store is new.
 func Open(ctx context.Context, cfg Config) (*DB, error) {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
 	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
 	db.reader = fetch.Reader{Store: cfg.Store}
 	if cfg.Network != nil {
@@ -143,6 +152,12 @@ func (db *DB) Close() error {
 func (db *DB) save(b *chunk.Batch, s state) error {
 	b.Set(stateKey, history.Marshal(s))
 	if err := db.persist(b); err != nil {
+		// A later fsync could still save b. If it can be helped, what failed must not come back.
+		if db.state.Head.WellFormed() {
+			var undo chunk.Batch
+			undo.Set(stateKey, history.Marshal(db.state))
+			_ = db.store.Apply(&undo)
+		}
 		return err
 	}
 	db.mu.Lock()

@@ -40,12 +40,23 @@ func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
 	if err != nil {
 		return h, nil, err
 	}
+	parts, err := db.aboard(ctx, h, nil)
+	return h, parts, err
+}
+
+// aboard returns the commits of h. Those before a carried commit may be
+// lacking: they were settled in the base of the boat that it came from.
+func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) ([]history.Part, error) {
 	base, err := history.LoadRoot(ctx, db.reader, h.Head.Bases[0])
 	if err != nil {
-		return h, nil, err
+		return nil, err
 	}
-	parts, err := db.cover(ctx, base, h.Tips(), nil)
-	return h, parts, err
+	parts, err := db.cover(ctx, base, h.Head.Tips, open)
+	if err != nil || len(h.Carried) == 0 {
+		return parts, err
+	}
+	parts, _, err = db.coverLocally(ctx, base, h.Tips(), open)
+	return parts, err
 }
 
 // A Backlog counts what is not settled.
@@ -53,12 +64,8 @@ type Backlog struct{ Pending, PendingEdits, Carried int64 }
 
 // Backlog counts the commits in h.
 func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
-	base, err := history.LoadRoot(ctx, db.reader, h.Head.Bases[0])
-	if err != nil {
-		return b, err
-	}
 	_, open := db.snapshot()
-	parts, err := db.cover(ctx, base, h.Tips(), open)
+	parts, err := db.aboard(ctx, h, open)
 	for _, p := range parts {
 		inHead := min(max(h.Head.Seq(p.Writer), p.From-1), p.To)
 		b.Pending += int64(inHead - (p.From - 1))
@@ -187,33 +194,27 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 
-	aboard := history.Version{Tips: next.Carried}.With(parcel.Tips...).Tips
-	next.Carried = nil
-	for _, tip := range aboard {
-		parts, lacking, err := db.coverLocally(ctx, base, []history.Tip{tip}, db.open)
+	for _, tip := range slices.Concat(next.Carried, parcel.Tips) {
+		parts, _, err := db.coverLocally(ctx, base, []history.Tip{tip}, db.open)
 		if err != nil {
 			return err
 		}
-		// Commits that are settled in the sender's base but not in ours aren't
-		// aboard; they are ashore already, so the rest can still be carried there.
-		if len(parts) == 0 && len(lacking) == 0 || next.Head.Seq(tip.Writer) >= tip.Seq {
+		// A tip without its run is settled already, or could never be handed over.
+		if len(parts) == 0 || next.Head.Seq(tip.Writer) >= tip.Seq {
 			continue
 		}
 		if head, ok := db.readableWith(ctx, next.Head, parts, tip); ok {
 			next.Head = head
 		} else {
-			next.Carried = append(next.Carried, tip)
+			next.Carried = append(slices.Clip(next.Carried), tip)
 		}
 	}
-	next.Carried = slices.DeleteFunc(next.Carried, func(t history.Tip) bool { return next.Head.Seq(t.Writer) >= t.Seq })
+	next.Carried = slices.DeleteFunc(history.Version{Tips: next.Carried}.With().Tips, func(t history.Tip) bool { return next.Head.Seq(t.Writer) >= t.Seq })
 	return db.save(new(chunk.Batch), next)
 }
 
 // readableWith returns head with tip, whose commits are parts, if that can be read offline.
 func (db *DB) readableWith(ctx context.Context, head history.Version, parts []history.Part, tip history.Tip) (history.Version, bool) {
-	if len(parts) == 0 {
-		return head, false
-	}
 	joined, err := history.Join(ctx, db.reader, head, parts[len(parts)-1].Parent.With(tip))
 	return joined, err == nil && slices.Equal(joined.Bases, head.Bases) && db.fetchPriors(ctx, joined) == nil
 }

@@ -294,7 +294,7 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	var b chunk.Batch
 	var tip history.Tip
 	for _, d := range drafts {
-		run.Commits = []history.Commit{{Time: time.Now().UnixMilli(), Message: message, Edits: d.edits}}
+		run.Commits = []history.Commit{{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: d.edits}}
 		run.Blocks = nil
 		for _, h := range d.blocks {
 			run.Blocks = append(run.Blocks, *h)

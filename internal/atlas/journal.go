@@ -3,7 +3,6 @@ package atlas
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/editblock"
@@ -91,17 +90,12 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		return nil
 	}
 	tip := open.info.LastTip()
-	sealed, err := db.shelf.Runs(history.Stretch{Writer: tip.Writer, From: tip.Seq, To: tip.Seq})
-	if err != nil {
-		return err
-	}
-	if len(sealed) > 0 { // the process ended between sealing and clearing
-		return journal.Reset()
-	}
 	// Only the store is asked: a boat must open without a link.
 	if db.state.Head, err = history.Join(ctx, db.store, db.state.Head, open.version()); err != nil {
 		return fmt.Errorf("add the commit journal to the head: %w", err)
 	}
+	// The run may be sealed already, if the process ended before it cleared the
+	// journal. Sealing it again gives the same chunks.
 	db.open, db.state.Own = open, own{Nonce: open.run.Nonce, Tip: tip}
 	return nil
 }
@@ -112,17 +106,18 @@ func (db *DB) startRun(ctx context.Context, parent history.Version) (history.Run
 	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
 	last := db.state.Own
 	past := history.NewPast(ctx, db.reader, parent)
-	if last.Tip.Seq > 0 && past.Seq(last.Tip.Writer) == last.Tip.Seq && db.continuity.claim(last.Tip) {
+	// The note is claimed even for a writer that ends here, so that notes don't pile up.
+	if last.Tip.Seq > 0 && db.continuity.claim(last.Tip) && past.Seq(last.Tip.Writer) == last.Tip.Seq {
 		run.Nonce, run.First, run.Prev = last.Nonce, last.Tip.Seq+1, last.Tip.Hash
 	} else {
-		run.Nonce = history.NewNonce(time.Now())
+		run.Nonce = history.NewNonce(db.cfg.Now())
 	}
 	return run, past.Err()
 }
 
 // commitSmall appends a commit to the journal. The caller holds writeMu.
 func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
-	entry := journalEntry{Time: time.Now().UnixMilli(), Message: message, Edits: edits}
+	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
 	if o := db.open; o == nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
 		!o.version().Equal(parent) || !db.continuity.claim(o.info.LastTip()) {
 		if err := db.seal(); err != nil {
@@ -147,6 +142,7 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		return chunk.Hash{}, err
 	}
 	if err := db.journal.Append(history.Marshal(entry)); err != nil {
+		_ = db.seal() // if it can be helped, the entry must not come back after a restart
 		return chunk.Hash{}, err
 	}
 	db.mu.Lock()

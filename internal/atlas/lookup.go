@@ -28,28 +28,44 @@ const pinsKey = "pins"
 // baseStates returns the states in base of the documents with the given keys, which must ascend.
 func (db *DB) baseStates(ctx context.Context, base history.Root, keys prolly.Keys) ([]record.State, error) {
 	states := make([]record.State, len(keys))
-	places, err := db.places(ctx, base, keys)
+	_, err := db.find(ctx, base, keys, func(i int, state []byte) { states[i] = bytes.Clone(state) })
+	return states, err
+}
+
+// find passes f the state of each keys[i] that base has. It returns, in order,
+// the keys whose leaves gave the answers.
+func (db *DB) find(ctx context.Context, base history.Root, keys prolly.Keys, f func(i int, state []byte)) (places prolly.Keys, err error) {
+	hints, err := db.hints(ctx, base, keys)
 	if err != nil {
 		return nil, err
 	}
 	var key []byte
-	note := func(place, state []byte) {
+	position := func(place []byte) (int, bool) {
 		key = index.DocKey(key[:0], index.ID(place))
-		if i, ok := slices.BinarySearchFunc(keys, key, bytes.Compare); ok {
-			states[i] = bytes.Clone(state)
-		}
+		return slices.BinarySearchFunc(keys, key, bytes.Compare)
 	}
-	if err := db.readKeys(ctx, base, places, note); err != nil {
+	found := make([]bool, len(keys))
+	err = db.readKeys(ctx, base, hints, func(place, state []byte) {
+		if i, ok := position(place); ok && !found[i] {
+			found[i], places = true, append(places, bytes.Clone(place))
+			f(i, state)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	// A hint that was wrong proves nothing: only the documents can show that a record is absent.
 	var rest prolly.Keys
 	for i, key := range keys {
-		if _, asked := slices.BinarySearchFunc(places, key, bytes.Compare); states[i] == nil && !asked {
+		if !found[i] {
 			rest = append(rest, key)
 		}
 	}
-	return states, db.readKeys(ctx, base, rest, note)
+	err = db.readKeys(ctx, base, rest, func(place, state []byte) {
+		i, _ := position(place)
+		f(i, state)
+	})
+	return settle.SortKeys(append(places, rest...)), err
 }
 
 // readKeys calls f for each of the keys that base has.
@@ -69,15 +85,15 @@ func (db *DB) readKeys(ctx context.Context, base history.Root, keys prolly.Keys,
 	})
 }
 
-// places returns, in order, the keys under which to read the given documents:
-// their own, unless the store lacks those but holds them in an index.
-func (db *DB) places(ctx context.Context, base history.Root, keys prolly.Keys) (prolly.Keys, error) {
+// hints returns, in order, index keys in leaves that the store holds, under
+// which those of the given documents may lie whose own leaves it lacks.
+func (db *DB) hints(ctx context.Context, base history.Root, keys prolly.Keys) (prolly.Keys, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
 	_, lacked, err := db.splitHeld(ctx, base, keys)
 	if err != nil || len(lacked) == 0 {
-		return keys, err
+		return nil, err
 	}
 	locator, release, err := db.locator(ctx, base)
 	if err != nil {
@@ -88,22 +104,15 @@ func (db *DB) places(ctx context.Context, base history.Root, keys prolly.Keys) (
 	defer it.Close()
 	var hints prolly.Keys
 	for _, key := range lacked {
-		if it.Seek(key, append(slices.Clip(key), 0)); it.Next() {
+		for it.Seek(key, append(slices.Clip(key), 0)); it.Next(); {
 			hints = append(hints, bytes.Clone(it.Value()))
 		}
 	}
 	if err := it.Err(); err != nil {
 		return nil, err
 	}
-	if hints, _, err = db.splitHeld(ctx, base, settle.SortKeys(hints)); err != nil {
-		return nil, err
-	}
-	hinted := make(map[string]bool, len(hints))
-	for _, hint := range hints {
-		hinted[string(index.ID(hint))] = true
-	}
-	unhinted := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return hinted[string(index.ID(key))] })
-	return settle.SortKeys(append(hints, unhinted...)), nil
+	hints, _, err = db.splitHeld(ctx, base, settle.SortKeys(hints))
+	return hints, err
 }
 
 // splitHeld separates the keys that the store alone can look up in base from the others.
@@ -132,7 +141,7 @@ func (db *DB) locator(ctx context.Context, base history.Root) (*sheet.Set, func(
 	if err != nil {
 		return nil, nil, err
 	}
-	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins})), func() (*sheet.Set, error) {
+	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins, db.refreshes.Load()})), func() (*sheet.Set, error) {
 		set := db.cfg.Space.NewSet()
 		w := set.NewWriter()
 		var docKey []byte
@@ -189,10 +198,11 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 }
 
 // eachPrior passes f, in batches, the keys under which this peer reads the
-// base's state of the records that the view's pending edits depend on.
+// base's state of the records that the view's pending edits depend on. It
+// fetches those that the store lacks.
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
 	return v.eachEdited(nil, func(batch []edited) error {
-		places, err := v.db.places(ctx, v.base, keysNeedingBase(batch))
+		places, err := v.db.find(ctx, v.base, keysNeedingBase(batch), func(int, []byte) {})
 		if err != nil || len(places) == 0 {
 			return err
 		}

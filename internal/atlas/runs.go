@@ -55,6 +55,8 @@ func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, 
 	return nil, op.Unreachable("no peer in reach has commits %d to %d of writer %s", lacking[0].From, lacking[0].To, lacking[0].Writer)
 }
 
+// coverLocally returns the parts that this peer holds of each writer after its
+// last gap, and the stretches that have a gap.
 func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) (parts []history.Part, lacking []history.Stretch, err error) {
 	for _, tip := range tips {
 		held, err := base.Tip(ctx, db.reader, tip.Writer)
@@ -71,8 +73,8 @@ func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []histor
 		if open != nil {
 			runs = append(slices.Clip(runs), open.info)
 		}
-		own, ok := history.Cover(runs, held.Seq, tip)
-		if parts = append(parts, own...); !ok {
+		own := history.Tail(runs, held.Seq, tip)
+		if parts = append(parts, own...); len(own) == 0 || own[0].From > held.Seq+1 {
 			lacking = append(lacking, history.Stretch{Writer: tip.Writer, From: held.Seq + 1, To: tip.Seq})
 		}
 	}

@@ -44,6 +44,9 @@ func (db *DB) Verify(ctx context.Context, version history.Version) (Report, erro
 	} else {
 		err = a.problem("the root", err)
 	}
+	if ctx.Err() != nil {
+		return Report{}, context.Cause(ctx)
+	}
 	return a.report, err
 }
 
@@ -76,7 +79,8 @@ func (a *audit) problem(where string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !a.db.reader.Alone() {
+	if errors.Is(err, context.Canceled) || errors.Is(err, chunk.ErrDiskFull) || errors.Is(err, chunk.ErrClosed) ||
+		errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !a.db.reader.Alone() {
 		return err
 	}
 	a.mu.Lock()

@@ -94,19 +94,27 @@ type Part struct {
 // Cover returns parts of the given runs that make up the commits of tip's
 // writer after number held, in order. It reports whether the runs sufficed.
 func Cover(runs []Info, held uint64, tip Tip) ([]Part, bool) {
-	var parts []Part
+	parts := Tail(runs, held, tip)
+	if tip.Seq > held && (len(parts) == 0 || parts[0].From > held+1) {
+		return nil, false
+	}
+	return parts, true
+}
+
+// Tail is like Cover, but returns the parts after the last gap.
+func Tail(runs []Info, held uint64, tip Tip) (parts []Part) {
 	for tip.Seq > held {
 		i := slices.IndexFunc(runs, func(r Info) bool {
 			return r.Writer == tip.Writer && r.First <= tip.Seq && tip.Seq <= r.Last && r.Agrees(tip)
 		})
 		if i < 0 {
-			return nil, false
+			break
 		}
 		parts = append(parts, Part{Info: runs[i], From: max(runs[i].First, held+1), To: tip.Seq})
 		tip.Seq, tip.Hash = runs[i].First-1, runs[i].Prev
 	}
 	slices.Reverse(parts)
-	return parts, true
+	return parts
 }
 
 // Order sorts parts so that each comes after those that hold its past, given

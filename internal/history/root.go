@@ -49,7 +49,7 @@ func (r Root) Chunk() chunk.Chunk {
 }
 
 // Valid reports whether r's fields, which may have come from another peer, agree with its hash.
-func (r Root) Valid() bool { return r.Bits < 256 && r.Hash == r.Chunk().Hash }
+func (r Root) Valid() bool { return r.Bits == int(byte(r.Bits)) && r.Hash == r.Chunk().Hash }
 
 // DecodeRoot reads what Chunk wrote.
 func DecodeRoot(c chunk.Chunk) (Root, error) {

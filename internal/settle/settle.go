@@ -148,7 +148,11 @@ func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anc
 	if err != nil {
 		return history.Root{}, err
 	}
-	documents, err := s.localJob(ctx, base, anchors, nil, rows, rowSelector{rows})
+	touched, err := grid.Cover(rows)
+	if err != nil {
+		return history.Root{}, err
+	}
+	documents, err := s.localJob(ctx, base, anchors, nil, rows, touched)
 	if err != nil {
 		return history.Root{}, err
 	}
