@@ -65,11 +65,12 @@ func frameReceiver(in byteStream) receiver {
 
 func batchReceiver(in byteStream) receiver {
 	var nodes [][]byte
+	var decoder nodebatch.Decoder
 	return func(h chunk.Hash) (frame chunk.Frame, c chunk.Chunk, held bool, err error) {
 		if len(nodes) == 0 {
 			batch, err := readFrame(in)
 			if err == nil {
-				nodes, err = nodebatch.Decode(batch)
+				nodes, err = decoder.Decode(batch)
 			}
 			if err != nil {
 				return frame, c, false, err
@@ -94,20 +95,21 @@ const (
 	batchesAhead    = 3
 )
 
-// A batchSender compresses batches of nodes in parallel, and writes them in order.
+// A batchSender compresses each batch of nodes while earlier ones are being written.
 type batchSender struct {
 	ctx     context.Context
 	writer  *errgroup.Group
-	encoded chan chan []byte
+	encoded chan []byte
 
-	mu    sync.Mutex
-	nodes [][]byte
-	bytes int
-	limit int
+	mu      sync.Mutex
+	encoder nodebatch.Encoder
+	nodes   [][]byte
+	bytes   int
+	limit   int
 }
 
 func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
-	b := &batchSender{encoded: make(chan chan []byte, batchesAhead), limit: firstBatchBytes}
+	b := &batchSender{encoded: make(chan []byte, batchesAhead), limit: firstBatchBytes}
 	b.writer, b.ctx = errgroup.WithContext(ctx)
 	b.writer.Go(func() error {
 		idle := time.NewTicker(batchWait)
@@ -118,7 +120,7 @@ func newBatchSender(ctx context.Context, s *link.Stream) *batchSender {
 				if !ok {
 					return nil
 				}
-				if err := sendFrame(s, <-batch); err != nil {
+				if err := sendFrame(s, batch); err != nil {
 					return err
 				}
 				if err := s.Flush(); err != nil {
@@ -155,11 +157,10 @@ func (b *batchSender) flush() error {
 	if len(b.nodes) == 0 {
 		return nil
 	}
-	nodes, batch := b.nodes, make(chan []byte, 1)
+	batch := b.encoder.Encode(b.nodes)
 	b.nodes, b.bytes = nil, 0
 	select {
 	case b.encoded <- batch:
-		go func() { batch <- nodebatch.Encode(nodes) }()
 		return nil
 	case <-b.ctx.Done():
 		return context.Cause(b.ctx)

@@ -67,6 +67,17 @@ func (d *Deriver) Changes(id []byte, old, new record.State, f func(key, value []
 	return d.move(new, f)
 }
 
+// Stem returns what precedes the id in a live record's key in range r, or nil
+// if there is no such key. The result is valid until d is next used.
+func (d *Deriver) Stem(r Range, s record.State) []byte {
+	l := r.layout()
+	if d.new.read(s); l == nil || len(l.parts) > 0 && !l.holds(&d.new) {
+		return nil
+	}
+	d.newKey = l.appendKey(d.newKey[:0], &d.new, nil)
+	return d.newKey
+}
+
 // move replaces oldKey with newKey. Either may be empty.
 func (d *Deriver) move(value []byte, f func(key, value []byte) error) error {
 	if len(d.oldKey) > 0 && !bytes.Equal(d.oldKey, d.newKey) {

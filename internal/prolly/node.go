@@ -219,7 +219,10 @@ func parsePointer(b []byte, toSegment bool) (p pointer, ok bool) {
 
 // EncodeLeaf returns the leaf with these entries. Given the keys and values of
 // a decoded leaf, it gives back the same chunk.
-func EncodeLeaf(keys, values [][]byte) chunk.Chunk {
+func EncodeLeaf(keys, values [][]byte) chunk.Chunk { return chunk.New(LeafBytes(keys, values)) }
+
+// LeafBytes is EncodeLeaf without the hash.
+func LeafBytes(keys, values [][]byte) []byte {
 	size := 1
 	for i := range keys {
 		size += len(keys[i]) + len(values[i]) + 4
@@ -229,7 +232,7 @@ func EncodeLeaf(keys, values [][]byte) chunk.Chunk {
 	for i, key := range keys {
 		data, prev = appendRow(data, prev, key, values[i]), key
 	}
-	return chunk.New(data)
+	return data
 }
 
 func appendHeader(dst []byte, kind Kind, level uint8) []byte {

@@ -40,6 +40,13 @@ func (s State) split() (flags byte, history, shown []byte) {
 	return byte(head) & (1<<flagBits - 1), s[n:end], s[end:]
 }
 
+// Cut returns the two parts that s is, end to end: its head with the history,
+// and its list of fields. A malformed state may be all head.
+func (s State) Cut() (head, fields []byte) {
+	_, _, fields = s.split()
+	return s[:len(s)-len(fields)], fields
+}
+
 // Live reports whether queries show the record.
 func (s State) Live() bool { return len(s) > 0 && s[0]&flagDeleted == 0 }
 

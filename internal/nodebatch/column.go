@@ -1,0 +1,213 @@
+package nodebatch
+
+import (
+	"bytes"
+
+	"tidewater/internal/coding"
+	"tidewater/internal/record"
+)
+
+// An outcome says how a column came by its value.
+type outcome uint8
+
+const (
+	spelled  outcome = iota // it is new, or forgotten
+	repeated                // from the last row that had the column
+	recalled                // from the dictionary
+	outcomes
+)
+
+// A context is what the columns coded so far say about the rest of their row.
+type context struct {
+	leads   [leaders]lead
+	changed bool // the column just coded did
+	restart bool // a counter is likely to start again
+}
+
+// A lead is a leader's value in this row. The zero value implies nothing.
+type lead struct {
+	entry   coding.Entry
+	outcome outcome
+}
+
+// What a lead says of a column.
+const (
+	saysNothing = iota
+	saysNoNews  // the leader hasn't changed
+	saysSame
+	saysOther
+	sayings
+)
+
+// A column codes one field. One that is sometimes a string and sometimes not is two.
+type column struct {
+	name     record.Name
+	quoted   bool
+	leads    int // which leader it is, or -1
+	position int // in the current row
+
+	values  memory
+	outcome outcome
+	// implied has, by a leader's entry, this column's entry when they last met.
+	// It is only a guess, so it may outlive either dictionary.
+	implied [leaders][]uint16
+	same    [sayings * sayings][2][outcomes]coding.Odds
+	guessed [leaders][sayings * sayings]coding.Odds
+
+	speller
+}
+
+// columnCost is about what a column's models take.
+const columnCost = 8 << 10
+
+func (col *column) size() int {
+	return columnCost + len(col.name) + col.values.size() + col.templates.size() + 2*(len(col.implied[0])+len(col.implied[1]))
+}
+
+// code codes a value. The result is valid until the next call.
+func (col *column) code(b *batch, ctx *context, want []byte) []byte {
+	v := &col.values
+	guesses, said := col.guess(ctx)
+	if b.Flag(&col.same[said][one(ctx.changed)][col.outcome], !b.Decoding && bytes.Equal(want, v.last)) {
+		col.outcome, ctx.changed = repeated, false
+	} else {
+		col.outcome, ctx.changed = recalled, true
+		if !col.codeGuesses(b, guesses, said, want) && !v.recall(b, want) {
+			col.outcome = spelled
+			v.learn(b, col.spell(b, want, v, ctx.restart))
+		}
+	}
+	for i, l := range ctx.leads {
+		if n := int(l.entry) + 1 - len(col.implied[i]); n > 0 {
+			col.implied[i] = append(col.implied[i], make([]uint16, n)...)
+		}
+		col.implied[i][l.entry] = uint16(v.entry)
+	}
+	return v.last
+}
+
+// guess returns what each lead implies, if that differs from the last value.
+func (col *column) guess(ctx *context) (guesses [leaders]coding.Entry, said int) {
+	for i, l := range ctx.leads {
+		says := saysNothing
+		if l.outcome == repeated {
+			says = saysNoNews
+		} else if l.outcome == recalled && int(l.entry) < len(col.implied[i]) {
+			switch e := coding.Entry(col.implied[i][l.entry]); {
+			case e == coding.None || int(e) > col.values.known.Len():
+			case e == col.values.entry:
+				says = saysSame
+			default:
+				says, guesses[i] = saysOther, e
+			}
+		}
+		said = said*sayings + says
+	}
+	return guesses, said
+}
+
+func (col *column) codeGuesses(b *batch, guesses [leaders]coding.Entry, said int, want []byte) (right bool) {
+	for i, e := range guesses {
+		if e != coding.None && b.Flag(&col.guessed[i][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e))) {
+			col.values.use(e)
+			return true
+		}
+	}
+	return false
+}
+
+// A dictionary that reaches either limit is emptied.
+const (
+	maxEntries    = 1<<14 - 1
+	maxDictionary = 1 << 20
+	entryCost     = 24 // in an encoder's index
+)
+
+// A memory holds the last value of a column, and earlier ones that may come again.
+type memory struct {
+	last  []byte
+	entry coding.Entry // of last, if it is known
+	spare []byte       // holds last otherwise
+	known coding.Dictionary
+	worth gate // of keeping new values; random ones would only crowd the caches
+
+	isKnown, keep coding.Odds
+	entries       coding.Forecast
+	text          text
+}
+
+func (m *memory) size() int { return len(m.spare) + len(m.known.Data) + entryCost*m.known.Len() }
+
+func (m *memory) use(e coding.Entry) {
+	m.last, m.entry = m.known.Value(e), e
+	m.worth.note(true)
+}
+
+// recall codes whether want is known, and if so which it is. Common values came
+// early, and those that come in bursts came late or near the last.
+func (m *memory) recall(b *batch, want []byte) bool {
+	var e coding.Entry
+	if !b.Decoding {
+		e = m.known.Find(want)
+	}
+	if !b.Flag(&m.isKnown, e != coding.None) {
+		return false
+	}
+	count := int64(m.known.Len())
+	n := m.entries.Code(&b.Coder, int64(e), [...]int64{1, count, int64(m.entry)})
+	if n < 1 || n > count {
+		b.failed = true
+		return true
+	}
+	m.use(coding.Entry(n))
+	return true
+}
+
+// learn makes a copy of a new value the last.
+func (m *memory) learn(b *batch, value []byte) {
+	m.worth.note(false)
+	if !b.Flag(&m.keep, !b.Decoding && m.worth.open()) {
+		m.spare = append(m.spare[:0], value...)
+		m.last, m.entry = m.spare, coding.None
+		return
+	}
+	if m.known.Len() == maxEntries || len(m.known.Data) > maxDictionary {
+		m.known = coding.Dictionary{}
+	}
+	if b.Decoding {
+		m.entry = m.known.Add(value)
+	} else {
+		m.entry = m.known.Intern(value, coding.None)
+	}
+	m.last = m.known.Value(m.entry)
+}
+
+// A gate lets an encoder stop trying what keeps failing, but for a probe now
+// and then. The zero value is open.
+type gate struct{ debt, asked int }
+
+const (
+	gatePatience = 256 // failures in a row that close it
+	gateReward   = 16  // failures that one success makes up for
+	gateProbe    = 32
+)
+
+func (g *gate) open() bool {
+	g.asked++
+	return g.debt < gatePatience || g.asked%gateProbe == 0
+}
+
+func (g *gate) note(success bool) {
+	if success {
+		g.debt = max(g.debt-gateReward, 0)
+	} else {
+		g.debt = min(g.debt+1, gatePatience+gateReward/2)
+	}
+}
+
+func one(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}

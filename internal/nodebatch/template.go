@@ -1,0 +1,212 @@
+package nodebatch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+
+	"tidewater/internal/coding"
+)
+
+// A template is a value with marks in place of its numbers. Signs stay in it.
+const (
+	markDecimal = 0 // then the least digits before the point, and the digits after it
+	markUUID    = 1
+
+	maxTemplated = 255 // bytes in a value
+	maxNumbers   = 12
+	maxDigits    = 18
+	uuidLength   = 36
+)
+
+// A number fills a mark. A UUID's first 32 bits count as one, as ids may be sorted.
+type number struct {
+	units int64
+	rest  [3]uint32 // of a UUID
+}
+
+// A slot codes the nth number of a column's values.
+type slot struct {
+	last   int64
+	places byte
+	padded int // encoding: the width to which it last had leading zeros
+	// Counters restart when what precedes them changes, so the two cases are learnt apart.
+	cases [2]coding.Forecast
+}
+
+// A speller codes a column's new values.
+type speller struct {
+	templated, sameTemplate coding.Odds
+	templates               memory
+	slots                   []slot
+	worth                   gate // of looking for numbers; prose and random text have none that recur
+
+	template []byte // scratch, as are the next two
+	numbers  []number
+	value    []byte
+}
+
+// spell codes a value that v doesn't know. The result is valid until the next call.
+func (s *speller) spell(b *batch, want []byte, v *memory, restart bool) []byte {
+	if !b.Flag(&s.templated, !b.Decoding && s.worth.open() && s.parse(want)) {
+		return v.text.code(b, want, v.last)
+	}
+	t := &s.templates
+	seen := b.Flag(&s.sameTemplate, !b.Decoding && bytes.Equal(s.template, t.last)) || t.recall(b, s.template)
+	if s.worth.note(seen); !seen {
+		t.learn(b, t.text.code(b, s.template, t.last))
+	}
+	if s.fill(b, t.last, restart); b.Decoding {
+		return s.value
+	}
+	return want
+}
+
+// fill codes a template's numbers. Decoding, it sets value.
+func (s *speller) fill(b *batch, template []byte, restart bool) {
+	value, neighbour := s.value[:0], int64(0)
+	for i, n := 0, 0; i < len(template); i++ {
+		mark := template[i]
+		if mark > markUUID {
+			value = append(value, mark)
+			continue
+		}
+		if n == maxNumbers || i+3 > len(template) || template[i+2] > maxDigits || len(template) > 3*maxTemplated {
+			b.failed = true
+			break
+		}
+		width, places := template[i+1], template[i+2]
+		var x number
+		if !b.Decoding {
+			x = s.numbers[n]
+		}
+		at := s.slot(n)
+		last := rescale(at.last, at.places, places)
+		x.units = at.cases[one(restart)].Code(&b.Coder, x.units, [...]int64{last, 0, neighbour})
+		at.last, at.places, neighbour, restart = x.units, places, x.units, restart || x.units != last
+		if mark == markUUID {
+			for j, word := range x.rest {
+				x.rest[j] = uint32(b.Raw(32, uint64(word)))
+			}
+		}
+		if b.Decoding {
+			value = x.append(value, mark, int(width), int(places))
+		}
+		i, n = i+2, n+1
+	}
+	s.value = value
+}
+
+func (s *speller) slot(n int) *slot {
+	if n == len(s.slots) {
+		s.slots = append(s.slots, slot{})
+	}
+	return &s.slots[n]
+}
+
+// rescale only makes a prediction, so it may round or overflow.
+func rescale(units int64, from, to byte) int64 {
+	for ; from < to; from++ {
+		units *= 10
+	}
+	for ; from > to; from-- {
+		units /= 10
+	}
+	return units
+}
+
+// parse sets template and numbers, and reports whether they can stand for value.
+func (s *speller) parse(value []byte) bool {
+	s.template, s.numbers = s.template[:0], s.numbers[:0]
+	ok := len(value) <= maxTemplated
+	for rest := value; len(rest) > 0 && ok; {
+		if x, isUUID := parseUUID(rest); isUUID {
+			s.template, s.numbers, rest = append(s.template, markUUID, 0, 0), append(s.numbers, x), rest[uuidLength:]
+		} else if isDigit(rest[0]) {
+			rest = s.parseDecimal(rest)
+		} else {
+			ok = rest[0] > markUUID
+			s.template, rest = append(s.template, rest[0]), rest[1:]
+		}
+		ok = ok && len(s.numbers) <= maxNumbers
+	}
+	if ok = ok && len(s.numbers) > 0; !ok {
+		s.worth.note(false)
+	}
+	return ok
+}
+
+func (s *speller) parseDecimal(b []byte) (rest []byte) {
+	var units int64
+	n := 0
+	digits := func(end int) {
+		for end = min(end, len(b)); n < end && isDigit(b[n]); n++ {
+			units = 10*units + int64(b[n]-'0')
+		}
+	}
+	digits(maxDigits)
+	whole, places := n, 0
+	if whole < maxDigits && n+1 < len(b) && b[n] == '.' && isDigit(b[n+1]) {
+		n++
+		digits(maxDigits + 1)
+		places = n - whole - 1
+	}
+	// 100 keeps the template of 099.
+	width, at := 1, s.slot(len(s.numbers))
+	if b[0] == '0' && whole > 1 || whole == at.padded {
+		width, at.padded = whole, whole
+	}
+	s.template = append(s.template, markDecimal, byte(width), byte(places))
+	s.numbers = append(s.numbers, number{units: units})
+	return b[n:]
+}
+
+func isDigit(c byte) bool { return c-'0' <= 9 }
+
+// parseUUID reads a UUID in lower case from the start of b.
+func parseUUID(b []byte) (x number, ok bool) {
+	if len(b) < uuidLength || b[8] != '-' || b[13] != '-' || b[18] != '-' || b[23] != '-' {
+		return x, false
+	}
+	var buf [32]byte
+	var raw [16]byte
+	digits := append(append(append(append(append(buf[:0], b[:8]...), b[9:13]...), b[14:18]...), b[19:23]...), b[24:36]...)
+	lower := byte(0x20) // set in digits and small letters
+	for _, c := range digits {
+		lower &= c
+	}
+	if _, err := hex.Decode(raw[:], digits); err != nil || lower == 0 {
+		return x, false
+	}
+	x.units = int64(binary.BigEndian.Uint32(raw[:]))
+	for i := range x.rest {
+		x.rest[i] = binary.BigEndian.Uint32(raw[4+4*i:])
+	}
+	return x, true
+}
+
+func (x number) append(dst []byte, mark byte, width, places int) []byte {
+	var buf [20]byte
+	if mark == markUUID {
+		raw := binary.BigEndian.AppendUint32(buf[:0], uint32(x.units))
+		for _, word := range x.rest {
+			raw = binary.BigEndian.AppendUint32(raw, word)
+		}
+		dst = hex.AppendEncode(dst, raw[:4])
+		for at := 4; at < 10; at += 2 {
+			dst = hex.AppendEncode(append(dst, '-'), raw[at:at+2])
+		}
+		return hex.AppendEncode(append(dst, '-'), raw[10:])
+	}
+	digits := strconv.AppendUint(buf[:0], uint64(x.units), 10)
+	for n := len(digits); n < width+places; n++ {
+		dst = append(dst, '0')
+	}
+	if dst = append(dst, digits...); places > 0 {
+		point := len(dst) - places
+		dst = append(dst[:point+1], dst[point:]...)
+		dst[point] = '.'
+	}
+	return dst
+}
