@@ -87,12 +87,13 @@ func batchReceiver(in byteStream) receiver {
 	}
 }
 
-// Batches start small, so that the link is busy at once, and grow, so that they compress well.
+// Batches start small, so that the link is busy at once, and grow until their
+// headers cost little. The codec remembers earlier ones, so larger gain nothing.
 const (
-	firstBatchBytes = 128 << 10
-	maxBatchBytes   = 2 << 20
+	firstBatchBytes = 64 << 10
+	maxBatchBytes   = 512 << 10
 	batchWait       = 50 * time.Millisecond // for more nodes, while the link is idle
-	batchesAhead    = 3
+	batchesAhead    = 8
 )
 
 // A batchSender compresses each batch of nodes while earlier ones are being written.

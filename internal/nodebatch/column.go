@@ -2,6 +2,7 @@ package nodebatch
 
 import (
 	"bytes"
+	"math/bits"
 
 	"tidewater/internal/coding"
 	"tidewater/internal/record"
@@ -26,9 +27,14 @@ type context struct {
 
 // A lead is a leader's value in this row. The zero value implies nothing.
 type lead struct {
-	entry   coding.Entry
 	outcome outcome
+	implied implied
 }
+
+// An implied has, for one value of a leader, the entry that each of the first
+// columns had when they last met. They lie together, as cache misses are much of
+// the codec's time. It is only a guess, so it may outlive the dictionaries.
+type implied []uint16
 
 // What a lead says of a column.
 const (
@@ -48,20 +54,20 @@ type column struct {
 
 	values  memory
 	outcome outcome
-	// implied has, by a leader's entry, this column's entry when they last met.
-	// It is only a guess, so it may outlive either dictionary.
-	implied [leaders][]uint16
+	number  int
 	same    [sayings * sayings][2][outcomes]coding.Odds
 	guessed [leaders][sayings * sayings]coding.Odds
+
+	doubts [leaders]gate // both ends stop guessing by a leader that is seldom right
 
 	speller
 }
 
 // columnCost is about what a column's models take.
-const columnCost = 8 << 10
+const columnCost = 12 << 10
 
 func (col *column) size() int {
-	return columnCost + len(col.name) + col.values.size() + col.templates.size() + 2*(len(col.implied[0])+len(col.implied[1]))
+	return columnCost + len(col.name) + col.values.size() + col.templates.size()
 }
 
 // code codes a value. The result is valid until the next call.
@@ -77,11 +83,10 @@ func (col *column) code(b *batch, ctx *context, want []byte) []byte {
 			v.learn(b, col.spell(b, want, v, ctx.restart))
 		}
 	}
-	for i, l := range ctx.leads {
-		if n := int(l.entry) + 1 - len(col.implied[i]); n > 0 {
-			col.implied[i] = append(col.implied[i], make([]uint16, n)...)
+	for _, l := range ctx.leads {
+		if col.number < len(l.implied) {
+			l.implied[col.number] = uint16(v.entry)
 		}
-		col.implied[i][l.entry] = uint16(v.entry)
 	}
 	return v.last
 }
@@ -92,12 +97,12 @@ func (col *column) guess(ctx *context) (guesses [leaders]coding.Entry, said int)
 		says := saysNothing
 		if l.outcome == repeated {
 			says = saysNoNews
-		} else if l.outcome == recalled && int(l.entry) < len(col.implied[i]) {
-			switch e := coding.Entry(col.implied[i][l.entry]); {
+		} else if l.outcome == recalled && col.number < len(l.implied) {
+			switch e := coding.Entry(l.implied[col.number]); {
 			case e == coding.None || int(e) > col.values.known.Len():
 			case e == col.values.entry:
 				says = saysSame
-			default:
+			case col.doubts[i].open():
 				says, guesses[i] = saysOther, e
 			}
 		}
@@ -108,8 +113,13 @@ func (col *column) guess(ctx *context) (guesses [leaders]coding.Entry, said int)
 
 func (col *column) codeGuesses(b *batch, guesses [leaders]coding.Entry, said int, want []byte) (right bool) {
 	for i, e := range guesses {
-		if e != coding.None && b.Flag(&col.guessed[i][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e))) {
+		if e == coding.None {
+			continue
+		}
+		right = b.Flag(&col.guessed[i][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e)))
+		if col.doubts[i].note(2 * one(right)); right {
 			col.values.use(e)
+			col.values.worth.note(gateReward)
 			return true
 		}
 	}
@@ -125,13 +135,15 @@ const (
 
 // A memory holds the last value of a column, and earlier ones that may come again.
 type memory struct {
-	last  []byte
-	entry coding.Entry // of last, if it is known
-	spare []byte       // holds last otherwise
-	known coding.Dictionary
-	worth gate // of keeping new values; random ones would only crowd the caches
+	last   []byte
+	entry  coding.Entry // of last, if it is known
+	spare  []byte       // holds last otherwise
+	known  coding.Dictionary
+	worth  gate // of keeping new values; random ones would only crowd the caches
+	trying bool // the gate was open for the value being coded
 
 	isKnown, keep coding.Odds
+	few           [4][16]coding.Odds // by the bits in an entry
 	entries       coding.Forecast
 	text          text
 }
@@ -140,33 +152,39 @@ func (m *memory) size() int { return len(m.spare) + len(m.known.Data) + entryCos
 
 func (m *memory) use(e coding.Entry) {
 	m.last, m.entry = m.known.Value(e), e
-	m.worth.note(true)
 }
 
 // recall codes whether want is known, and if so which it is. Common values came
 // early, and those that come in bursts came late or near the last.
 func (m *memory) recall(b *batch, want []byte) bool {
 	var e coding.Entry
-	if !b.Decoding {
+	if m.trying = !b.Decoding && m.worth.open(); m.trying {
 		e = m.known.Find(want)
 	}
 	if !b.Flag(&m.isKnown, e != coding.None) {
 		return false
 	}
 	count := int64(m.known.Len())
-	n := m.entries.Code(&b.Coder, int64(e), [...]int64{1, count, int64(m.entry)})
+	var n int64
+	if size := bits.Len64(uint64(count)); size >= 1 && size <= len(m.few) {
+		n = int64(b.Tree(m.few[size-1][:], size, uint64(e)))
+	} else {
+		n = m.entries.Code(&b.Coder, int64(e), [...]int64{1, count, int64(m.entry)})
+	}
 	if n < 1 || n > count {
 		b.failed = true
 		return true
 	}
 	m.use(coding.Entry(n))
+	// A short value is about as cheap to spell as to name.
+	m.worth.note(min(1+len(m.last)*len(m.last)/40, gateReward))
 	return true
 }
 
 // learn makes a copy of a new value the last.
 func (m *memory) learn(b *batch, value []byte) {
-	m.worth.note(false)
-	if !b.Flag(&m.keep, !b.Decoding && m.worth.open()) {
+	m.worth.note(0)
+	if !b.Flag(&m.keep, m.trying) {
 		m.spare = append(m.spare[:0], value...)
 		m.last, m.entry = m.spare, coding.None
 		return
@@ -182,24 +200,26 @@ func (m *memory) learn(b *batch, value []byte) {
 	m.last = m.known.Value(m.entry)
 }
 
-// A gate lets an encoder stop trying what keeps failing, but for a probe now
-// and then. The zero value is open.
+// A gate stops what keeps failing from being tried, but for a short run of
+// probes now and then. The zero value is open.
 type gate struct{ debt, asked int }
 
 const (
-	gatePatience = 256 // failures in a row that close it
-	gateReward   = 16  // failures that one success makes up for
-	gateProbe    = 32
+	gatePatience = 512 // failures in a row that close it
+	gateReward   = 16  // failures that a full success makes up for
+	probeRun     = 32
+	probeEvery   = 1024
 )
 
 func (g *gate) open() bool {
 	g.asked++
-	return g.debt < gatePatience || g.asked%gateProbe == 0
+	return g.debt < gatePatience || g.asked&(probeEvery-1) < probeRun
 }
 
-func (g *gate) note(success bool) {
-	if success {
-		g.debt = max(g.debt-gateReward, 0)
+// note records a failure if reward is 0, and otherwise a success.
+func (g *gate) note(reward int) {
+	if reward > 0 {
+		g.debt = max(g.debt-reward, 0)
 	} else {
 		g.debt = min(g.debt+1, gatePatience+gateReward/2)
 	}

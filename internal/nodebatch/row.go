@@ -18,6 +18,7 @@ const (
 
 const (
 	maxColumns = 512
+	maxImplied = 128 // columns that leaders can imply
 	// copyMark stands in an id for the value of another field.
 	copyMark  = 2
 	minCopy   = 4
@@ -33,13 +34,15 @@ type model struct {
 	// A shape is a row's list of fields with the values left out.
 	shapes, heads, ids, stems *column
 	columns                   []*column
-	fields                    map[string]*column // by their entry in a shape
+	terms                     [256][2]*column
+	spelled                   map[string]*column
 
 	// The current row's fields, in stored order, and its leaders among them.
 	shape   []byte
 	row     []*column
 	leaders [leaders]*column
 	context context
+	implied [leaders]impliedTable
 
 	source     int // the field that ids copy, counted from 1; 0 for none
 	sources    coding.Integers
@@ -57,14 +60,20 @@ type model struct {
 	want      [][]byte
 }
 
+// An impliedTable has an implied of width cells for each entry of a leader.
+type impliedTable struct {
+	width int
+	cells []uint16
+}
+
 func newModel() *model {
-	m := &model{fields: map[string]*column{}}
+	m := &model{spelled: map[string]*column{}}
 	m.shapes, m.heads, m.ids, m.stems = m.addColumn(), m.addColumn(), m.addColumn(), m.addColumn()
 	return m
 }
 
 func (m *model) addColumn() *column {
-	col := new(column)
+	col := &column{number: len(m.columns)}
 	col.values.text.number, col.templates.text.number = 2*len(m.columns)+1, 2*len(m.columns)+2
 	m.columns = append(m.columns, col)
 	return col
@@ -72,7 +81,7 @@ func (m *model) addColumn() *column {
 
 // full must give the same answer at both ends.
 func (m *model) full() bool {
-	size := 0
+	size := 2 * (len(m.implied[bySpecies].cells) + len(m.implied[byEvent].cells))
 	for _, col := range m.columns {
 		size += col.size()
 	}
@@ -152,11 +161,8 @@ func (m *model) codeShape(b *batch, want []byte) {
 			b.failed = true
 			return
 		}
-		col := m.fields[string(list[:len(list)-len(rest)])]
-		if col == nil {
-			col = m.addField(list[:len(list)-len(rest)])
-			b.failed = b.failed || len(m.columns) > maxColumns
-		}
+		col := m.field(list[:len(list)-len(rest)])
+		b.failed = b.failed || len(m.columns) > maxColumns
 		if col.leads >= 0 {
 			m.leaders[col.leads] = col
 		}
@@ -165,17 +171,32 @@ func (m *model) codeShape(b *batch, want []byte) {
 	}
 }
 
+// field returns the column for an entry of a shape.
+func (m *model) field(entry []byte) *column {
+	if len(entry) == 2 { // a term, and whether it is quoted
+		col := &m.terms[entry[0]][entry[1]]
+		if *col == nil {
+			*col = m.addField(entry)
+		}
+		return *col
+	}
+	col := m.spelled[string(entry)]
+	if col == nil {
+		col = m.addField(entry)
+		m.spelled[string(entry)] = col
+	}
+	return col
+}
+
 func (m *model) addField(entry []byte) *column {
 	col := m.addColumn()
 	name, text, _ := record.CutField(bytes.Clone(entry))
 	col.name, col.quoted, col.leads = name, text.Quoted, -1
-	switch name.String() {
-	case "scientificName":
-		col.leads = bySpecies
-	case "eventID":
-		col.leads = byEvent
+	for i, leader := range [leaders]string{bySpecies: "scientificName", byEvent: "eventID"} {
+		if name.Compare(record.NameOf(leader)) == 0 {
+			col.leads = i
+		}
 	}
-	m.fields[string(entry)] = col
 	return col
 }
 
@@ -194,7 +215,7 @@ func (m *model) codeFields(b *batch) (moved int) {
 	for i, col := range m.leaders {
 		if col != nil {
 			code(col)
-			m.context.leads[i] = lead{col.values.entry, col.outcome}
+			m.context.leads[i] = lead{col.outcome, m.impliedBy(i, col.values.entry)}
 		}
 	}
 	for _, col := range m.row {
@@ -203,6 +224,18 @@ func (m *model) codeFields(b *batch) (moved int) {
 		}
 	}
 	return moved
+}
+
+func (m *model) impliedBy(leader int, e coding.Entry) implied {
+	t := &m.implied[leader]
+	if width := min((len(m.columns)+7)&^7, maxImplied); width > t.width {
+		*t = impliedTable{width: width} // new columns are rare after the first rows
+	}
+	end := (int(e) + 1) * t.width
+	if end > len(t.cells) {
+		t.cells = append(t.cells, make([]uint16, end-len(t.cells))...)
+	}
+	return t.cells[end-t.width : end]
 }
 
 // codeID codes an id without the field that it repeats, if there is one: ids
@@ -251,7 +284,7 @@ func (m *model) mask(id []byte) (source int, masked []byte) {
 		for n := range m.want {
 			try(n + 1)
 		}
-		m.seekSource.note(3*size >= len(id))
+		m.seekSource.note(gateReward * one(3*size >= len(id)))
 	}
 	if source == 0 {
 		return 0, id

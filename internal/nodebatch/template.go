@@ -54,7 +54,7 @@ func (s *speller) spell(b *batch, want []byte, v *memory, restart bool) []byte {
 	}
 	t := &s.templates
 	seen := b.Flag(&s.sameTemplate, !b.Decoding && bytes.Equal(s.template, t.last)) || t.recall(b, s.template)
-	if s.worth.note(seen); !seen {
+	if s.worth.note(gateReward * one(seen)); !seen {
 		t.learn(b, t.text.code(b, s.template, t.last))
 	}
 	if s.fill(b, t.last, restart); b.Decoding {
@@ -132,7 +132,7 @@ func (s *speller) parse(value []byte) bool {
 		ok = ok && len(s.numbers) <= maxNumbers
 	}
 	if ok = ok && len(s.numbers) > 0; !ok {
-		s.worth.note(false)
+		s.worth.note(0)
 	}
 	return ok
 }
