@@ -157,7 +157,7 @@ func TestLimitsAreCrossedSafely(t *testing.T) {
 		roundTrip(t, nodes, nodes[:3], nodes)
 	})
 	t.Run("entries", func(t *testing.T) {
-		roundTrip(t, rowsOf(4*maxEntries+99, func(i int, s []byte) []byte {
+		roundTrip(t, rowsOf(2*maxEntries+999, func(i int, s []byte) []byte {
 			taxon := i/4*2 + i%2 // each comes again, so it is worth keeping
 			return field(field(s, "scientificName", fmt.Sprint("A long enough name ", taxon)), "genus", fmt.Sprint(taxon))
 		}))

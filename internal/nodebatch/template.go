@@ -99,7 +99,7 @@ func (s *speller) fill(b *batch, template []byte, restart bool) {
 }
 
 func (s *speller) slot(n int) *slot {
-	if n == len(s.slots) {
+	for n >= len(s.slots) {
 		s.slots = append(s.slots, slot{})
 	}
 	return &s.slots[n]
