@@ -209,7 +209,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		}
 		x.Health.Failed(station.id)
 	}
-	if isRefusal(err) {
+	if IsRefusal(err) {
 		return true, err
 	}
 	if askBoats() {

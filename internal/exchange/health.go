@@ -57,7 +57,7 @@ func (h *Health) UpFirst(ids []member.ID) []member.ID {
 	return append(up, down...)
 }
 
-// isRefusal reports an error that asking again won't change.
-func isRefusal(err error) bool {
+// IsRefusal reports an error that asking again won't change.
+func IsRefusal(err error) bool {
 	return errors.Is(err, link.ErrDenied) || errors.Is(err, link.ErrClosed)
 }

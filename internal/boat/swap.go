@@ -1,0 +1,129 @@
+package boat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// In a swap both boats do the same at once: say what they hold, send what the
+// other lacks, take in what came, and say that it is on disk.
+var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2, MaxBytes: 64 << 30}
+
+type swapHello struct {
+	Holdings atlas.Holdings
+	Roster   []byte
+}
+
+// A swapItem is a chunk, or the parcel that the chunks before it belong to.
+type swapItem struct {
+	Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
+	Frame  []byte        `cbor:"2,keyasint,omitempty"`
+	Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
+}
+
+// Serve starts answering other boats.
+func (b Boat) Serve() { b.X.Node.Handle(swapMethod, b.swap) }
+
+// Swap leaves this boat and another with each other's commits.
+func (b Boat) Swap(ctx context.Context, with link.Target) error {
+	stream, err := b.X.Node.Open(ctx, with, swapMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := b.swap(ctx, stream); err != nil {
+		return fmt.Errorf("swap commits with %s: %w", with, err)
+	}
+	b.X.Meet(link.Target{ID: stream.Peer().ID, Addr: with.Addr})
+	return nil
+}
+
+func (b Boat) swap(ctx context.Context, stream *link.Stream) error {
+	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
+		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
+	}
+	if err := stream.Send(swapHello{Holdings: b.DB.Holdings(), Roster: b.X.Book.Roster().Encode()}); err != nil {
+		return err
+	}
+	var theirs swapHello
+	if err := stream.Recv(&theirs); err != nil {
+		return err
+	}
+	if !theirs.Holdings.Head.WellFormed() {
+		return op.BadInput("the other boat's head is malformed")
+	}
+	if _, err := b.X.Book.MergeEncoded(theirs.Roster); err != nil {
+		return err
+	}
+	if err := b.X.Book.Roster().Admit(stream.Peer()); err != nil {
+		return errors.Join(err, link.ErrDenied)
+	}
+	var parcel atlas.Parcel
+	var g errgroup.Group
+	abandon := func(err error) error {
+		if err != nil {
+			stream.Close()
+		}
+		return err
+	}
+	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs.Holdings)) })
+	g.Go(func() (err error) {
+		parcel, err = b.receiveParcel(ctx, stream)
+		return abandon(err)
+	})
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	if err := b.DB.Unpack(ctx, parcel); err != nil {
+		return err
+	}
+	if err := stream.Send(true); err != nil {
+		return err
+	}
+	return stream.Recv(new(bool))
+}
+
+func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings) error {
+	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
+		return stream.Queue(swapItem{Hash: c.Hash, Frame: chunk.Pack(c, chunk.Chunk{}).Body})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(swapItem{Parcel: &parcel})
+}
+
+func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Parcel, error) {
+	for received := int64(0); ; {
+		var item swapItem
+		if err := stream.Recv(&item); err != nil {
+			return atlas.Parcel{}, err
+		}
+		if item.Parcel != nil {
+			for _, r := range item.Parcel.Runs {
+				if !r.WellFormed() {
+					return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
+				}
+			}
+			return *item.Parcel, nil
+		}
+		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}
+		if _, err := chunk.Unpack(frame); err != nil {
+			return atlas.Parcel{}, err
+		}
+		if err := b.X.Store.PutFrame(frame); err != nil {
+			return atlas.Parcel{}, err
+		}
+		received += int64(len(item.Frame))
+		op.Report(ctx, op.Progress{Stage: "swapping commits", Unit: "bytes", Done: received})
+	}
+}

@@ -1,0 +1,319 @@
+// Package boat is the calling end of a port call, and what boats do among
+// themselves at sea. Every member uses it, a station for its own commits too.
+package boat
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// A Boat makes one peer's calls.
+type Boat struct {
+	DB *atlas.DB
+	X  *exchange.Exchange
+}
+
+// Report describes a port call.
+type Report struct {
+	exchange.Result
+	Station        member.ID
+	Commits, Edits int64 // handed over
+}
+
+// A call is one port call, over as many attempts as it takes.
+type call struct {
+	Boat
+	parts      []history.Part
+	hello      exchange.Hello
+	uploaded   bool // to some station
+	handedOver bool
+	waiting    string // what the station last said the call was waiting for
+}
+
+// Sync hands over the pending and carried commits, waits for a root that holds
+// them, and moves the head there. first, unless it is zero, is the station to
+// try first. An attempt that breaks off is resumed, at any station.
+func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
+	holdings, parts, err := b.DB.Outgoing(ctx)
+	if err != nil {
+		return report, err
+	}
+	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest()}}
+	for _, p := range parts {
+		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
+		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
+	}
+	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
+		var err error
+		if report.Station = first; first.IsZero() {
+			if report.Station, err = b.X.Nearest(ctx); err != nil {
+				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
+			}
+		}
+		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
+		if err == nil || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
+			return true, err
+		}
+		// A link that broke says nothing against the station, which has what was sent so far.
+		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) {
+			b.X.Health.Failed(report.Station)
+		}
+		if resuming = true; first != b.X.Self.ID() {
+			first = member.ID{}
+		}
+		return false, err
+	})
+	switch {
+	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(parts) > 0:
+		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
+	case errors.Is(err, op.ErrBadInput):
+		return report, fmt.Errorf("station %s refused the call: %v", report.Station, err)
+	case err != nil:
+		return report, err
+	}
+	return report, c.finish(ctx, report)
+}
+
+func (c *call) why(err error) any {
+	if c.waiting != "" {
+		return c.waiting
+	}
+	return err
+}
+
+// finish checks the station's result as far as a boat can, and moves the head.
+func (c *call) finish(ctx context.Context, report Report) error {
+	root := report.Root
+	if len(report.Roster) > 0 {
+		if _, err := c.X.Book.MergeEncoded(report.Roster); err != nil {
+			return err
+		}
+	}
+	if len(report.Roster) > 0 && !bytes.Equal(c.X.Book.Roster().Encode(), report.Roster) {
+		// This boat knows something that the station doesn't, such as a revocation.
+		_ = c.X.ShareRoster(ctx, link.Target{ID: report.Station})
+	}
+	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
+		return fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
+	}
+	var refusal error
+	for _, r := range report.Refused {
+		dropped, err := c.DB.Disown(r.Writer)
+		if err != nil {
+			return err
+		}
+		if c.X.Log.Warn("a station refused commits", "writer", r.Writer, "reason", r.Reason); !dropped {
+			refusal = fmt.Errorf("the commits of writer %s can't be settled: %s", r.Writer, r.Reason)
+		}
+	}
+	if refusal != nil {
+		return refusal
+	}
+	for _, p := range c.parts {
+		tip, err := root.Tip(ctx, c.DB.Shop().Reader, p.Writer)
+		if err != nil {
+			return err
+		}
+		if tip.Seq < p.To && !slices.ContainsFunc(report.Refused, func(r exchange.Refusal) bool { return r.Writer == p.Writer }) {
+			return fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
+		}
+	}
+	return c.DB.Advance(ctx, root)
+}
+
+// stuckNotices is how many times in a row, a second apart, a station may say
+// that the call is waiting before another is tried.
+const stuckNotices = 8
+
+var errStuck = errors.New("the station can't get the call settled")
+
+// attempt makes the call to one station. Unless it is resuming, it doesn't wait
+// to hear what the station holds before it starts to send.
+func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, advanced func()) (exchange.Result, error) {
+	var uploading sync.WaitGroup
+	defer uploading.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream, err := c.X.Node.Open(ctx, link.Target{ID: station}, exchange.SyncMethod)
+	if err != nil {
+		return exchange.Result{}, err
+	}
+	defer stream.Close()
+	up := &upload{call: c, stream: stream, heard: make(chan struct{})}
+	uploading.Go(func() {
+		if err := up.run(ctx, resuming || station == c.X.Self.ID()); err != nil {
+			cancel(err)
+		}
+	})
+	defer func() { c.uploaded = c.uploaded || up.sent.Load() }()
+	for stuck, settling := 0, false; stuck < stuckNotices; {
+		var n exchange.Notice
+		if err := stream.Recv(&n); err != nil {
+			if cause := context.Cause(ctx); cause != nil {
+				err = cause
+			}
+			return exchange.Result{}, err
+		}
+		if n.Result != nil {
+			return *n.Result, nil
+		}
+		if n.Held != nil && up.held.CompareAndSwap(nil, newHeld(n.Held)) {
+			close(up.heard)
+		}
+		for _, node := range n.Log {
+			if err := c.X.Store.Put(chunk.New(node), chunk.Chunk{}); err != nil {
+				return exchange.Result{}, err
+			}
+		}
+		// Sending the same commits again is no progress, or a call that can't settle would never end.
+		if n.Working && (settling || !c.uploaded) {
+			advanced()
+		}
+		if n.Waiting != "" {
+			c.waiting, stuck = n.Waiting, stuck+1
+		} else if n.Working {
+			stuck = 0
+		}
+		if n.HandedOver {
+			c.handedOver, settling = true, true
+			op.Report(ctx, op.Progress{Stage: "settling"})
+		}
+	}
+	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
+}
+
+// An upload sends one attempt's runs.
+type upload struct {
+	*call
+	stream   *link.Stream
+	heard    chan struct{} // closed once held is set
+	held     atomic.Pointer[held]
+	sent     atomic.Bool
+}
+
+type held struct{ chunks, settled map[chunk.Hash]bool }
+
+func newHeld(from *exchange.Held) *held {
+	h := &held{map[chunk.Hash]bool{}, map[chunk.Hash]bool{}}
+	for _, c := range from.Chunks {
+		h.chunks[c] = true
+	}
+	for _, run := range from.Settled {
+		h.settled[run] = true
+	}
+	return h
+}
+
+// run returns only failures of this peer's own. Those of the stream reach its reader too.
+func (u *upload) run(ctx context.Context, wait bool) error {
+	if u.stream.Queue(u.hello) != nil {
+		return nil
+	}
+	if wait && len(u.parts) > 0 {
+		if u.stream.Flush() != nil {
+			return nil
+		}
+		select {
+		case <-u.heard:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	var streamErr error
+	var total, done int64
+	for _, p := range u.parts {
+		total += int64(p.Edits)
+	}
+	for _, p := range u.parts {
+		if h := u.held.Load(); h != nil && h.settled[p.Hash] {
+			streamErr = u.stream.Queue(exchange.Piece{Settled: true})
+		} else if err := u.sendRun(ctx, p, &streamErr, done, total); err != nil && streamErr == nil {
+			return err
+		}
+		if done += int64(p.Edits); streamErr != nil {
+			return nil
+		}
+	}
+	u.sent.Store(u.stream.CloseSend() == nil)
+	return nil
+}
+
+func (u *upload) sendRun(ctx context.Context, p history.Part, streamErr *error, done, total int64) error {
+	var pieces, blocks int64
+	return u.DB.EachRunChunk(ctx, p.Info, func(c chunk.Chunk) error {
+		if pieces == 0 {
+			if run, err := history.DecodeRun(c); err == nil {
+				blocks = int64(len(run.Blocks))
+			}
+		}
+		piece := exchange.Piece{Data: c.Data}
+		if h := u.held.Load(); h != nil && h.chunks[c.Hash] {
+			piece.Data = nil
+		}
+		*streamErr = u.stream.Queue(piece)
+		op.Report(ctx, op.Progress{Stage: "handing over", Unit: "records", Done: done + int64(p.Edits)*pieces/max(blocks, 1), Total: total})
+		pieces++
+		return *streamErr
+	})
+}
+
+// Join asks the station at addr for the roster and its head, and takes them on.
+func (b Boat) Join(ctx context.Context, addr string) error {
+	var result exchange.Result
+	err := exchange.Retry(ctx, "reach "+addr, func(ctx context.Context, _ func()) (bool, error) {
+		station, err := b.X.Node.Connect(ctx, link.Target{Addr: addr})
+		if err == nil && station.Role != member.Station {
+			return true, op.BadInput("%s is a %s; join at a station", addr, station.Role)
+		}
+		if err == nil {
+			b.X.Node.Alias(station.ID, addr)
+			result, err = link.Call[bool, exchange.Result](ctx, b.X.Node, link.Target{ID: station.ID}, exchange.JoinMethod, true)
+		}
+		if err == nil {
+			err = b.Remember(station.ID, addr)
+		}
+		return !errors.Is(err, op.ErrUnreachable), err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := b.X.Book.MergeEncoded(result.Roster); err != nil {
+		return err
+	}
+	if !result.Root.Valid() {
+		return fmt.Errorf("%s answered with something that is no root", addr)
+	}
+	return b.DB.Advance(ctx, result.Root)
+}
+
+const aliasPrefix = "alias/"
+
+// Remember notes an address at which a station answered. It may be the only one
+// that works from here, as when the station is behind a gateway.
+func (b Boat) Remember(station member.ID, addr string) error {
+	b.X.Node.Alias(station, addr)
+	var batch chunk.Batch
+	batch.Set(aliasPrefix+station.Hex(), history.Marshal(link.Target{ID: station, Addr: addr}))
+	return b.X.Store.Apply(&batch)
+}
+
+// Recall tells the node the addresses that Remember noted.
+func (b Boat) Recall() error {
+	return history.ScanNotes(b.X.Store, aliasPrefix, func(_ string, t link.Target) error {
+		b.X.Node.Alias(t.ID, t.Addr)
+		return nil
+	})
+}

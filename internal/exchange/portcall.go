@@ -1,0 +1,80 @@
+package exchange
+
+import (
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// The messages of a port call. Package boat has the caller, and package station the callee.
+//
+// The boat sends a Hello and, without waiting, a Piece for each chunk of each
+// run. The station sends Notices: first what it holds already, last the Result.
+var (
+	SyncMethod = link.Method{Name: "sync", Least: member.Reader, MaxConcurrent: 4, MaxBytes: 1 << 40}
+	JoinMethod = link.Method{Name: "join", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+)
+
+// Hello opens a port call.
+type Hello struct {
+	Bases  []chunk.Hash // settled roots that the result must contain
+	Runs   []Listed     // in the order in which they follow
+	Roster chunk.Hash   // digest
+}
+
+// Listed names a run, and its last commit.
+type Listed struct {
+	_    struct{} `cbor:",toarray"`
+	Hash chunk.Hash
+	Tip  history.Tip
+}
+
+// A Piece is a run's chunk, or one of its blocks, which follow it in order.
+type Piece struct {
+	Data    []byte `cbor:"1,keyasint,omitempty"` // empty if the station holds it
+	Settled bool   `cbor:"2,keyasint,omitempty"` // stands for a whole run that the station says is settled
+}
+
+// A Notice is something that the station has to say.
+type Notice struct {
+	Held       *Held    `cbor:"1,keyasint,omitempty"`
+	Log        [][]byte `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
+	HandedOver bool     `cbor:"3,keyasint,omitempty"` // the runs are on two stations
+	Working    bool     `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
+	Waiting    string   `cbor:"5,keyasint,omitempty"` // or else, for what
+	Result     *Result  `cbor:"6,keyasint,omitempty"`
+}
+
+// Held is what need not be sent.
+type Held struct {
+	Chunks  []chunk.Hash
+	Settled []chunk.Hash // runs
+}
+
+// Result ends a port call, or answers a join.
+type Result struct {
+	Root        history.Root
+	Fresh       bool      `cbor:",omitempty"`
+	Conflicts   int64     `cbor:",omitempty"`
+	ConflictIDs []string  `cbor:",omitempty"`
+	Refused     []Refusal `cbor:",omitempty"`
+	Roster      []byte    `cbor:",omitempty"` // if the boat's differs
+}
+
+// A Refusal says why a writer's commits will never settle.
+type Refusal struct {
+	Writer record.Writer
+	Reason string
+}
+
+// Author returns the member who signed a run, if that is one who may write.
+func Author(atlas member.ID, run *history.Run) (member.Member, error) {
+	author, err := member.Verify(atlas, run.Credential)
+	if err != nil || author.ID != run.Author || author.Role < member.Boat {
+		return author, op.BadInput("the commits of writer %s are not signed by a boat or station of this atlas", run.Writer())
+	}
+	return author, nil
+}

@@ -1,0 +1,172 @@
+package station
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+// A builder does its share of one stage of a round. It reports twice: when the
+// segments are built, and when they are on two disks. A builder of documents
+// then holds its derived rows until the coordinator ends the stream.
+var buildMethod = link.Method{Name: "build", MaxBytes: 1 << 30, Idle: link.Forever}
+
+const (
+	// buildPatience is how long a builder waits for old nodes before the round is given up.
+	buildPatience = 4 * time.Second
+	// maxPulls bounds the streams of rows that one builder has open.
+	maxPulls = 64
+)
+
+type buildRequest struct {
+	Tasks   []prolly.Task
+	Inline  [][]byte `cbor:",omitempty"`
+	Sources []source `cbor:",omitempty"`
+	Down    []member.ID
+	Bulk    bool
+
+	// For documents only:
+	Base  history.Root
+	Parts []history.Part `cbor:",omitempty"`
+}
+
+type buildReport struct {
+	Outcome settle.Outcome `cbor:",omitzero"`
+	Inline  [][]byte       `cbor:",omitempty"` // the derived rows,
+	Set     uint64         `cbor:",omitempty"` // or where to pull them
+	// Why the share could not be built, where that is no fault of the builder's:
+	LostSource *member.ID `cbor:",omitempty"`
+	LostData   string     `cbor:",omitempty"`
+}
+
+// A pullError is the failure of a source of rows.
+type pullError struct {
+	holder member.ID
+	error
+}
+
+func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }
+
+// spansOf returns the keys of the tasks, with neighbours joined.
+func spansOf(tasks []prolly.Task) (spans prolly.Spans) {
+	for _, t := range tasks {
+		if n := len(spans); n > 0 && bytes.Equal(spans[n-1].Hi, t.Span.Lo) {
+			spans[n-1].Hi = t.Span.Hi
+		} else {
+			spans = append(spans, t.Span)
+		}
+	}
+	return spans
+}
+
+func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
+	var req buildRequest
+	if err := stream.Recv(&req); err != nil {
+		return err
+	}
+	ctx = op.WithTimeout(ctx, buildPatience)
+	y := &yard{s: s, down: req.Down, couriers: s.newCouriers(shipMethod(req.Bulk))}
+	derived := s.shop.Space.NewSet()
+	defer derived.Close()
+	var report buildReport
+	var err error
+	if report.Outcome, err = s.buildShare(ctx, req, stream.Peer().ID, y, derived); err != nil {
+		y.couriers.cancel()
+		if lost, ok := errors.AsType[pullError](err); ok {
+			return stream.Send(buildReport{LostSource: &lost.holder})
+		} else if errors.Is(err, op.ErrUnreachable) {
+			return stream.Send(buildReport{LostData: err.Error()})
+		}
+		return err
+	}
+	if req.Bulk || derived.Bytes() > 4*inlineBytes {
+		var withdraw func()
+		report.Set, withdraw = s.share(derived)
+		defer withdraw()
+	} else {
+		report.Inline, err = inlineRows(derived, everything)
+	}
+	if err == nil {
+		err = stream.Send(report)
+	}
+	if err != nil {
+		y.couriers.cancel()
+		return err
+	}
+	if err := y.secure(ctx); err != nil {
+		return err
+	}
+	if err := stream.Send(buildReport{}); err != nil {
+		return err
+	}
+	_, _ = io.Copy(io.Discard, stream) // until the round ends
+	return nil
+}
+
+func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator member.ID, y *yard, derived *sheet.Set) (settle.Outcome, error) {
+	pulled := s.shop.Space.NewSet()
+	defer pulled.Close()
+	job := settle.Job{Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
+	var grid settle.Grid
+
+	g, gatherCtx := errgroup.WithContext(ctx)
+	g.SetLimit(maxPulls)
+	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks) })
+	if len(req.Parts) > 0 {
+		g.Go(func() (err error) {
+			if err := s.shop.Reader.Refresh(gatherCtx, history.Tree(req.Base.Top), nil, fetch.Top, coordinator); err != nil {
+				return err
+			}
+			grid, err = s.shop.Grid(gatherCtx, req.Base)
+			return err
+		})
+	}
+	g.Go(func() error { return addBlocks(pulled, req.Inline) })
+	spans := spansOf(req.Tasks)
+	for _, from := range req.Sources {
+		if set, err := s.shared(from.Set); err == nil && from.Holder == s.self {
+			job.Rows = append(job.Rows, set)
+			continue
+		}
+		g.Go(func() error {
+			if err := s.pull(gatherCtx, from, spans, pulled); err != nil {
+				return pullError{from.Holder, err}
+			}
+			return nil
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return settle.Outcome{}, err
+	}
+	if len(req.Parts) == 0 {
+		segments, err := s.shop.Indexes(ctx, job)
+		return settle.Outcome{Segments: segments}, err
+	}
+	return s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Parts), grid, derived)
+}
+
+// holdOld fetches the parts of old segments that the tasks need and this station lacks.
+func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task) error {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t prolly.Task) bool {
+		return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !s.holdsWhole(old.Hash) })
+	})
+	if len(tasks) == 0 {
+		return nil
+	}
+	return s.shop.Reader.Ensure(ctx, fetch.Want{From: settle.OldSegments(tasks), Select: index.Selection{Spans: spansOf(tasks)}})
+}

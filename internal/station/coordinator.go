@@ -1,0 +1,449 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// The coordinator settles in two lanes, so that a small call never waits for a large one.
+//
+// The main lane owns the tip, the newest root built here, and applies small
+// offers to it. The side lane takes everything slow: large offers, offers that
+// have failed before, and roots from another coordinator. It starts from the tip
+// as it was, and hands its root to the main lane, which applies to it once more
+// the small offers of the meantime. A root depends only on its set of commits,
+// so that is all a rebase takes.
+
+var (
+	settleMethod = link.Method{Name: "settle", MaxConcurrent: 4096, MaxBytes: 1 << 30, Idle: link.Forever}
+	inHandMethod = link.Method{Name: "in-hand"}
+)
+
+const (
+	maxRoundEdits = 32 << 20
+	maxSmallEdits = 64 << 10
+	firstBackoff  = 500 * time.Millisecond
+	maxBackoff    = 15 * time.Second
+)
+
+// A settleRequest asks for a root that holds an offer's runs and some other roots.
+type settleRequest struct {
+	Offer offer
+	Needs []chunk.Hash
+}
+
+// A settleNotice comes every second until the last, which has a root.
+type settleNotice struct {
+	Waiting     string        `cbor:",omitempty"` // empty while the request is getting somewhere
+	Root        *history.Root `cbor:",omitempty"`
+	Fresh       bool          `cbor:",omitempty"`
+	Conflicts   int64         `cbor:",omitempty"`
+	ConflictIDs []string      `cbor:",omitempty"`
+}
+
+// A request is a settleRequest in hand.
+type request struct {
+	from     member.ID
+	offer    *offer
+	needs    []history.Root
+	answered chan settleNotice
+
+	// Guarded by the coordinator's mu:
+	waiting   string
+	backoff   backoff
+	conflicts settle.Outcome
+	staleAt   time.Time // when to stop trying for a fresh root
+}
+
+// backoff spaces out the attempts at something that keeps failing.
+type backoff struct {
+	pause time.Duration // zero if it has never failed
+	until time.Time
+}
+
+func (b *backoff) failed() {
+	b.until = time.Now().Add(b.pause)
+	b.pause = min(max(2*b.pause, firstBackoff), maxBackoff)
+}
+
+func (b backoff) due() bool { return !time.Now().Before(b.until) }
+
+type coordinator struct {
+	s       *Station
+	changed bell
+
+	mu       sync.Mutex
+	requests []*request // oldest first
+	tip      history.Root
+	frames   []chunk.Frame // written for tip since the last vote
+	sideBusy bool
+	meantime []*offer // applied to tip since the side lane last read it
+	ahead    *ahead
+	merging  bool // the side lane is bringing in another coordinator's commits
+}
+
+// ahead is a root that the side lane has handed to the main lane.
+type ahead struct {
+	settled
+	done chan struct{}
+}
+
+func (c *coordinator) init(s *Station) { c.s, c.tip = s, s.Head() }
+
+func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) error {
+	var req settleRequest
+	if err := stream.Recv(&req); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(req.Offer.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
+		return op.BadInput("an offered run is malformed")
+	}
+	r := &request{from: stream.Peer().ID, offer: &req.Offer, answered: make(chan settleNotice, 1)}
+	for _, h := range req.Needs {
+		root, err := c.s.holdBase(op.WithTimeout(ctx, learnPatience), h, r.from)
+		if err != nil {
+			return err
+		}
+		r.needs = append(r.needs, root)
+	}
+	c.update(func() { c.requests = append(c.requests, r) })
+	defer c.update(func() { c.drop(r) })
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case answer := <-r.answered:
+			return stream.Send(answer)
+		case <-ticker.C:
+			c.mu.Lock()
+			notice := settleNotice{Waiting: r.waiting}
+			c.mu.Unlock()
+			if err := stream.Send(notice); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// serveInHand reports whether some request has offered a writer's commits up to tip.
+func (c *coordinator) serveInHand(_ context.Context, _ member.Member, tip history.Tip) (bool, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.requests, func(r *request) bool {
+		return slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return run.LastTip() == tip })
+	}), nil
+}
+
+func (c *coordinator) update(f func()) {
+	c.mu.Lock()
+	f()
+	c.mu.Unlock()
+	c.changed.ring()
+}
+
+func (c *coordinator) drop(r *request) {
+	c.requests = slices.DeleteFunc(slices.Clone(c.requests), func(o *request) bool { return o == r })
+}
+
+// loop runs step whenever anything changes, and every so often for those who are backing off.
+func (c *coordinator) loop(ctx context.Context, step func(context.Context)) {
+	for {
+		changed, heads := c.changed.listen(), c.s.heads.changed.listen()
+		step(ctx)
+		pause := time.Minute
+		c.mu.Lock()
+		if len(c.requests) > 0 || len(c.s.heads.list()) > 1 {
+			pause = firstBackoff / 2
+		}
+		c.mu.Unlock()
+		if !await(ctx, pause, changed, heads) {
+			return
+		}
+	}
+}
+
+// unapplied returns the requests with a run that root lacks.
+func (c *coordinator) unapplied(ctx context.Context, root history.Root, requests []*request) []*request {
+	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(root.Hash))
+	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool {
+		return !slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return past.Seq(run.Writer) < run.Last })
+	})
+}
+
+// batch returns the first requests that pick accepts, up to a limit of edits.
+func (c *coordinator) batch(requests []*request, limit uint64, pick func(*request) bool) (batch []*request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var edits uint64
+	for _, r := range requests {
+		if pick(r) && (len(batch) == 0 || edits+r.offer.edits() <= limit) {
+			batch, edits = append(batch, r), edits+r.offer.edits()
+		}
+	}
+	return batch
+}
+
+func offersOf(requests []*request) (offers []*offer) {
+	for _, r := range requests {
+		offers = append(offers, r.offer)
+	}
+	return offers
+}
+
+// report tells a batch's requests how their round went. After a failure each
+// is retried alone, so that one which can't settle holds up no other.
+func (c *coordinator) report(batch []*request, result settled, err error) {
+	if err != nil && c.s.ctx.Err() == nil {
+		c.s.log.Warn("a round failed", "requests", len(batch), "error", err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	holderLeft := errors.Is(err, errHolderLost) && slices.ContainsFunc(batch, func(r *request) bool { return !slices.Contains(c.requests, r) })
+	for _, r := range batch {
+		switch {
+		case holderLeft:
+		case err != nil:
+			r.waiting = err.Error()
+			r.backoff.failed()
+		case slices.Contains(result.offers, r.offer):
+			r.waiting, r.backoff = "", backoff{}
+		default:
+			r.waiting = "it builds on commits that are not settled yet"
+			if r.backoff.pause > 0 {
+				r.backoff.failed()
+			}
+		}
+	}
+}
+
+// noteConflicts tells requests of the conflicts to which their writers are party. The caller holds mu.
+func (c *coordinator) noteConflicts(conflicts []settle.Conflicts) {
+	byWriter := map[record.Writer]settle.Conflicts{}
+	for _, found := range conflicts {
+		byWriter[found.Writer] = found
+	}
+	for _, r := range c.requests {
+		for i, run := range r.offer.Runs {
+			found, ok := byWriter[run.Writer]
+			if ok && !slices.ContainsFunc(r.offer.Runs[:i], func(o history.Info) bool { return o.Writer == run.Writer }) {
+				r.conflicts.Add(settle.Outcome{Conflicts: []settle.Conflicts{found}})
+			}
+		}
+	}
+}
+
+func (c *coordinator) mainLane(ctx context.Context) { c.loop(ctx, c.mainStep) }
+
+func (c *coordinator) mainStep(ctx context.Context) {
+	c.adopt(ctx)
+	c.mu.Lock()
+	tip, side, meantime, requests := c.tip, c.ahead, c.meantime, c.requests
+	c.mu.Unlock()
+	batch := c.batch(c.unapplied(ctx, tip, requests), maxSmallEdits, func(r *request) bool { return r.offer.small() && r.backoff.pause == 0 })
+	base, offers := tip, offersOf(batch)
+	if side != nil {
+		base, offers = side.root, slices.Concat(offers, meantime)
+	} else if len(batch) == 0 {
+		return
+	}
+	result, err := c.s.settle(ctx, base, offers)
+	c.report(batch, result, err)
+	if err != nil && len(batch) > 0 {
+		c.changed.ring() // go on without them
+		return
+	}
+	if side != nil && err == nil {
+		// The tip may have jumped to another coordinator's root. The side lane then starts again from there.
+		var caughtUp bool
+		if caughtUp, err = result.root.Contains(ctx, c.s.shop.Reader, tip); caughtUp {
+			result.frames, result.conflicts = slices.Concat(side.frames, result.frames), slices.Concat(side.conflicts, result.conflicts)
+		} else {
+			result = settled{root: tip}
+		}
+	}
+	if side == nil && result.root == tip {
+		return
+	}
+	c.update(func() {
+		if err == nil {
+			c.tip, c.frames = result.root, append(c.frames, result.frames...)
+			c.noteConflicts(result.conflicts)
+		}
+		if side != nil {
+			c.ahead, c.sideBusy, c.meantime = nil, false, nil
+			close(side.done)
+		} else if c.sideBusy {
+			c.meantime = append(c.meantime, result.offers...)
+		}
+	})
+}
+
+// adopt moves the tip to a root that another coordinator has settled, if that holds all of it.
+func (c *coordinator) adopt(ctx context.Context) {
+	c.mu.Lock()
+	tip := c.tip
+	c.mu.Unlock()
+	for _, head := range c.s.heads.list() {
+		if newer, _ := c.s.supersedes(ctx, head, tip); newer && head != tip {
+			c.update(func() { c.tip, c.frames = head, nil })
+			return
+		}
+	}
+}
+
+func (c *coordinator) sideLane(ctx context.Context) {
+	var merges backoff
+	c.loop(ctx, func(ctx context.Context) {
+		if merges.due() {
+			if err := c.onTheSide(ctx, c.mergeRoots); err == nil {
+				merges = backoff{}
+			} else if merges.failed(); ctx.Err() == nil {
+				c.s.log.Warn("can't bring in the commits of another root yet", "error", err)
+			}
+		}
+		_ = c.onTheSide(ctx, c.settleSlow) // its requests are told
+	})
+}
+
+// onTheSide runs work from the tip, and waits until the main lane has taken its root.
+func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, history.Root, []*request) (settled, error)) error {
+	c.mu.Lock()
+	tip, requests := c.tip, c.requests
+	c.sideBusy, c.meantime = true, nil
+	c.mu.Unlock()
+	result, err := work(ctx, tip, requests)
+	if err == nil && result.root != tip {
+		side := &ahead{settled: result, done: make(chan struct{})}
+		c.update(func() { c.ahead = side })
+		select {
+		case <-side.done:
+		case <-ctx.Done():
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sideBusy, c.meantime, c.merging = false, nil, false
+	return err
+}
+
+// settleSlow settles the large offers together, or else one that has failed before.
+func (c *coordinator) settleSlow(ctx context.Context, tip history.Root, requests []*request) (settled, error) {
+	requests = c.unapplied(ctx, tip, requests)
+	large := c.batch(requests, maxRoundEdits, func(r *request) bool { return !r.offer.small() && r.backoff.pause == 0 })
+	retries := c.batch(requests, maxRoundEdits, func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() })
+	var batches [][]*request
+	for _, r := range retries {
+		batches = append(batches, []*request{r})
+	}
+	// A request's first retry is likely to work: it probably failed for another's sake.
+	if c.mu.Lock(); len(retries) > 0 && retries[0].backoff.pause == firstBackoff {
+		batches = slices.Insert(batches, 1, large)
+	} else {
+		batches = slices.Insert(batches, 0, large)
+	}
+	c.mu.Unlock()
+	for _, batch := range batches {
+		if len(batch) == 0 {
+			continue
+		}
+		result, err := c.s.settle(ctx, tip, offersOf(batch))
+		c.report(batch, result, err)
+		if err != nil {
+			c.changed.ring()
+		}
+		if err != nil || result.root != tip {
+			return result, err
+		}
+	}
+	return settled{root: tip}, nil
+}
+
+// mergeRoots applies the commits that the tip lacks of the station's other
+// heads, and of the roots that requests need. This is the one case in which a
+// coordinator handles edits itself.
+func (c *coordinator) mergeRoots(ctx context.Context, tip history.Root, requests []*request) (settled, error) {
+	s, unchanged := c.s, settled{root: tip}
+	if len(requests) == 0 && s.Coordinator() != s.self {
+		return unchanged, nil
+	}
+	roots := slices.Clone(s.heads.list())
+	for _, head := range roots {
+		if newer, err := s.supersedes(ctx, head, tip); err != nil || newer && head != tip {
+			return unchanged, err // the main lane adopts it
+		}
+	}
+	for _, r := range requests {
+		roots = append(roots, r.needs...)
+	}
+	slices.SortFunc(roots, func(a, b history.Root) int { return a.Hash.Compare(b.Hash) })
+	ctx = op.WithTimeout(ctx, buildPatience)
+	var runs []history.Info
+	var failure error
+	for _, root := range slices.Compact(roots) {
+		tips, err := history.Beyond(ctx, s.shop.Reader, tip, root)
+		if err == nil && len(tips) > 0 {
+			c.update(func() { c.merging = true })
+			var parts []history.Part
+			parts, err = s.db.Cover(ctx, tip, tips)
+			for _, p := range parts {
+				runs = append(runs, p.Info)
+			}
+		}
+		failure = errors.Join(failure, err)
+	}
+	if len(runs) == 0 {
+		return unchanged, failure
+	}
+	o, release, err := s.offerRuns(ctx, history.Distinct(runs))
+	if err != nil {
+		return unchanged, err
+	}
+	defer release()
+	result, err := s.settle(ctx, tip, []*offer{o})
+	if err == nil && result.root == tip {
+		err = errors.New("they contradict this root's, or build on commits that neither has")
+	}
+	return result, err
+}
+
+// offerRuns sorts the edits of runs that this station holds.
+func (s *Station) offerRuns(ctx context.Context, runs []history.Info) (o *offer, release func(), err error) {
+	for _, h := range basesOf(runs) {
+		if _, err := s.holdBase(ctx, h); err != nil {
+			return nil, nil, err
+		}
+	}
+	lot, err := s.shop.Stage(ctx, runs)
+	if err != nil {
+		return nil, nil, err
+	}
+	o, withdraw, err := s.newOffer(ctx, lot, runs)
+	if err != nil {
+		lot.Rows.Close()
+		return nil, nil, err
+	}
+	return o, func() { withdraw(); lot.Rows.Close() }, nil
+}
+
+// basesOf returns the settled roots that the runs build on, and any more that are given.
+func basesOf(runs []history.Info, more ...chunk.Hash) []chunk.Hash {
+	bases := slices.Clone(more)
+	for _, r := range runs {
+		bases = append(bases, r.Parent.Bases...)
+	}
+	slices.SortFunc(bases, chunk.Hash.Compare)
+	return slices.Compact(bases)
+}

@@ -1,0 +1,215 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+const (
+	// courierBytes is how much may wait for one station before its sender does.
+	courierBytes = 8 << 20
+	// courierStall is how long a sender waits for a station that takes nothing.
+	courierStall = 4 * time.Second
+)
+
+// A courier streams messages to one station, which answers by ending the stream
+// once they are on its disk. It carries on after the work that it copies has
+// been confirmed by others, so the slowest copy holds nobody up.
+type courier struct {
+	queue   chan posted
+	room    *semaphore.Weighted
+	ctx     context.Context
+	abandon context.CancelCauseFunc
+}
+
+type posted struct {
+	message any
+	size    int64
+}
+
+// A receipt is the end of a courier.
+type receipt struct {
+	from member.ID
+	err  error
+}
+
+// couriers is one piece of work's couriers, at most one to each station.
+// Its owner must call either confirm or cancel.
+type couriers struct {
+	s        *Station
+	method   link.Method
+	all      map[member.ID]*courier
+}
+
+func (s *Station) newCouriers(m link.Method) *couriers {
+	return &couriers{s: s, method: m, all: map[member.ID]*courier{}}
+}
+
+// to returns the courier to a station, which it starts if need be. It is not safe for concurrent use.
+func (cs *couriers) to(id member.ID) *courier {
+	if c := cs.all[id]; c != nil {
+		return c
+	}
+	c := &courier{queue: make(chan posted, 1024), room: semaphore.NewWeighted(courierBytes)}
+	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
+	cs.all[id] = c
+	cs.s.spawn(func(context.Context) { c.abandon(c.deliver(cs.s.x.Node, id, cs.method)) })
+	return c
+}
+
+var errDelivered = errors.New("delivered")
+
+// deliver returns errDelivered if all went well.
+func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
+	stream, err := node.Open(c.ctx, link.Target{ID: to}, m)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case p, ok := <-c.queue:
+			if !ok {
+				if err := stream.CloseSend(); err != nil {
+					return err
+				}
+				if _, err := stream.ReadByte(); err != io.EOF {
+					return errors.Join(errors.New("no receipt"), err)
+				}
+				return errDelivered
+			}
+			if err = stream.Queue(p.message); err == nil && p.size >= 64<<10 {
+				err = stream.Flush()
+			}
+			if c.room.Release(p.size); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// post queues a message of about the given size. If the station has failed, it
+// does nothing: confirm will find out. It is safe for concurrent use.
+func (c *courier) post(message any, size int) {
+	p := posted{message, min(int64(max(size, courierBytes/cap(c.queue))), courierBytes)}
+	if c.ctx.Err() != nil {
+		return
+	}
+	if !c.room.TryAcquire(p.size) {
+		stalled := time.AfterFunc(courierStall, func() { c.abandon(op.Unreachable("it stopped taking data")) })
+		defer stalled.Stop()
+		if c.room.Acquire(c.ctx, p.size) != nil {
+			return
+		}
+	}
+	c.queue <- p // there is room: each message takes at least its share of the queue
+}
+
+func (cs *couriers) cancel() {
+	for _, c := range cs.all {
+		c.abandon(context.Canceled)
+	}
+}
+
+// confirm ends the streams, and waits until in each group one station has given
+// its receipt, or all have failed. It returns the indexes of the groups where all have.
+func (cs *couriers) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
+	receipts := make(chan receipt, len(cs.all))
+	for id, c := range cs.all {
+		close(c.queue)
+		context.AfterFunc(c.ctx, func() { receipts <- receipt{id, context.Cause(c.ctx)} })
+	}
+	ended := map[member.ID]error{}
+	for {
+		failed, waiting := []int(nil), false
+		for i, group := range groups {
+			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == errDelivered }) {
+				continue
+			}
+			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == nil }) {
+				waiting = true
+				break
+			}
+			failed = append(failed, i)
+		}
+		if !waiting {
+			return failed, nil
+		}
+		select {
+		case r := <-receipts:
+			if ended[r.from] = r.err; r.err != errDelivered && ctx.Err() == nil {
+				cs.s.x.Health.Failed(r.from)
+				cs.s.log.Warn("a station did not take its copy", "peer", r.from, "error", r.err)
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// maxStandIns bounds how many more stations are tried for a copy once its custodians have failed.
+const maxStandIns = 8
+
+// secure makes sure that each of some items is on a second station. cs has
+// carried item i to groups[i]. Where none of those confirms, it has resend give
+// the item to the next stations in the order of its key.
+func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i int) []byte, resend func(c *courier, i int) error) error {
+	s := cs.s
+	items, tried := make([]int, len(groups)), slices.Clone(groups)
+	for i := range items {
+		items[i] = i
+	}
+	for attempt := 0; ; attempt++ {
+		failed, err := cs.confirm(ctx, groups)
+		if err != nil || len(failed) == 0 || !s.needsCopy() {
+			return err
+		}
+		cs, groups = s.newCouriers(cs.method), nil
+		for n, f := range failed {
+			i := items[f]
+			untried := slices.DeleteFunc(s.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })
+			if len(untried) == 0 || 2*attempt >= maxStandIns {
+				cs.cancel()
+				return op.Unreachable("no second station would take a copy")
+			}
+			group := untried[:min(2, len(untried))]
+			for _, id := range group {
+				if err := resend(cs.to(id), i); err != nil {
+					cs.cancel()
+					return err
+				}
+			}
+			items[n], groups, tried[i] = i, append(groups, group), slices.Concat(tried[i], group)
+		}
+		items = items[:len(failed)]
+	}
+}
+
+// copyHolders returns the other stations that should get a copy of what lies
+// under key, so that it is on the first three that are up.
+func (s *Station) copyHolders(key []byte, down []member.ID) (ids []member.ID) {
+	up := 0
+	for _, id := range s.roster().Rank(key) {
+		if id != s.self && (s.x.Health.Down(id) || slices.Contains(down, id)) {
+			continue
+		}
+		if id != s.self {
+			ids = append(ids, id)
+		}
+		if up++; up == member.Copies {
+			break
+		}
+	}
+	return ids
+}

@@ -1,0 +1,261 @@
+package station
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// An intake takes a boat's runs. Each block is stored, relayed to its writer's
+// custodians, checked and sorted while the next is on the wire, so that little
+// is left to do when the last arrives. All checks happen here: applying a
+// commit never refuses.
+type intake struct {
+	s      *Station
+	stream *link.Stream
+	lot    *settle.Lot
+	moved  *atomic.Bool
+
+	couriers *couriers
+	holders  map[record.Writer][]member.ID
+	runs     []*takenRun
+}
+
+type takenRun struct {
+	info   history.Info // complete once its blocks are checked
+	author member.Member
+}
+
+// take reads the pieces of the listed runs, and checks those that aren't settled.
+func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(settle.Workers())
+	var err error
+	for _, l := range listed {
+		if err = in.takeRun(ctx, g, l, slices.Contains(settled, l.Hash)); err != nil {
+			break
+		}
+	}
+	return cmp.Or(g.Wait(), err)
+}
+
+// piece returns the next chunk of the upload, which must have hash h, and stores it.
+func (in *intake) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
+	if ctx.Err() != nil {
+		return c, false, context.Cause(ctx)
+	}
+	var p exchange.Piece
+	if err := in.stream.Recv(&p); err != nil || p.Settled {
+		return c, p.Settled, err
+	}
+	in.moved.Store(true)
+	if len(p.Data) == 0 {
+		c, err = chunk.GetOne(ctx, in.s.store, h)
+	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {
+		err = op.BadInput("something else came in place of chunk %s", h.Short())
+	}
+	if err != nil {
+		return c, false, err
+	}
+	return c, false, in.s.store.PutFrame(chunk.Raw(c))
+}
+
+func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l exchange.Listed, settled bool) error {
+	c, skipped, err := in.piece(ctx, l.Hash)
+	if err != nil || skipped && settled {
+		return err
+	} else if skipped {
+		return op.BadInput("run %s is not settled", l.Hash.Short())
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return op.BadInput("%w", err)
+	}
+	author, err := exchange.Author(in.s.x.Self.Atlas(), run)
+	if err != nil {
+		return err
+	}
+	if (history.Tip{Writer: run.Writer(), Seq: run.Last(), Hash: run.Tip}) != l.Tip {
+		return op.BadInput("run %s is not what it was listed as", l.Hash.Short())
+	}
+	relay := func(chunk.Chunk) {}
+	blocks := make(chan chunk.Hash, len(run.Blocks))
+	defer close(blocks)
+	if !settled {
+		taken := &takenRun{author: author}
+		in.runs, relay = append(in.runs, taken), in.relayTo(l.Tip.Writer, len(run.Blocks) > 1)
+		checkers.Go(func() error { return in.check(ctx, l.Hash, run, blocks, taken) })
+	}
+	relay(c)
+	for _, h := range run.Blocks {
+		block, skipped, err := in.piece(ctx, h)
+		if err != nil {
+			return err
+		} else if skipped {
+			return op.BadInput("run %s is cut short", l.Hash.Short())
+		}
+		relay(block)
+		blocks <- h
+	}
+	return nil
+}
+
+// relayTo returns a function that passes a chunk on to a writer's custodians.
+func (in *intake) relayTo(w record.Writer, bulk bool) func(chunk.Chunk) {
+	if in.couriers == nil {
+		in.couriers, in.holders = in.s.newCouriers(relayMethod(bulk)), map[record.Writer][]member.ID{}
+	}
+	if _, ok := in.holders[w]; !ok {
+		in.holders[w] = in.s.copyHolders(w[:], nil)
+	}
+	return func(c chunk.Chunk) {
+		for _, id := range in.holders[w] {
+			in.couriers.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
+		}
+	}
+}
+
+// check validates a run's edits and adds them to the lot, as its blocks reach the store.
+func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
+	w := in.s.shop.NewLotWriter(in.lot)
+	defer func() { err = cmp.Or(err, w.Close()) }()
+	var writeErr error
+	add := func(dot record.Dot, e record.Edit) error {
+		if err := e.Validate(); err != nil {
+			return err
+		}
+		writeErr = w.Add(dot, e)
+		return writeErr
+	}
+	replay, checked := history.NewReplay(run), 0
+	for b := range blocks {
+		block, err := chunk.GetOne(ctx, in.s.store, b)
+		if err != nil {
+			return err
+		}
+		in.s.decoders <- struct{}{}
+		err = settle.ReadBlock(replay, block, add)
+		<-in.s.decoders
+		if err != nil {
+			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), err))
+		}
+		in.moved.Store(true)
+		checked++
+	}
+	if checked < len(run.Blocks) {
+		return nil // takeRun says why
+	}
+	commits, err := replay.Finish()
+	if err != nil {
+		return op.BadInput("%w", err)
+	}
+	taken.info = history.NewInfo(h, run, commits)
+	return nil
+}
+
+// accept returns the runs that may settle, and the reasons for the others. A
+// revoked member's commits are taken only if an accepted commit builds on them.
+func (in *intake) accept(ctx context.Context, head history.Root) (accepted []history.Info, refused []exchange.Refusal, err error) {
+	roster := in.s.roster()
+	var revoked []history.Info
+	for _, r := range in.runs {
+		tip, err := head.Tip(ctx, in.s.shop.Reader, r.info.Writer)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case !r.info.Agrees(tip):
+			refused = append(refused, contradiction(r.info.Writer))
+		case roster.Revoked(r.author):
+			revoked = append(revoked, r.info)
+		default:
+			accepted = append(accepted, r.info)
+		}
+	}
+	accepted = slices.DeleteFunc(accepted, func(r history.Info) bool { return isRefused(refused, r.Writer) })
+	honest := len(accepted)
+	for _, r := range revoked {
+		if slices.ContainsFunc(accepted[:honest], func(a history.Info) bool { return a.Parent.Seq(r.Writer) >= r.First }) {
+			accepted = append(accepted, r)
+		} else {
+			refused = append(refused, exchange.Refusal{Writer: r.Writer, Reason: "its author has been revoked"})
+		}
+	}
+	return accepted, refused, nil
+}
+
+func contradiction(w record.Writer) exchange.Refusal {
+	return exchange.Refusal{Writer: w, Reason: "other commits with the same numbers are settled already"}
+}
+
+func isRefused(refused []exchange.Refusal, w record.Writer) bool {
+	return slices.ContainsFunc(refused, func(r exchange.Refusal) bool { return r.Writer == w })
+}
+
+// secure returns once the runs are on this station's disk and on one more.
+func (in *intake) secure(ctx context.Context, runs []history.Info) error {
+	if in.couriers == nil {
+		return nil
+	}
+	cs := in.couriers
+	in.couriers = nil
+	groups := make([][]member.ID, len(runs))
+	for i := range runs {
+		groups[i] = in.holders[runs[i].Writer]
+		for _, id := range groups[i] {
+			cs.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
+		}
+	}
+	admitted := make(chan error, 1)
+	go func() { admitted <- in.s.admit(runs) }()
+	err := cs.secure(ctx, groups, func(i int) []byte { return runs[i].Writer[:] }, func(c *courier, i int) error {
+		err := in.s.db.EachRunChunk(ctx, runs[i], func(piece chunk.Chunk) error {
+			c.post(relayed{Chunk: piece.Data}, len(piece.Data))
+			return nil
+		})
+		c.post(relayed{Run: &runs[i]}, len(runs[i].Marks))
+		return err
+	})
+	if err = errors.Join(err, <-admitted); err != nil {
+		return fmt.Errorf("hand over: %w", err)
+	}
+	return nil
+}
+
+// close stops relaying runs that were never secured.
+func (in *intake) close() {
+	if in.couriers != nil {
+		in.couriers.cancel()
+	}
+}
+
+// onChain reports whether root holds tip itself, and not just a commit with its number.
+func (s *Station) onChain(ctx context.Context, root history.Root, tip history.Tip) (bool, error) {
+	latest, err := root.Tip(ctx, s.shop.Reader, tip.Writer)
+	if err != nil || latest.Seq <= tip.Seq {
+		return latest == tip, err
+	}
+	runs, err := s.db.FindRuns(op.WithTimeout(ctx, 10*time.Second), []history.Stretch{{Writer: tip.Writer, From: tip.Seq + 1, To: latest.Seq}})
+	if err != nil {
+		return false, err
+	}
+	parts, ok := history.Cover(runs, tip.Seq, latest)
+	if !ok {
+		return false, op.Unreachable("no peer in reach has the latest commits of writer %s", tip.Writer)
+	}
+	return parts[0].Agrees(tip), nil
+}

@@ -1,0 +1,171 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+const headsKey = "station/heads"
+
+// heads is the roots, settled by stations, that no other known root contains.
+// There is one, except after a split. Their top trees and logs are on disk.
+// The first is the head, and is only ever replaced by a root that contains it.
+type heads struct {
+	changing sync.Mutex
+	changed  bell
+
+	mu    sync.Mutex
+	roots []history.Root
+}
+
+func (h *heads) list() []history.Root {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.roots
+}
+
+func (s *Station) loadHeads() (err error) {
+	if s.heads.roots, _, err = history.ReadNote[[]history.Root](s.store, headsKey); len(s.heads.roots) == 0 {
+		s.heads.roots = []history.Root{s.db.Empty()}
+	}
+	return err
+}
+
+// learnPatience is how long a station waits for the top tree or log of a root that it was told of.
+const learnPatience = 5 * time.Second
+
+// holdLog makes the store hold a root's chunk and log.
+func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]byte) error {
+	if !root.Valid() || root.Bits != s.shop.Bits {
+		return op.BadInput("root %s is not one of this atlas", root.Hash.Short())
+	}
+	if err := s.shop.Reader.Refresh(ctx, history.Tree(root.Log), nil, fetch.Leaves, from...); err != nil {
+		return err
+	}
+	return s.store.Put(root.Chunk(), chunk.Chunk{})
+}
+
+// holdBase is holdLog for a root known only by its hash. A commit's base is
+// trusted for nothing: it is just a claim of which commits came before.
+func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) (history.Root, error) {
+	root, err := history.LoadRoot(ctx, s.shop.Reader.Source(nil, from...), h)
+	if err != nil {
+		return root, err
+	}
+	return root, s.holdLog(ctx, root, from...)
+}
+
+// hear learns those of another station's heads that are news.
+func (s *Station) hear(ctx context.Context, roots []history.Root, from member.ID) error {
+	ctx = op.WithTimeout(ctx, learnPatience)
+next:
+	for _, root := range roots {
+		heads := s.heads.list()
+		if slices.Contains(heads, root) {
+			continue
+		}
+		if err := s.holdLog(ctx, root, from); err != nil {
+			return err
+		}
+		for _, head := range heads {
+			if old, err := s.supersedes(ctx, head, root); err != nil {
+				return err
+			} else if old {
+				continue next
+			}
+		}
+		if err := s.learn(ctx, root, from); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// supersedes reports whether a makes b needless as a head.
+func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, error) {
+	if a == b {
+		return true, nil
+	}
+	maximal, err := history.MaximalRoots(ctx, s.shop.Reader, []chunk.Hash{a.Hash, b.Hash})
+	return len(maximal) == 1 && maximal[0] == a, err
+}
+
+// learn takes in a root that a station has settled, durably, with its top tree and log.
+func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) error {
+	if slices.Contains(s.heads.list(), root) {
+		return nil
+	}
+	ctx = op.WithTimeout(ctx, learnPatience)
+	if err := s.holdLog(ctx, root, from); err != nil {
+		return err
+	}
+	if err := s.shop.Reader.Refresh(ctx, history.Tree(root.Top), nil, fetch.Top, from); err != nil {
+		return err
+	}
+	s.heads.changing.Lock()
+	defer s.heads.changing.Unlock()
+	roots, err := s.headsWith(ctx, root)
+	if err != nil {
+		return err
+	}
+	var b chunk.Batch
+	history.Names{Store: s.store}.AddRoot(&b, root.Hash)
+	b.Set(headsKey, history.Marshal(roots))
+	if err := s.persist(&b); err != nil {
+		return err
+	}
+	s.heads.mu.Lock()
+	s.heads.roots = roots
+	s.heads.mu.Unlock()
+	s.heads.changed.ring()
+	return nil
+}
+
+// headsWith returns the heads once root is among them, in the place of the first that it supersedes.
+func (s *Station) headsWith(ctx context.Context, root history.Root) (roots []history.Root, err error) {
+	old := s.heads.list()
+	for _, head := range old {
+		if stays, err := s.supersedes(ctx, head, root); err != nil || stays {
+			return old, err
+		}
+		if goes, err := s.supersedes(ctx, root, head); err != nil {
+			return nil, err
+		} else if !goes {
+			roots = append(roots, head)
+		} else if !slices.Contains(roots, root) {
+			roots = append(roots, root)
+		}
+	}
+	if !slices.Contains(roots, root) {
+		roots = append(roots, root)
+	}
+	return roots, nil
+}
+
+// followLoop keeps this peer's own head on the station's.
+func (s *Station) followLoop(ctx context.Context) {
+	for {
+		changed := s.heads.changed.listen()
+		s.followHead(ctx)
+		if !await(ctx, 5*time.Second, changed, nil) {
+			return
+		}
+	}
+}
+
+func (s *Station) followHead(ctx context.Context) {
+	err := s.db.Advance(op.WithTimeout(ctx, learnPatience), s.Head())
+	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) {
+		s.log.Warn("can't move this peer's head", "error", err)
+	}
+}

@@ -1,0 +1,172 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+const (
+	voteTimeout = 8 * time.Second
+	// freshPatience is how long a request is held back for a root that witnesses
+	// will call fresh, when they can be reached but aren't satisfied yet.
+	freshPatience = 10 * time.Second
+	// broadcastBytes is how much the coordinator sends in all to push a root to
+	// stations that aren't waiting for it. Beyond that they pull it after a ping.
+	broadcastBytes = 8 << 20
+)
+
+func (c *coordinator) publishLoop(ctx context.Context) { c.loop(ctx, c.publishStep) }
+
+// publishStep puts the tip to the vote, and answers the requests that it
+// satisfies. Those arrived before the vote began, which is what makes it fresh for them.
+func (c *coordinator) publishStep(ctx context.Context) {
+	c.mu.Lock()
+	tip, frames, requests := c.tip, c.frames, c.requests
+	c.frames = nil
+	c.mu.Unlock()
+	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(tip.Hash))
+	requests = slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return !c.satisfied(ctx, tip, past, r) })
+	if len(requests) == 0 && len(frames) == 0 {
+		return
+	}
+	var askers []member.ID
+	for _, r := range requests {
+		askers = append(askers, r.from)
+	}
+	result := c.s.putToVote(ctx, tip, frames, askers)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	for _, r := range requests {
+		if r.staleAt.IsZero() || c.merging {
+			r.staleAt = now.Add(freshPatience)
+		}
+		switch {
+		case !result.safe:
+			r.waiting = "no second station has taken the root"
+		case result.fresh || !result.hopeful || now.After(r.staleAt):
+			r.answered <- r.answer(tip, result.fresh)
+			c.drop(r)
+		}
+	}
+}
+
+func (r *request) answer(root history.Root, fresh bool) settleNotice {
+	n := settleNotice{Root: &root, Fresh: fresh}
+	for _, found := range r.conflicts.Conflicts {
+		n.Conflicts, n.ConflictIDs = n.Conflicts+found.Count, append(n.ConflictIDs, found.IDs...)
+	}
+	listed := len(n.ConflictIDs)
+	slices.Sort(n.ConflictIDs)
+	n.ConflictIDs = slices.Compact(n.ConflictIDs)
+	n.Conflicts -= int64(listed - len(n.ConflictIDs))
+	return n
+}
+
+// satisfied reports whether root holds all that r asks for, leaving aside any
+// writer of whom it holds other commits: the station that asked will see those.
+func (c *coordinator) satisfied(ctx context.Context, root history.Root, past *history.Past, r *request) bool {
+	for _, run := range r.offer.Runs {
+		if past.Seq(run.Writer) >= run.Last {
+			continue
+		}
+		tip, err := root.Tip(ctx, c.s.shop.Reader, run.Writer)
+		if err != nil || !slices.ContainsFunc(r.offer.Runs, func(o history.Info) bool { return o.Writer == run.Writer && !o.Agrees(tip) }) {
+			return false
+		}
+	}
+	for _, need := range r.needs {
+		if held, _ := past.HasRoot(need.Hash); !held {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if r.waiting = "it builds on a root whose commits can't be reached"; c.merging {
+				r.waiting = ""
+			}
+			return false
+		}
+	}
+	return past.Err() == nil
+}
+
+// A tally is how a vote went.
+type tally struct {
+	safe    bool // the root's top tree and log are on two stations
+	fresh   bool
+	hopeful bool // a majority answered, so another vote may find a root fresh
+}
+
+// putToVote sends a root to the witnesses, to the stations that wait for it,
+// and if it is cheap, to all. It returns as soon as the outcome is clear.
+func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) tally {
+	req := voteRequest{Root: root, Frames: frames, Witnesses: s.roster().Witnesses()}
+	to := s.audience(req, askers)
+	type ballot struct {
+		from member.ID
+		vote
+		err error
+	}
+	ballots := make(chan ballot, len(to))
+	for _, id := range to {
+		s.spawn(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, voteTimeout)
+			defer cancel()
+			v, err := link.Call[voteRequest, vote](ctx, s.x.Node, link.Target{ID: id}, voteMethod, req)
+			if err == nil && len(v.Beyond) > 0 {
+				err = s.hear(ctx, v.Beyond, id)
+			}
+			ballots <- ballot{id, v, err}
+		})
+	}
+	var t tally
+	var copies, heard, agreed int
+	needed, silent := majority(len(req.Witnesses)), slices.Clone(req.Witnesses)
+	for range to {
+		var b ballot
+		select {
+		case b = <-ballots:
+		case <-ctx.Done():
+			return tally{}
+		}
+		silent = slices.DeleteFunc(silent, func(id member.ID) bool { return id == b.from })
+		if b.err == nil {
+			copies++
+		}
+		if b.err == nil && slices.Contains(req.Witnesses, b.from) {
+			if heard++; b.Counts && len(b.Beyond) == 0 {
+				agreed++
+			}
+		} else if _, answered := errors.AsType[*link.RemoteError](b.err); !answered && errors.Is(b.err, op.ErrUnreachable) {
+			s.x.Health.Failed(b.from)
+		}
+		t = tally{safe: copies >= 2 || copies == 1 && !s.needsCopy(), fresh: agreed >= needed, hopeful: heard >= needed}
+		if t.safe && (t.fresh || agreed+len(silent) < needed && (t.hopeful || heard+len(silent) < needed)) {
+			break
+		}
+	}
+	return t
+}
+
+func (s *Station) audience(req voteRequest, askers []member.ID) []member.ID {
+	size := 0
+	for _, f := range req.Frames {
+		size += len(f.Body) + 2*len(f.Hash)
+	}
+	to := slices.Concat(req.Witnesses, askers, []member.ID{s.self})
+	up := slices.DeleteFunc(s.others(), s.x.Health.Down)
+	if size > 0 && size*len(up) <= broadcastBytes {
+		to = append(to, up...)
+	} else if len(up) > 0 {
+		to = append(to, up[0]) // a second copy, even if no other witness is up
+	}
+	slices.SortFunc(to, member.ID.Compare)
+	return slices.Compact(to)
+}

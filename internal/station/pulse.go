@@ -1,0 +1,206 @@
+package station
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// Stations learn who is up, the newest roots and the roster from pings. The
+// coordinator pings everyone. The others ping it, whoever would outrank it, and
+// one more at random; so idle traffic grows with the fleet, not with its square.
+var (
+	pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
+	warmMethod = link.Method{Name: "warm", MaxBytes: 16, Bulk: true}
+)
+
+const (
+	pulseInterval = time.Second
+	pingTimeout   = 5 * time.Second
+	// In a fleet this small, everyone pings everyone.
+	smallFleet = 24
+)
+
+// A ping is both question and answer.
+type ping struct {
+	Roster   chunk.Hash     `cbor:"1,keyasint"`
+	Heads    []history.Root `cbor:"2,keyasint"`
+	CaughtUp bool           `cbor:"3,keyasint,omitempty"`
+	Whole    bool           `cbor:"4,keyasint,omitempty"` // it holds all that it should
+	// From the coordinator of a large fleet, which alone hears from everyone:
+	Down     []member.ID `cbor:"5,keyasint,omitempty"`
+	AllWhole bool        `cbor:"6,keyasint,omitempty"`
+}
+
+type pulse struct {
+	mu      sync.Mutex
+	pinging map[member.ID]bool
+	hearing map[member.ID]bool
+	last    map[member.ID]ping
+}
+
+// claim sets id in one of the pulse's sets, and returns how to clear it: nil if it was set already.
+func (p *pulse) claim(set *map[member.ID]bool, id member.ID) (release func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if (*set)[id] {
+		return nil
+	}
+	if *set == nil {
+		*set = map[member.ID]bool{}
+	}
+	(*set)[id] = true
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(*set, id)
+	}
+}
+
+func (p *pulse) lastFrom(id member.ID) ping {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last[id]
+}
+
+// succession lists the stations in the order in which they take over as coordinator.
+func (s *Station) succession() []member.ID {
+	roster := s.roster()
+	ids := slices.Clone(roster.Witnesses())
+	witnesses := len(ids)
+	for _, e := range roster.Stations() {
+		if !slices.Contains(ids[:witnesses], e.ID) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return append(ids, s.self) // a retired station still has its inbox to deliver
+}
+
+// Coordinator returns the station that this one takes to be coordinating.
+func (s *Station) Coordinator() member.ID {
+	ids := s.succession()
+	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
+}
+
+func (s *Station) pulseLoop(ctx context.Context) {
+	for {
+		var news <-chan struct{}
+		coordinator, targets := s.Coordinator(), s.others()
+		if coordinator == s.self {
+			news = s.heads.changed.listen()
+		} else if len(targets) > smallFleet {
+			ids := s.succession()
+			targets = append(ids[:slices.Index(ids, coordinator)+1], targets[rand.N(len(targets))])
+		}
+		rosterChanged := s.x.Book.Changed()
+		for _, id := range targets {
+			if release := s.pulse.claim(&s.pulse.pinging, id); release != nil {
+				s.spawn(func(ctx context.Context) {
+					defer release()
+					if answer, err := s.ping(ctx, id); err == nil {
+						s.heed(id, answer)
+					}
+				})
+			}
+		}
+		if op.Sleep(ctx, pulseInterval/10) != nil || !await(ctx, pulseInterval, news, rosterChanged) {
+			return
+		}
+	}
+}
+
+func (s *Station) ownPing() ping {
+	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.whole()}
+	if others := s.others(); len(others) > smallFleet && s.Coordinator() == s.self {
+		p.Down = slices.DeleteFunc(slices.Clone(others), func(id member.ID) bool { return !s.x.Health.Down(id) })
+		p.AllWhole = len(s.incomplete(others)) == 0
+	}
+	return p
+}
+
+// ping asks after one station, and shares the roster with it if theirs differ.
+func (s *Station) ping(ctx context.Context, id member.ID) (ping, error) {
+	callCtx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	to := link.Target{ID: id}
+	answer, err := link.Call[ping, ping](callCtx, s.x.Node, to, pingMethod, s.ownPing())
+	if err != nil {
+		if ctx.Err() == nil && !s.x.Health.Down(id) {
+			s.log.Warn("a station does not answer", "peer", id, "error", err)
+		}
+		if ctx.Err() == nil {
+			s.x.Health.Failed(id)
+		}
+		return answer, err
+	}
+	s.x.Health.Answered(id)
+	if answer.Roster != s.roster().Digest() {
+		err = s.x.ShareRoster(callCtx, to)
+	}
+	return answer, err
+}
+
+func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping, error) {
+	s.heed(from.ID, p)
+	return s.ownPing(), nil
+}
+
+// heed takes in what a ping says. New roots are fetched in the background.
+func (s *Station) heed(from member.ID, p ping) {
+	s.pulse.mu.Lock()
+	if s.pulse.last == nil {
+		s.pulse.last = map[member.ID]ping{}
+	}
+	before := s.pulse.last[from].Down
+	s.pulse.last[from] = p
+	s.pulse.mu.Unlock()
+	if from == s.Coordinator() {
+		for _, id := range before {
+			s.x.Health.Answered(id)
+		}
+		for _, id := range p.Down {
+			s.x.Health.Failed(id)
+		}
+	}
+	if slices.Equal(p.Heads, s.heads.list()) {
+		return
+	}
+	if release := s.pulse.claim(&s.pulse.hearing, from); release != nil {
+		s.spawn(func(ctx context.Context) {
+			defer release()
+			if err := s.hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {
+				s.log.Warn("can't take in a new root", "from", from, "error", err)
+			}
+		})
+	}
+}
+
+// warmLoop keeps connections open to all other stations, so that a round never waits for a handshake.
+func (s *Station) warmLoop(ctx context.Context) {
+	for {
+		rosterChanged := s.x.Book.Changed()
+		for _, id := range s.others() {
+			s.spawn(func(ctx context.Context) {
+				ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+				defer cancel()
+				if _, err := s.x.Node.Connect(ctx, link.Target{ID: id}); err == nil {
+					_, _ = link.Call[bool, bool](ctx, s.x.Node, link.Target{ID: id}, warmMethod, true)
+				}
+			})
+			if op.Sleep(ctx, 50*time.Millisecond) != nil {
+				return
+			}
+		}
+		if !await(ctx, time.Duration(10+len(s.others()))*time.Second, rosterChanged, nil) {
+			return
+		}
+	}
+}

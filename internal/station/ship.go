@@ -1,0 +1,209 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+// One custodian builds a segment, and ships the frames that it wrote to the
+// others, which store them unread: most are small deltas, and checking one
+// costs nearly as much as building it. They are checked when they are read.
+
+func shipMethod(bulk bool) link.Method {
+	if bulk {
+		return link.Method{Name: "ship.bulk", Bulk: true, MaxBytes: math.MaxInt64, Idle: link.Forever}
+	}
+	return link.Method{Name: "ship", MaxBytes: math.MaxInt64}
+}
+
+// A shipped is a frame, or the end of a segment whose frames have all been sent.
+type shipped struct {
+	_          struct{} `cbor:",toarray"`
+	Hash, Base []byte
+	Body       []byte
+	Segment    *prolly.Subtree
+	Old        []chunk.Hash // the segments that hold the rest of its nodes
+}
+
+func postFrame(c *courier, f chunk.Frame) {
+	m := shipped{Hash: f.Hash[:], Body: f.Body}
+	if !f.Base.IsZero() {
+		m.Base = f.Base[:]
+	}
+	c.post(m, len(f.Body))
+}
+
+// putFrame stores c, as a delta on like if that pays, and returns its frame.
+func (s *Station) putFrame(c, like chunk.Chunk) (chunk.Frame, error) {
+	f := chunk.Pack(c, like)
+	err := s.store.PutFrame(f)
+	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
+		f = chunk.Pack(c, chunk.Chunk{})
+		err = s.store.PutFrame(f)
+	}
+	return f, err
+}
+
+// A frameSink stores chunks, and passes on their frames.
+type frameSink struct {
+	s  *Station
+	to func(chunk.Frame)
+}
+
+func (k frameSink) Put(c, like chunk.Chunk) error {
+	f, err := k.s.putFrame(c, like)
+	if err == nil {
+		k.to(f)
+	}
+	return err
+}
+
+// A yard builds one stage's segments on this station, and ships them.
+type yard struct {
+	s    *Station
+	down []member.ID
+
+	mu       sync.Mutex
+	couriers *couriers
+	built    []prolly.Subtree
+	holders  [][]member.ID // of each
+}
+
+// build is a settle.Job's Build.
+func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
+	// A station that had the old segments gets what changes, as it is written.
+	// One that is new to this part of the tree gets all of it afterwards.
+	holders := y.s.copyHolders(t.Span.Lo, y.down)
+	var familiar, strangers []*courier
+	y.mu.Lock()
+	for _, id := range holders {
+		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.s.copyHolders(old.Anchor, y.down), id) }) {
+			strangers = append(strangers, y.couriers.to(id))
+		} else {
+			familiar = append(familiar, y.couriers.to(id))
+		}
+	}
+	y.mu.Unlock()
+	sent := map[chunk.Hash]bool{}
+	sink := frameSink{y.s, func(f chunk.Frame) {
+		for _, c := range familiar {
+			postFrame(c, f)
+		}
+		if len(strangers) > 0 && f.Base.IsZero() {
+			sent[f.Hash] = true
+			for _, c := range strangers {
+				postFrame(c, f)
+			}
+		}
+	}}
+	segment, err := prolly.BuildSegment(ctx, y.s.shop.Source(t), sink, t.Span, t.Old, edits)
+	if err != nil || segment.Hash.IsZero() {
+		return segment, err
+	}
+	end := shipped{Segment: &segment}
+	for _, old := range t.Old {
+		end.Old = append(end.Old, old.Hash)
+	}
+	for _, c := range familiar {
+		c.post(end, 0)
+	}
+	y.mu.Lock()
+	y.built, y.holders = append(y.built, segment), append(y.holders, holders)
+	y.mu.Unlock()
+	return segment, y.s.shipWhole(ctx, segment, sent, strangers...)
+}
+
+// shipWhole sends all of a segment's nodes, apart from those sent already.
+func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent map[chunk.Hash]bool, to ...*courier) error {
+	if len(to) == 0 {
+		return nil
+	}
+	var failure error
+	send := func(sub prolly.Subtree) bool {
+		if !sent[sub.Hash] && failure == nil {
+			var f chunk.Frame
+			if f, _, failure = s.store.Frame(sub.Hash); failure == nil {
+				for _, c := range to {
+					postFrame(c, f)
+				}
+			}
+		}
+		return sub.Kind != prolly.Leaf && failure == nil
+	}
+	err := prolly.Walk(ctx, s.store, []prolly.Subtree{segment}, nil, send, func(prolly.Subtree, *prolly.Node) error { return nil })
+	if err = errors.Join(failure, err); err != nil {
+		return err
+	}
+	for _, c := range to {
+		c.post(shipped{Segment: &segment}, 0)
+	}
+	return nil
+}
+
+// secure returns once every segment built is on this station's disk and on one more.
+func (y *yard) secure(ctx context.Context) error {
+	synced := make(chan error, 1)
+	go func() { synced <- y.s.markWhole(y.built) }()
+	err := y.couriers.secure(ctx, y.holders, func(i int) []byte { return y.built[i].Anchor }, func(c *courier, i int) error {
+		return y.s.shipWhole(ctx, y.built[i], nil, c)
+	})
+	return errors.Join(err, <-synced)
+}
+
+func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
+	var segments, doubtful []prolly.Subtree
+	gaps := false
+	for {
+		var m shipped
+		if err := stream.Recv(&m); err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+		if m.Segment != nil {
+			segments = append(segments, *m.Segment)
+			if gaps || slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
+				doubtful = append(doubtful, *m.Segment)
+			}
+			continue
+		}
+		f := chunk.Frame{Body: m.Body}
+		if copy(f.Hash[:], m.Hash) != len(f.Hash) {
+			return op.BadInput("a frame has no hash")
+		}
+		copy(f.Base[:], m.Base)
+		err := s.store.PutFrame(f)
+		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
+			gaps = true
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := s.complete(op.WithTimeout(ctx, buildPatience), doubtful, stream.Peer().ID); err != nil {
+		return err
+	}
+	return s.markWhole(segments)
+}
+
+// complete fetches what the store lacks of some segments.
+func (s *Station) complete(ctx context.Context, segments []prolly.Subtree, hint ...[32]byte) error {
+	slices.SortFunc(segments, compareAnchors)
+	// The inner nodes show which leaves are here already, as parts of older versions.
+	for _, depth := range []fetch.Depth{fetch.Inner, fetch.Leaves} {
+		if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: segments, Depth: depth, Hint: hint}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package station is what a shore station does beyond being a peer: it takes
+// commits over from boats, settles them together with the other stations, and
+// keeps its share of the segments and runs.
+//
+// Every station runs every part. One of them coordinates, but that only saves
+// work: each step is a pure function of hashes, so two coordinators just make
+// two roots, which the next round reconciles. Freshness rests on the witnesses.
+package station
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+)
+
+// A Station is safe for concurrent use.
+type Station struct {
+	x     *exchange.Exchange
+	db    *atlas.DB
+	shop  settle.Shop
+	store *chunk.Store
+	log   *slog.Logger
+	self  member.ID
+
+	ctx   context.Context // ends with Close
+	stop  context.CancelFunc
+	tasks tasks
+
+	heads       heads
+	pulse       pulse
+	witness     witness
+	inbox       inbox
+	sets        sets
+	custody     custody
+	coordinator coordinator
+	decoders    chan struct{} // bounds the blocks being decoded
+	joining     sync.Mutex
+}
+
+// Start runs a station over a peer's database and links, until Close.
+func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
+	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID()}
+	s.decoders = make(chan struct{}, settle.Workers()/2+1)
+	if err := s.loadHeads(); err != nil {
+		return nil, err
+	}
+	s.coordinator.init(s)
+	s.ctx, s.stop = context.WithCancel(context.Background())
+
+	x.Node.Handle(exchange.SyncMethod, s.serveSync)
+	link.HandleCall(x.Node, exchange.JoinMethod, s.serveJoin)
+	link.HandleCall(x.Node, pingMethod, s.servePing)
+	link.HandleCall(x.Node, warmMethod, func(context.Context, member.Member, bool) (bool, error) { return true, nil })
+	link.HandleCall(x.Node, voteMethod, s.serveVote)
+	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
+	x.Node.Handle(settleMethod, s.coordinator.serveSettle)
+	x.Node.Handle(buildMethod, s.serveBuild)
+	x.Node.Handle(rowsMethod, s.serveRows)
+	for _, bulk := range []bool{false, true} {
+		x.Node.Handle(shipMethod(bulk), s.serveShip)
+		x.Node.Handle(relayMethod(bulk), s.serveRelay)
+	}
+
+	s.catchUpOnce(s.ctx)
+	s.followHead(s.ctx)
+	for _, loop := range []func(context.Context){
+		s.pulseLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop,
+		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.publishLoop,
+	} {
+		s.spawn(loop)
+	}
+	return s, nil
+}
+
+// Close stops the station's own work. The caller closes the node to stop its handlers.
+func (s *Station) Close() {
+	s.stop()
+	s.tasks.wait()
+}
+
+// spawn runs f until the station closes. It reports false, having done nothing, if it has.
+func (s *Station) spawn(f func(ctx context.Context)) bool {
+	return s.tasks.start(func() { f(s.ctx) })
+}
+
+func (s *Station) roster() *member.Roster { return s.x.Book.Roster() }
+
+func (s *Station) persist(b *chunk.Batch) error {
+	if err := s.store.Apply(b); err != nil {
+		return err
+	}
+	return s.store.Sync()
+}
+
+// needsCopy reports whether data must be on a second station before it counts as safe.
+func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
+
+func (s *Station) others() (ids []member.ID) {
+	for _, e := range s.roster().Stations() {
+		if e.ID != s.self {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// standIns returns the other stations in a key's order, those that seem to be up first.
+func (s *Station) standIns(key []byte) []member.ID {
+	var ids []member.ID
+	for _, id := range s.x.Health.UpFirst(s.roster().Rank(key)) {
+		if id != s.self {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Head returns the newest settled root that this station knows.
+func (s *Station) Head() history.Root { return s.heads.list()[0] }
+
+// tasks is a WaitGroup that may be added to while it is waited for.
+type tasks struct {
+	mu      sync.Mutex
+	closed  bool
+	running sync.WaitGroup
+}
+
+func (t *tasks) start(f func()) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.running.Go(f)
+	}
+	return !t.closed
+}
+
+func (t *tasks) wait() {
+	t.mu.Lock()
+	t.closed = true
+	t.mu.Unlock()
+	t.running.Wait()
+}
+
+// A bell wakes everyone who is listening. The zero value is ready.
+type bell struct {
+	mu   sync.Mutex
+	rung chan struct{}
+}
+
+// listen returns a channel that the next ring closes. Listen before looking at what the bell is about.
+func (b *bell) listen() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung == nil {
+		b.rung = make(chan struct{})
+	}
+	return b.rung
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung != nil {
+		close(b.rung)
+		b.rung = nil
+	}
+}
+
+// await waits for either channel, which may be nil, or for d. It reports false if ctx has ended.
+func await(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-a:
+	case <-b:
+	case <-t.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
