@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/record"
 )
 
 // Holdings is what a peer has that may not be ashore yet.
@@ -217,4 +218,35 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 func (db *DB) readableWith(ctx context.Context, head history.Version, parts []history.Part, tip history.Tip) (history.Version, bool) {
 	joined, err := history.Join(ctx, db.reader, head, parts[len(parts)-1].Parent.With(tip))
 	return joined, err == nil && slices.Equal(joined.Bases, head.Bases) && db.fetchPriors(ctx, joined) == nil
+}
+
+// Disown gives up the pending and carried commits of another peer's writer,
+// which stations refuse. It reports false, and keeps them, if this peer wrote them.
+func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
+	_, parts, err := db.Outgoing(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, p := range parts {
+		if p.Writer != w {
+			continue
+		}
+		if run, err := db.loadRun(ctx, p.Info); err != nil || run.Author == db.cfg.Signer.PublicKey() {
+			return false, err
+		}
+	}
+	db.writeMu.Lock()
+	defer db.writeMu.Unlock()
+	next, theirs := db.state, func(t history.Tip) bool { return t.Writer == w }
+	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), theirs)
+	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
+	return true, db.save(new(chunk.Batch), next)
+}
+
+func (db *DB) loadRun(ctx context.Context, info history.Info) (*history.Run, error) {
+	c, err := chunk.GetOne(ctx, db.reader.Source(info.Writer[:]), info.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return history.DecodeRun(c)
 }

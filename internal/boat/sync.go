@@ -111,7 +111,7 @@ func (c *call) finish(ctx context.Context, report Report) error {
 	}
 	var refusal error
 	for _, r := range report.Refused {
-		dropped, err := c.DB.Disown(r.Writer)
+		dropped, err := c.DB.Disown(ctx, r.Writer)
 		if err != nil {
 			return err
 		}
@@ -198,10 +198,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 // An upload sends one attempt's runs.
 type upload struct {
 	*call
-	stream   *link.Stream
-	heard    chan struct{} // closed once held is set
-	held     atomic.Pointer[held]
-	sent     atomic.Bool
+	stream *link.Stream
+	heard  chan struct{} // closed once held is set
+	held   atomic.Pointer[held]
+	sent   atomic.Bool
 }
 
 type held struct{ chunks, settled map[chunk.Hash]bool }

@@ -45,9 +45,9 @@ type receipt struct {
 // couriers is one piece of work's couriers, at most one to each station.
 // Its owner must call either confirm or cancel.
 type couriers struct {
-	s        *Station
-	method   link.Method
-	all      map[member.ID]*courier
+	s      *Station
+	method link.Method
+	all    map[member.ID]*courier
 }
 
 func (s *Station) newCouriers(m link.Method) *couriers {

@@ -52,7 +52,9 @@ func (s *Station) markWhole(segments []prolly.Subtree) error {
 	return s.persist(&b)
 }
 
-func (s *Station) inCustody(key []byte) bool { return slices.Contains(s.roster().Custodians(key), s.self) }
+func (s *Station) inCustody(key []byte) bool {
+	return slices.Contains(s.roster().Custodians(key), s.self)
+}
 
 // whole reports whether this station holds its share of the head.
 func (s *Station) whole() bool {
@@ -191,3 +193,6 @@ func (s *Station) incomplete(ids []member.ID) (reasons []string) {
 	}
 	return reasons
 }
+
+// Repair makes this station hold its share, without trusting what it noted before.
+func (s *Station) Repair(ctx context.Context) error { return s.takeCustody(ctx, true) }

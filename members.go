@@ -1,0 +1,69 @@
+package tidewater
+
+import (
+	"context"
+	"sync"
+
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// Invite implements DB.
+func (p *Peer) Invite(_ context.Context, role string) (string, error) {
+	r, err := member.ParseRole(role)
+	if err != nil {
+		return "", err
+	}
+	return p.self.Invite(r)
+}
+
+// Revoke implements DB.
+func (p *Peer) Revoke(ctx context.Context, peer string) error {
+	id, err := member.ParseID(peer)
+	if err != nil {
+		return err
+	}
+	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRevoked(p.self, id) }); err != nil {
+		return err
+	}
+	return p.spreadRoster(ctx)
+}
+
+// Retire implements DB.
+func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
+	id := p.self.ID()
+	if peer != "" {
+		if id, err = member.ParseID(peer); err != nil {
+			return err
+		}
+	}
+	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) }); err != nil {
+		return err
+	}
+	return p.spreadRoster(ctx)
+}
+
+// spreadRoster tells every station that it can reach of a change, and fails if that is none.
+func (p *Peer) spreadRoster(ctx context.Context) error {
+	if p.isOnlyStation() {
+		return nil
+	}
+	return exchange.Retry(ctx, "tell a station of the change, which is saved here", func(ctx context.Context, _ func()) (bool, error) {
+		var wg sync.WaitGroup
+		var mu sync.Mutex
+		err := op.Unreachable("none answers")
+		for _, s := range p.book.Roster().Stations() {
+			wg.Go(func() {
+				if s.ID != p.self.ID() && p.x.ShareRoster(ctx, link.Target{ID: s.ID}) == nil {
+					mu.Lock()
+					err = nil
+					mu.Unlock()
+				}
+			})
+		}
+		wg.Wait()
+		return err == nil, err
+	})
+}

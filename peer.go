@@ -1,0 +1,243 @@
+package tidewater
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/boat"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station"
+)
+
+const (
+	// DefaultSegmentBits gives segments of 65,536 entries on average.
+	DefaultSegmentBits = 16
+	// DefaultRetention is how long the trees of an untagged root are kept.
+	DefaultRetention = 30 * 24 * time.Hour
+	// DefaultCacheBytes bounds the data that a peer holds without keeping it.
+	DefaultCacheBytes = 2 << 30
+
+	minSegmentBits, maxSegmentBits = 2, 24
+	// sortBytes is the memory for sorting edits; the rest spills to the scratch folder.
+	sortBytes = 160 << 20
+)
+
+// Options are the settings of a peer that can change from one start to the next.
+type Options struct {
+	Log        *slog.Logger  // nil for none
+	CacheBytes int64         // 0 for DefaultCacheBytes
+	Retention  time.Duration // 0 for DefaultRetention
+}
+
+// A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
+type Peer struct {
+	options Options
+	log     *slog.Logger
+	self    *member.Identity
+	book    *member.Book
+	store   *chunk.Store
+	node    *link.Node
+	x       *exchange.Exchange
+	db      *atlas.DB
+	boat    boat.Boat
+
+	ctx        context.Context // ends with Close
+	stop       context.CancelFunc
+	background sync.WaitGroup
+	closing    sync.Once
+	wrote      chan struct{} // there may be something to sync
+	syncer     syncer
+
+	mu      sync.Mutex
+	station *station.Station // while this peer works as one
+	serving bool
+}
+
+var _ DB = (*Peer)(nil)
+
+// Init creates an atlas in dir, with this peer as its first station and the
+// holder of its key. One key in 2^segmentBits starts a segment, for the life of
+// the atlas; 0 means DefaultSegmentBits.
+func Init(dir string, segmentBits int, o Options) (*Peer, error) {
+	if segmentBits = cmp.Or(segmentBits, DefaultSegmentBits); segmentBits < minSegmentBits || segmentBits > maxSegmentBits {
+		return nil, op.BadInput("segment bits must be from %d to %d, not %d", minSegmentBits, maxSegmentBits, segmentBits)
+	}
+	self, err := member.Create(dir, segmentBits)
+	if err != nil {
+		return nil, err
+	}
+	return open(dir, self, o)
+}
+
+// Join sets up dir as a new member, through the station at addr. It copies no records.
+func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error) {
+	self, err := member.Redeem(token)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := member.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return nil, op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	undo := undoer(dir)
+	p, err := open(dir, self, o)
+	if err != nil {
+		return nil, err
+	}
+	if err = p.boat.Join(ctx, addr); err == nil {
+		err = p.store.Sync()
+	}
+	if err == nil {
+		err = self.Save(dir) // last: a folder with an identity is complete
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close(), undo())
+	}
+	return p, nil
+}
+
+// undoer returns a function that removes from dir whatever isn't there now.
+func undoer(dir string) func() error {
+	before, existed := os.ReadDir(dir)
+	return func() (err error) {
+		after, _ := os.ReadDir(dir)
+		for _, e := range after {
+			if !slices.ContainsFunc(before, func(old fs.DirEntry) bool { return old.Name() == e.Name() }) {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
+			}
+		}
+		if errors.Is(existed, fs.ErrNotExist) {
+			err = errors.Join(err, os.Remove(dir))
+		}
+		return err
+	}
+}
+
+// Open opens a folder that Init or Join set up.
+func Open(dir string, o Options) (*Peer, error) {
+	self, err := member.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return open(dir, self, o)
+}
+
+func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	o.CacheBytes, o.Retention = cmp.Or(o.CacheBytes, DefaultCacheBytes), cmp.Or(o.Retention, DefaultRetention)
+	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1), syncer: newSyncer()}
+	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: !p.isStation(), Log: o.Log})
+	if errors.Is(err, chunk.ErrLocked) {
+		return nil, fmt.Errorf("%s: %w", dir, ErrBusy)
+	} else if err != nil {
+		return nil, err
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, p.Close())
+		}
+	}()
+	if p.book, err = member.OpenBook(dir, self.Atlas()); err != nil {
+		return nil, err
+	}
+	if roster := p.book.Roster(); self.HoldsAtlasKey() && p.isStation() && len(roster.Stations())+len(roster.Former()) == 0 {
+		if err := p.enlist("", ""); err != nil {
+			return nil, err
+		}
+	}
+	p.node = link.New(self, p.book, o.Log)
+	p.x = exchange.New(self, p.book, p.node, p.store, o.Log)
+	cfg := atlas.Config{
+		Store: p.store, Space: sheet.NewSpace(filepath.Join(dir, "scratch"), sortBytes), Bits: self.SegmentBits(),
+		Network: p.x, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(),
+		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+	}
+	if self.Role() >= member.Boat {
+		cfg.Signer = signer{self}
+	}
+	if p.db, err = atlas.Open(p.ctx, cfg); err != nil {
+		return nil, err
+	}
+	p.boat = boat.Boat{DB: p.db, X: p.x}
+	p.x.Serve(p.db)
+	p.boat.Serve()
+	return p, p.boat.Recall()
+}
+
+type signer struct{ *member.Identity }
+
+func (s signer) PublicKey() [32]byte { return s.ID() }
+
+func (p *Peer) isStation() bool { return p.self.Role() == member.Station }
+
+// isOnlyStation reports whether this peer settles by itself.
+func (p *Peer) isOnlyStation() bool {
+	stations := p.book.Roster().Stations()
+	return len(stations) == 1 && stations[0].ID == p.self.ID()
+}
+
+// enlist puts this station on the roster.
+func (p *Peer) enlist(addr, site string) error {
+	return p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithStation(p.self, addr, site, time.Now()) })
+}
+
+func (p *Peer) amendRoster(amend func(*member.Roster) (*member.Roster, error)) error {
+	roster, err := amend(p.book.Roster())
+	if err == nil {
+		_, err = p.book.Merge(roster)
+	}
+	return err
+}
+
+// startStation has this peer work as a station from now on.
+func (p *Peer) startStation() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.station == nil && p.ctx.Err() == nil {
+		p.station, err = station.Start(p.x, p.db)
+	}
+	return cmp.Or(err, p.ctx.Err())
+}
+
+// workingStation returns nil unless this peer is working as a station.
+func (p *Peer) workingStation() *station.Station {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.station
+}
+
+// Close stops the peer and releases its folder. Calls that are under way should
+// have returned; everything that was acknowledged is on disk already.
+func (p *Peer) Close() (err error) {
+	p.closing.Do(func() {
+		p.stop()
+		if s := p.workingStation(); s != nil {
+			s.Close()
+		}
+		if p.node != nil {
+			err = p.node.Close()
+		}
+		p.background.Wait()
+		if p.db != nil {
+			err = errors.Join(err, p.db.Close())
+		}
+		err = errors.Join(err, p.store.Close())
+	})
+	return err
+}

@@ -1,0 +1,133 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
+type syncer struct {
+	turn     chan struct{}
+	progress atomic.Pointer[Progress]
+	broken   atomic.Bool // the last sync failed, so a station may hold part of the upload
+
+	mu       sync.Mutex
+	giveWay  context.CancelFunc // of the automatic sync under way
+	awaiting int                // users' syncs, waiting or under way
+}
+
+func newSyncer() syncer { return syncer{turn: make(chan struct{}, 1)} }
+
+// begin waits for the turn, and returns the context to sync under.
+func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, end func(), err error) {
+	outer := ctx
+	ctx, cancel := context.WithCancel(ctx)
+	s.mu.Lock()
+	if !automatic {
+		if s.awaiting++; s.giveWay != nil {
+			s.giveWay()
+		}
+	} else if s.giveWay = cancel; s.awaiting > 0 {
+		cancel()
+	}
+	s.mu.Unlock()
+	leave := func() {
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !automatic {
+			s.awaiting--
+		}
+	}
+	select {
+	case s.turn <- struct{}{}:
+	case <-ctx.Done():
+		leave()
+		return nil, nil, context.Cause(ctx)
+	}
+	s.progress.Store(&Progress{Stage: "calling"})
+	ctx = op.WithProgress(ctx, func(p Progress) {
+		s.progress.Store(&p)
+		op.Report(outer, p)
+	})
+	return ctx, func() { s.progress.Store(nil); <-s.turn; leave() }, nil
+}
+
+// Sync implements DB.
+func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	return p.sync(ctx, link.Target{Addr: o.Peer}, false)
+}
+
+func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (result SyncResult, err error) {
+	ctx, end, err := p.syncer.begin(ctx, automatic)
+	if err != nil {
+		return result, err
+	}
+	defer end()
+	sent, received := p.node.Traffic()
+	peer, err := p.partner(ctx, with)
+	switch {
+	case err != nil:
+	case peer.Role == member.Station:
+		result, err = p.portCall(ctx, peer.ID)
+	default:
+		result.Peer = peer.ID.String()
+		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
+			err := p.boat.Swap(op.WithProgress(ctx, func(Progress) { advanced() }), link.Target{ID: peer.ID, Addr: with.Addr})
+			return !errors.Is(err, op.ErrUnreachable), err
+		})
+	}
+	if err != nil {
+		return SyncResult{}, err
+	}
+	holdings := p.db.Holdings()
+	backlog, err := p.db.Backlog(ctx, holdings)
+	if err == nil && result.Root == "" {
+		head, nameErr := p.db.Name(ctx, holdings.Head)
+		result.Root, result.Settled, err = head.Hash.String(), holdings.Head.IsSettled(), nameErr
+	}
+	nowSent, nowReceived := p.node.Traffic()
+	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
+	return result, err
+}
+
+// partner works out whom to sync with. A station with no ID means the nearest.
+func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Member, err error) {
+	if with.Addr == "" {
+		if p.isOnlyStation() {
+			err = p.startStation()
+		}
+		if p.workingStation() != nil {
+			return p.self.Member(), err
+		}
+		return member.Member{Role: member.Station}, err
+	}
+	err = exchange.Retry(ctx, "reach "+with.Addr, func(ctx context.Context, _ func()) (bool, error) {
+		peer, err = p.node.Connect(ctx, with)
+		return !errors.Is(err, op.ErrUnreachable), err
+	})
+	if err == nil && peer.Role == member.Station {
+		err = p.boat.Remember(peer.ID, with.Addr)
+	}
+	return peer, err
+}
+
+func (p *Peer) portCall(ctx context.Context, station member.ID) (SyncResult, error) {
+	report, err := p.boat.Sync(ctx, station, p.syncer.broken.Load())
+	if p.syncer.broken.Store(err != nil); err != nil {
+		return SyncResult{}, err
+	}
+	return SyncResult{
+		Root: report.Root.Hash.String(), Settled: true, Fresh: report.Fresh, Peer: report.Station.String(),
+		Commits: report.Commits, Edits: report.Edits,
+		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
+	}, nil
+}

@@ -1,0 +1,146 @@
+package tidewater
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// Commit implements DB.
+func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
+	var parent *history.Version
+	if o.Parent != "" {
+		named, err := p.db.Resolve(ctx, o.Parent)
+		if err != nil {
+			return CommitResult{}, err
+		}
+		version, err := p.db.Parent(ctx, named)
+		if err != nil {
+			return CommitResult{}, err
+		}
+		parent = &version
+	}
+	w, err := p.db.Commit(ctx, edits, parent, o.Message)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	p.noteWrite()
+	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+}
+
+func (p *Peer) noteWrite() {
+	select {
+	case p.wrote <- struct{}{}:
+	default:
+	}
+}
+
+// Import implements DB. The only station of an atlas also settles the records,
+// so that they are indexed; on any other peer they wait for a sync.
+func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
+	w, err := p.db.Import(ctx, records, o.Message)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	result := ImportResult{Root: w.Root.String(), Records: w.Lines, Changed: w.Edits}
+	if w.Root.IsZero() {
+		head, err := p.db.Resolve(ctx, "")
+		result.Root = head.Hash.String()
+		return result, err
+	}
+	if !p.isOnlyStation() {
+		p.noteWrite()
+		return result, nil
+	}
+	synced, err := p.Sync(ctx, SyncOptions{})
+	if err != nil {
+		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
+	}
+	result.Root = synced.Root
+	return result, nil
+}
+
+// Resolve implements DB.
+func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
+	head := p.db.Head()
+	state, err := p.db.Get(ctx, head, r.ID)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	if !slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == r.Field }) {
+		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
+	}
+	edit := map[string]any{"op": "patch", "id": r.ID}
+	switch value := string(bytes.TrimSpace(r.Value)); {
+	case r.Field != record.DeletedField:
+		edit["set"] = map[string]json.RawMessage{r.Field: r.Value}
+	case value == "true":
+		edit["op"] = "delete"
+	case value != "false":
+		return CommitResult{}, op.BadInput("%s must be true, to delete the record, or false, to keep it", record.DeletedField)
+	}
+	var line bytes.Buffer
+	if err := newEncoder(&line).Encode(edit); err != nil {
+		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
+	}
+	w, err := p.db.Commit(ctx, &line, &head, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
+	if err != nil {
+		return CommitResult{}, err
+	}
+	p.noteWrite()
+	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+}
+
+// newEncoder writes JSON that leaves values as they went in.
+func newEncoder(w io.Writer) *json.Encoder {
+	e := json.NewEncoder(w)
+	e.SetEscapeHTML(false)
+	return e
+}
+
+// Merge implements DB.
+func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
+	if len(roots) == 0 {
+		return "", op.BadInput("name at least one root to merge")
+	}
+	versions, err := p.versions(ctx, roots...)
+	if err != nil {
+		return "", err
+	}
+	root, err := p.db.Merge(ctx, versions...)
+	if err != nil {
+		return "", err
+	}
+	return root.Hash.String(), nil
+}
+
+func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version, error) {
+	versions := make([]history.Version, len(roots))
+	for i, root := range roots {
+		named, err := p.db.Resolve(ctx, root)
+		if err != nil {
+			return nil, err
+		}
+		versions[i] = named.Version
+	}
+	return versions, nil
+}
+
+// Tag implements DB.
+func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
+	named, err := p.db.Resolve(ctx, root)
+	if err != nil {
+		return "", err
+	}
+	return named.Hash.String(), p.db.Tag(name, named)
+}
+
+// Untag implements DB.
+func (p *Peer) Untag(_ context.Context, name string) error { return p.db.Untag(name) }
