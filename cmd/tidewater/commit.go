@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) commitCommand() *cobra.Command {
+	var options tidewater.CommitOptions
+	cmd := &cobra.Command{
+		Use:   "commit FILE",
+		Short: "Commit a file of edits, and print the commit's root",
+		Long: `Commit makes one atomic commit of the edits in FILE, or on stdin if FILE is -.
+They take effect in order, and one bad line rejects them all. Each is a line:
+
+  {"op":"put","doc":{"occurrenceID":"a",...}}         create, or replace as a whole
+  {"op":"patch","id":"a","set":{...},"unset":["x"]}   either part may be left out
+  {"op":"delete","id":"a"}
+
+Once the root is printed, the commit survives any crash of this peer.`,
+		Example: `  tidewater commit edits.ndjson -m "Tuesday's trawls"`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			in, err := a.openInput(args[0])
+			if err != nil {
+				return err
+			}
+			defer in.Close()
+			return a.commit(in.reader, options)
+		},
+	}
+	addCommitFlags(cmd, &options)
+	return cmd
+}
+
+func addCommitFlags(cmd *cobra.Command, options *tidewater.CommitOptions) {
+	cmd.Flags().Var((*text)(&options.Parent), "root", "commit on `PARENT` and not on the head, which then includes the commit")
+	addMessageFlag(cmd, &options.Message)
+}
+
+func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.CommitOptions) error {
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CommitResult, error) {
+		return db.Commit(ctx, edits(ctx), options)
+	})
+	if err != nil {
+		return err
+	}
+	return a.reportLine(result, "%s", result.Root)
+}
+
+// commitEdits commits edits that were put together from arguments.
+func (a *app) commitEdits(edits []edit, options tidewater.CommitOptions) error {
+	var lines bytes.Buffer
+	for _, e := range edits {
+		if err := encodeJSON(&lines, e); err != nil {
+			return err
+		}
+	}
+	return a.commit(func(context.Context) io.Reader { return &lines }, options)
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) getCommand() *cobra.Command {
+	var root string
+	cmd := &cobra.Command{
+		Use:     "get ID",
+		Short:   "Print one record",
+		Long:    "Get prints one record, and names its root on stderr. If there is none, it exits 1.",
+		Example: "  tidewater get haul-7/1",
+		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+		RunE: func(_ *cobra.Command, args []string) error {
+			record, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Record, error) {
+				return db.Get(ctx, args[0], root)
+			})
+			if err != nil {
+				return err
+			}
+			a.note("root %s", record.Root)
+			_, err = fmt.Fprintf(a.stdout, "%s\n", record.Doc)
+			return err
+		},
+	}
+	addRootFlag(cmd, &root)
+	return cmd
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) historyCommand() *cobra.Command {
+	var root string
+	cmd := &cobra.Command{
+		Use:     "history ID",
+		Short:   "Show who changed a record, when and how",
+		Long:    "History lists the edits of one record, newest first, each under its commit.",
+		Example: "  tidewater history haul-7/1",
+		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+		RunE: func(_ *cobra.Command, args []string) error {
+			changes, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.Change, error) {
+				return db.History(ctx, args[0], root)
+			})
+			if err != nil {
+				return err
+			}
+			return a.report(object{"id": args[0], "changes": list(changes)}, func(w io.Writer) {
+				for _, c := range changes {
+					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)
+				}
+			})
+		},
+	}
+	addRootFlag(cmd, &root)
+	return cmd
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+func (a *app) logCommand() *cobra.Command {
+	var root string
+	var limit int
+	cmd := &cobra.Command{
+		Use:     "log",
+		Short:   "List commits, newest first",
+		Example: "  tidewater log --limit 5",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if limit < 1 {
+				return op.BadInput("--limit must be at least 1")
+			}
+			commits, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.CommitInfo, error) {
+				return db.Log(ctx, root, limit)
+			})
+			if err != nil {
+				return err
+			}
+			return a.report(object{"commits": list(commits)}, func(w io.Writer) {
+				for _, c := range commits {
+					fmt.Fprintln(w, describeCommit(c))
+				}
+			})
+		},
+	}
+	addRootFlag(cmd, &root)
+	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "list at most `N` commits")
+	return cmd
+}
+
+func describeCommit(c tidewater.CommitInfo) string {
+	return strings.TrimSpace(fmt.Sprintf("%s  %s  peer %s  %s  %s",
+		short(c.Root), c.Time.UTC().Format(time.RFC3339), c.Peer, count(c.Edits, "edit"), printable(c.Message)))
+}

@@ -1,0 +1,105 @@
+// Tidewater is the command line of a database for fleets that are mostly offline.
+//
+// Each command has a file of its own, and is a thin shell over [tidewater.DB].
+// What they share is in app.go (reaching the folder), flags.go, input.go,
+// output.go, spool.go and progress.go.
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+// Scripts depend on these exit statuses.
+const (
+	exitDone        = 0
+	exitFailed      = 1
+	exitBadInput    = 2 // and nothing changed
+	exitUnreachable = 3
+)
+
+// main catches no signals: a folder survives being killed at any moment, and a
+// serving peer cancels the call of a command that has gone.
+func main() {
+	limitMemory()
+	os.Exit(run(os.Args[1:]))
+}
+
+func run(args []string) int {
+	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	root := a.rootCommand()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteC()
+	if err == nil {
+		return exitDone
+	}
+	a.note("tidewater: %v", err)
+	switch {
+	case !a.began:
+		a.note("Run '%s --help' for usage.", cmd.CommandPath())
+		return exitBadInput
+	case errors.Is(err, tidewater.ErrBadInput):
+		return exitBadInput
+	case errors.Is(err, tidewater.ErrUnreachable):
+		return exitUnreachable
+	}
+	return exitFailed
+}
+
+func (a *app) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tidewater",
+		Short: "A database of species records for boats that are mostly offline",
+		Long: fmt.Sprintf(`Tidewater is a database of species records for boats that are mostly offline.
+
+Every command works on one peer's folder. Wherever a command takes a root, it
+may be a full hash, a unique prefix of one, or a tag.
+
+Exit status: %d done; %d failed; %d bad input, nothing changed; %d data or peers
+were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnreachable),
+		Example: `  tidewater init
+  tidewater import records.ndjson
+  tidewater query --species "Gadus morhua" --from 2020`,
+		Version:           buildVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	flags := root.PersistentFlags()
+	a.dir = cmp.Or(os.Getenv("TIDEWATER_DIR"), ".tidewater")
+	flags.Var((*text)(&a.dir), "dir", "the peer's folder, `DIR`; $TIDEWATER_DIR sets the default")
+	flags.BoolVar(&a.json, "json", false, "report as one JSON object")
+	flags.Var((*period)(&a.timeout), "timeout", "give up after waiting for peers this long without progress, such as 30s")
+	root.MarkPersistentFlagDirname("dir")
+
+	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
+	a.addGroup(root, "Writing", a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.deleteCommand(), a.resolveCommand())
+	a.addGroup(root, "Reading", a.queryCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
+	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
+	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.syncCommand(), a.statusCommand())
+	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.gcCommand(), a.revokeCommand(), a.retireCommand())
+	a.addGroup(root, "About", a.versionCommand(), a.completionCommand())
+	root.SetHelpCommandGroupID("About")
+	return root
+}
+
+// addGroup lists commands under a heading of the help, and has each note when
+// it begins: whatever cobra refuses before that is a usage error.
+func (a *app) addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		work := cmd.RunE
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			a.began = true
+			return work(cmd, args)
+		}
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}

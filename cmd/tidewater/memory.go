@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"tidewater/internal/op"
+)
+
+const (
+	// memoryLimit leaves room, under a peer's 700 MiB, for what Go doesn't count.
+	memoryLimit = 550 << 20
+	// gcPercent spends memory under that limit to save CPU. What it costs an
+	// idle peer, releaseWhenIdle gives back.
+	gcPercent = 400
+
+	idleInterval = 3 * time.Second
+	// idleAllocation is the most that an idle peer allocates in one interval.
+	idleAllocation = 512 << 10
+	// worthReleasing is the least garbage that a forced collection is spent on.
+	worthReleasing = 2 << 20
+)
+
+// limitMemory tunes the collector, unless the environment does.
+func limitMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
+
+// releaseWhenIdle returns garbage to the system once work has stopped. Left to
+// itself, the runtime would keep several times the live heap for good.
+func releaseWhenIdle(ctx context.Context) {
+	var previous, released uint64 // bytes ever allocated, at the last look and the last release
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	for op.Sleep(ctx, idleInterval) == nil {
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if allocated-previous < idleAllocation && allocated-released > max(worthReleasing, live/4) {
+			runtime.GC() // buffers in a sync.Pool outlive one collection
+			debug.FreeOSMemory()
+			released = allocated
+		}
+		previous = allocated
+	}
+}

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) mergeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge ROOT...",
+		Short: "Compute the settled root of all that some roots hold",
+		Long: `Merge computes on this peer the settled root of all that the roots hold, and
+prints it. Their order doesn't matter. The head doesn't move.`,
+		Example: "  tidewater merge 9f3a61c2 04be77d1",
+		Args:    noEmptyArgs(cobra.MinimumNArgs(1)),
+		RunE: func(_ *cobra.Command, roots []string) error {
+			root, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) { return db.Merge(ctx, roots) })
+			if err != nil {
+				return err
+			}
+			return a.reportLine(object{"root": root}, "%s", root)
+		},
+	}
+}

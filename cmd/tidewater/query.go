@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+type queryFlags struct {
+	tidewater.Query
+	stream, explain bool
+}
+
+func (a *app) queryCommand() *cobra.Command {
+	var f queryFlags
+	cmd := &cobra.Command{
+		Use:   "query [FILTERS]",
+		Short: "Print the records that match",
+		Long: `Query prints the matching records of one root as NDJSON, and names that root on
+stderr. It prints the whole answer or, if it fails, nothing.
+
+` + filterHelp,
+		Example: `  tidewater query --species "Gadus morhua" --from 2020 --to 2021
+  tidewater query --bbox=-10,50,5,62 --fields scientificName,eventDate --limit 20
+  tidewater query --bbox=170,-20,-170,0 --count --explain`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("limit") && f.Limit < 1 {
+				return op.BadInput("--limit must be at least 1")
+			}
+			return a.query(f)
+		},
+	}
+	addFilterFlags(cmd, &f.Filter)
+	addRootFlag(cmd, &f.Root)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.Fields, "fields", nil, "print only these `FIELDS`, separated by commas")
+	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
+	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
+	flags.BoolVar(&f.Scan, "scan", false, "read the documents, and no index")
+	flags.BoolVar(&f.explain, "explain", false, "say on stderr which index was used, and what was read")
+	flags.BoolVar(&f.stream, "stream", false, "print records as they come; the answer is whole only if the exit status is 0")
+	return cmd
+}
+
+func (a *app) query(f queryFlags) error {
+	var result tidewater.QueryResult
+	err := a.download(f.stream, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
+		result, err = db.Query(ctx, f.Query, w)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.describeAnswer(result, f.explain); err != nil || !f.Count {
+		return err
+	}
+	return a.reportLine(result, "%d", result.Records)
+}
+
+// describeAnswer names the root on stderr, and with explain the plan.
+func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
+	if explain && a.json {
+		return encodeJSON(a.stderr, r)
+	}
+	a.note("root %s", r.Root)
+	if explain {
+		p := r.Plan
+		a.note("index: %s", p.Index)
+		a.note("read: %s, %d of them leaves, with %d entries; %s", count(p.Nodes, "node"), p.Leaves, p.Entries, count(p.PendingEdits, "pending edit"))
+		a.note("fetched: %s, %s", count(p.Fetched, "node"), size(p.FetchedBytes))
+		a.note("matched: %s", count(r.Records, "record"))
+	}
+	return nil
+}

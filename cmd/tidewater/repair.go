@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+func (a *app) repairCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "repair",
+		Short: "Find damage on disk, and fetch what is missing",
+		Long: `Repair checks every stored chunk, and fetches whatever this peer should hold and
+lacks. It exits 3 if something is still missing afterwards.`,
+		Example: "  tidewater repair",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RepairResult, error) { return db.Repair(ctx) })
+			if err != nil {
+				return err
+			}
+			if err := a.reportLine(r, "Found %s.", count(r.Damaged, "damaged chunk")); err != nil {
+				return err
+			}
+			if !r.Whole {
+				return op.Unreachable("this peer still lacks data that it should hold; repair it again when more peers are in reach")
+			}
+			a.hint("This peer holds all that it should.")
+			return nil
+		},
+	}
+}

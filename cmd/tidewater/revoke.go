@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) revokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke PEER",
+		Short: "Shut a member out of the atlas",
+		Long: `Revoke stops a member's connections and the hand-over of its commits, for good.
+It changes no existing root, and needs the folder that holds the atlas key.`,
+		Example: "  tidewater revoke 5c1e09a7d2b34f68",
+		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Revoke(ctx, args[0]) }); err != nil {
+				return err
+			}
+			return a.reportLine(object{"revoked": args[0]}, "Revoked %s.", args[0])
+		},
+	}
+}

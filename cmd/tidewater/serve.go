@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/control"
+)
+
+type serveFlags struct {
+	listen, advertise, metrics address
+	site, sync                 string
+	logLevel, logFormat        string
+	cacheSize                  byteSize
+	retention                  period
+}
+
+func (a *app) serveCommand() *cobra.Command {
+	f := serveFlags{sync: "auto", logLevel: "info", logFormat: "text"}
+	cmd := &cobra.Command{
+		Use:   "serve --listen HOST:PORT",
+		Short: "Run the peer",
+		Long: `Serve runs the peer until it is interrupted. Meanwhile, other commands on the
+folder talk to it. Once it is ready it prints "ready HOST:PORT", followed by
+NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
+		Example: `  tidewater serve --listen :7400 --advertise harbour.example.org:7400 --site north
+  tidewater serve --listen :7400 --sync manual --cache-size 2GB`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return a.serve(f) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.Var(&f.listen, "listen", "where other peers connect")
+	flags.Var(&f.advertise, "advertise", "the address that other peers dial, if it isn't that of --listen")
+	flags.StringVar(&f.site, "site", "", "the `NAME` of this station's site; copies go to different sites")
+	addChoiceFlag(cmd, &f.sync, "sync", "with manual, a boat exchanges commits and moves its head only on sync", "auto", "manual")
+	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
+	addRetentionFlag(cmd, &f.retention)
+	flags.Var(&f.metrics, "metrics", "serve Prometheus /metrics and /debug/pprof/ here, to anyone who can connect")
+	addChoiceFlag(cmd, &f.logLevel, "log-level", "the least that is logged", "debug", "info", "warn", "error")
+	addChoiceFlag(cmd, &f.logFormat, "log-format", "how log lines are written", "text", "json")
+	cmd.MarkFlagRequired("listen")
+	return cmd
+}
+
+func (a *app) serve(f serveFlags) error {
+	log, err := f.logger(a.stderr)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	options := tidewater.Options{Log: log, CacheBytes: int64(f.cacheSize), Retention: time.Duration(f.retention)}
+	peer, err := control.Own(tidewater.WithTimeout(ctx, a.timeout), a.dir, options)
+	if err != nil {
+		return err
+	}
+	s := &service{peer: peer, log: log, closers: []io.Closer{peer}}
+	if err := s.start(ctx, a.dir, f); err != nil {
+		return errors.Join(err, s.close())
+	}
+	// Scripts wait for this line, so --json doesn't change it.
+	fmt.Fprintln(a.stdout, "ready", strings.Join(s.ready, " "))
+
+	releaseWhenIdle(ctx)
+	stop() // a second signal kills
+	log.Info("stopping")
+	return s.close()
+}
+
+func (f serveFlags) logger(w io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, err
+	}
+	options := &slog.HandlerOptions{Level: level}
+	if f.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return slog.New(slog.NewTextHandler(w, options)), nil
+}
+
+// A service is a peer and the servers around it.
+type service struct {
+	peer    *tidewater.Peer
+	log     *slog.Logger
+	ready   []string    // the words of the ready line
+	closers []io.Closer // in the order started
+}
+
+func (s *service) start(ctx context.Context, dir string, f serveFlags) error {
+	l, bound, err := listenTCP("--listen", f.listen)
+	if err != nil {
+		return err
+	}
+	options := tidewater.ServeOptions{Advertise: string(f.advertise), Site: f.site, ManualSync: f.sync == "manual"}
+	if err := s.peer.Serve(l, options); err != nil {
+		l.Close()
+		return err
+	}
+	status, err := s.peer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	s.ready = []string{bound, "peer=" + status.Peer, "role=" + status.Role}
+	if f.metrics != "" {
+		if err := s.serveHTTP("metrics", f.metrics, metricsHandler(s.peer)); err != nil {
+			return err
+		}
+	}
+	commands, err := control.Serve(dir, s.peer)
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, commands)
+	s.log.Info("ready", "listen", bound, "peer", status.Peer, "role", status.Role, "version", buildVersion())
+	return nil
+}
+
+// serveHTTP starts the server that the flag of that name asks for.
+func (s *service) serveHTTP(flag string, at address, h http.Handler) error {
+	l, bound, err := listenTCP("--"+flag, at)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{
+		Handler:           h,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(l); err != http.ErrServerClosed {
+			s.log.Error("stopped serving "+flag, "error", err)
+		}
+	}()
+	s.closers = append(s.closers, server)
+	s.ready = append(s.ready, flag+"="+bound)
+	return nil
+}
+
+// close stops the servers first, and the peer that they use last.
+func (s *service) close() (err error) {
+	for i := len(s.closers) - 1; i >= 0; i-- {
+		err = errors.Join(err, s.closers[i].Close())
+	}
+	return err
+}
+
+// listenTCP also returns the address as it was asked for, with its real port.
+func listenTCP(flag string, at address) (l net.Listener, bound string, err error) {
+	l, err = net.Listen("tcp", string(at))
+	if err != nil {
+		return nil, "", fmt.Errorf("%s: %w", flag, err)
+	}
+	host, port, _ := net.SplitHostPort(l.Addr().String())
+	if asked, _, _ := net.SplitHostPort(string(at)); asked != "" {
+		host = asked
+	}
+	return l, net.JoinHostPort(host, port), nil
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show the head, pending commits, peers and disk",
+		Example: "  tidewater status --json",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			s, err := a.status()
+			if err != nil {
+				return err
+			}
+			return a.report(s, func(w io.Writer) { describeStatus(w, s) })
+		},
+	}
+}
+
+// status returns a status whose JSON has no null for an empty collection.
+func (a *app) status() (tidewater.Status, error) {
+	s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Status, error) { return db.Status(ctx) })
+	s.Kept, s.Stations = list(s.Kept), list(s.Stations)
+	if s.Tags == nil {
+		s.Tags = map[string]string{}
+	}
+	return s, err
+}
+
+func describeStatus(w io.Writer, s tidewater.Status) {
+	row := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "%-12s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	row("Peer", "%s, a %s of atlas %s", s.Peer, s.Role, s.Atlas)
+	row("Head", "%s (%s)", s.Root, either(s.Settled, "settled", "pending"))
+	row("Pending", "%s with %s", count(s.Pending, "commit"), count(s.PendingEdits, "edit"))
+	if s.Carried > 0 {
+		row("Carried", "%s", count(s.Carried, "commit"))
+	}
+	for _, f := range s.Kept {
+		row("Kept", "%s", describeFilter(f))
+	}
+	row("Disk", "%s", size(s.DiskBytes))
+	row("Network", "%s", either(s.Serving, either(s.Online, "serving, online", "serving, offline"), "not serving"))
+	if s.Syncing != nil {
+		row("Syncing", "%s", s.Syncing.Stage)
+	}
+	for _, station := range s.Stations {
+		row("Station", "%s", describeStation(station, s))
+	}
+	if s.Role == "station" && s.Serving {
+		row("Custody", "%s, %s", count(s.Segments, "segment"), either(s.Replicated, "all here", "some still to fetch"))
+		row("Copies", "%s", either(s.AllCopies, "everything has all its copies", "some are missing, or on stations that are down"))
+	}
+	if s.Unsettled > 0 {
+		row("Unsettled", "%s", count(s.Unsettled, "handed-over run"))
+	}
+	for _, what := range s.Waiting {
+		row("Waiting", "%s", what)
+	}
+}
+
+func describeStation(station tidewater.StationStatus, s tidewater.Status) string {
+	words := []string{station.Peer, printable(station.Addr)}
+	if station.Site != "" {
+		words = append(words, "site "+printable(station.Site))
+	}
+	if s.Serving { // otherwise nobody has looked
+		words = append(words, either(station.Up, "up", "not in touch"))
+	}
+	if station.Witness {
+		words = append(words, "witness")
+	}
+	if station.Peer == s.Coordinator {
+		words = append(words, "coordinator")
+	}
+	return strings.Join(words, "  ")
+}
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+// conflictsShown is how many ids a summary lists.
+const conflictsShown = 10
+
+func (a *app) syncCommand() *cobra.Command {
+	var peer address
+	cmd := &cobra.Command{
+		Use:   "sync",
+		Short: "Hand over pending commits, and move to the newest root",
+		Long: `Sync hands over pending commits, waits until they are settled, moves to the
+newest root and refreshes what is kept. With a boat as --peer, it swaps commits
+with that boat. If it could hand over but not settle, it says so and exits 3.
+A sync that was cut short goes on from where it was when it is run again.`,
+		Example: `  tidewater sync
+  tidewater sync --peer 192.168.1.20:7400`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
+				return db.Sync(ctx, tidewater.SyncOptions{Peer: string(peer)})
+			})
+			if err != nil {
+				return err
+			}
+			return a.report(result, func(w io.Writer) { describeSync(w, result) })
+		},
+	}
+	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
+	return cmd
+}
+
+func describeSync(w io.Writer, r tidewater.SyncResult) {
+	if r.Peer != "" {
+		fmt.Fprintf(w, "Synced with %s.\n", r.Peer)
+	}
+	fmt.Fprintf(w, "Up:    %s with %s, %s\n", count(r.Commits, "commit"), count(r.Edits, "edit"), size(r.SentBytes))
+	fmt.Fprintf(w, "Down:  %s\n", size(r.ReceivedBytes))
+	switch {
+	case !r.Settled:
+		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
+	case !r.Fresh:
+		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest)\n", r.Root)
+	default:
+		fmt.Fprintf(w, "Root:  %s (settled and fresh)\n", r.Root)
+	}
+	if r.Carried > 0 {
+		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(r.Carried, "commit"))
+	}
+	if r.Conflicts == 0 {
+		return
+	}
+	fmt.Fprintf(w, "Your edits met a conflict in %s:\n", count(r.Conflicts, "record"))
+	shown := r.ConflictIDs[:min(len(r.ConflictIDs), conflictsShown)]
+	for _, id := range shown {
+		fmt.Fprintf(w, "  %s\n", printable(id))
+	}
+	if more := r.Conflicts - int64(len(shown)); more > 0 {
+		fmt.Fprintf(w, "  and %d more\n", more)
+	}
+	fmt.Fprintln(w, "See the values with `tidewater conflicts`, and choose with `tidewater resolve`.")
+}
