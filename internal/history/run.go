@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/member"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )
@@ -131,7 +132,7 @@ func DecodeRun(c chunk.Chunk) (*Run, error) {
 	if in.Close() != nil || r.First == 0 || r.First > maxSeq || r.Prev.IsZero() != (r.First == 1) || r.Parent.Seq(r.Writer()) >= r.First {
 		return nil, fmt.Errorf("chunk %s is not a run of commits", c.Hash.Short())
 	}
-	if !ed25519.Verify(r.Author[:], r.signedMessage(), r.Signature) {
+	if !member.ID(r.Author).Verify(r.signedMessage(), r.Signature) {
 		return nil, fmt.Errorf("run %s is not signed by its author", c.Hash.Short())
 	}
 	return r, nil
