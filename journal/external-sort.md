@@ -11,7 +11,7 @@ Only this design was built; the alternatives below were rejected by reasoning, n
   but sets that feed one another could deadlock. Sheets kept in memory may take half the budget, so that idle sets can't
   shrink everyone's spills to nothing.
 - **Tiers of 32**, merged by the writer that fills one. That bounds open files and a reader's blocks, and slows writers
-  instead of queueing work. A merge needs room for its output until its inputs are removed.
+  instead of queueing work. (Since raised to 64: see [import.md](import.md).) A merge needs room for its output until its inputs are removed.
 - **A two-level block index.** A flat one would hold 2 million keys in memory for 60 GB. Each checksum is kept with the
   pointer to its block, so a misplaced block is caught as well as a flipped bit.
 - **Sorting by digits.** Seven bytes of each key, from where the keys start to differ, are sorted in place of the keys.

@@ -117,7 +117,7 @@ func (s *sea) unstarted(disk vfs.FS) *peer {
 	p := &peer{sea: s, disk: disk, stop: func() {}}
 	p.cfg = Config{
 		Space: sheet.NewSpace(filepath.Join(s.scratch, string(rune('a'+n))), s.memory), Bits: s.bits, Signer: newSigner(byte(n)),
-		Network: link{p}, Authorize: func(*history.Run) error { return nil },
+		Ashore: n == 0, Network: link{p}, Authorize: func(*history.Run) error { return nil },
 		Now: func() time.Time { return time.UnixMilli(p.clock.Load()) },
 	}
 	s.peers = append(s.peers, p)

@@ -180,7 +180,7 @@ func (db *DB) seal() error {
 	if db.open != nil {
 		run := db.open.run
 		if len(db.open.edits) > 0 {
-			block, err := db.putBlock(db.open.edits)
+			block, err := db.putBlock(editblock.Encode(db.open.edits))
 			if err != nil {
 				return err
 			}
@@ -200,8 +200,8 @@ func (db *DB) seal() error {
 	return db.journal.Reset()
 }
 
-func (db *DB) putBlock(edits []record.Edit) (chunk.Hash, error) {
-	block := chunk.New(editblock.Encode(edits))
+func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
+	block := chunk.New(encoded)
 	return block.Hash, db.store.PutFrame(chunk.Raw(block))
 }
 

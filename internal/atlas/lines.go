@@ -2,9 +2,9 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -29,16 +30,19 @@ type parseFunc func(*record.Parser, []byte) (record.Edit, error)
 // A lineEdit is an edit, and the line that it came from.
 type lineEdit struct {
 	line uint64
+	size int // of the edit with its fields
 	record.Edit
 }
 
 // Rows of these sort by line.
 func (e lineEdit) appendRow(dst []byte) []byte {
-	return append(append(binary.BigEndian.AppendUint64(dst, e.line), byte(e.Op)), e.Fields...)
+	dst = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, e.line), uint32(e.size))
+	return append(append(dst, byte(e.Op)), e.Fields...)
 }
 
 func readLineEdit(id, row []byte) lineEdit {
-	return lineEdit{binary.BigEndian.Uint64(row), record.Edit{Op: record.Op(row[8]), ID: id, Fields: row[9:]}}
+	e := record.Edit{Op: record.Op(row[12]), ID: id, Fields: row[13:]}
+	return lineEdit{binary.BigEndian.Uint64(row), int(binary.BigEndian.Uint32(row[8:])), e}
 }
 
 // firstBadLine keeps the error of the earliest line, whichever is found first.
@@ -62,62 +66,132 @@ func (f *firstBadLine) get() error {
 	return f.err
 }
 
-// readLines parses NDJSON, in parallel, into byID: rows of lineEdit under document keys.
-func readLines(ctx context.Context, r io.Reader, parse parseFunc, byID *sheet.Set) error {
-	type piece struct {
-		line uint64
-		text []byte
+// An input is the lines of one write. Edits are stored in the order of their
+// lines, which compresses best, but checked in the order of their ids. So they
+// are held twice, and checking only notes which lines to amend.
+type input struct {
+	pieces *sheet.Set // line number → the edits that follow it, each after its own line number
+	byID   *sheet.Set // document key → lineEdit
+	amends *sheet.Set // line number → the edit in its place, or nothing
+
+	edits, bytes int64 // once amended
+}
+
+func newInput(space *sheet.Space) *input {
+	return &input{pieces: space.NewSet(), byID: space.NewSet(), amends: space.NewSet()}
+}
+
+func (in *input) close() {
+	in.pieces.Close()
+	in.byID.Close()
+	in.amends.Close()
+}
+
+func lineKey(line uint64) []byte { return binary.BigEndian.AppendUint64(nil, line) }
+
+// A piece is whole lines of text.
+type piece struct {
+	before uint64 // lines
+	text   []byte
+}
+
+// A pieceParser adds pieces to an input from one goroutine.
+type pieceParser struct {
+	record.Parser
+	parse           parseFunc
+	sortFields      bool
+	pieces, byID    *sheet.Writer
+	key, row, edits []byte
+}
+
+// add returns the number of lines, and notes the first bad one.
+func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error) {
+	line := from.before
+	p.edits = p.edits[:0]
+	for text := range bytes.Lines(from.text) {
+		line++
+		if text = bytes.Trim(text, " \t\r\n"); len(text) == 0 {
+			continue
+		}
+		e, err := p.parse(&p.Parser, text)
+		if err != nil {
+			bad.note(line, err)
+			return 0, nil
+		}
+		sorted := lineEdit{line, e.Size(), e}
+		if p.edits = e.Append(binary.AppendUvarint(p.edits, line)); !p.sortFields {
+			sorted.Fields = nil
+		}
+		p.key, p.row = index.DocKey(p.key[:0], e.ID), sorted.appendRow(p.row[:0])
+		if err := p.byID.Add(p.key, p.row); err != nil {
+			return 0, err
+		}
 	}
+	return int64(line - from.before), p.pieces.Add(lineKey(from.before), p.edits)
+}
+
+// read parses NDJSON, in parallel. Unless sortFields is set, byID lacks the
+// edits' fields, which makes it a tenth of the size.
+func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc, sortFields bool) error {
 	var bad firstBadLine
 	var parsed atomic.Int64
 	pieces := make(chan piece)
 	g, workCtx := errgroup.WithContext(ctx)
-	worker := func() error {
-		w := byID.NewWriter()
-		var parser record.Parser
-		var key, row []byte
-		for p := range pieces {
-			first := p.line
-			for text := range bytes.Lines(p.text) {
-				p.line++
-				if text = bytes.Trim(text, " \t\r\n"); len(text) == 0 {
-					continue
-				}
-				e, err := parse(&parser, text)
-				if err != nil {
-					bad.note(p.line, err)
-					break
-				}
-				key, row = index.DocKey(key[:0], e.ID), lineEdit{p.line, e}.appendRow(row[:0])
-				if err := w.Add(key, row); err != nil {
-					return errors.Join(err, w.Close())
-				}
+	worker := func() (err error) {
+		p := pieceParser{parse: parse, sortFields: sortFields, pieces: in.pieces.NewWriter(), byID: in.byID.NewWriter()}
+		defer func() { err = cmp.Or(err, p.pieces.Close(), p.byID.Close()) }()
+		for next := range pieces {
+			lines, err := p.add(next, &bad)
+			if err != nil {
+				return err
 			}
-			op.Report(ctx, op.Progress{Stage: "reading", Unit: "records", Done: parsed.Add(int64(p.line - first))})
+			op.Report(ctx, op.Progress{Stage: "reading", Unit: "records", Done: parsed.Add(lines)})
 		}
-		return w.Close()
+		return nil
 	}
 	workers := 0
-	err := cutLines(r, func(line uint64, text []byte) error {
-		if workers < settle.Workers()/2+1 {
+	err := cutLines(r, func(before uint64, text []byte) error {
+		if workers < settle.Workers() {
 			workers++
 			g.Go(worker)
 		}
 		select {
-		case pieces <- piece{line, text}:
+		case pieces <- piece{before, text}:
 			return bad.get()
 		case <-workCtx.Done():
 			return context.Cause(workCtx)
 		}
 	})
 	close(pieces)
-	if workErr := g.Wait(); workErr != nil {
-		return workErr
+	return cmp.Or(g.Wait(), bad.get(), err)
+}
+
+// each passes f the amended edits in the order of their lines. They are valid during the call.
+func (in *input) each(f func(record.Edit) error) error {
+	pieces, amends := in.pieces.Read(nil, nil), in.amends.Read(nil, nil)
+	defer pieces.Close()
+	defer amends.Close()
+	for more := amends.Next(); pieces.Next(); {
+		for r := wire.NewReader(pieces.Value()); r.Len() > 0; {
+			line, e := r.Uvarint(), record.ReadEdit(&r)
+			err := cmp.Or(r.Err(), amends.Err())
+			amended := more && binary.BigEndian.Uint64(amends.Key()) == line
+			dropped := amended && len(amends.Value()) == 0
+			if err == nil && amended && !dropped {
+				e, err = record.DecodeEdit(amends.Value())
+			}
+			if err == nil && !dropped {
+				err = f(e)
+			}
+			if err != nil {
+				return err
+			}
+			if amended {
+				more = amends.Next()
+			}
+		}
 	}
-	if lineErr := bad.get(); lineErr != nil {
-		return lineErr
-	}
-	return err
+	return cmp.Or(pieces.Err(), amends.Err())
 }
 
 // cutLines passes f pieces of whole lines, each with the number of lines before it.

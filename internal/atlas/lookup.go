@@ -21,6 +21,12 @@ import (
 // key of each record that it keeps, or has pinned. The locator is only a hint;
 // states are always read from verified leaves of the root asked for.
 
+// A lookup asks for so many records, or the records of so many bytes of edits, at once.
+const (
+	lookupKeys  = 16 << 10
+	lookupBytes = 8 << 20
+)
+
 // pinsKey holds the hashes of chunks that list pinned index keys: where the
 // records under pending edits lie, once their area is no longer kept.
 const pinsKey = "pins"

@@ -15,7 +15,7 @@ import (
 )
 
 // A view reads one version: a settled base, and pending edits laid over it.
-// It is for one goroutine.
+// It is safe for concurrent use until it is closed.
 type view struct {
 	db   *DB
 	base history.Root

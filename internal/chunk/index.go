@@ -171,13 +171,14 @@ func (x *index) meta(name string) (value []byte, err error) {
 	return value, err
 }
 
-// metaUnder returns the metadata whose names start with prefix, as of one moment.
-func (x *index) metaUnder(prefix string) (map[string][]byte, error) {
+// metaUnder returns the metadata whose names start with prefix and are
+// not below least, as of one moment.
+func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	found := map[string][]byte{}
 	from := append([]byte{metaPrefix}, prefix...)
-	err := x.table.scan(from, func(k, value []byte) (bool, error) {
+	err := x.table.scan(append([]byte{metaPrefix}, max(prefix, least)...), func(k, value []byte) (bool, error) {
 		if !bytes.HasPrefix(k, from) {
 			return false, nil
 		}
@@ -188,7 +189,7 @@ func (x *index) metaUnder(prefix string) (map[string][]byte, error) {
 		for name, value := range l.meta {
 			if value == nil {
 				delete(found, name)
-			} else if strings.HasPrefix(name, prefix) {
+			} else if strings.HasPrefix(name, prefix) && name >= least {
 				found[name] = bytes.Clone(value)
 			}
 		}

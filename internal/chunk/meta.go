@@ -93,9 +93,14 @@ func (s *Store) Meta(key string) (value []byte, ok bool, err error) {
 // ScanMeta calls f, in ascending order, with the keys that had this prefix
 // when the scan began. f may keep the values, and may call the store.
 func (s *Store) ScanMeta(prefix string, f func(key string, value []byte) error) error {
+	return s.ScanMetaFrom(prefix, "", f)
+}
+
+// ScanMetaFrom is ScanMeta without the keys below least.
+func (s *Store) ScanMetaFrom(prefix, least string, f func(key string, value []byte) error) error {
 	var found map[string][]byte
 	if err := s.shared(func() (err error) {
-		found, err = s.index.metaUnder(prefix)
+		found, err = s.index.metaUnder(prefix, least)
 		return err
 	}); err != nil {
 		return err

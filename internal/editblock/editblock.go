@@ -41,6 +41,10 @@ func Encode(edits []record.Edit) []byte {
 	return block
 }
 
+// EncodeFast is Encode in a fraction of the time and up to twice the bytes, for
+// edits that will never cross a slow link.
+func EncodeFast(edits []record.Edit) []byte { return squeezeWith(&fastWriters, appendRows(edits)) }
+
 func equal(a, b record.Edit) bool {
 	return a.Op == b.Op && bytes.Equal(a.ID, b.ID) && bytes.Equal(a.Fields, b.Fields)
 }

@@ -18,6 +18,11 @@ var (
 			zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(2<<20), zstd.WithAllLitEntropyCompression(true))
 		return w
 	}}
+	fastWriters = sync.Pool{New: func() any {
+		w, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
+			zstd.WithLowerEncoderMem(true), zstd.WithWindowSize(1<<20), zstd.WithEncoderLevel(zstd.SpeedFastest))
+		return w
+	}}
 	zstdReaders = sync.Pool{New: func() any {
 		r, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxRaw), zstd.WithDecoderConcurrency(1))
 		return r
@@ -25,11 +30,13 @@ var (
 )
 
 // squeeze returns b after the byte codecPlain, or after codecZstd if that is shorter.
-func squeeze(b []byte) []byte {
+func squeeze(b []byte) []byte { return squeezeWith(&zstdWriters, b) }
+
+func squeezeWith(writers *sync.Pool, b []byte) []byte {
 	const hopeless = 48 // a frame's headers outweigh what so few bytes can save
 	if len(b) > hopeless {
-		w := zstdWriters.Get().(*zstd.Encoder)
-		defer zstdWriters.Put(w)
+		w := writers.Get().(*zstd.Encoder)
+		defer writers.Put(w)
 		if packed := w.EncodeAll(b, []byte{codecZstd}); len(packed) <= len(b) {
 			return packed
 		}

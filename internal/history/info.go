@@ -207,10 +207,7 @@ func (s Shelf) Has(info Info) bool {
 func (s Shelf) Runs(want Stretch) (runs []Info, err error) {
 	prefix := fmt.Sprintf("%s%s/", shelfPrefix, want.Writer)
 	from := fmt.Sprintf("%s%012x", prefix, want.From)
-	err = s.Store.ScanMeta(prefix, func(key string, value []byte) error {
-		if key < from {
-			return nil
-		}
+	err = s.Store.ScanMetaFrom(prefix, from, func(key string, value []byte) error {
 		var info Info
 		if err := Unmarshal(value, &info); err != nil {
 			return fmt.Errorf("read %s: %w", key, err)

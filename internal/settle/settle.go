@@ -9,6 +9,7 @@ package settle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -71,29 +72,32 @@ func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error
 	if contained, err := b.Contains(ctx, s.Reader, a); err != nil || contained {
 		return b, err
 	}
+	ours, theirs := history.NewPast(ctx, s.Reader, history.Settled(a.Hash)), history.NewPast(ctx, s.Reader, history.Settled(b.Hash))
+	oursHas, theirsHas := ours.Has, theirs.Has
 	rows := s.Space.NewSet()
 	defer rows.Close()
 	var mu sync.Mutex
 	var anchors [][]byte
-	err = s.DiffDocuments(ctx, a, b, rows, func(w *sheet.Writer, key, _, theirs []byte) error {
-		if theirs == nil {
+	err = s.DiffDocuments(ctx, a, b, rows, func(w *sheet.Writer, key, inA, inB []byte) error {
+		if inB == nil {
 			return nil
+		}
+		var buf [1024]byte
+		merged, err := record.Merge(buf[:0], inA, inB, oursHas, theirsHas)
+		if err != nil || bytes.Equal(merged, inA) {
+			return err
 		}
 		if prolly.IsAnchor(key, s.Bits) {
 			mu.Lock()
 			anchors = append(anchors, bytes.Clone(key))
 			mu.Unlock()
 		}
-		return w.Add(key, theirs)
+		return w.Add(key, merged)
 	})
-	if err != nil {
+	if err = cmp.Or(ours.Err(), theirs.Err(), err); err != nil {
 		return history.Root{}, err
 	}
-	rule := mergeRule{
-		ours:   history.NewPast(ctx, s.Reader, history.Settled(a.Hash)),
-		theirs: history.NewPast(ctx, s.Reader, history.Settled(b.Hash)),
-	}
-	return s.alone(ctx, a, rows, SortKeys(anchors), rule, tips)
+	return s.alone(ctx, a, rows, SortKeys(anchors), replaceRule{}, tips)
 }
 
 // DiffDocuments calls f, concurrently, for each document whose stored state in a
@@ -237,24 +241,14 @@ func (r rowSelector) Overlaps(lo, hi []byte) bool {
 	return it.Next() || it.Err() != nil // whoever reads the rows will meet the error
 }
 
-// mergeRule merges a record's state with the one row that holds its state in another root.
-type mergeRule struct{ ours, theirs *history.Past }
+// replaceRule gives each document the state in its one row.
+type replaceRule struct{}
 
-func (m mergeRule) NewUpdater() Updater {
-	var buf record.State
-	ours, theirs := m.ours.Has, m.theirs.Has
-	return func(_ []byte, old record.State, rows [][]byte) (_ record.State, err error) {
-		buf, err = record.Merge(buf, old, rows[0], ours, theirs)
-		return buf, err
-	}
+func (replaceRule) NewUpdater() Updater {
+	return func(_ []byte, _ record.State, rows [][]byte) (record.State, error) { return rows[0], nil }
 }
 
-func (m mergeRule) Err() error {
-	if err := m.ours.Err(); err != nil {
-		return err
-	}
-	return m.theirs.Err()
-}
+func (replaceRule) Err() error { return nil }
 
 // SortKeys sorts keys in place, and drops repeats.
 func SortKeys(keys [][]byte) [][]byte {

@@ -10,7 +10,7 @@ import (
 // fanIn sheets of one tier are merged into one of the next. A set of n sheets
 // thus shrinks to fewer than fanIn·log(n), and each row is rewritten log(n)
 // times, logarithms to the base fanIn.
-const fanIn = 32
+const fanIn = 64
 
 // ErrClosed reports the use of a set or a writer after its Close.
 var ErrClosed = errors.New("sheet: already closed")

@@ -1,0 +1,209 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+const (
+	// importPatience is how long an import waits to learn which records it
+	// would not change. Offline, it just writes them all.
+	importPatience = 3 * time.Second
+	// maxCheckers bounds the memory of the lookups that are under way.
+	maxCheckers = 8
+)
+
+// A folder amends an input to one edit for each id, on the last of its lines,
+// and checks the edits against the parent.
+type folder struct {
+	db        *DB
+	in        *input
+	parent    history.Version
+	importing bool
+	blind     atomic.Bool // an import that has nothing to compare with
+
+	view   func() (*view, error) // of the parent
+	bad    firstBadLine
+	unsure []unsureEdit
+	size   int // of unsure
+
+	mu     sync.Mutex // guards amends, and the input's counts
+	amends *sheet.Writer
+}
+
+// An unsureEdit waits for the parent's state of its record.
+type unsureEdit struct {
+	key []byte
+	lineEdit
+	firstLine uint64
+	firstOp   record.Op
+}
+
+func (f *folder) fold(ctx context.Context) error {
+	if f.importing && op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, importPatience)
+	}
+	var opened *view
+	f.view = sync.OnceValues(func() (_ *view, err error) {
+		opened, err = f.db.view(ctx, f.parent)
+		return opened, err
+	})
+	f.amends = f.in.amends.NewWriter()
+	checks, checkCtx := errgroup.WithContext(ctx)
+	checks.SetLimit(min(settle.Workers(), maxCheckers))
+	err := f.eachBatch(checkCtx, func(batch []unsureEdit) {
+		checks.Go(func() error { return f.check(checkCtx, batch) })
+	})
+	if err == nil {
+		err = f.check(checkCtx, f.unsure)
+	}
+	err = cmp.Or(checks.Wait(), err, f.amends.Close())
+	if f.in.byID.Close(); opened != nil {
+		opened.close()
+	}
+	return cmp.Or(f.bad.get(), err)
+}
+
+// eachBatch folds every id's lines, and passes on the unsure edits whenever there are enough.
+func (f *folder) eachBatch(ctx context.Context, check func([]unsureEdit)) error {
+	it := f.in.byID.Read(nil, nil)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	for done := int64(1); ; done++ {
+		if _, ok := groups.Peek(); !ok {
+			return it.Err()
+		}
+		if err := f.group(groups.Take()); err != nil {
+			return err
+		}
+		if len(f.unsure) == lookupKeys || f.size >= lookupBytes {
+			check(f.unsure)
+			f.unsure, f.size = nil, 0
+		}
+		if done%lookupKeys == 0 {
+			op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: f.in.byID.Rows()})
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+		}
+	}
+}
+
+func (f *folder) group(key []byte, rows [][]byte) (err error) {
+	slices.SortFunc(rows, bytes.Compare)
+	id := index.ID(key)
+	e := unsureEdit{lineEdit: readLineEdit(id, rows[0])}
+	e.firstLine, e.firstOp = e.line, e.Op
+	patched := false
+	for _, row := range rows[1:] {
+		if err := f.amend(e.line, nil); err != nil {
+			return err
+		}
+		then := readLineEdit(id, row)
+		if patched = then.Op == record.Patch; e.Op == record.Delete && then.Op != record.Put {
+			err = noSuchRecord(id)
+		} else if patched {
+			then.Edit, err = record.Fold(e.Edit, then.Edit)
+			then.size = then.Size()
+		}
+		if err != nil {
+			f.bad.note(then.line, err)
+			return nil
+		}
+		e.lineEdit = then
+	}
+	// Only an import's edits are dropped after this, and those are never patched.
+	if patched {
+		err = f.amend(e.line, e.Append(nil))
+	}
+	if e.firstOp == record.Put && (!f.importing || f.blind.Load()) {
+		f.keep(e.lineEdit)
+	} else {
+		e.key, e.Edit = bytes.Clone(key), e.Clone()
+		f.unsure, f.size = append(f.unsure, e), f.size+e.size
+	}
+	return err
+}
+
+func noSuchRecord(id []byte) error {
+	return op.BadInput("there is no record %q to patch or delete", id)
+}
+
+func (f *folder) keep(e lineEdit) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.in.edits, f.in.bytes = f.in.edits+1, f.in.bytes+int64(e.size)
+}
+
+// amend puts an edit in place of a line's own, or drops the line if edit is nil.
+func (f *folder) amend(line uint64, edit []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.amends.Add(lineKey(line), edit)
+}
+
+// check looks up the records of edits, and keeps, drops or refuses each.
+func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	states, err := f.states(ctx, edits)
+	if err != nil {
+		return err
+	}
+	for i, e := range edits {
+		switch state := states[i]; {
+		case f.importing && state.Shows(e.Edit):
+			if err := f.amend(e.line, nil); err != nil {
+				return err
+			}
+		case e.firstOp != record.Put && !state.Live():
+			f.bad.note(e.firstLine, noSuchRecord(e.ID))
+		case e.Op == record.Patch && outgrows(state, e.Edit):
+			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
+		default:
+			f.keep(e.lineEdit)
+		}
+	}
+	return nil
+}
+
+func (f *folder) states(ctx context.Context, edits []unsureEdit) (states []record.State, err error) {
+	v, err := f.view()
+	if err == nil {
+		keys := make([][]byte, len(edits))
+		for i, e := range edits {
+			keys[i] = e.key
+		}
+		states, err = v.states(ctx, keys)
+	}
+	if f.importing && errors.Is(err, op.ErrUnreachable) {
+		f.blind.Store(true)
+		return make([]record.State, len(edits)), nil
+	}
+	return states, err
+}
+
+// outgrows reports whether a patch would take a record past the size limit.
+func outgrows(state record.State, patch record.Edit) bool {
+	if len(state)+len(patch.Fields) < record.MaxSize/8 {
+		return false
+	}
+	patched, err := record.Apply(nil, state, patch, record.Dot{Seq: 1}, func(record.Dot) bool { return true })
+	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > record.MaxSize
+}
