@@ -67,9 +67,11 @@ func newSigner(n byte) signer {
 	return signer{ed25519.NewKeyFromSeed(slices.Repeat([]byte{n}, ed25519.SeedSize))}
 }
 
-func (s signer) PublicKey() [32]byte    { return [32]byte(s.key[32:]) }
-func (s signer) Credential() []byte     { return []byte("member") }
-func (s signer) Sign(msg []byte) []byte { return ed25519.Sign(s.key, msg) }
+func (s signer) PublicKey() [32]byte { return [32]byte(s.key[32:]) }
+func (s signer) Credential() []byte  { return []byte("member") }
+func (s signer) Sign(msg []byte) []byte {
+	return ed25519.Sign(s.key, append([]byte("tidewater message\x00"), msg...))
+}
 
 // A sea is some peers of one atlas, which reach each other's stores directly.
 type sea struct {
