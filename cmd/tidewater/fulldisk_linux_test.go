@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// smallDisk mounts a tmpfs that only this goroutine and its child processes see.
+func smallDisk(t *testing.T) string {
+	dir := t.TempDir()
+	runtime.LockOSThread() // for good: the thread and its mounts end with the test
+	err := syscall.Unshare(syscall.CLONE_NEWNS)
+	if err == nil {
+		err = syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, "")
+	}
+	if err == nil {
+		err = syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m")
+	}
+	if err != nil {
+		t.Skipf("mounting a small disk needs root: %v", err)
+	}
+	t.Cleanup(func() { syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
+}
+
+// fill writes a file that leaves only so many bytes of its disk free.
+func fill(t *testing.T, path string, leave int64) {
+	var disk syscall.Statfs_t
+	f, err := os.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	err = syscall.Statfs(path, &disk)
+	if err = errors.Join(err, syscall.Fallocate(int(f.Fd()), 0, 0, int64(disk.Bavail)*int64(disk.Bsize)-leave)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFullDiskLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"opened", "served"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			disk := smallDisk(t)
+			f := newFolder(t, filepath.Join(disk, "peer"))
+			var s *server
+			if mode == "served" {
+				s = f.serve()
+			}
+			root := f.must(puts(records("before", 10, 10)), "commit", "-")
+			want := f.must("", "query")
+
+			ballast := filepath.Join(disk, "ballast")
+			fill(t, ballast, 100<<10)
+			large := records("large", 30, 10_000)
+			for verb, input := range map[string]string{"import": large, "commit": puts(large)} {
+				stdout, stderr, status := f.run(input, verb, "-")
+				if status != exitFailed || stdout != "" || !strings.Contains(stderr, "full") && !strings.Contains(stderr, "no space") {
+					t.Errorf("%s on a full disk: exit status %d: %s%s", verb, status, stdout, stderr)
+				}
+			}
+
+			if err := os.Remove(ballast); err != nil {
+				t.Fatal(err)
+			}
+			if f.must("", "query") != want || f.must("", "query", "--root", root) != want {
+				t.Error("the refused writes changed the records")
+			}
+			f.must(puts(large), "commit", "-")
+			if s != nil {
+				s.kill()
+			}
+			if got := f.must("", "query", "--count"); got != "40" {
+				t.Errorf("%s records once there was room again", got)
+			}
+			f.must("", "verify")
+		})
+	}
+}

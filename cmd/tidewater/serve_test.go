@@ -1,0 +1,100 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"tidewater"
+)
+
+func TestMetricsAndProfiles(t *testing.T) {
+	t.Parallel()
+	s := newFolder(t, t.TempDir()).serve("--metrics", "127.0.0.1:0")
+	_, addr, _ := strings.Cut(s.ready[len(s.ready)-1], "metrics=")
+	for path, want := range map[string]string{"/metrics": "tidewater_", "/debug/pprof/goroutine?debug=1": "goroutine profile"} {
+		response, err := http.Get("http://" + addr + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if !strings.Contains(string(body), want) {
+			t.Errorf("%s has no %q:\n%s", path, want, body)
+		}
+	}
+	if err := s.stop(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFolderHeldByAnotherProcess(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t, t.TempDir())
+	holder, err := tidewater.Open(f.dir, tidewater.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var patient sync.WaitGroup
+	patient.Go(func() {
+		if _, stderr, status := f.run(puts(records("patient", 1, 0)), "commit", "-", "--timeout", "5m"); status != exitDone {
+			t.Errorf("the command that waited: exit status %d: %s", status, stderr)
+		}
+	})
+	_, stderr, status := f.run(puts(records("hasty", 1, 0)), "commit", "-", "--timeout", "200ms")
+	if status != exitFailed || !strings.Contains(stderr, "another process") {
+		t.Errorf("the command that didn't wait: exit status %d: %s", status, stderr)
+	}
+	if err := holder.Close(); err != nil {
+		t.Error(err)
+	}
+	patient.Wait()
+	if got := f.must("", "query"); strings.Contains(got, "hasty") || !strings.Contains(got, "patient") {
+		t.Errorf("the atlas holds %s", got)
+	}
+}
+
+// The folder's path is also too long for a socket address.
+func TestCommandsRaceAStartingPeer(t *testing.T) {
+	t.Parallel()
+	const commands = 6
+	f := newFolder(t, filepath.Join(t.TempDir(), strings.Repeat("long", 40)))
+	var racing sync.WaitGroup
+	for i := range commands {
+		racing.Go(func() {
+			if _, stderr, status := f.run(puts(records(strconv.Itoa(i), 1, 0)), "commit", "-", "--timeout", "5m"); status != exitDone {
+				t.Errorf("exit status %d: %s", status, stderr)
+			}
+		})
+	}
+	f.serve("--timeout", "5m")
+	racing.Wait()
+	if got := f.must("", "query", "--count"); got != strconv.Itoa(commands) {
+		t.Errorf("%s records after %d commits", got, commands)
+	}
+}
+
+func TestPipeWithinOneFolder(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t, t.TempDir())
+	f.must(records("a", 100, 1000), "import", "-") // more than a pipe holds
+	query, again := f.command("", "query"), f.command("", "import", "-", "--json")
+	var err error
+	if again.Stdin, err = query.StdoutPipe(); err != nil {
+		t.Fatal(err)
+	}
+	if err := query.Start(); err != nil {
+		t.Fatal(err)
+	}
+	report, err := again.CombinedOutput()
+	if err != nil || !strings.Contains(string(report), `"records":100,"changed":0`) {
+		t.Errorf("import: %v: %s", err, report)
+	}
+	if err := query.Wait(); err != nil {
+		t.Errorf("query: %v", err)
+	}
+}
