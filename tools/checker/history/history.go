@@ -74,6 +74,7 @@ type Report struct {
 	Settled, Fresh, OK             bool
 	Records, Pending               int
 	AllCopies                      bool `json:"all_copies"`
+	Commits                        []struct{ Message, Root string }
 }
 
 var namedRoot = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
@@ -245,16 +246,6 @@ func pick(texts []string, ranks []int) (lines []string) {
 	}
 	return lines
 }
-
-// ParseLog returns the message and the root of a commit from a line of `log --json`.
-func ParseLog(line string) (message, root string) {
-	var c struct{ Message, Root string }
-	json.Unmarshal([]byte(line), &c) // the log is only a hint: the markers at that root decide
-	return c.Message, c.Root
-}
-
-// LogArgs is the call that lists every commit in a root.
-func LogArgs(root string) []string { return []string{"log", "--json", "--root=" + root, "--limit=1000000"} }
 
 // Err returns nil if the call succeeded.
 func (c *Call) Err() error {

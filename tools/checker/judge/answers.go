@@ -15,7 +15,7 @@ import (
 // wrong record for each call.
 func (j *judge) checkAnswers() {
 	for _, c := range j.calls {
-		if c.Exit != 0 {
+		if c.Exit != 0 && !(c.Args[0] == "get" && strings.Contains(c.Stderr, "no such record")) {
 			continue
 		}
 		switch c.Args[0] {
@@ -137,12 +137,10 @@ func (j *judge) surelyMatches(v *view, f filter) bool {
 
 func (j *judge) checkGet(c *history.Call) {
 	root, _ := c.Flag("root")
-	if s := j.at(root); s == nil {
-		return
-	} else if len(c.Stdout) != 1 || j.doc(c.Stdout[0]).id != c.Operands()[0] {
-		j.fail(Snapshot, "get didn't print the record asked for", c)
-	} else if wrong := j.misfit(c.Stdout[0], s); wrong != "" {
-		j.fail(Snapshot, wrong, c)
+	if s := j.at(root); s != nil {
+		if wrong := j.misfitSide(c.Operands()[0], strings.Join(c.Stdout, "\n"), s); wrong != "" {
+			j.fail(Snapshot, wrong, c)
+		}
 	}
 }
 

@@ -198,11 +198,8 @@ func (j *judge) readMarkers() {
 func (j *judge) learnPasts() {
 	logged := map[string]string{}
 	for _, c := range j.calls {
-		for _, line := range c.Stdout {
-			if c.Args[0] == "log" {
-				name, root := history.ParseLog(line)
-				logged[name] = root
-			}
+		for _, entry := range j.reports[c].Commits {
+			logged[entry.Message] = entry.Root
 		}
 	}
 	for _, c := range j.commits {

@@ -179,7 +179,7 @@ func (j *judge) checkSyncs() {
 }
 
 // saidHandedOver matches a sync that could hand over but not settle.
-var saidHandedOver = regexp.MustCompile(`handed over, but`)
+var saidHandedOver = regexp.MustCompile(`handed over and safe`)
 
 // checkEnd checks that the disks that survived are at one root, which holds all that the
 // fleet answered for. Only a commit that never left a lost disk may be missing.

@@ -3,7 +3,6 @@ package traffic
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -102,12 +101,10 @@ func (t *Traffic) Finish() {
 // readRest reads the markers of the roots still unread, and of the commits whose roots
 // only the log knows.
 func (t *Traffic) readRest(station *Peer, final string) {
-	log := t.Must(station, healed, history.LogArgs(final)...)
+	log := t.Must(station, healed, "log", "--json", "--root="+final, "--limit=1000000")
 	t.mu.Lock()
-	for _, line := range log.Stdout {
-		if name, hash := history.ParseLog(line); strings.Contains(name, "/") {
-			t.note(hash, station, station.Disk()).ashore = true
-		}
+	for _, entry := range log.Report().Commits {
+		t.note(entry.Root, station, station.Disk()).ashore = true
 	}
 	var unread []root
 	for _, r := range t.roots {
