@@ -79,7 +79,7 @@ func generate(o options, shape survey.Shape) (docs []doc, err error) {
 		}
 		apply(survey.Edit{Op: survey.Put, Record: *r}, r.Serial/commitRecords)
 		if o.writers > 0 && random.IntN(3) == 0 {
-			parts := []survey.Parts{survey.Taxon, survey.Place, survey.Details, survey.Remarks}[random.IntN(4)]
+			parts := []survey.Parts{survey.Taxon, survey.Place, survey.Details, survey.Details | survey.Remarks}[random.IntN(4)]
 			apply(survey.Edit{Op: survey.Patch, Parts: parts, Record: *r}, w.Records+random.Int64N(int64(o.writers)))
 		}
 		docs = append(docs, d)
@@ -171,18 +171,20 @@ func compare(o options, name string, r index.Range, docs []doc) error {
 	if err != nil {
 		return err
 	}
-	n := float64(len(all))
-	for codec := range strings.SplitSeq(o.codecs, ",") {
-		size, encoding, decoding := 0, time.Hour, time.Hour
-		for range o.repeats {
-			s, enc, dec, err := measure(codec, nodes)
+	codecs, n := strings.Split(o.codecs, ","), float64(len(all))
+	best := slices.Repeat([]result{{encoding: time.Hour, decoding: time.Hour}}, len(codecs))
+	for range o.repeats { // in turns, so that a busy spell is unfair to none
+		for i, codec := range codecs {
+			got, err := measure(codec, nodes)
 			if err != nil {
 				return err
 			}
-			size, encoding, decoding = s, min(encoding, enc), min(decoding, dec)
+			best[i] = result{got.size, min(best[i].encoding, got.encoding), min(best[i].decoding, got.decoding)}
 		}
-		fmt.Printf("| %s, %v | %d | %.1f | %s | %.1f | %.2f | %.2f | %.2f |\n", name, r, len(all), float64(d)/n, codec,
-			float64(size)/n, float64(size)/float64(d), encoding.Seconds()*1e6/n, decoding.Seconds()*1e6/n)
+	}
+	for i, b := range best {
+		fmt.Printf("| %s, %v | %d | %.1f | %s | %.1f | %.2f | %.2f | %.2f |\n", name, r, len(all), float64(d)/n, codecs[i],
+			float64(b.size)/n, float64(b.size)/float64(d), b.encoding.Seconds()*1e6/n, b.decoding.Seconds()*1e6/n)
 	}
 	return nil
 }

@@ -39,7 +39,7 @@ func main() {
 	flag.IntVar(&o.writers, "writers", 0, "spread the records over this many writers, and let them patch a third")
 	flag.StringVar(&o.shapes, "shapes", "box,species,time,ids", "generated queries")
 	flag.StringVar(&o.codecs, "codecs", "stored,zstd3:2048,columns:512", "stored, zstd1, zstd3, zstd7, zstd11 or columns, each with its batch size in KiB")
-	flag.IntVar(&o.repeats, "repeats", 3, "runs, of which the fastest counts")
+	flag.IntVar(&o.repeats, "repeats", 5, "runs, of which the fastest counts")
 	flag.Parse()
 	if err := run(o, flag.Args()); err != nil {
 		log.Fatal(err)
@@ -54,7 +54,7 @@ func run(o options, files []string) error {
 			return err
 		}
 		for _, r := range ranges {
-			if err := compare(o, filepath.Base(file), r, docs); err != nil {
+			if err := compare(o, filepath.Base(strings.Split(file, "+")[0]), r, docs); err != nil {
 				return err
 			}
 		}
@@ -85,11 +85,16 @@ func yardstick(answer []byte) (int, error) {
 	return len(out), nil
 }
 
+type result struct {
+	size               int
+	encoding, decoding time.Duration
+}
+
 // measure sends nodes through a codec, on one core so that garbage collection counts.
-func measure(name string, nodes [][]byte) (size int, encoding, decoding time.Duration, err error) {
+func measure(name string, nodes [][]byte) (r result, err error) {
 	c, err := newCodec(name)
 	if err != nil {
-		return 0, 0, 0, err
+		return r, err
 	}
 	runtime.GC()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -98,15 +103,16 @@ func measure(name string, nodes [][]byte) (size int, encoding, decoding time.Dur
 		packed := c.encode(batch)
 		encoded := time.Now()
 		got, err := c.decode(packed)
-		size, encoding, decoding = size+len(packed)+2, encoding+encoded.Sub(start), decoding+time.Since(encoded)
+		const framing = 2
+		r = result{r.size + len(packed) + framing, r.encoding + encoded.Sub(start), r.decoding + time.Since(encoded)}
 		if err != nil {
-			return 0, 0, 0, fmt.Errorf("%s: %w", name, err)
+			return r, fmt.Errorf("%s: %w", name, err)
 		}
 		if !slices.EqualFunc(got, batch, bytes.Equal) {
-			return 0, 0, 0, fmt.Errorf("%s changed a batch", name)
+			return r, fmt.Errorf("%s changed a batch", name)
 		}
 	}
-	return size, encoding, decoding, nil
+	return r, nil
 }
 
 func split(nodes [][]byte, limit int) (batches [][][]byte) {
