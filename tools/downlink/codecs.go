@@ -28,6 +28,13 @@ func newCodec(spec string) (codec, error) {
 	if err == nil && name == "columns" {
 		return codec{kib << 10, new(nodebatch.Encoder).Encode, new(nodebatch.Decoder).Decode}, nil
 	}
+	if err == nil && name == "fresh" { // columns, with nothing remembered between batches
+		return codec{
+			batchBytes: kib << 10,
+			encode:     func(nodes [][]byte) []byte { return new(nodebatch.Encoder).Encode(nodes) },
+			decode:     func(batch []byte) ([][]byte, error) { return new(nodebatch.Decoder).Decode(batch) },
+		}, nil
+	}
 	level, badLevel := strconv.Atoi(strings.TrimPrefix(name, "zstd"))
 	if err != nil || badLevel != nil {
 		return codec{}, fmt.Errorf("unknown codec %q: see -help", spec)

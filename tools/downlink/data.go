@@ -179,12 +179,12 @@ func compare(o options, name string, r index.Range, docs []doc) error {
 			if err != nil {
 				return err
 			}
-			best[i] = result{got.size, min(best[i].encoding, got.encoding), min(best[i].decoding, got.decoding)}
+			best[i] = result{got.size, got.held, min(best[i].encoding, got.encoding), min(best[i].decoding, got.decoding)}
 		}
 	}
 	for i, b := range best {
-		fmt.Printf("| %s, %v | %d | %.1f | %s | %.1f | %.2f | %.2f | %.2f |\n", name, r, len(all), float64(d)/n, codecs[i],
-			float64(b.size)/n, float64(b.size)/float64(d), b.encoding.Seconds()*1e6/n, b.decoding.Seconds()*1e6/n)
+		fmt.Printf("| %s, %v | %d | %.1f | %s | %.1f | %.2f | %.2f | %.2f | %.1f |\n", name, r, len(all), float64(d)/n, codecs[i],
+			float64(b.size)/n, float64(b.size)/float64(d), b.encoding.Seconds()*1e6/n, b.decoding.Seconds()*1e6/n, float64(b.held)/(1<<20))
 	}
 	return nil
 }

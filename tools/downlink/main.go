@@ -38,7 +38,7 @@ func main() {
 	flag.Int64Var(&o.results, "results", 200_000, "records in a generated answer")
 	flag.IntVar(&o.writers, "writers", 0, "spread the records over this many writers, and let them patch a third")
 	flag.StringVar(&o.shapes, "shapes", "box,species,time,ids", "generated queries")
-	flag.StringVar(&o.codecs, "codecs", "stored,zstd3:2048,columns:512", "stored, zstd1, zstd3, zstd7, zstd11 or columns, each with its batch size in KiB")
+	flag.StringVar(&o.codecs, "codecs", "stored,zstd3:2048,columns:512", "stored, zstd1, zstd3, zstd7, zstd11, columns or fresh, each with its batch size in KiB")
 	flag.IntVar(&o.repeats, "repeats", 5, "runs, of which the fastest counts")
 	flag.Parse()
 	if err := run(o, flag.Args()); err != nil {
@@ -47,7 +47,7 @@ func main() {
 }
 
 func run(o options, files []string) error {
-	fmt.Println("| data | records | D | codec | B/record | of D | encode µs | decode µs |\n|---|---|---|---|---|---|---|---|")
+	fmt.Println("| data | records | D | codec | B/record | of D | encode µs | decode µs | MiB |\n|---|---|---|---|---|---|---|---|---|")
 	for _, file := range files {
 		docs, err := readFile(file)
 		if err != nil {
@@ -86,7 +86,7 @@ func yardstick(answer []byte) (int, error) {
 }
 
 type result struct {
-	size               int
+	size, held         int // held: bytes that both ends keep, when the stream ends
 	encoding, decoding time.Duration
 }
 
@@ -96,7 +96,7 @@ func measure(name string, nodes [][]byte) (r result, err error) {
 	if err != nil {
 		return r, err
 	}
-	runtime.GC()
+	before := liveHeap()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, batch := range split(nodes, c.batchBytes) {
 		start := time.Now()
@@ -104,7 +104,7 @@ func measure(name string, nodes [][]byte) (r result, err error) {
 		encoded := time.Now()
 		got, err := c.decode(packed)
 		const framing = 2
-		r = result{r.size + len(packed) + framing, r.encoding + encoded.Sub(start), r.decoding + time.Since(encoded)}
+		r.size, r.encoding, r.decoding = r.size+len(packed)+framing, r.encoding+encoded.Sub(start), r.decoding+time.Since(encoded)
 		if err != nil {
 			return r, fmt.Errorf("%s: %w", name, err)
 		}
@@ -112,7 +112,18 @@ func measure(name string, nodes [][]byte) (r result, err error) {
 			return r, fmt.Errorf("%s changed a batch", name)
 		}
 	}
+	r.held = max(liveHeap()-before, 0)
+	runtime.KeepAlive(c)
+	runtime.KeepAlive(nodes)
 	return r, nil
+}
+
+func liveHeap() int {
+	runtime.GC()
+	runtime.GC() // empties the pools
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
 }
 
 func split(nodes [][]byte, limit int) (batches [][][]byte) {
