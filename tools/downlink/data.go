@@ -79,7 +79,7 @@ func generate(o options, shape survey.Shape) (docs []doc, err error) {
 		}
 		apply(survey.Edit{Op: survey.Put, Record: *r}, r.Serial/commitRecords)
 		if o.writers > 0 && random.IntN(3) == 0 {
-			parts := []survey.Parts{survey.Taxon, survey.Place, survey.Details, survey.Details | survey.Remarks}[random.IntN(4)]
+			parts := []survey.Parts{survey.Taxon, survey.Place | survey.Details, survey.Details, survey.Details | survey.Remarks}[random.IntN(4)]
 			apply(survey.Edit{Op: survey.Patch, Parts: parts, Record: *r}, w.Records+random.Int64N(int64(o.writers)))
 		}
 		docs = append(docs, d)
