@@ -54,3 +54,10 @@ a command takes the folder only once its input has begun, and lets go of it befo
 
 One more platform costs about 180 CPU-seconds with a cold cache (`time make linux-arm64`), so the five builds of
 `make dist` run in `.ci/run`, and not in `make test`.
+
+## Memory
+
+Every command runs with a soft limit of 550 MiB and `GOGC=400`, unless the environment sets either; 400 is a choice,
+not a measured best. `serve` hands garbage back to the system once it has allocated little for three seconds. Resident
+memory of a serving boat, from `/proc/PID/status`: 21 MiB after start; a peak of 552 MiB after a query, a commit and a
+sync of 200,000 records each (`go run ./tools/gen records --records 200000`); 31 MiB twelve seconds later.

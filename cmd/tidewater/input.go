@@ -42,9 +42,13 @@ func (a *app) openInput(name string) (*input, error) {
 	return in, nil
 }
 
-// reader returns the input's bytes, and reports how far they have been read.
+// reader returns the input's bytes. Of a file it reports what part has been
+// read, which the peer can't know.
 func (in *input) reader(ctx context.Context) io.Reader {
-	return &progressReader{ctx: ctx, r: in.r, progress: op.Progress{Stage: "reading", Unit: "bytes", Total: in.size}}
+	if in.size == 0 {
+		return in.r
+	}
+	return &progressReader{ctx: ctx, r: in.r, progress: op.Progress{Stage: "reading the file", Unit: "bytes", Total: in.size}}
 }
 
 type progressReader struct {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 
 	"tidewater"
@@ -73,10 +76,8 @@ func (m *meter) draw() {
 		m.bar = newBar(m.w, p)
 	}
 	m.shown = p
-	if p.Total > 0 {
-		p.Done = min(p.Done, p.Total)
-	}
-	m.bar.Set64(p.Done)
+	m.bar.Set64(min(p.Done, p.Total))
+	m.bar.Describe(describeProgress(p))
 }
 
 func (m *meter) clear() {
@@ -85,21 +86,28 @@ func (m *meter) clear() {
 	}
 }
 
+// newBar returns a bar, or a spinner if the total is unknown. It shows no rate:
+// a stage is under way before its bar is made, so the first ones would be absurd.
 func newBar(w io.Writer, p tidewater.Progress) *progressbar.ProgressBar {
-	options := []progressbar.Option{
+	return progressbar.NewOptions64(cmp.Or(p.Total, -1),
 		progressbar.OptionSetWriter(w),
-		progressbar.OptionSetDescription(p.Stage),
+		progressbar.OptionSetDescription(describeProgress(p)),
 		progressbar.OptionSetWidth(20),
-		progressbar.OptionSetRenderBlankState(true),
+		progressbar.OptionSetPredictTime(false),
 		progressbar.OptionSetSpinnerChangeInterval(0), // or it draws from a goroutine of its own
-		progressbar.OptionShowBytes(p.Unit == "bytes"),
-		progressbar.OptionShowTotalBytes(p.Total > 0),
+	)
+}
+
+func describeProgress(p tidewater.Progress) string {
+	amount, unit := humanize.Comma, " "+p.Unit
+	if p.Unit == "bytes" {
+		amount, unit = size, ""
 	}
-	if p.Unit != "" {
-		options = append(options, progressbar.OptionShowCount())
+	switch {
+	case p.Unit == "":
+		return p.Stage
+	case p.Total == 0:
+		return fmt.Sprintf("%s: %s%s", p.Stage, amount(p.Done), unit)
 	}
-	if p.Total == 0 {
-		return progressbar.NewOptions64(-1, options...)
-	}
-	return progressbar.NewOptions64(p.Total, options...)
+	return fmt.Sprintf("%s: %s of %s%s", p.Stage, amount(p.Done), amount(p.Total), unit)
 }

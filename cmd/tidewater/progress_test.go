@@ -14,8 +14,8 @@ func TestMeterShowsStagesAndClearsItsLine(t *testing.T) {
 		reports []tidewater.Progress
 		want    string
 	}{
-		{[]tidewater.Progress{{Stage: "reading", Unit: "bytes", Done: 25e6, Total: 100e6}, {Stage: "sorting"}}, "reading  25%"},
-		{[]tidewater.Progress{{Stage: "building", Unit: "records", Done: 1234}}, "1234"},
+		{[]tidewater.Progress{{Stage: "reading", Unit: "bytes", Done: 25e6, Total: 100e6}, {Stage: "sorting"}}, "reading: 25 MB of 100 MB  25%"},
+		{[]tidewater.Progress{{Stage: "building", Unit: "records", Done: 1234}}, "building: 1,234 records"},
 		{[]tidewater.Progress{{Stage: "waiting"}}, "waiting"},
 	} {
 		for _, p := range step.reports {
