@@ -18,13 +18,11 @@ type client struct {
 	t       *Traffic
 	peer    *Peer
 	commits atomic.Int64
-	busy    sync.Mutex // held during a step
+	busy    sync.RWMutex // held for reading while the client may write
 	seen    []string   // hot records as they once were, to revert to
 }
 
 func (c *client) step() {
-	c.busy.Lock()
-	defer c.busy.Unlock()
 	steps := []struct {
 		weight int
 		do     func()

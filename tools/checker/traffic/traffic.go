@@ -79,13 +79,16 @@ func (t *Traffic) client(p *Peer) *client {
 	return nil
 }
 
-// Drive starts a peer's client, and beside it a reader of the markers of the roots that it gets.
+// Drive starts a peer's client. Beside it run a writer, so that commits go on while the client
+// waits out a fault, and a reader of the markers of the roots that the two get.
 func (t *Traffic) Drive(p *Peer) {
 	repeat := func(pause time.Duration, step func(*client)) {
 		for c := t.client(p); c != nil; c = t.client(p) {
-			if t.gate.RLock(); p.isOpen() {
+			t.gate.RLock()
+			if c.busy.RLock(); p.isOpen() {
 				step(c)
 			}
+			c.busy.RUnlock()
 			t.gate.RUnlock()
 			time.Sleep(rand.N(2 * pause))
 		}
@@ -95,6 +98,7 @@ func (t *Traffic) Drive(p *Peer) {
 		pace *= 4
 	}
 	t.workers.Go(func() { repeat(pace, (*client).step) })
+	t.workers.Go(func() { repeat(8*pace, func(*client) { t.Put(p, "") }) })
 	t.workers.Go(func() { repeat(t.Pace/2, func(*client) { t.readNewest(p) }) })
 }
 

@@ -1,0 +1,25 @@
+//go:build linux
+
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// TestShortRun plays one seed. The checker and the peers are built without the race
+// detector, which would leave two cores no time for traffic.
+func TestShortRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this starts a fleet")
+	}
+	checker := filepath.Join(t.TempDir(), "checker")
+	if out, err := exec.Command("go", "build", "-o", checker, ".").CombinedOutput(); err != nil {
+		t.Fatalf("build the checker: %v\n%s", err, out)
+	}
+	out, err := exec.Command(checker, "run", "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--large=1500", "--pace=200ms").CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Fatal(err)
+	}
+}
