@@ -39,6 +39,10 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 			return err
 		}
 	}
+	// PEER may be the short form of an id, which is what String gives.
+	if left := p.book.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
+		return op.BadInput("%s is the last station, and has nobody to hand its data to; add another first", id)
+	}
 	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) }); err != nil {
 		return err
 	}
