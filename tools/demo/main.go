@@ -20,6 +20,7 @@ import (
 
 const (
 	stations = 4
+	copies   = 3 // of each segment
 	// Segments far smaller than the default, so that a small atlas spreads like a large one.
 	segmentBits = 12
 )
@@ -31,24 +32,27 @@ type demo struct {
 	boats              fleet.Fleet
 	wave               *oracle.Wave // the boats' voyages
 	pending            []string     // the roots of their offline commits
+	atlasBytes         int64        // one copy, on disk
 	chapters           int
 }
 
-func main() { fleet.Main("demo", run) }
-
-func run(ctx context.Context) (err error) {
+func main() {
 	binary := flag.String("binary", "", "the tidewater binary (default: build it)")
 	records := flag.Int64("records", 300_000, "records in the atlas")
 	flag.Parse()
+	fleet.Main("demo", func(ctx context.Context) error { return run(ctx, *binary, *records) })
+}
+
+func run(ctx context.Context, binary string, records int64) (err error) {
 	dir, err := os.MkdirTemp("", "demo")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if *binary, err = fleet.Locate(ctx, *binary, dir); err != nil {
+	if binary, err = fleet.Locate(ctx, binary, dir); err != nil {
 		return err
 	}
-	d, err := newDemo(*binary, dir, *records)
+	d, err := newDemo(binary, dir, records)
 	if err != nil {
 		return err
 	}
@@ -92,6 +96,11 @@ func (d *demo) chapter(title string) {
 
 func say(format string, args ...any) { fmt.Printf("   "+format+"\n", args...) }
 
-func mb(bytes int64) string { return fmt.Sprintf("%.2f MB", float64(bytes)/1e6) }
+func size(bytes int64) string {
+	if bytes < 1e6 {
+		return fmt.Sprintf("%.0f kB", float64(bytes)/1e3)
+	}
+	return fmt.Sprintf("%.1f MB", float64(bytes)/1e6)
+}
 
 func since(start time.Time) string { return fmt.Sprintf("%.2f s", time.Since(start).Seconds()) }

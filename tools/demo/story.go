@@ -50,7 +50,8 @@ func (d *demo) found(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		say("%s at %s holds %s.", p.Name(), p.Addr(), mb(status.DiskBytes))
+		say("%s at %s holds %s.", p.Name(), p.Addr(), size(status.DiskBytes))
+		d.atlasBytes += status.DiskBytes / copies
 	}
 	return nil
 }
@@ -65,7 +66,15 @@ func (d *demo) coldQuery(ctx context.Context) error {
 	if err := d.boats.Sync(ctx); err != nil {
 		return err
 	}
-	return d.ask(ctx, d.petrel, oracle.Held{0, 0}, survey.ShapeBox)
+	if err := d.ask(ctx, d.petrel, oracle.Held{0, 0}, survey.ShapeBox); err != nil {
+		return err
+	}
+	status, err := d.petrel.Do(ctx, "status")
+	if err != nil {
+		return err
+	}
+	say("Its disk now has %s: %.1f%% of one copy of the atlas (%s).", size(status.DiskBytes), 100*float64(status.DiskBytes)/float64(d.atlasBytes), size(d.atlasBytes))
+	return nil
 }
 
 // ask makes a query of a thirtieth of the records, says what it fetched, and checks it.
@@ -123,7 +132,7 @@ func (d *demo) work(ctx context.Context, i int, p *fleet.Peer, correction string
 	if err != nil {
 		return err
 	}
-	say("%s commits %d new records and corrections (%s of JSON) in %s: root %.12s.", p.Name(), len(script.Edits), mb(int64(len(text))), since(start), commit.Root)
+	say("%s commits %d new records and corrections (%s of JSON) in %s: root %.12s.", p.Name(), len(script.Edits), size(int64(len(text))), since(start), commit.Root)
 	d.pending = append(d.pending, commit.Root)
 	answer, err := p.Answers(ctx, commit.Root)(script.Keep[0])
 	if err != nil {
@@ -153,7 +162,7 @@ func (d *demo) portCalls(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		say("%s syncs in %s: %s up, %s down, root %.12s, records in conflict: %d.", p.Name(), since(start), mb(r.SentBytes), mb(r.ReceivedBytes), r.Root, r.Conflicts)
+		say("%s syncs in %s: %s up, %s down, root %.12s, records in conflict: %d.", p.Name(), since(start), size(r.SentBytes), size(r.ReceivedBytes), r.Root, r.Conflicts)
 	}
 	return d.ask(ctx, d.shearwater, d.wave.All(), survey.ShapeTime)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"time"
@@ -37,6 +38,30 @@ func timed(seconds *float64, f func() error) error {
 	start := time.Now()
 	defer func() { *seconds = time.Since(start).Seconds() }()
 	return f()
+}
+
+// chooseQuery finds a query of the size asked for. The generator sizes one by the base
+// records alone, and a boat's whole cruise may lie inside it; a larger answer would raise F
+// and flatter the call. So it tries a few, and takes the first that is near, or the nearest.
+func (b *bench) chooseQuery(wave *oracle.Wave, t *boat) error {
+	const tries = 8
+	want := b.Results
+	if t.Small {
+		want = smallResults
+	}
+	first := (uint64(len(b.history.Waves))<<32 + uint64(t.index)) * tries
+	least := int64(math.MaxInt64)
+	for n := first; n < first+tries && least > want/5; n++ {
+		f, err := b.world.Query(t.Shape, n, want)
+		if err != nil {
+			return err
+		}
+		got := wave.Count(wave.All(), f)
+		if miss := max(got-want, want-got); miss < least {
+			least, t.query, t.Filter = miss, f, f.Args()
+		}
+	}
+	return nil
 }
 
 // putToSea joins the fleet, keeps the voyage's area, and cuts the link.

@@ -23,7 +23,7 @@ import (
 
 func main() {
 	log.SetFlags(log.Ltime)
-	fleet.Main("portcall", run)
+	fleet.Main("portcall", func(ctx context.Context) error { return run(ctx, os.Args[1:]) })
 }
 
 // A bench is one run of the benchmark.
@@ -39,8 +39,8 @@ type bench struct {
 	report  report
 }
 
-func run(ctx context.Context) (err error) {
-	o, err := parseOptions()
+func run(ctx context.Context, args []string) (err error) {
+	o, err := parseOptions(args)
 	if err != nil {
 		return err
 	}

@@ -64,49 +64,55 @@ const (
 	allShapes = "all"
 )
 
-func parseOptions() (*options, error) {
+func parseOptions(args []string) (*options, error) {
 	o := &options{
 		RTT:        interval{50 * time.Millisecond, 300 * time.Millisecond},
 		StationRTT: interval{50 * time.Millisecond, 300 * time.Millisecond},
 	}
-	flag.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
-	flag.StringVar(&o.dir, "dir", "", "keep the loaded fleet in this `folder`, and reuse it if it is there (default: a temporary one)")
-	flag.StringVar(&o.json, "json", "", "also write the report to this `file`; - prints it instead of the table")
-	flag.StringVar(&o.logs, "logs", "", "copy the peers' logs into this `folder`")
-	flag.DurationVar(&o.timeout, "timeout", 5*time.Minute, "every command's --timeout, and the longest wait for replication")
+	fs := flag.NewFlagSet("portcall", flag.ExitOnError)
+	fs.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
+	fs.StringVar(&o.dir, "dir", "", "keep the loaded fleet in this `folder`, and reuse it if it is there (default: a temporary one)")
+	fs.StringVar(&o.json, "json", "", "also write the report to this `file`; - prints it instead of the table")
+	fs.StringVar(&o.logs, "logs", "", "copy the peers' logs into this `folder`")
+	fs.DurationVar(&o.timeout, "timeout", 5*time.Minute, "every command's --timeout, and the longest wait for replication")
 
-	o.AddFlags(flag.CommandLine, 2_000_000)
-	flag.IntVar(&o.Stations, "stations", 5, "number of stations")
-	flag.IntVar(&o.SegmentBits, "segment-bits", 0, "passed to init")
-	flag.IntVar(&o.Earlier, "earlier", 3000, "commits made after the load and before the first wave")
-	flag.IntVar(&o.EarlierEdits, "earlier-edits", 10, "edits in each of those")
-	flag.IntVar(&o.Procs, "procs", 0, "GOMAXPROCS of every peer (default: unset)")
+	o.AddFlags(fs, 2_000_000)
+	fs.IntVar(&o.Stations, "stations", 5, "number of stations")
+	fs.IntVar(&o.SegmentBits, "segment-bits", 0, "passed to init")
+	fs.IntVar(&o.Earlier, "earlier", 3000, "commits made after the load and before the first wave")
+	fs.IntVar(&o.EarlierEdits, "earlier-edits", 10, "edits in each of those")
+	fs.IntVar(&o.Procs, "procs", 0, "GOMAXPROCS of every peer (default: unset)")
 
-	flag.IntVar(&o.Boats, "boats", 4, "boats that call at once")
-	flag.IntVar(&o.Waves, "waves", 1, "bursts of calls, one after the other, each by new boats")
-	flag.IntVar(&o.Edits, "edits", 200_000, "edits that each boat hands in")
-	flag.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
-	flag.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
-	flag.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
-	flag.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
-	flag.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
-	flag.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
-	flag.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
-	flag.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
-	flag.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
+	fs.IntVar(&o.Boats, "boats", 4, "boats that call at once")
+	fs.IntVar(&o.Waves, "waves", 1, "bursts of calls, one after the other, each by new boats")
+	fs.IntVar(&o.Edits, "edits", 200_000, "edits that each boat hands in")
+	fs.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
+	fs.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
+	fs.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
+	fs.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
+	fs.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
+	fs.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
+	fs.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
+	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
+	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
 
-	flag.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
-	flag.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
-	flag.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
-	flag.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
-	flag.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
+	fs.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
+	fs.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
+	fs.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
+	fs.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
+	fs.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
 
-	flag.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
-	flag.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
-	flag.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
-	flag.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
-	flag.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
-	flag.Parse()
+	fs.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
+	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
+	fs.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
+	fs.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
+	fs.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
+	if err := fs.Parse(args); err != nil {
+		return nil, err
+	}
+	if fs.NArg() > 0 {
+		return nil, fmt.Errorf("unexpected argument %q", fs.Arg(0))
+	}
 	if o.Corrections < 0 {
 		o.Corrections = o.Profile.Corrections()
 	}
@@ -115,8 +121,6 @@ func parseOptions() (*options, error) {
 
 func (o *options) validate() error {
 	switch {
-	case flag.NArg() > 0:
-		return fmt.Errorf("unexpected argument %q", flag.Arg(0))
 	case min(o.Stations, o.Boats, o.Waves, o.Edits, o.EarlierEdits) < 1 || min(o.Records, o.Results) < 1 || min(o.Down, o.Up) <= 0:
 		return errors.New("stations, boats, waves, records, edits, results and link rates must be above 0")
 	case o.Small < 0 || o.Earlier < 0:

@@ -37,7 +37,7 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := b.prepare(ctx, afloat.Fleet, boats); err != nil {
+	if err := b.prepare(ctx, wave, afloat.Fleet, boats); err != nil {
 		return err
 	}
 
@@ -61,7 +61,7 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 	return b.end(ctx, wave)
 }
 
-// launch gives each script a boat, with its link and its query.
+// launch gives each script a boat, with its link.
 func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, error) {
 	boats := make([]*boat, len(wave.Scripts))
 	for i, script := range wave.Scripts {
@@ -71,27 +71,27 @@ func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, e
 			c.Shape = survey.Shapes()[(number*b.Boats+i)%len(survey.Shapes())]
 		}
 		link := netem.Link{RTT: b.RTT.spread(i, b.Boats), Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
-		results := b.Results
 		if c.Small {
-			link.RTT, results = smallRTT, smallResults
-		}
-		query, err := b.world.Query(c.Shape, uint64(serial), results)
-		if err != nil {
-			return nil, err
+			link.RTT = smallRTT
 		}
 		if err := b.add(afloat, b.scratch, fleet.Boat, serial, link); err != nil {
 			return nil, err
 		}
-		c.Boat, c.RTTSeconds, c.Filter = afloat.Fleet[i].Name(), link.RTT.Seconds(), query.Args()
-		boats[i] = &boat{Peer: afloat.Fleet[i], call: c, machine: afloat.machines[i], index: i, script: script, query: query}
+		c.Boat, c.RTTSeconds = afloat.Fleet[i].Name(), link.RTT.Seconds()
+		boats[i] = &boat{Peer: afloat.Fleet[i], call: c, machine: afloat.machines[i], index: i, script: script}
 	}
 	return boats, nil
 }
 
 // prepare does all that comes before the clock.
-func (b *bench) prepare(ctx context.Context, afloat fleet.Fleet, boats []*boat) error {
+func (b *bench) prepare(ctx context.Context, wave *oracle.Wave, afloat fleet.Fleet, boats []*boat) error {
 	log.Print("boats join and keep their areas")
-	err := afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error { return b.putToSea(ctx, boats[i]) })
+	err := afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error {
+		if err := b.chooseQuery(wave, boats[i]); err != nil {
+			return err
+		}
+		return b.putToSea(ctx, boats[i])
+	})
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,12 @@ func (w *Wave) Check(held Held, filter survey.Filter, answer io.Reader) (int, er
 	return total, nil
 }
 
+// Count returns the number of records that match at the root.
+func (w *Wave) Count(held Held, filter survey.Filter) (n int64) {
+	w.each(held, filter, func(*survey.Record) { n++ })
+	return n
+}
+
 // counterpart describes what a wrong line should have been.
 func counterpart(world *survey.World, want map[uint64]survey.Record, line []byte) []byte {
 	for _, r := range want {
