@@ -6,7 +6,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-tools lint demo campaign dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint demo campaign dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -14,9 +14,13 @@ build: web
 web:
 	@web/fetch-libraries
 
-test: lint test-tools web
+test: lint test-page
 	go test -race ./...
 	go test ./internal/atlas # under the race detector, its long tests run only a sample
+
+# The web page, in a real browser against real peers.
+test-page: test-tools build
+	@if command -v npm >/dev/null; then node --test web/test/; else echo "*** SKIPPED the web page's tests: no Node.js"; fi
 
 test-tools:
 	@tools/install-test-tools

@@ -37,25 +37,24 @@ type Options struct {
 
 const minToken = 16
 
-// Listen opens the server's port. It refuses one that other machines could
-// reach, unless there is a token.
-func Listen(addr string, o Options) (net.Listener, error) {
+// CheckAddress refuses an address that other machines could reach, unless there is a token.
+func (o Options) CheckAddress(addr string) error {
 	if o.Token != "" && len(o.Token) < minToken {
-		return nil, op.BadInput("the API token has %d characters, and needs at least %d", len(o.Token), minToken)
+		return op.BadInput("the API token has %d characters, and needs at least %d", len(o.Token), minToken)
 	}
 	at, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
-		return nil, op.BadInput("--api: %w", err)
+		return op.BadInput("--api: %w", err)
 	}
 	if o.Token == "" && !at.IP.IsLoopback() {
-		return nil, op.BadInput("--api %s can be reached from other machines, so it needs a token: "+
+		return op.BadInput("--api %s can be reached from other machines, so it needs a token: "+
 			"give --api-token-file FILE or set TIDEWATER_API_TOKEN, or listen on 127.0.0.1", addr)
 	}
-	return net.ListenTCP("tcp", at)
+	return nil
 }
 
-// NewServer returns a server for a listener from Listen.
-func NewServer(db tidewater.DB, o Options) *http.Server {
+// Handler serves db. Serve it only at an address that CheckAddress accepts.
+func Handler(db tidewater.DB, o Options) http.Handler {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
@@ -66,12 +65,7 @@ func NewServer(db tidewater.DB, o Options) *http.Server {
 	}
 	mux.Handle("GET /{$}", web.Handler())
 	mux.Handle("GET /static/", web.Handler())
-	return &http.Server{
-		Handler:           s.checkHost(mux),
-		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
-	}
+	return s.checkHost(mux)
 }
 
 type server struct {

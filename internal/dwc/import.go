@@ -74,7 +74,7 @@ type Result struct {
 // Import adds the records of a file to db: all of them, or none if it fails.
 func Import(ctx context.Context, db tidewater.DB, path, message string, o Options) (Result, error) {
 	var res Result
-	src, err := open(path, &o)
+	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err
 	}
@@ -114,7 +114,7 @@ func Import(ctx context.Context, db tidewater.DB, path, message string, o Option
 // Convert writes the records of a file to w as NDJSON, and checks every one.
 // With io.Discard for w, it is a dry run.
 func Convert(ctx context.Context, path string, o Options, w io.Writer) (Summary, error) {
-	src, err := open(path, &o)
+	src, err := open(ctx, path, &o)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -124,11 +124,11 @@ func Convert(ctx context.Context, path string, o Options, w io.Writer) (Summary,
 	return sum, err
 }
 
-func open(path string, o *Options) (*source, error) {
+func open(ctx context.Context, path string, o *Options) (*source, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	return openSource(path, o.Format, o.Stdin)
+	return openSource(ctx, path, o.Format, o.Stdin)
 }
 
 func convert(ctx context.Context, src *source, path string, o Options, sum *Summary, w io.Writer) error {
@@ -137,7 +137,7 @@ func convert(ctx context.Context, src *source, path string, o Options, sum *Summ
 	if err != nil {
 		return err
 	}
-	if err := addTables(&data, src, o, rename); err != nil {
+	if err := addTables(ctx, &data, src, o, rename); err != nil {
 		return err
 	}
 	memory := newScratch(o.Memory)
@@ -164,12 +164,12 @@ func convert(ctx context.Context, src *source, path string, o Options, sum *Summ
 }
 
 // addTables adds the tables that the options name. They are closed with src.
-func addTables(data *dataset, src *source, o Options, rename *renamer) error {
+func addTables(ctx context.Context, data *dataset, src *source, o Options, rename *renamer) error {
 	if src.format == formatArchive && (o.Events != "" || o.Measurements != "") {
 		return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
 	}
 	side := func(path string) (table, error) {
-		s, err := openSource(path, "", o.Stdin)
+		s, err := openSource(ctx, path, "", o.Stdin)
 		if err != nil {
 			return nil, err
 		}
@@ -259,8 +259,13 @@ func (rw *recordWriter) write(r row, id string) error {
 	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
 	}
-	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 && rw.ctx.Err() != nil {
-		return context.Cause(rw.ctx)
+	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 {
+		if rw.ctx.Err() != nil {
+			return context.Cause(rw.ctx)
+		}
+		if rw.sum.Format == formatArchive || rw.sum.Format == formatParquet { // others report their bytes
+			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
+		}
 	}
 	rw.line = append(rw.line, '\n')
 	_, err := rw.w.Write(rw.line)

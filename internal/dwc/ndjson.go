@@ -16,7 +16,7 @@ import (
 // surveyed is how many records of plain NDJSON the summary covers. The rest
 // pass through unread: the database parses them anyway, and a second parser in
 // front of it would slow the largest imports.
-const surveyed = 100_000
+const surveyed = 10_000
 
 // A passThrough hands NDJSON on byte for byte, and summarises its start.
 type passThrough struct {

@@ -97,7 +97,7 @@ func BenchmarkConvert(b *testing.B) {
 // BenchmarkNDJSON compares passing records through with reading each of them.
 func BenchmarkNDJSON(b *testing.B) {
 	lines, _ := converted(b, "testdata/dwca-bas_argos-v1.0.zip", Options{})
-	const copies = 40
+	const copies = 20
 	var text strings.Builder
 	for i := range copies {
 		text.WriteString(strings.ReplaceAll(strings.Join(lines, "\n")+"\n", "ipt.iobis.org", "copy"+thousands(int64(i))))

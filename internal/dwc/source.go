@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,9 +37,9 @@ type source struct {
 
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed.
-func openSource(path, format string, stdin io.Reader) (*source, error) {
+func openSource(ctx context.Context, path, format string, stdin io.Reader) (*source, error) {
 	s := &source{name: path}
-	in := stdin
+	in := &meter{Reader: stdin, ctx: ctx, progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if path == "-" {
 		s.name = "stdin"
 	} else {
@@ -46,12 +47,12 @@ func openSource(path, format string, stdin io.Reader) (*source, error) {
 		if err != nil {
 			return nil, op.BadInput("%w", err)
 		}
-		s.close, in = append(s.close, f.Close), f
+		s.close, in.Reader = append(s.close, f.Close), f
 		if info, err := f.Stat(); err == nil && info.IsDir() {
 			s.format = formatArchive
 			return s, nil
 		} else if err == nil && info.Mode().IsRegular() {
-			s.file = f
+			s.file, in.progress.Total = f, info.Size()
 		}
 	}
 	s.in = bufio.NewReader(in) // small, so that large reads bypass it
@@ -63,7 +64,25 @@ func openSource(path, format string, stdin io.Reader) (*source, error) {
 		s.in, s.file = bufio.NewReader(z), nil
 	}
 	s.format = cmp.Or(format, s.guessFormat(path))
+	in.on = true
 	return s, nil
+}
+
+// A meter reports how far a stream has been read, once it is on: a peek at a
+// file that is then read at random is no progress.
+type meter struct {
+	io.Reader
+	ctx      context.Context
+	progress op.Progress
+	on       bool
+}
+
+func (m *meter) Read(b []byte) (int, error) {
+	n, err := m.Reader.Read(b)
+	if m.progress.Done += int64(n); m.on {
+		op.Report(m.ctx, m.progress)
+	}
+	return n, err
 }
 
 // guessFormat trusts a file's first bytes, then its name.

@@ -1,0 +1,177 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+func TestDocumentListsTheRoutesAndTheirParameters(t *testing.T) {
+	doc, err := served()
+	must(t, err)
+	must(t, doc.Validate(t.Context()))
+	var documented, routed []string
+	for path, item := range doc.Paths.Map() {
+		for method, operation := range item.Operations() {
+			var names []string
+			for _, p := range slices.Concat(item.Parameters, operation.Parameters) {
+				if p.Value.In == "query" {
+					names = append(names, p.Value.Name)
+				}
+			}
+			documented = append(documented, fmt.Sprint(method, " ", path, slices.Compact(slices.Sorted(slices.Values(names)))))
+		}
+	}
+	for _, r := range new(server).routes() {
+		pattern := strings.NewReplacer("/{$}", "", "...", "").Replace(r.pattern)
+		routed = append(routed, fmt.Sprint(pattern, slices.Sorted(slices.Values(append(r.params, "timeout")))))
+	}
+	slices.Sort(documented)
+	if slices.Sort(routed); !slices.Equal(documented, slices.Compact(routed)) {
+		t.Errorf("documented:\n%s\nrouted:\n%s", strings.Join(documented, "\n"), strings.Join(routed, "\n"))
+	}
+}
+
+// TestAVoyage uses every documented operation, on a boat with a real station.
+func TestAVoyage(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 100)
+	shore, boat := newSite(t, station, Options{}), newSite(t, newBoat(t, station), Options{})
+
+	if size := boat.get("/api/measure?bbox=0,49,0.1,51"); size.Get("records").Int() < 11 || size.Get("bytes").Int() == 0 {
+		t.Errorf("measured %s", size.Raw)
+	}
+	want(t, boat.post("/api/keep", `{"bbox":"0,49,0.1,51"}`), "records", "11")
+	boat.post("/api/commit", `{"message":"recount","edits":[
+		{"op":"patch","id":"r0001","set":{"individualCount":9007199254740993}},
+		{"op":"put","doc":{"occurrenceID":"new/1","note":"<&>","weight":1.50}}]}`)
+	want(t, boat.get("/api/record?id=new/1"), "doc.note", `"<&>"`, "doc.weight", "1.50")
+	want(t, boat.get("/api/status"), "pending", "1", "pending_edits", "2", "kept.0.bbox", `"0,49,0.1,51"`)
+	shore.do(200, "POST", "/api/commit", `{"op":"patch","id":"r0001","set":{"individualCount":3}}`, "Content-Type", ndjsonType)
+	shore.post("/api/sync", "")
+	want(t, boat.post("/api/sync", "{}"), "settled", "true", "conflicts", "1")
+
+	want(t, boat.get("/api/conflicts"), "count", "1", "conflicts.0.id", `"r0001"`, "conflicts.0.values.#", "2")
+	boat.post("/api/resolve", `{"id":"r0001","field":"individualCount","value":9007199254740993}`)
+	want(t, boat.get("/api/conflicts?limit=1"), "count", "0", "conflicts", "[]")
+	want(t, boat.get("/api/history?id=r0001"), "changes.#", "4", `changes.#(message=="recount").edit.op`, `"patch"`)
+	want(t, boat.get("/api/query?species=Molva+molva&to=2020-05-03&bbox=0,49,0.1,51&fields=individualCount"),
+		"count", "1", "records.0.individualCount", "9007199254740993", "records.0.eventDate", "")
+	want(t, boat.get("/api/map?id_to=r0002"), "count", "3", "placed", "2", "extent", "[0,50,0.01,50]", "points.#", "2")
+	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
+	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
+	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",
+		collectionPath, collectionPath + "/schema", collectionPath + "/items"} {
+		boat.get(path)
+	}
+
+	doc, _ := served()
+	for _, item := range doc.Paths.Map() {
+		for _, operation := range item.Operations() {
+			if !boat.succeeded[operation.OperationID] {
+				t.Errorf("%s was never used", operation.OperationID)
+			}
+		}
+	}
+}
+
+func TestQueries(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newStation(t, maxPoints+1), Options{})
+	for _, format := range []string{"ndjson", "csv", "geojson", "geoparquet", "dwca", "table"} {
+		body, r := s.do(200, "GET", "/api/query?id_to=r0005&format="+format, "")
+		if r.Header.Get("Tidewater-Records") != "5" || r.ContentLength != int64(len(body.Raw)) || len(body.Raw) < 200 {
+			t.Errorf("%s: %d bytes, with %v", format, len(body.Raw), r.Header)
+		}
+	}
+	first := s.get("/api/query?id_to=r0003&limit=2")
+	want(t, s.get("/api/query?id_to=r0003&limit=2&root="+first.Get("root").Str+"&after="+first.Get("next").Str),
+		"records.#.occurrenceID", `["r0002"]`, "next", "")
+	want(t, s.get("/api/map?cell=10"), "points", "[]", "cells", "[[0,50,1000],[10,50,1000],[20,50,1]]", "species", `["Gadus morhua","Molva molva"]`)
+
+	for _, path := range []string{"query?specie=Cod", "query?limit=0", "query?bbox=1,2,3", "query?format=xls", "query?after=x",
+		"query?timeout=soon", "query?species=a;b", "map?cell=NaN", "record"} {
+		s.do(400, "GET", "/api/"+path, "")
+	}
+	s.do(404, "GET", "/api/record?id=nobody", "")
+	for _, c := range [][2]string{
+		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}},{"op":"delete","id":"nobody"}]}`},
+		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}}]} {}`},
+		{"commit", `{}`}, {"keep", ``}, {"keep", `{"box":"0,0,1,1"}`}, {"release", `null`}, {"resolve", `{"id":"r0001","field":"sex"}`},
+	} {
+		s.do(400, "POST", "/api/"+c[0], c[1])
+	}
+	want(t, s.get("/api/status"), "root", first.Get("root").Raw, "kept", "[]")
+}
+
+func TestDensityStaysSmallAndCountsEveryRecord(t *testing.T) {
+	o := &overview{Cell: 0.01, grid: map[[2]int]int64{}, species: map[string]int64{}}
+	const side = 100
+	for i := range side * side {
+		fmt.Fprintf(o, `{"decimalLongitude":%d,`, i%side-50) // a line in two writes
+		fmt.Fprintf(o, `"decimalLatitude":%d}`+"\n", i/side-50)
+	}
+	o.finish(tidewater.QueryResult{})
+	total := 0.0
+	for _, c := range o.Cells {
+		total += c[2]
+	}
+	if len(o.Cells) > maxCells || total != side*side || o.Cells[0][0] > -50 || o.Cells[0][0]+o.Cell <= -50 {
+		t.Errorf("%d cells of %v°, from %v, hold %v records", len(o.Cells), o.Cell, o.Cells[0], total)
+	}
+}
+
+// lateFailure is a peer whose reads fail after they have written all but the end.
+type lateFailure struct{ tidewater.DB }
+
+func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	res, err := db.DB.Query(ctx, q, w)
+	return res, errors.Join(err, tidewater.ErrUnreachable)
+}
+
+func (db lateFailure) Conflicts(_ context.Context, _ string, w io.Writer) error {
+	fmt.Fprintln(w, `{"id":"r0001"}`)
+	return tidewater.ErrUnreachable
+}
+
+func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 1000)
+	s := newSite(t, lateFailure{station}, Options{})
+	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/conflicts", collectionPath + "/items"} {
+		if body, r := s.do(503, "GET", path, ""); strings.Contains(body.Raw, "r0001") || r.Header.Get("Tidewater-Root") != "" {
+			t.Errorf("%s: %v %s", path, r.Header, body.Raw)
+		}
+	}
+
+	// The same with a real outage: the boat holds the west of the area, and the station has gone.
+	boat := newSite(t, newBoat(t, station), Options{})
+	boat.post("/api/keep", `{"bbox":"0,49,1,51"}`)
+	must(t, station.Close())
+	want(t, boat.get("/api/query?bbox=0,49,0.5,51"), "count", "51")
+	want(t, boat.get(collectionPath+"/items?wkt=POLYGON((0+49,1+49,1+51,0+51,0+49))&bbox=-180,-90,180,90"), "numberReturned", "101")
+	boat.do(503, "GET", "/api/query?bbox=0,49,10,51&format=csv&timeout=200ms", "")
+	boat.do(503, "POST", "/api/sync?timeout=200ms", "")
+}
+
+// A client can tell a cut connection from the end only by the length, and this
+// answer is too long for net/http to have worked that out itself.
+func TestAnswersStateTheirLength(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(Handler(newStation(t, 200), Options{}))
+	defer server.Close()
+	r, err := http.Get(server.URL + "/api/query?format=csv")
+	must(t, err)
+	defer r.Body.Close()
+	if n, err := io.Copy(io.Discard, r.Body); err != nil || n < 10000 || n != r.ContentLength {
+		t.Errorf("%d bytes, stated as %d: %v", n, r.ContentLength, err)
+	}
+}

@@ -1,0 +1,50 @@
+// Real peers, as processes of the binary that `make` builds, and a real browser.
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync } from 'node:fs';
+import { delimiter, join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { fileURLToPath } from 'node:url';
+import { chromium } from 'playwright-core';
+
+export const inRepository = path => fileURLToPath(new URL(`../../${path}`, import.meta.url));
+const binary = inRepository('tidewater');
+
+export const browserPath = process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map(dir => join(dir, 'chromium')).find(existsSync);
+export const launch = () => chromium.launch({ executablePath: browserPath, args: ['--disable-gpu'] });
+
+export class Peer {
+  listen = '127.0.0.1:0';
+
+  constructor(dir) { this.dir = dir; }
+
+  run(args, input = '') {
+    return execFileSync(binary, [...args, '--dir', this.dir], { input, encoding: 'utf8', stdio: 'pipe', maxBuffer: 1 << 28 }).trim();
+  }
+
+  commit(...edits) { return this.run(['commit', '-'], edits.map(edit => JSON.stringify(edit)).join('\n')); }
+
+  async serve(env = {}) {
+    this.process = spawn(binary, ['serve', '--dir', this.dir, '--listen', this.listen, '--api', '127.0.0.1:0', '--sync', 'manual', '--log-level', 'error'],
+      { stdio: ['ignore', 'pipe', 'inherit'], env: { ...process.env, ...env } });
+    for await (const line of createInterface(this.process.stdout)) {
+      this.listen = line.split(' ')[1];
+      this.url = `http://${line.match(/api=(\S+)/)[1]}/`;
+      return;
+    }
+    throw new Error('serve ended before it was ready');
+  }
+
+  async stop() {
+    if (this.process?.kill('SIGKILL')) await once(this.process, 'exit');
+  }
+
+  /** Makes a serving boat that has synced with this station. */
+  async boat(dir) {
+    const boat = new Peer(dir);
+    boat.run(['join', this.run(['invite', '--role', 'boat']), '--peer', this.listen]);
+    boat.run(['sync']);
+    await boat.serve();
+    return boat;
+  }
+}
