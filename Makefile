@@ -20,7 +20,7 @@ test: lint test-page
 
 # The web page, in a real browser against real peers.
 test-page: test-tools build
-	@if command -v npm >/dev/null; then node --test web/test/; else echo "*** SKIPPED the web page's tests: no Node.js"; fi
+	@if command -v npm >/dev/null; then node --test --test-reporter=spec web/test/*.test.js; else echo "*** SKIPPED the web page's tests: no Node.js"; fi
 
 test-tools:
 	@tools/install-test-tools

@@ -5,13 +5,16 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"tidewater"
+	"tidewater/internal/dwc"
 	"tidewater/internal/op"
 )
 
 type queryFlags struct {
 	tidewater.Query
+	format          string
 	stream, explain bool
 }
 
@@ -20,8 +23,9 @@ func (a *app) queryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "query [FILTERS]",
 		Short: "Print the records that match",
-		Long: `Query prints the matching records of one root as NDJSON, and names that root on
-stderr. It prints the whole answer or, if it fails, nothing.
+		Long: `Query prints the matching records of one root, as a table on a terminal and as
+NDJSON anywhere else, and names that root on stderr. It prints the whole answer
+or, if it fails, nothing.
 
 ` + filterHelp,
 		Example: `  tidewater query --species "Gadus morhua" --from 2020 --to 2021
@@ -39,6 +43,7 @@ stderr. It prints the whole answer or, if it fails, nothing.
 	addRootFlag(cmd, &f.Root)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.Fields, "fields", nil, "print only these `FIELDS`, separated by commas")
+	addChoiceFlag(cmd, &f.format, "format", "how to print the records", "ndjson", "table", "csv", "geojson", "geoparquet", "dwca")
 	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
 	flags.BoolVar(&f.Scan, "scan", false, "read the documents, and no index")
@@ -48,11 +53,7 @@ stderr. It prints the whole answer or, if it fails, nothing.
 }
 
 func (a *app) query(f queryFlags) error {
-	var result tidewater.QueryResult
-	err := a.download(f.stream, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
-		result, err = db.Query(ctx, f.Query, w)
-		return err
-	})
+	result, err := a.printRecords(f)
 	if err != nil {
 		return err
 	}
@@ -60,6 +61,25 @@ func (a *app) query(f queryFlags) error {
 		return err
 	}
 	return a.reportLine(result, "%d", result.Records)
+}
+
+func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err error) {
+	format := dwc.Format(f.format)
+	if format == "" && isTerminal(a.stdout) && !a.json && !f.stream {
+		format = dwc.Table
+	}
+	switch {
+	case f.Count || format == "" || format == dwc.NDJSON: // the peer's own lines, which need no reading
+		err = a.download(f.stream, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
+			result, err = db.Query(ctx, f.Query, w)
+			return err
+		})
+		return result, err
+	case f.stream:
+		return result, op.BadInput("--stream prints only NDJSON, as other formats need the whole answer first")
+	}
+	width, _, _ := term.GetSize(int(a.stdout.Fd())) // 0, for no limit, if it is no terminal
+	return a.print(f.Query, format, dwc.Layout{Width: max(width, 0)})
 }
 
 // describeAnswer names the root on stderr, and with explain the plan.

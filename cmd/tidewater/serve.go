@@ -17,11 +17,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/api"
 	"tidewater/internal/control"
 )
 
 type serveFlags struct {
 	listen, advertise, metrics address
+	api                        address
+	apiTokenFile               string
 	site, sync                 string
 	logLevel, logFormat        string
 	cacheSize                  byteSize
@@ -37,7 +40,7 @@ func (a *app) serveCommand() *cobra.Command {
 folder talk to it. Once it is ready it prints "ready HOST:PORT", followed by
 NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 		Example: `  tidewater serve --listen :7400 --advertise harbour.example.org:7400 --site north
-  tidewater serve --listen :7400 --sync manual --cache-size 2GB`,
+  tidewater serve --listen :7400 --api 127.0.0.1:8080 --sync manual --cache-size 2GB`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return a.serve(f) },
 	}
@@ -45,6 +48,8 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	flags.SortFlags = false
 	flags.Var(&f.listen, "listen", "where other peers connect")
 	flags.Var(&f.advertise, "advertise", "the address that other peers dial, if it isn't that of --listen")
+	flags.Var(&f.api, "api", "serve the web page, the HTTP API and OGC API - Features here; beyond loopback it needs a token")
+	flags.StringVar(&f.apiTokenFile, "api-token-file", "", "the `FILE` that holds that token (default: $TIDEWATER_API_TOKEN)")
 	flags.StringVar(&f.site, "site", "", "the `NAME` of this station's site; copies go to different sites")
 	addChoiceFlag(cmd, &f.sync, "sync", "with manual, a boat exchanges commits and moves its head only on sync", "auto", "manual")
 	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
@@ -61,6 +66,10 @@ func (a *app) serve(f serveFlags) error {
 	if err != nil {
 		return err
 	}
+	web, err := f.apiOptions()
+	if err != nil {
+		return err
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	options := tidewater.Options{Log: log, CacheBytes: int64(f.cacheSize), Retention: time.Duration(f.retention)}
@@ -69,7 +78,7 @@ func (a *app) serve(f serveFlags) error {
 		return err
 	}
 	s := &service{peer: peer, log: log, closers: []io.Closer{peer}}
-	if err := s.start(ctx, a.dir, f); err != nil {
+	if err := s.start(ctx, a.dir, f, web); err != nil {
 		return errors.Join(err, s.close())
 	}
 	// Scripts wait for this line, so --json doesn't change it.
@@ -101,7 +110,7 @@ type service struct {
 	closers []io.Closer // in the order started
 }
 
-func (s *service) start(ctx context.Context, dir string, f serveFlags) error {
+func (s *service) start(ctx context.Context, dir string, f serveFlags, web api.Options) error {
 	l, bound, err := listenTCP("--listen", f.listen)
 	if err != nil {
 		return err
@@ -118,6 +127,11 @@ func (s *service) start(ctx context.Context, dir string, f serveFlags) error {
 	s.ready = []string{bound, "peer=" + status.Peer, "role=" + status.Role}
 	if f.metrics != "" {
 		if err := s.serveHTTP("metrics", f.metrics, metricsHandler(s.peer)); err != nil {
+			return err
+		}
+	}
+	if web.Log = s.log; f.api != "" {
+		if err := s.serveHTTP("api", f.api, api.Handler(s.peer, web)); err != nil {
 			return err
 		}
 	}

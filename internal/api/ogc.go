@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,6 +96,7 @@ func describeCollection(r *http.Request) map[string]any {
 			linkTo(r, collectionPath, "self", "application/json"),
 			linkTo(r, collectionPath+"/items", "items", geoJSONType),
 			linkTo(r, collectionPath+"/schema", "describedby", schemaType),
+			linkTo(r, collectionPath+"/schema", "describedBy", schemaType), // as GDAL 3.6 spells it
 		},
 	}
 }
@@ -113,9 +115,7 @@ func featureQuery(p url.Values) (tidewater.Query, error) {
 			q.Where = append(q.Where, "scientificName="+name)
 		}
 	}
-	if box := strings.Split(q.BBox, ","); len(box) == 6 { // points have no height
-		q.BBox = strings.Join([]string{box[0], box[1], box[3], box[4]}, ",")
-	}
+	q.BBox = standardBox(q.BBox)
 	if p.Has("datetime") {
 		if q.From != "" || q.To != "" {
 			return q, op.BadInput("give datetime, or from and to, but not both")
@@ -123,6 +123,22 @@ func featureQuery(p url.Values) (tidewater.Query, error) {
 		q.From, q.To, err = parseDatetime(p.Get("datetime"))
 	}
 	return q, err
+}
+
+// standardBox drops a box's heights, and respells its edges as the doubles that
+// a GIS means by them. GDAL sends 0.1 as 0.100000000000000006, which our exact
+// comparison would put east of a record at 0.1.
+func standardBox(text string) string {
+	box := strings.Split(text, ",")
+	if len(box) == 6 {
+		box = []string{box[0], box[1], box[3], box[4]}
+	}
+	for i, edge := range box {
+		if f, err := strconv.ParseFloat(edge, 64); err == nil {
+			box[i] = strconv.FormatFloat(f, 'f', -1, 64)
+		}
+	}
+	return strings.Join(box, ",")
 }
 
 // parseDatetime turns the standard's instant or closed interval into our

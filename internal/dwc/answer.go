@@ -239,16 +239,13 @@ func (a *Answer) columns() ([]string, schema, error) {
 }
 
 // Types returns the JSON Schema type that holds all of each field's values:
-// "integer", "number", "boolean", or "string" for anything else.
+// "number", "boolean", or "string" for anything else. None is "integer", which
+// GDAL takes for 32 bits, and which the next record's depth may not be.
 func (a *Answer) Types() (names []string, types []string, err error) {
 	names, shapes, err := a.columns()
-	words := map[shape]string{hasInteger: "integer", hasDecimal: "number", hasBool: "boolean"}
+	words := map[shape]string{hasInteger: "number", hasDecimal: "number", hasBool: "boolean"}
 	for _, name := range names {
-		t := words[columnType(shapes[name])]
-		if t == "integer" && kindOf(name) != textual { // the next depth may well have a fraction
-			t = "number"
-		}
-		types = append(types, cmp.Or(t, "string"))
+		types = append(types, cmp.Or(words[columnType(shapes[name])], "string"))
 	}
 	return names, types, err
 }

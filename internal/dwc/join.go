@@ -63,6 +63,9 @@ func (j *join) run(emit, orphan func(row) error) error {
 		if !j.occurrenceCore {
 			owner, link = r.fields.text(idField), eventLink(r)
 		}
+		if j.events == nil && r.fields.has("eventID") && !r.fields.has("eventDate") && !r.fields.has("decimalLatitude") {
+			j.sum.noteAt(eventsElsewhere, r.at, "", "")
+		}
 		if err := j.complete(&r, ownedByRecord+owner, link); err != nil {
 			return err
 		}

@@ -40,6 +40,7 @@ const (
 	unusedRow
 	repeatedEvent
 	unknownEvent
+	eventsElsewhere
 	repeatedID
 	replacedID
 	madeID
@@ -54,15 +55,16 @@ const (
 
 func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
-		noPlace:       {"no_place", "No usable place, so no search by area finds them"},
-		noDate:        {"no_date", "No usable date, so no search by time finds them"},
-		unusedEvent:   {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
-		unusedRow:     {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
-		repeatedEvent: {"repeated_event", "Events left out, as an earlier row has the same id"},
-		unknownEvent:  {"unknown_event", "Occurrences whose event is not in the table of events"},
-		repeatedID:    {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
-		replacedID:    {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
-		madeID:        {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
+		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
+		noDate:          {"no_date", "No usable date, so no search by time finds them"},
+		unusedEvent:     {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
+		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
+		repeatedEvent:   {"repeated_event", "Events left out, as an earlier row has the same id"},
+		unknownEvent:    {"unknown_event", "Occurrences whose event is not in the table of events"},
+		eventsElsewhere: {"events_elsewhere", "Occurrences with an eventID but no place or date; if the events are in another file, add --events FILE"},
+		repeatedID:      {"repeated_id", "Ids that an earlier row has too, numbered so that both are kept"},
+		replacedID:      {"replaced_id", "Ids that an earlier line has too; the later record replaces it"},
+		madeID:          {"made_id", "No occurrenceID, so one was made from the data set's name (--dataset) and the row's key"},
 		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
 		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},

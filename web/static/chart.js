@@ -4,7 +4,7 @@ import { formatBox, near, nearest, parseBox, wrap } from './box.js';
 import { coastLayer } from './coast.js';
 import { $, el } from './dom.js';
 
-const cellPixels = 9;
+const cellPixels = 12;
 const ramp = ['#f6c667', '#f29e4c', '#e56b3c', '#c53d3d', '#8e2150', '#4d1553'];
 const corners = ([w, s, e, n]) => [[s, w], [n, e]];
 
@@ -14,7 +14,7 @@ export class Chart {
   #shapes = { kept: [] };
 
   constructor() {
-    this.map = L.map('map', { crs: L.CRS.EPSG4326, preferCanvas: true, minZoom: 0, maxZoom: 14, renderer: L.canvas({ tolerance: 6 }) });
+    this.map = L.map('map', { crs: L.CRS.EPSG4326, preferCanvas: true, zoomSnap: 0.5, minZoom: 0, maxZoom: 14, renderer: L.canvas({ tolerance: 6 }) });
     this.map.setView([10, 0], 1).attributionControl.setPrefix('Leaflet');
     coastLayer().addTo(this.map);
     L.control.scale({ imperial: false }).addTo(this.map);
@@ -37,7 +37,7 @@ export class Chart {
   }
 
   fit(box) {
-    this.map.fitBounds(corners(box), { padding: [24, 24], maxZoom: 9, animate: false });
+    this.map.fitBounds(corners(box), { padding: [16, 16], maxZoom: 9, animate: false });
   }
 
   /** Replaces some of what is drawn: records (an answer of /api/map), area, kept, selected. */
@@ -116,10 +116,11 @@ export class Chart {
   }
 
   #drawCells(cells, size, around) {
-    const most = cells.reduce((m, cell) => Math.max(m, cell[2]), 2);
+    const counts = cells.map(cell => cell[2]);
+    const [least, most] = [Math.min(...counts), Math.max(...counts)];
     for (const [lon, lat, n] of cells) {
       const [west, south] = [nearest(Number(lon), around), Number(lat)];
-      const fillColor = ramp[Math.min(ramp.length - 1, Math.floor(ramp.length * Math.log(n) / Math.log(most)))];
+      const fillColor = ramp[Math.floor(ramp.length * Math.log(n / least) / Math.log((most + 1) / least))];
       L.rectangle([[south, west], [south + size, west + size]], { stroke: false, fillColor, fillOpacity: 0.88, interactive: false }).addTo(this.layer);
     }
     const swatches = ramp.map(colour => {
@@ -128,7 +129,7 @@ export class Chart {
       return swatch;
     });
     $('#legend').hidden = !cells.length;
-    $('#legend').replaceChildren(el('span', {}, '1 '), ...swatches, el('span', {}, ` ${most.toLocaleString('en')} records a cell`));
+    $('#legend').replaceChildren(el('span', {}, least.toLocaleString('en')), ...swatches, el('span', {}, `${most.toLocaleString('en')} records a cell`));
   }
 }
 

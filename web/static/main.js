@@ -25,6 +25,7 @@ editor.onSaved = conflicts.onResolved = peer.onSynced = () => {
 
 let head;
 peer.onStatus = ({ root, kept }) => {
+  results.kept = kept;
   // Start with what is sure to be aboard; or else with everything, if that is little.
   if (!head && !results.filter) {
     if (kept.length) form.search(kept.at(-1));

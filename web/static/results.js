@@ -7,13 +7,14 @@ import { $, ask, busy, bytes, count, el, notify } from './dom.js';
 import { plain } from './exact.js';
 
 const pageSize = 100;
-const askAbove = 1_000_000; // records that a search may read unasked
+const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
 const timeout = '5s'; // without progress; at sea, waiting longer doesn't help
 const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,minimumDepthInMeters,maximumDepthInMeters,individualCount';
 
 export class Results {
   onRecord = () => {};
   onSpecies = () => {};
+  kept = []; // filters whose records are aboard
   #run = new AbortController();
   #zoom = new AbortController();
   #shown; // { filter, root, overview, next }
@@ -60,6 +61,9 @@ export class Results {
   }
 
   async #affordable(filter, asked, signal) {
+    // The usual way to be inside a kept filter: to have started from it, and added to it.
+    const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
+    if (this.kept.some(kept => Object.keys(kept).every(name => same(kept[name], filter[name])))) return true;
     // Out of reach there is nothing to download, and the search itself says whether it can be answered.
     const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
       if (error.code !== 'unreachable') throw error;
@@ -112,6 +116,7 @@ export class Results {
   async #addPage(shown) {
     const { filter, root, next: after, signal } = shown;
     const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, timeout }, signal);
+    if (!after) $('#scroller').scrollTop = 0;
     $('tbody')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
     shown.next = page.next;
     $('#more-rows').hidden = !page.next;

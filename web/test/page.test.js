@@ -46,6 +46,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     page.on('pageerror', error => problems.push(error.stack));
     page.on('console', message => message.text().includes('Content Security Policy') && problems.push(message.text()));
     page.on('request', request => request.url().includes(url) || problems.push(`asked the internet for ${request.url()}`));
+    page.setDefaultTimeout(20_000);
     await prepare?.(page);
     await page.goto(url);
     return page;
@@ -83,6 +84,9 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
   });
 
   await t.test('at sea, filters by species and time within the kept area, and not beyond it', async () => {
+    // The boat has cached all that it was shown, so give the atlas records far away that it has never seen.
+    station.run(['import', inRepository('internal/dwc/testdata/noaa_edna_occurrence.csv')]);
+    boat.run(['sync']);
     station.commit({ op: 'patch', id: 'odd', set: { individualCount: 7 } });
     await station.stop();
     await page.reload();

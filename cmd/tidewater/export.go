@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/dwc"
+	"tidewater/internal/op"
+)
+
+func (a *app) exportCommand() *cobra.Command {
+	var q tidewater.Query
+	var format string
+	cmd := &cobra.Command{
+		Use:   "export FILE [FILTERS]",
+		Short: "Save the records that match, for a GIS or a paper, and print their root",
+		Long: `Export saves the matching records of one root in the format that FILE's name asks
+for: .csv, .geojson, .parquet (GeoParquet), .zip (a Darwin Core Archive) or
+.ndjson. All but the last name the root inside the file, so that it can be cited.
+FILE appears only when it is whole; - is stdout.
+
+` + filterHelp,
+		Example: `  tidewater export cod.parquet --species "Gadus morhua" --from 2020
+  tidewater export north-sea.zip --bbox=-5,50,15,62 --root cod-paper`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return a.export(args[0], format, q) },
+	}
+	addFilterFlags(cmd, &q.Filter)
+	addRootFlag(cmd, &q.Root)
+	cmd.Flags().StringSliceVar(&q.Fields, "fields", nil, "save only these `FIELDS`, separated by commas")
+	addChoiceFlag(cmd, &format, "format", "the format, whatever FILE is called", "csv", "geojson", "geoparquet", "dwca", "ndjson")
+	return cmd
+}
+
+func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
+	format := dwc.Format(formatName)
+	if format == "" {
+		if format, err = dwc.FormatOf(path); err != nil {
+			return err
+		}
+	}
+	layout := dwc.Layout{RootColumn: true}
+	if path == "-" {
+		result, err := a.print(q, format, layout)
+		if err != nil {
+			return err
+		}
+		return a.describeAnswer(result, false)
+	}
+	answer, err := a.answer(q, format)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
+		return err
+	}
+	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
+	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format}, "%s", answer.Root)
+}
+
+// answer holds a query's whole answer, and has let go of the folder.
+func (a *app) answer(q tidewater.Query, format dwc.Format) (*dwc.Answer, error) {
+	return ask(a, func(ctx context.Context, db tidewater.DB) (*dwc.Answer, error) { return dwc.Ask(ctx, db, q, format) })
+}
+
+// print writes a query's answer to stdout in a format, or nothing if the query fails.
+func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (tidewater.QueryResult, error) {
+	if (format == dwc.GeoParquet || format == dwc.Archive) && isTerminal(a.stdout) {
+		return tidewater.QueryResult{}, op.BadInput("%s is not text; use 'tidewater export FILE%s'", format, format.Extension())
+	}
+	answer, err := a.answer(q, format)
+	if err != nil {
+		return tidewater.QueryResult{}, err
+	}
+	defer answer.Close()
+	return answer.QueryResult, answer.Write(a.stdout, layout)
+}
+
+// replaceFile gives a file its name only once it is whole. A device or a pipe
+// is written in place, as renaming would replace it.
+func replaceFile(path string, write func(*os.File) error) error {
+	partial := fmt.Sprintf("%s.%d.partial", path, os.Getpid())
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		partial = path
+	}
+	f, err := os.Create(partial)
+	if err != nil {
+		return op.BadInput("%w", err)
+	}
+	if partial == path {
+		return cmp.Or(write(f), f.Close())
+	}
+	if err = cmp.Or(write(f), f.Sync(), f.Close()); err == nil {
+		err = os.Rename(partial, path)
+	}
+	if err != nil {
+		os.Remove(partial)
+	}
+	return err
+}
