@@ -61,9 +61,7 @@ func newSite(t *testing.T, db tidewater.DB, o Options) *site {
 		answer := httptest.NewRecorder()
 		handler.ServeHTTP(answer, r)
 		if r.URL.Path != "/" && answer.Code != http.StatusMethodNotAllowed && r.Method != http.MethodHead {
-			if r.Body = http.NoBody; len(body) > 0 {
-				r.Body = io.NopCloser(bytes.NewReader(body))
-			}
+			r.Body = io.NopCloser(bytes.NewReader(body))
 			if err := s.check(router, r, answer); err != nil {
 				t.Errorf("%s %s is not as documented: %.600v", r.Method, r.URL, err)
 			}

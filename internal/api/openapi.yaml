@@ -198,6 +198,7 @@ paths:
       summary: Hand over pending commits, wait until they are settled, and move to the newest root.
       parameters: [*timeout]
       requestBody:
+        required: true
         content:
           application/json:
             schema:

@@ -116,11 +116,12 @@ export class Chart {
   }
 
   #drawCells(cells, size, around) {
-    const counts = cells.map(cell => cell[2]);
-    const [least, most] = [Math.min(...counts), Math.max(...counts)];
+    // The scale starts a little above the emptiest cell, or one stray record would leave the rest all dark.
+    const counts = cells.map(cell => cell[2]).sort((a, b) => a - b);
+    const [least, most] = [counts[Math.floor(counts.length / 20)] ?? 1, counts.at(-1) ?? 1];
     for (const [lon, lat, n] of cells) {
       const [west, south] = [nearest(Number(lon), around), Number(lat)];
-      const fillColor = ramp[Math.floor(ramp.length * Math.log(n / least) / Math.log((most + 1) / least))];
+      const fillColor = ramp[Math.floor(ramp.length * Math.log(Math.max(1, n / least)) / Math.log((most + 1) / least))];
       L.rectangle([[south, west], [south + size, west + size]], { stroke: false, fillColor, fillOpacity: 0.88, interactive: false }).addTo(this.layer);
     }
     const swatches = ramp.map(colour => {
@@ -129,7 +130,7 @@ export class Chart {
       return swatch;
     });
     $('#legend').hidden = !cells.length;
-    $('#legend').replaceChildren(el('span', {}, least.toLocaleString('en')), ...swatches, el('span', {}, `${most.toLocaleString('en')} records a cell`));
+    $('#legend').replaceChildren(el('span', {}, `${least > counts[0] ? '≤ ' : ''}${least.toLocaleString('en')}`), ...swatches, el('span', {}, `${most.toLocaleString('en')} records a cell`));
   }
 }
 

@@ -58,6 +58,6 @@ export class Conflicts {
     }, error => { $('#conflicts .error').textContent = error.message; });
     const text = deletion ? (value === true ? 'Delete the record' : 'Keep the record') : value === null ? '(cleared)' : plain(value);
     return el('div', { className: 'side' }, el('div', { className: 'value' }, text),
-      el('div', { className: 'id' }, `${when(time)}, writer ${writer.slice(0, 8)}${shownNow ? ' · shown now' : ''}`), choose);
+      el('div', { className: 'id' }, when(time), shownNow ? ' · shown now' : '', el('br', {}), `Writer ${writer}`), choose);
   }
 }

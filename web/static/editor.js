@@ -81,7 +81,7 @@ export class Editor {
     const old = this.#old(name);
     const text = plain(old);
     const long = text.includes('\n') || typeof old === 'object' && !isNumber(old);
-    const input = el(long ? 'textarea' : 'input', { name, value: text, spellcheck: false, oninput: () => this.#markPosition() });
+    const input = el(long ? 'textarea' : 'input', { name, value: text, rows: 5, spellcheck: false, oninput: () => this.#markPosition() });
     input.dataset.was = input.value; // as the browser holds it, which may have changed line ends
     if (name === 'scientificName') input.setAttribute('list', 'known-species');
     const narrow = name.length < 17 && (isNumber(old) || numericName.test(name));
@@ -134,6 +134,7 @@ export class Editor {
     const { changes } = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
     $('#history ol').replaceChildren(...changes.map(({ time, peer, message, edit }) =>
       el('li', {}, el('div', { className: 'id' }, `${when(time)}, peer ${peer}`), describeEdit(edit), message ? ` (${message})` : '')));
+    $('#history').scrollIntoView({ block: 'nearest' });
   }
 }
 

@@ -165,6 +165,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Sync now'); // the first may have settled before the station's own edit
     await shows(page, '#pending', 'Nothing pending');
     await page.getByRole('button', { name: '1 conflict' }).waitFor();
+    await page.locator('#notice').evaluate(notice => notice.click());
     await picture(page, 'map');
     await press(page, '1 conflict');
     const [theirs, ours] = ['7', '12'].map(value => page.locator('.side').filter({ has: page.getByText(value, { exact: true }) }));
