@@ -149,10 +149,17 @@ func (b *blow) last() {
 	}
 }
 
+// inTheAct strikes while the victim is committing and syncing.
+func (b *blow) inTheAct(strike func(*machine)) {
+	defer b.traffic.Burst(b.victim.client)()
+	b.sleep(between(b.dice, 20, 200))
+	b.note("%s", b.victim.name)
+	strike(b.victim)
+}
+
 // kill leaves a boat's client at work, so that its commands open the folder themselves.
 func (b *blow) kill() {
-	b.note("%s", b.victim.name)
-	b.crash(b.victim)
+	b.inTheAct(b.crash)
 	if !b.victim.client.Station {
 		b.victim.open()
 	}
@@ -187,8 +194,7 @@ func (m *machine) freeze() (thaw func()) {
 
 // powerLoss cuts the link first, as a machine without power closes no connections.
 func (b *blow) powerLoss() {
-	b.note("%s", b.victim.name)
-	b.blackOut(b.victim)
+	b.inTheAct(b.blackOut)
 	b.last()
 	b.victim.port.Cut(false)
 	b.start(b.victim)

@@ -19,7 +19,7 @@ type client struct {
 	peer    *Peer
 	commits atomic.Int64
 	busy    sync.RWMutex // held for reading while the client may write
-	seen    []string   // hot records as they once were, to revert to
+	seen    []string     // hot records as they once were, to revert to
 }
 
 func (c *client) step() {
@@ -243,15 +243,16 @@ func (c *client) release()  { c.try(append([]string{"release"}, oneOf(c.dice, ni
 func (c *client) status()   { c.try("status", "--json") }
 func (c *client) maintain() { c.try(oneOf(c.dice, "gc", "gc", "repair"), "--json") }
 
-// aside returns a second client of a peer, for scripted calls beside the first one's.
-func (t *Traffic) aside(p *Peer) (main *client, d dice) {
-	main = t.client(p)
-	return main, dice{rand.New(rand.NewPCG(t.Seed, uint64(main.commits.Add(1))))}
+// spareDice are for calls that are made beside the client's steps.
+func (c *client) spareDice() dice {
+	return dice{rand.New(rand.NewPCG(c.t.Seed, uint64(c.commits.Add(1))))}
 }
 
 // Put commits new values for a few hot records on the head. If why isn't empty, it must succeed.
-func (t *Traffic) Put(p *Peer, why string) *history.Call {
-	c, d := t.aside(p)
+func (t *Traffic) Put(p *Peer, why string) *history.Call { return t.client(p).put(why) }
+
+func (c *client) put(why string) *history.Call {
+	t, p, d := c.t, c.peer, c.spareDice()
 	parent := ""
 	if t.Forgetful {
 		parent = t.Try(p, Patient, "status", "--json").Report().Root
@@ -261,9 +262,25 @@ func (t *Traffic) Put(p *Peer, why string) *history.Call {
 	return t.call(p, call, Patient)
 }
 
+// Burst keeps a peer committing and syncing until stop, so that a fault finds it in the act.
+func (t *Traffic) Burst(p *Peer) (stop func()) {
+	var stopped atomic.Bool
+	var wg sync.WaitGroup
+	c := t.client(p)
+	wg.Go(func() {
+		for !stopped.Load() && c.put("").Exit == 0 {
+		}
+	})
+	wg.Go(func() {
+		for !stopped.Load() && c.try("sync", "--json").Exit == 0 {
+		}
+	})
+	return func() { stopped.Store(true); wg.Wait() }
+}
+
 // PortCall commits, syncs and queries the new root, all of which must succeed.
 func (t *Traffic) PortCall(p *Peer, why string) {
-	_, d := t.aside(p)
+	d := t.client(p).spareDice()
 	t.Put(p, why)
 	if sync := t.Must(p, why, "sync", "--json"); sync.Exit == 0 {
 		t.Must(p, why, append([]string{"query"}, d.filter()...)...)
@@ -278,7 +295,8 @@ func (t *Traffic) KeepHot(p *Peer) bool {
 // WorkOffline puts, reads and patches hot records, which must succeed as the peer keeps them.
 func (t *Traffic) WorkOffline(p *Peer) {
 	const why = "the records are kept"
-	c, d := t.aside(p)
+	c := t.client(p)
+	d := c.spareDice()
 	t.Put(p, why)
 	read := t.Must(p, why, append([]string{"query"}, hotFilter()...)...)
 	if read.Exit != 0 || len(read.Stdout) == 0 {

@@ -98,7 +98,7 @@ func (t *Traffic) Drive(p *Peer) {
 		pace *= 4
 	}
 	t.workers.Go(func() { repeat(pace, (*client).step) })
-	t.workers.Go(func() { repeat(8*pace, func(*client) { t.Put(p, "") }) })
+	t.workers.Go(func() { repeat(8*pace, func(c *client) { c.put("") }) })
 	t.workers.Go(func() { repeat(t.Pace/2, func(*client) { t.readNewest(p) }) })
 }
 
