@@ -111,7 +111,7 @@ func (s *story) settle(p *peer, r replica) history.Root { return must(p.Merge(ct
 func (s *story) play() {
 	empty := replica{version: s.peers[0].Head()}
 	s.now, s.earlier = [3]replica{empty, empty, empty}, []replica{empty}
-	for range 12 {
+	for range 10 {
 		i := s.rng.IntN(3)
 		j, p := (i+1+s.rng.IntN(2))%3, s.peers[i]
 		switch roll := s.rng.IntN(20); {

@@ -112,6 +112,15 @@ func (r *Run) Sign(s Signer) chunk.Chunk {
 // DecodeRun reads a run, and checks that its author signed it. It checks
 // neither that the author is a member nor the edits; see [Replay].
 func DecodeRun(c chunk.Chunk) (*Run, error) {
+	r, err := ParseRun(c)
+	if err == nil && !member.ID(r.Author).Verify(r.signedMessage(), r.Signature) {
+		return nil, fmt.Errorf("run %s is not signed by its author", c.Hash.Short())
+	}
+	return r, err
+}
+
+// ParseRun is DecodeRun for a run whose signature has been checked before.
+func ParseRun(c chunk.Chunk) (*Run, error) {
 	in, r := wire.NewReader(c.Data), new(Run)
 	if in.Byte() != kindRun {
 		in.Fail()
@@ -131,9 +140,6 @@ func DecodeRun(c chunk.Chunk) (*Run, error) {
 	r.Signature = in.Take(ed25519.SignatureSize)
 	if in.Close() != nil || r.First == 0 || r.First > maxSeq || r.Prev.IsZero() != (r.First == 1) || r.Parent.Seq(r.Writer()) >= r.First {
 		return nil, fmt.Errorf("chunk %s is not a run of commits", c.Hash.Short())
-	}
-	if !member.ID(r.Author).Verify(r.signedMessage(), r.Signature) {
-		return nil, fmt.Errorf("run %s is not signed by its author", c.Hash.Short())
 	}
 	return r, nil
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -19,6 +18,8 @@ import (
 type Job struct {
 	Tasks []prolly.Task // in key order
 	Rows  []*sheet.Set  // at least all those in the tasks' spans
+	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
+	Consume bool
 	// Build makes one segment. It is called concurrently.
 	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
 }
@@ -96,7 +97,7 @@ func (s Shop) Indexes(ctx context.Context, job Job) ([]prolly.Subtree, error) {
 // run builds every task. Each worker gets its edits from start, and calls finish at its end.
 func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e prolly.Edits, finish func() error)) ([]prolly.Subtree, error) {
 	segments := make([]prolly.Subtree, len(j.Tasks))
-	var done atomic.Int64
+	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
 	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
 		i, ok := next()
 		if !ok {
@@ -112,7 +113,7 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e proll
 			if err = cmp.Or(it.Err(), err); err != nil {
 				return err
 			}
-			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: done.Add(1), Total: int64(len(j.Tasks))})
+			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: progress.finish(i), Total: int64(len(j.Tasks))})
 			if i, ok = next(); !ok {
 				return nil
 			}
@@ -120,6 +121,34 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e proll
 		}
 	})
 	return segments, err
+}
+
+// discardEvery is how many segments are built between two discards of their rows.
+const discardEvery = 16
+
+// progress tracks which of a job's tasks are built.
+type progress struct {
+	Job
+	mu                     sync.Mutex
+	built                  []bool
+	done, first, discarded int // first is the lowest task that isn't built
+}
+
+// finish notes that task i is built, and returns how many are.
+func (p *progress) finish(i int) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.built[i], p.done = true, p.done+1
+	for p.first < len(p.built) && p.built[p.first] {
+		p.first++
+	}
+	if p.Consume && p.first < len(p.built) && p.first >= p.discarded+discardEvery {
+		p.discarded = p.first
+		for _, rows := range p.Rows {
+			rows.Discard(p.Tasks[p.first].Span.Lo)
+		}
+	}
+	return int64(p.done)
 }
 
 // documentEdits updates documents as a segment is built, and derives as it goes.

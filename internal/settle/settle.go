@@ -191,7 +191,7 @@ func (s Shop) localJob(ctx context.Context, base history.Root, added, removed []
 	build := func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
 		return prolly.BuildSegment(ctx, s.Source(t), s.Reader.Store, t.Span, t.Old, e)
 	}
-	return Job{Tasks: tasks, Rows: []*sheet.Set{rows}, Build: build}, nil
+	return Job{Tasks: tasks, Rows: []*sheet.Set{rows}, Consume: true, Build: build}, nil
 }
 
 // Source returns where the nodes of a task's old segments come from.

@@ -37,7 +37,7 @@ type Anchor struct {
 // NewLot returns an empty lot. Closing its Rows frees it.
 func (s Shop) NewLot() *Lot { return &Lot{Rows: s.Space.NewSet()} }
 
-// Stage sorts the edits of runs whose chunks the reader can get.
+// Stage sorts the edits of runs that have been checked, and whose chunks the reader can get.
 func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 	var done, total atomic.Int64
 	for _, r := range runs {
@@ -47,7 +47,7 @@ func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 	err := each(ctx, len(runs), func(ctx context.Context, next func() (int, bool)) error {
 		w := s.NewLotWriter(lot)
 		for i, ok := next(); ok; i, ok = next() {
-			if _, _, err := s.ReadRun(ctx, runs[i], w.Add); err != nil {
+			if _, _, err := s.readRun(ctx, runs[i], history.ParseRun, w.Add); err != nil {
 				w.Close()
 				return err
 			}
@@ -92,12 +92,17 @@ func (w *LotWriter) Close() error { return w.rows.Close() }
 // ReadRun passes f each edit of a run, and returns the run and its commits' hashes.
 // What f saw is only known to be what the author signed if the error is nil.
 func (s Shop) ReadRun(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
+	return s.readRun(ctx, info, history.DecodeRun, f)
+}
+
+func (s Shop) readRun(ctx context.Context, info history.Info, decode func(chunk.Chunk) (*history.Run, error),
+	f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
 	src := s.Reader.Source(info.Writer[:])
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, nil, err
 	}
-	run, err := history.DecodeRun(c)
+	run, err := decode(c)
 	if err != nil {
 		return nil, nil, err
 	}

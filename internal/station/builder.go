@@ -154,6 +154,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 		return settle.Outcome{}, err
 	}
 	if len(req.Parts) == 0 {
+		job.Consume = len(s.others()) == 0 // else they may be pulling the same rows
 		segments, err := s.shop.Indexes(ctx, job)
 		return settle.Outcome{Segments: segments}, err
 	}
