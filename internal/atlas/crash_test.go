@@ -157,8 +157,10 @@ func (v *voyage) settle() {
 }
 
 func (v *voyage) sail() {
-	if !v.ok(v.start()) && !v.ok(v.start()) {
-		return
+	for tries := 1; !v.ok(v.start()); tries++ {
+		if tries == 2 {
+			return
+		}
 	}
 	empty := v.Head()
 	v.write("a", 1, 0, nil, false)

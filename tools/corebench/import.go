@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -8,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -73,7 +76,7 @@ func diskUse(dir string) (bytes int64) {
 	_ = filepath.WalkDir(dir, func(_ string, e fs.DirEntry, err error) error {
 		if err == nil && e.Type().IsRegular() {
 			if info, err := e.Info(); err == nil {
-				bytes += allocated(info)
+				bytes += info.Sys().(*syscall.Stat_t).Blocks * 512 // scratch files have holes
 			}
 		}
 		return nil

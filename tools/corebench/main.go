@@ -1,5 +1,7 @@
+//go:build linux
+
 // Corebench measures the database on one peer: an import, merges on what was
-// imported, and a long script of one-record commits. It needs Linux.
+// imported, and a long script of one-record commits.
 //
 //	go run ./tools/corebench --profile scattered --records 10000000 merge
 //	go run ./tools/corebench --records 1000000 commits
