@@ -119,6 +119,7 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 }
 
 func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator member.ID, y *yard, derived *sheet.Set) (settle.Outcome, error) {
+	began := time.Now()
 	pulled := s.shop.Space.NewSet()
 	defer pulled.Close()
 	job := settle.Job{Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
@@ -152,6 +153,12 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	}
 	if err := g.Wait(); err != nil {
 		return settle.Outcome{}, err
+	}
+	if req.Bulk {
+		defer func(gathered time.Time) {
+			s.log.Info("built", "documents", len(req.Parts) > 0, "segments", len(req.Tasks), "pulled_rows", pulled.Rows(),
+				"gathering", gathered.Sub(began).Round(time.Millisecond), "building", time.Since(gathered).Round(time.Millisecond))
+		}(time.Now())
 	}
 	if len(req.Parts) == 0 {
 		job.Consume = len(s.others()) == 0 // else they may be pulling the same rows
