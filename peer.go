@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// DefaultSegmentBits gives segments of 65,536 entries on average.
-	DefaultSegmentBits = 16
+	// DefaultSegmentBits gives segments of 16,384 entries on average.
+	DefaultSegmentBits = 14
 	// DefaultRetention is how long the trees of an untagged root are kept.
 	DefaultRetention = 30 * 24 * time.Hour
 	// DefaultCacheBytes bounds the data that a peer holds without keeping it.

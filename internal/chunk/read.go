@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -100,6 +101,32 @@ func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
 	}
 	f.Body = slices.Clone(f.Body)
 	return f, c, nil
+}
+
+// Stored returns the frames from which a chunk is read, each delta after its
+// base. Only their checksums are checked, which makes it the cheap way to copy
+// a chunk to a store that will check it when it reads it.
+func (s *Store) Stored(h Hash) (frames []Frame, err error) {
+	buf := borrow()
+	defer buf.release()
+	err = s.shared(func() error {
+		var scratch [2]row
+		rows, err := s.chain(scratch[:0], keyOf(h))
+		frames = frames[:0]
+		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
+			var f Frame
+			if f, err = s.readFrame(buf, rows[i]); err == errDamaged {
+				err = cmp.Or(s.markDamaged(rows[i]), err)
+			}
+			f.Body = slices.Clone(f.Body)
+			frames = append(frames, f)
+		}
+		return err
+	})
+	if isMissing(err) {
+		return nil, &MissingError{Hashes: []Hash{h}, Damaged: err == errDamaged}
+	}
+	return frames, err
 }
 
 // read returns a verified chunk and its stored frame, whose body is in buf.

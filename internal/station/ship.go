@@ -129,15 +129,23 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	if len(to) == 0 {
 		return nil
 	}
+	if sent == nil {
+		sent = map[chunk.Hash]bool{}
+	}
 	var failure error
 	send := func(sub prolly.Subtree) bool {
+		// Deltas go with their bases, which the deltas of later rounds will refer to.
+		var frames []chunk.Frame
 		if !sent[sub.Hash] && failure == nil {
-			var f chunk.Frame
-			if f, _, failure = s.store.Frame(sub.Hash); failure == nil {
-				for _, c := range to {
+			frames, failure = s.store.Stored(sub.Hash)
+		}
+		for _, f := range frames {
+			for _, c := range to {
+				if !sent[f.Hash] {
 					postFrame(c, f)
 				}
 			}
+			sent[f.Hash] = true
 		}
 		return sub.Kind != prolly.Leaf && failure == nil
 	}
@@ -161,9 +169,13 @@ func (y *yard) secure(ctx context.Context) error {
 	return errors.Join(err, <-synced)
 }
 
+// maxOrphans bounds the deltas that wait in memory for their bases.
+const maxOrphans = 16 << 10
+
 func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
+	ctx, builder := op.WithTimeout(ctx, buildPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
-	gaps := false
+	var orphans []chunk.Frame
 	for {
 		var m shipped
 		if err := stream.Recv(&m); err == io.EOF {
@@ -173,7 +185,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		}
 		if m.Segment != nil {
 			segments = append(segments, *m.Segment)
-			if gaps || slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
+			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
 				doubtful = append(doubtful, *m.Segment)
 			}
 			continue
@@ -185,15 +197,40 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		copy(f.Base[:], m.Base)
 		err := s.store.PutFrame(f)
 		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
-			gaps = true
-		} else if err != nil {
+			if orphans, err = append(orphans, f), nil; len(orphans) == maxOrphans {
+				orphans, err = nil, s.adoptOrphans(ctx, orphans, builder)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if err := s.complete(op.WithTimeout(ctx, buildPatience), doubtful, stream.Peer().ID); err != nil {
+	if err := s.adoptOrphans(ctx, orphans, builder); err != nil {
+		return err
+	}
+	if err := s.complete(ctx, doubtful, builder); err != nil {
 		return err
 	}
 	return s.markWhole(segments)
+}
+
+// adoptOrphans stores deltas whose bases this station lacks, as it does if it
+// fetched the old segment instead of being shipped it.
+func (s *Station) adoptOrphans(ctx context.Context, orphans []chunk.Frame, builder member.ID) error {
+	bases := make([]chunk.Hash, len(orphans))
+	for i, f := range orphans {
+		bases[i] = f.Base
+	}
+	slices.SortFunc(bases, chunk.Hash.Compare)
+	w := fetch.Chunks(nil, slices.Compact(bases)...)
+	w.Hint = [][32]byte{builder}
+	err := s.shop.Reader.Ensure(ctx, w)
+	for _, f := range orphans {
+		if err == nil {
+			err = s.store.PutFrame(f)
+		}
+	}
+	return err
 }
 
 // complete fetches what the store lacks of some segments.
