@@ -109,8 +109,9 @@ func (f Fleet) Sync(ctx context.Context) error {
 	})
 }
 
-// AwaitReplicated waits until every station has the same head and holds all that it should,
-// and returns that head. It is meant for a fleet that takes no writes meanwhile.
+// AwaitReplicated waits until every station has the same head, holds all that it should and
+// has nothing left to settle, and returns that head.
+// It is meant for a fleet that takes no writes meanwhile.
 func (f Fleet) AwaitReplicated(ctx context.Context, patience time.Duration) (string, error) {
 	stations := f.Stations()
 	states := make([]Report, len(stations))
@@ -122,13 +123,13 @@ func (f Fleet) AwaitReplicated(ctx context.Context, patience time.Duration) (str
 		if err != nil {
 			return "", err
 		}
-		i := slices.IndexFunc(states, func(r Report) bool { return !r.Replicated || r.Root != states[0].Root })
+		i := slices.IndexFunc(states, func(r Report) bool { return !r.Replicated || r.Unsettled > 0 || r.Root != states[0].Root })
 		if i < 0 {
 			return states[0].Root, nil
 		}
 		if time.Now().After(deadline) {
-			return "", fmt.Errorf("after %v, %s is at root %.12s with replicated=%v, and %s at %.12s",
-				patience, stations[i].Name(), states[i].Root, states[i].Replicated, stations[0].Name(), states[0].Root)
+			return "", fmt.Errorf("after %v, %s is at root %.12s with replicated=%v and %d runs unsettled, and %s at %.12s",
+				patience, stations[i].Name(), states[i].Root, states[i].Replicated, states[i].Unsettled, stations[0].Name(), states[0].Root)
 		}
 	}
 }

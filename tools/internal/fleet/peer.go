@@ -165,6 +165,7 @@ type Report struct {
 	Pending     int64  `json:"pending"`
 	Coordinator string `json:"coordinator"`
 	Replicated  bool   `json:"replicated"`
+	Unsettled   int64  `json:"unsettled"` // runs handed over to this station
 	DiskBytes   int64  `json:"disk_bytes"`
 }
 

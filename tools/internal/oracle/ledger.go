@@ -18,8 +18,8 @@ type Ledger struct {
 	world     *survey.World
 	corrected map[int64]state // base records, by serial number
 	created   [][]survey.Record
-	displaced bitset // base records that a boat can't count on finding in its area
-	markers   []string
+	displaced bitset          // base records that a boat can't count on finding in its area
+	markers   map[string]bool // whether the atlas has each marker of those waves
 	voyages   uint64
 }
 
@@ -30,7 +30,7 @@ type state struct {
 
 // NewLedger returns the ledger of an atlas that holds just the world's base records.
 func NewLedger(w *survey.World) *Ledger {
-	return &Ledger{world: w, corrected: map[int64]state{}, displaced: newBitset(w.Records)}
+	return &Ledger{world: w, corrected: map[int64]state{}, displaced: newBitset(w.Records), markers: map[string]bool{}}
 }
 
 func (l *Ledger) state(serial int64) state {
@@ -107,9 +107,7 @@ func (w *Wave) End(held Held) {
 			}
 		}
 		l.created = append(l.created, slices.Clip(created))
-		if held[i] == s.Lines() {
-			l.markers = append(l.markers, s.marker(closing))
-		}
+		l.markers[s.marker(opening)], l.markers[s.marker(closing)] = held[i] > 0, held[i] == s.Lines()
 	}
 }
 

@@ -66,7 +66,7 @@ func (w *Wave) All() Held {
 // A Root answers queries, as NDJSON, at one root.
 type Root func(survey.Filter) ([]byte, error)
 
-// Held finds out what a root holds. It fails if the root has lost an earlier wave. Of a
+// Held finds out what a root holds. It fails if the root differs on an earlier wave. Of a
 // contested script, a root must hold all or nothing.
 func (w *Wave) Held(root Root) (Held, error) {
 	answer, err := root(survey.Filter{IDFrom: markerPrefix})
@@ -77,9 +77,12 @@ func (w *Wave) Held(root Root) (Held, error) {
 	for line := range bytes.Lines(answer) {
 		markers[string(bytes.TrimSpace(line))] = true
 	}
-	for _, m := range w.ledger.markers {
-		if !markers[m] {
+	for m, settled := range w.ledger.markers {
+		if settled && !markers[m] {
 			return nil, fmt.Errorf("the root lacks %s, which was settled earlier", m)
+		}
+		if !settled && markers[m] {
+			return nil, fmt.Errorf("the root holds %s, which the stations lacked when its interrupted wave was closed", m)
 		}
 	}
 	held := make(Held, len(w.Scripts))
