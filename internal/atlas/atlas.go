@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/recipe"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 )
@@ -28,6 +29,9 @@ type Network interface {
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
 	Locate(ctx context.Context, prefix string) ([]history.Named, error)
+	// Rebuild makes as many of an order's segments as it can get recipes for. own
+	// has the entries of the records that the order's pending commits edit.
+	Rebuild(ctx context.Context, order recipe.Order, own *sheet.Set) error
 }
 
 // Config is what a DB is made of. The caller owns the store and the space.
@@ -58,6 +62,7 @@ type DB struct {
 	names    history.Names
 	overlays cache[chunk.Hash] // each sealed pending run's edits, by id
 	locators cache[chunk.Hash] // where kept records are, by id
+	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
 
 	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete
@@ -142,6 +147,7 @@ func (db *DB) Shop() settle.Shop { return db.shop }
 func (db *DB) Close() error {
 	db.overlays.close()
 	db.locators.close()
+	db.ownRows.close()
 	if db.journal == nil {
 		return nil
 	}

@@ -116,7 +116,7 @@ func (db *DB) Advance(ctx context.Context, root history.Root) error {
 	if len(bases) > 1 {
 		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
 	}
-	if err := db.refreshKept(ctx, root); err != nil {
+	if err := db.refreshKept(ctx, old, root); err != nil {
 		return err
 	}
 
@@ -176,23 +176,4 @@ func (db *DB) fetchPriors(ctx context.Context, version history.Version) error {
 	}
 	defer v.close()
 	return v.eachPrior(ctx, func(prolly.Keys) error { return nil })
-}
-
-// refreshKept fetches what is kept as it is in root. Each step shows what the
-// next need not ask for: unchanged segments, then unchanged leaves.
-func (db *DB) refreshKept(ctx context.Context, root history.Root) error {
-	kept, err := db.Kept()
-	if err != nil {
-		return err
-	}
-	defer db.refreshes.Add(1)
-	for i, k := range kept {
-		op.Report(ctx, op.Progress{Stage: "refreshing kept areas", Done: int64(i), Total: int64(len(kept))})
-		for _, depth := range []fetch.Depth{fetch.Top, fetch.Inner, fetch.Leaves} {
-			if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Select: k, Depth: depth}); err != nil {
-				return fmt.Errorf("refresh a kept area: %w", err)
-			}
-		}
-	}
-	return nil
 }

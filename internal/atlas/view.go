@@ -26,6 +26,8 @@ type view struct {
 	sealed   []*sheet.Set // the edits of the parts' runs, by id
 	open     *openRun     // nil unless one of the parts is in it
 	releases []func()
+	// tombstones selects the documents whose fields are wanted even if they are deleted.
+	tombstones []prolly.Selector
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -161,6 +163,10 @@ func (v *view) edited(key []byte, rows [][]byte) (e edited, size int, err error)
 	for _, s := range steps {
 		replaced = replaced || s.Edit.Op == record.Put && v.holding[s.Part]
 		onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
+	}
+	if onlyDeleted && len(v.tombstones) > 0 {
+		next := append(slices.Clip(key), 0)
+		onlyDeleted = !slices.ContainsFunc(v.tombstones, func(sel prolly.Selector) bool { return sel.Overlaps(key, next) })
 	}
 	e = edited{key: bytes.Clone(key), needsBase: !replaced && !onlyDeleted}
 	for _, row := range rows {

@@ -51,6 +51,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report 
 	if err != nil {
 		return report, err
 	}
+	defer b.DB.PrepareRefresh(ctx, holdings.Head)()
 	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest()}}
 	for _, p := range parts {
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})

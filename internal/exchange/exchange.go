@@ -52,6 +52,8 @@ func (x *Exchange) Serve(library Library) {
 	x.library = library
 	x.Node.Handle(walkMethod, x.serveWalk)
 	x.Node.Handle(bulkWalkMethod, x.serveWalk)
+	x.Node.Handle(recipesMethod, x.serveRecipes)
+	x.Node.Handle(pagesMethod, x.servePages)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)
 	link.HandleCall(x.Node, countMethod, x.serveCount)
 	link.HandleCall(x.Node, estimateMethod, x.serveEstimate)

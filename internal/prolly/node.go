@@ -235,6 +235,17 @@ func LeafBytes(keys, values [][]byte) []byte {
 	return data
 }
 
+// EncodeInner returns the node of a segment that lists these children.
+func EncodeInner(level uint8, children []Ref) chunk.Chunk {
+	data := appendHeader(nil, Inner, level)
+	var prev, value []byte
+	for _, c := range children {
+		value = pointer{hash: c.Hash, count: c.Count}.append(value[:0])
+		data, prev = appendRow(data, prev, c.Key, value), c.Key
+	}
+	return chunk.New(data)
+}
+
 func appendHeader(dst []byte, kind Kind, level uint8) []byte {
 	if kind == Leaf {
 		return append(dst, byte(kind))
