@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/recipe"
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
@@ -104,6 +105,7 @@ type peer struct {
 	clock   atomic.Int64 // Unix milliseconds
 	offline atomic.Bool
 	fetched atomic.Int64 // chunks
+	sent    atomic.Int64 // rows that came in recipes
 	stop    func()
 }
 
@@ -263,6 +265,27 @@ func (l link) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selecti
 		}
 	}
 	return counts, nil
+}
+
+// Rebuild has the first peer in reach write the recipes.
+func (l link) Rebuild(ctx context.Context, order recipe.Order, own *sheet.Set) error {
+	others := l.others()
+	if len(others) == 0 {
+		return op.Unreachable("nobody is in reach")
+	}
+	for _, seg := range order.Segments {
+		b := must(recipe.NewBuilder(ctx, l.store, seg, must(order.Select.Selector()), own))
+		err := recipe.Write(ctx, others[0].reader, order, seg, func(p recipe.Page, _ bool) error {
+			for _, rows := range p.Rows {
+				l.sent.Add(int64(must(prolly.Decode(chunk.Chunk{Data: rows})).Len()))
+			}
+			return b.Follow(p)
+		})
+		if b.Close(); err != nil || !b.Done() {
+			l.sea.t.Errorf("the recipe for segment %q went astray: %v", seg.New.Anchor, err)
+		}
+	}
+	return nil
 }
 
 func (l link) Runs(_ context.Context, want []history.Stretch) (runs []history.Info, err error) {

@@ -38,7 +38,7 @@ type call struct {
 	Boat
 	parts      []history.Part
 	hello      exchange.Hello
-	uploaded   bool // to some station
+	uploaded   atomic.Bool // to some station
 	handedOver bool
 	waiting    string // what the station last said the call was waiting for
 }
@@ -153,13 +153,16 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		return exchange.Result{}, err
 	}
 	defer stream.Close()
-	up := &upload{call: c, stream: stream, heard: make(chan struct{})}
+	up := newUpload(c.DB, stream, c.parts)
+	repeated := c.uploaded.Load()
 	uploading.Go(func() {
-		if err := up.run(ctx, resuming || station == c.X.Self.ID()); err != nil {
+		switch err := up.run(ctx, c.hello, resuming || station == c.X.Self.ID()); {
+		case err == nil:
+			c.uploaded.Store(true)
+		case !errors.Is(err, errStreamEnded):
 			cancel(err)
 		}
 	})
-	defer func() { c.uploaded = c.uploaded || up.sent.Load() }()
 	for stuck, settling := 0, false; stuck < stuckNotices; {
 		var n exchange.Notice
 		if err := stream.Recv(&n); err != nil {
@@ -171,8 +174,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.Result != nil {
 			return *n.Result, nil
 		}
-		if n.Held != nil && up.held.CompareAndSwap(nil, newHeld(n.Held)) {
-			close(up.heard)
+		if n.Held != nil {
+			up.hear(n.Held)
 		}
 		for _, node := range n.Log {
 			if err := c.X.Store.Put(chunk.New(node), chunk.Chunk{}); err != nil {
@@ -180,7 +183,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			}
 		}
 		// Sending the same commits again is no progress, or a call that can't settle would never end.
-		if n.Working && (settling || !c.uploaded) {
+		if n.Working && (settling || !repeated) {
 			advanced()
 		}
 		if n.Waiting != "" {
@@ -194,127 +197,4 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 	}
 	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
-}
-
-// An upload sends one attempt's runs.
-type upload struct {
-	*call
-	stream *link.Stream
-	heard  chan struct{} // closed once held is set
-	held   atomic.Pointer[held]
-	sent   atomic.Bool
-}
-
-type held struct{ chunks, settled map[chunk.Hash]bool }
-
-func newHeld(from *exchange.Held) *held {
-	h := &held{map[chunk.Hash]bool{}, map[chunk.Hash]bool{}}
-	for _, c := range from.Chunks {
-		h.chunks[c] = true
-	}
-	for _, run := range from.Settled {
-		h.settled[run] = true
-	}
-	return h
-}
-
-// run returns only failures of this peer's own. Those of the stream reach its reader too.
-func (u *upload) run(ctx context.Context, wait bool) error {
-	if u.stream.Queue(u.hello) != nil {
-		return nil
-	}
-	if wait && len(u.parts) > 0 {
-		if u.stream.Flush() != nil {
-			return nil
-		}
-		select {
-		case <-u.heard:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	var streamErr error
-	var total, done int64
-	for _, p := range u.parts {
-		total += int64(p.Edits)
-	}
-	for _, p := range u.parts {
-		if h := u.held.Load(); h != nil && h.settled[p.Hash] {
-			streamErr = u.stream.Queue(exchange.Piece{Settled: true})
-		} else if err := u.sendRun(ctx, p, &streamErr, done, total); err != nil && streamErr == nil {
-			return err
-		}
-		if done += int64(p.Edits); streamErr != nil {
-			return nil
-		}
-	}
-	u.sent.Store(u.stream.CloseSend() == nil)
-	return nil
-}
-
-func (u *upload) sendRun(ctx context.Context, p history.Part, streamErr *error, done, total int64) error {
-	var pieces, blocks int64
-	return u.DB.EachRunChunk(ctx, p.Info, func(c chunk.Chunk) error {
-		if pieces == 0 {
-			if run, err := history.DecodeRun(c); err == nil {
-				blocks = int64(len(run.Blocks))
-			}
-		}
-		piece := exchange.Piece{Data: c.Data}
-		if h := u.held.Load(); h != nil && h.chunks[c.Hash] {
-			piece.Data = nil
-		}
-		*streamErr = u.stream.Queue(piece)
-		op.Report(ctx, op.Progress{Stage: "handing over", Unit: "records", Done: done + int64(p.Edits)*pieces/max(blocks, 1), Total: total})
-		pieces++
-		return *streamErr
-	})
-}
-
-// Join asks the station at addr for the roster and its head, and takes them on.
-func (b Boat) Join(ctx context.Context, addr string) error {
-	var result exchange.Result
-	err := exchange.Retry(ctx, "reach "+addr, func(ctx context.Context, _ func()) (bool, error) {
-		station, err := b.X.Node.Connect(ctx, link.Target{Addr: addr})
-		if err == nil && station.Role != member.Station {
-			return true, op.BadInput("%s is a %s; join at a station", addr, station.Role)
-		}
-		if err == nil {
-			b.X.Node.Alias(station.ID, addr)
-			result, err = link.Call[bool, exchange.Result](ctx, b.X.Node, link.Target{ID: station.ID}, exchange.JoinMethod, true)
-		}
-		if err == nil {
-			err = b.Remember(station.ID, addr)
-		}
-		return !errors.Is(err, op.ErrUnreachable), err
-	})
-	if err != nil {
-		return err
-	}
-	if _, err := b.X.Book.MergeEncoded(result.Roster); err != nil {
-		return err
-	}
-	if !result.Root.Valid() {
-		return fmt.Errorf("%s answered with something that is no root", addr)
-	}
-	return b.DB.Advance(ctx, result.Root)
-}
-
-const aliasPrefix = "alias/"
-
-// Remember notes an address at which a station answered. It may be the only one
-// that works from here, as when the station is behind a gateway.
-func (b Boat) Remember(station member.ID, addr string) error {
-	b.X.Node.Alias(station, addr)
-	var batch chunk.Batch
-	batch.Set(aliasPrefix+station.Hex(), history.Marshal(link.Target{ID: station, Addr: addr}))
-	return b.X.Store.Apply(&batch)
-}
-
-// Recall tells the node the addresses that Remember noted.
-func (b Boat) Recall() error {
-	return history.ScanNotes(b.X.Store, aliasPrefix, func(_ string, t link.Target) error {
-		b.X.Node.Alias(t.ID, t.Addr)
-		return nil
-	})
 }

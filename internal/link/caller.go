@@ -21,6 +21,7 @@ func (n *Node) Open(ctx context.Context, to Target, m Method) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.traffic.requests.Add(1)
 	m = m.withDefaults()
 	e := &caller{node: n, method: m, peer: c.peer, answered: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancelCause(ctx)

@@ -70,7 +70,7 @@ type Node struct {
 	greeting []*line                // accepted but not yet authenticated, oldest first
 }
 
-type traffic struct{ sent, received atomic.Int64 }
+type traffic struct{ sent, received, requests atomic.Int64 }
 
 // New returns a node that can call others at once. log may be nil.
 func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
@@ -171,6 +171,9 @@ func (n *Node) debugLog() *log.Logger { return slog.NewLogLogger(n.log.Handler()
 func (n *Node) Traffic() (sent, received int64) {
 	return n.traffic.sent.Load(), n.traffic.received.Load()
 }
+
+// Requests counts the streams that this node has opened.
+func (n *Node) Requests() int64 { return n.traffic.requests.Load() }
 
 // Connected reports whether a stream to id could start without dialling.
 func (n *Node) Connected(id member.ID) bool {
