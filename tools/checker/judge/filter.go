@@ -3,6 +3,7 @@ package judge
 import (
 	"encoding/json"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +20,16 @@ func parseFilter(c *history.Call) filter {
 	f := filter{tests: map[string]func(string) bool{}}
 	f.idFrom, _ = c.Flag("id-from")
 	f.idTo, _ = c.Flag("id-to")
-	if name, ok := c.Flag("species"); ok {
-		f.tests["scientificName"] = func(value string) bool { return unquote(value) == name }
+	var species []string
+	for _, arg := range c.Args {
+		if name, ok := strings.CutPrefix(arg, "--species="); ok {
+			species = append(species, name)
+			f.tests["scientificName"] = func(value string) bool { return slices.Contains(species, unquote(value)) }
+		}
+	}
+	if where, ok := c.Flag("where"); ok {
+		field, want, _ := strings.Cut(where, "=")
+		f.tests[field] = func(value string) bool { return value == want }
 	}
 	if box, ok := c.Flag("bbox"); ok {
 		edges := strings.Split(box, ",")

@@ -126,7 +126,12 @@ func markerFilter() []string           { return idRange(history.MarkerPrefix, hi
 // filter returns flags of any shape, none at all included.
 func (d dice) filter() (flags []string) {
 	if d.chance(45) {
-		flags = append(flags, "--species="+d.species())
+		for range 1 + d.skewed(5) {
+			flags = append(flags, "--species="+d.species())
+		}
+	}
+	if d.chance(10) {
+		flags = append(flags, fmt.Sprint("--where=individualCount=", 1+d.IntN(2)))
 	}
 	if d.chance(45) {
 		south, north := oneOf(d, "-90", "0", "9.5", "10"), oneOf(d, "10", "10.5", "45.123456", "90")
