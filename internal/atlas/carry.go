@@ -133,11 +133,14 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 		return parcel, err
 	}
 	defer v.close()
-	err = v.eachPrior(ctx, func(places prolly.Keys) error {
+	err = v.eachPrior(op.WithTimeout(ctx, atSea), func(places prolly.Keys) error {
 		list, err := db.putPins(places)
 		parcel.Pins = append(parcel.Pins, list.Hash)
 		return errors.Join(err, once(list), db.walkHeld(ctx, v.base, index.Selection{Keys: places}, node))
 	})
+	if errors.Is(err, op.ErrUnreachable) {
+		return parcel, nil // the other boat can still carry what it can't read
+	}
 	return parcel, err
 }
 
@@ -166,7 +169,7 @@ func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.
 	return nil
 }
 
-// atSea is how long Unpack waits for anything that did not come in the parcel.
+// atSea is how long a swap waits for anything that neither boat has.
 const atSea = 500 * time.Millisecond
 
 // Unpack takes a parcel whose chunks are in the store. Its commits join the

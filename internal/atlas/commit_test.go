@@ -208,3 +208,26 @@ func TestWritersReadersAndSettlingAtOnce(t *testing.T) {
 		t.Errorf("the log has %d commits", len(log))
 	}
 }
+
+func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
+	if sampling() {
+		t.Skip("parses 70 MB")
+	}
+	p := newSea(t, 6).add()
+	want, docs := map[string]string{}, []string{doc("0", `"first":true`)}
+	for n := range importBlocks*blockBytes>>20 + 6 {
+		id := fmt.Sprint(n)
+		want[id] = doc(id, `"x":"`+strings.Repeat("x", 1<<20-100)+`"`)
+		docs = append(docs, want[id])
+	}
+	if _, err := p.Import(ctx, lines(append(docs, "{")...), ""); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
+		t.Fatalf("a bad last line: %v", err)
+	}
+	w := must(p.Import(ctx, lines(docs...), ""))
+	p.restart()
+	if tips := p.Head().Tips; len(tips) != 1 || tips[0].Seq != 2 || tips[0].Hash != w.Root {
+		t.Errorf("the import left the tips %v", tips)
+	}
+	same(t, p.all(p.Head()), want)
+	same(t, p.all(history.Settled(p.settle().Hash)), want)
+}

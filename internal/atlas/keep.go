@@ -97,6 +97,9 @@ var ErrDiverged = errors.New("does not hold this peer's settled root")
 // is kept is fetched first, so a peer never gives up a root that it can read
 // for one that it can't. Commits that root lacks stay pending.
 func (db *DB) Advance(ctx context.Context, root history.Root) error {
+	if !root.Valid() || root.Bits != db.cfg.Bits {
+		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
+	}
 	db.keepMu.Lock()
 	defer db.keepMu.Unlock()
 	old := db.Head()

@@ -258,3 +258,17 @@ func TestAQueryGoesOnAfterAKey(t *testing.T) {
 	}
 	same(t, got, must(boat.ask(boat.Head(), Query{Filter: west})))
 }
+
+func TestCommitsThatNeitherBoatCanReadAreStillCarried(t *testing.T) {
+	_, boats := port(t, 2)
+	from, to := boats[0], boats[1]
+	// This put is concurrent with the whole base, and nothing aboard says whether that has the id.
+	must(from.Commit(ctx, lines(put("unheard of", "")), new(history.Settled(from.Empty().Hash)), ""))
+	if got, err := from.ask(from.Head(), Query{Filter: west}); !errors.Is(err, op.ErrUnreachable) {
+		t.Errorf("without the record's prior state: %d records, %v", len(got), err)
+	}
+	if swap(from, to); len(to.Holdings().Carried) != 1 {
+		t.Errorf("the other boat holds %v", to.Holdings())
+	}
+	must(to.ask(to.Head(), Query{Filter: west}))
+}
