@@ -36,22 +36,33 @@ func (f *filter) mayHave(k key) bool {
 	return word.Load()&mask == mask
 }
 
+// cold reports whether lookups have cost enough to justify a first refilter.
+func (x *index) cold() bool {
+	const lookups = 4096
+	return x.filter.Load() == nil && x.asked.Load() >= lookups
+}
+
 // refilter makes the filter, or a larger one if it is full. That takes a pass
-// over the table, so it is left until a process has done a good deal of writing.
-// It must not run beside save.
+// over the table, so it is left until a process has done a good deal of work.
+// The first pass also fills the cache. It must not run beside save.
 func (x *index) refilter() error {
 	const entryBytes = 40 // in the table, roughly
-	if f := x.filter.Load(); f != nil && f.room > 0 {
+	toCache, saves := 0, x.saves.Load()
+	if f := x.filter.Load(); f == nil {
+		toCache = x.cache.capacity()
+	} else if f.room > 0 {
 		return nil
 	}
 	f := newFilter(2 * int(x.table.size()/entryBytes))
-	err := x.table.scan([]byte{chunkPrefix}, func(k, _ []byte) (bool, error) {
-		if !isChunkKey(k) {
-			return false, nil
+	rows, err := x.page(nil)
+	for ; err == nil && len(rows) > 0; rows, err = x.page(rows) {
+		for _, r := range rows {
+			f.add(r.key)
+			if toCache--; toCache >= 0 {
+				x.remember(r.key, r.entry, saves)
+			}
 		}
-		f.add(key(k[1:]))
-		return true, nil
-	})
+	}
 	if err == nil {
 		x.filter.Store(f)
 	}

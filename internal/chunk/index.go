@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +19,13 @@ import (
 type key [16]byte
 
 func keyOf(h Hash) key { return key(h[:len(key{})]) }
+
+func (k key) compare(o key) int {
+	if c := cmp.Compare(binary.BigEndian.Uint64(k[:]), binary.BigEndian.Uint64(o[:])); c != 0 {
+		return c
+	}
+	return bytes.Compare(k[8:], o[8:])
+}
 
 // A location says where a record is. Packs are numbered from 1.
 type location struct{ pack, offset, size uint32 }
@@ -82,16 +90,24 @@ func newLayer() layer { return layer{chunks: map[key]entry{}, meta: map[string][
 type index struct {
 	table  *table
 	filter atomic.Pointer[filter] // nil, or has every key in the table
+	cache  *cache                 // changed only under mu, so that it never has an outdated entry
+	asked  atomic.Int64           // chunks looked up in the table
 
 	mu     sync.RWMutex
 	recent layer
-	frozen layer // older than recent, and on its way to the table
+	frozen layer         // older than recent, and on its way to the table
+	saves  atomic.Uint64 // counts the frozen layers that have arrived there; changed under mu
 }
 
 // unsaved returns k's entry if it is in memory.
 func (x *index) unsaved(k key) (entry, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
+	return x.inLayers(k)
+}
+
+// inLayers is unsaved for a caller that holds mu.
+func (x *index) inLayers(k key) (entry, bool) {
 	e, ok := x.recent.chunks[k]
 	if !ok {
 		e, ok = x.frozen.chunks[k]
@@ -107,6 +123,28 @@ func (x *index) isRecent(k key) bool {
 	return ok
 }
 
+// locate is get for callers that have no use for putAt.
+func (x *index) locate(k key) (entry, error) {
+	if e, ok := x.cache.get(k); ok {
+		return e, nil
+	}
+	saves := x.saves.Load()
+	e, err := x.get(k)
+	if err == nil && e.pack != 0 {
+		x.remember(k, e, saves)
+	}
+	return e, err
+}
+
+// remember caches an entry that was read after so many saves, unless it may have changed since.
+func (x *index) remember(k key, e entry, saves uint64) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if _, changed := x.inLayers(k); !changed && x.saves.Load() == saves {
+		x.cache.set(k, e)
+	}
+}
+
 func (x *index) get(k key) (e entry, err error) {
 	if e, ok := x.unsaved(k); ok {
 		return e, nil
@@ -114,6 +152,7 @@ func (x *index) get(k key) (e entry, err error) {
 	if f := x.filter.Load(); f != nil && !f.mayHave(k) {
 		return entry{}, nil
 	}
+	x.asked.Add(1)
 	err = x.table.get(append([]byte{chunkPrefix}, k[:]...), func(value []byte) (err error) {
 		e, err = decodeEntry(value)
 		return err
@@ -125,6 +164,7 @@ func (x *index) set(k key, e entry) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.recent.chunks[k] = e
+	x.cache.set(k, e)
 }
 
 // A row is a chunk's key with its entry.
@@ -243,7 +283,7 @@ func (x *index) save(checkpoint []byte) error {
 		}
 		rows = append(rows, row{k, e})
 	}
-	slices.SortFunc(rows, func(a, b row) int { return bytes.Compare(a.key[:], b.key[:]) })
+	slices.SortFunc(rows, func(a, b row) int { return a.key.compare(b.key) })
 	err := x.table.ingest(func(put func(k, value []byte)) {
 		var k, value []byte
 		for _, r := range rows {
@@ -263,6 +303,7 @@ func (x *index) save(checkpoint []byte) error {
 	if err == nil {
 		x.mu.Lock()
 		x.frozen = layer{}
+		x.saves.Add(1)
 		x.mu.Unlock()
 	}
 	return err
@@ -270,8 +311,7 @@ func (x *index) save(checkpoint []byte) error {
 
 // discard empties the index. Nothing else may be using it.
 func (x *index) discard() error {
-	x.recent, x.frozen = newLayer(), layer{}
-	x.filter.Store(nil)
+	x.forget()
 	if err := x.table.destroy(); err != nil {
 		return errors.Join(errIndex, err)
 	}
@@ -280,7 +320,12 @@ func (x *index) discard() error {
 
 // abandon makes every use of the index fail, until it is discarded. Nothing else may be using it.
 func (x *index) abandon(cause error) {
-	x.recent, x.frozen = newLayer(), layer{}
+	x.forget()
 	x.table.close()
 	x.table.lost = cause
+}
+
+func (x *index) forget() {
+	x.recent, x.frozen, x.cache = newLayer(), layer{}, newCache(x.cache.capacity())
+	x.filter.Store(nil)
 }

@@ -28,7 +28,7 @@ var (
 // chain appends to rows the entries needed to read k: its own first, and a whole frame's last.
 func (s *Store) chain(rows []row, k key) ([]row, error) {
 	for {
-		e, err := s.index.get(k)
+		e, err := s.index.locate(k)
 		switch absent := s.shelf.get(e.pack) == nil; {
 		case err != nil:
 			return nil, err

@@ -86,7 +86,7 @@ func (s *Store) checkpointIfDue() error {
 	due := func() bool {
 		return s.index.backlog() >= s.limits.backlog || s.shelf.newest.Load() > s.savedIn.Load()+maxPacksBehind
 	}
-	if !due() {
+	if !due() && !s.index.cold() {
 		return nil
 	}
 	if !s.saving.TryLock() {
@@ -96,11 +96,10 @@ func (s *Store) checkpointIfDue() error {
 		s.saving.Lock()
 	}
 	defer s.saving.Unlock()
-	if !due() {
-		return nil
-	}
-	if err := s.checkpoint(); err != nil {
-		return err
+	if due() {
+		if err := s.checkpoint(); err != nil {
+			return err
+		}
 	}
 	return s.index.refilter()
 }

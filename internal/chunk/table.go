@@ -76,6 +76,9 @@ func (t *table) pebbleOptions(g *guard, readOnly bool) *pebble.Options {
 		MemTableSize:       256 << 10, // never written to
 		MaxOpenFiles:       256,
 		DisableTableStats:  true,
+		// Each ingested file spans all keys, so a compaction rewrites the whole next
+		// level. This lets six gather, not two; the cache spares most lookups the cost.
+		L0CompactionThreshold: 12, L0StopWritesThreshold: 64,
 	}
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

@@ -59,7 +59,7 @@ func (s *Store) renew(k key) (held bool, err error) {
 		return false, err
 	}
 	defer s.out.mu.Unlock()
-	e, err := s.index.get(k) // it may have been moved or marked meanwhile
+	e, err := s.index.locate(k) // it may have been moved or marked meanwhile
 	if err != nil || e.damaged {
 		return false, err
 	}
