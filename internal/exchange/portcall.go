@@ -46,6 +46,7 @@ type Notice struct {
 	Working    bool     `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string   `cbor:"5,keyasint,omitempty"` // or else, for what
 	Result     *Result  `cbor:"6,keyasint,omitempty"`
+	Padding    []byte   `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
 }
 
 // Held is what need not be sent.

@@ -41,6 +41,8 @@ const (
 type settleRequest struct {
 	Offer offer
 	Needs []chunk.Hash
+	// Copying says that the runs are still on their way to a second station. A second message says when they are there.
+	Copying bool
 }
 
 // A settleNotice comes every second until the last, which has a root.
@@ -87,16 +89,19 @@ type coordinator struct {
 	requests []*request // oldest first
 	tip      history.Root
 	frames   []chunk.Frame // written for tip since the last vote
-	sideBusy bool
-	meantime []*offer // applied to tip since the side lane last read it
-	ahead    *ahead
-	merging  bool // the side lane is bringing in another coordinator's commits
+	side     *sideJob      // under way
+	ahead    *sideJob      // done, and waiting for the main lane
+	merging  bool          // the side lane is bringing in another coordinator's commits
 }
 
-// ahead is a root that the side lane has handed to the main lane.
-type ahead struct {
-	settled
-	done chan struct{}
+// A sideJob is one turn of the side lane.
+type sideJob struct {
+	base     history.Root
+	follows  bool     // base is the last job's root, which the main lane has yet to take
+	carried  []*offer // in the tip at its start, but not in base
+	meantime []*offer // applied to the tip since then
+	result   settled
+	taken    chan struct{} // closed once the main lane is done with result
 }
 
 func (c *coordinator) init(s *Station) { c.s, c.tip = s, s.Head() }
@@ -116,6 +121,14 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 			return err
 		}
 		r.needs = append(r.needs, root)
+	}
+	if req.Copying {
+		r.offer.copied = make(chan struct{})
+		go func() {
+			if stream.Recv(new(bool)) == nil {
+				close(r.offer.copied)
+			}
+		}()
 	}
 	c.update(func() { c.requests = append(c.requests, r) })
 	defer c.update(func() { c.drop(r) })
@@ -206,7 +219,7 @@ func offersOf(requests []*request) (offers []*offer) {
 // report tells a batch's requests how their round went. After a failure each
 // is retried alone, so that one which can't settle holds up no other.
 func (c *coordinator) report(batch []*request, result settled, err error) {
-	if err != nil && c.s.ctx.Err() == nil {
+	if err != nil && err != errOutgrown && c.s.ctx.Err() == nil {
 		c.s.log.Warn("a round failed", "requests", len(batch), "error", err)
 	}
 	c.mu.Lock()
@@ -214,7 +227,7 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 	holderLeft := errors.Is(err, errHolderLost) && slices.ContainsFunc(batch, func(r *request) bool { return !slices.Contains(c.requests, r) })
 	for _, r := range batch {
 		switch {
-		case holderLeft:
+		case holderLeft, errors.Is(err, errOutgrown), errors.Is(err, errNotCopied) && r.offer.isCopied():
 		case err != nil:
 			r.waiting = err.Error()
 			r.backoff.failed()
@@ -243,180 +256,6 @@ func (c *coordinator) noteConflicts(conflicts []settle.Conflicts) {
 			}
 		}
 	}
-}
-
-func (c *coordinator) mainLane(ctx context.Context) { c.loop(ctx, c.mainStep) }
-
-func (c *coordinator) mainStep(ctx context.Context) {
-	c.adopt(ctx)
-	c.mu.Lock()
-	tip, side, meantime, requests := c.tip, c.ahead, c.meantime, c.requests
-	c.mu.Unlock()
-	batch := c.batch(c.unapplied(ctx, tip, requests), maxSmallEdits, func(r *request) bool { return r.offer.small() && r.backoff.pause == 0 })
-	base, offers := tip, offersOf(batch)
-	if side != nil {
-		base, offers = side.root, slices.Concat(offers, meantime)
-	} else if len(batch) == 0 {
-		return
-	}
-	result, err := c.s.settle(ctx, base, offers)
-	c.report(batch, result, err)
-	if err != nil && len(batch) > 0 {
-		c.changed.ring() // go on without them
-		return
-	}
-	if side != nil && err == nil {
-		// The tip may have jumped to another coordinator's root. The side lane then starts again from there.
-		var caughtUp bool
-		if caughtUp, err = result.root.Contains(ctx, c.s.shop.Reader, tip); caughtUp {
-			result.frames, result.conflicts = slices.Concat(side.frames, result.frames), slices.Concat(side.conflicts, result.conflicts)
-		} else {
-			result = settled{root: tip}
-		}
-	}
-	if side == nil && result.root == tip {
-		return
-	}
-	c.update(func() {
-		if err == nil {
-			c.tip, c.frames = result.root, append(c.frames, result.frames...)
-			c.noteConflicts(result.conflicts)
-		}
-		if side != nil {
-			c.ahead, c.sideBusy, c.meantime = nil, false, nil
-			close(side.done)
-		} else if c.sideBusy {
-			c.meantime = append(c.meantime, result.offers...)
-		}
-	})
-}
-
-// adopt moves the tip to a root that another coordinator has settled, if that holds all of it.
-func (c *coordinator) adopt(ctx context.Context) {
-	c.mu.Lock()
-	tip := c.tip
-	c.mu.Unlock()
-	for _, head := range c.s.heads.list() {
-		if newer, _ := c.s.supersedes(ctx, head, tip); newer && head != tip {
-			c.update(func() { c.tip, c.frames = head, nil })
-			return
-		}
-	}
-}
-
-func (c *coordinator) sideLane(ctx context.Context) {
-	var merges backoff
-	c.loop(ctx, func(ctx context.Context) {
-		if merges.due() {
-			if err := c.onTheSide(ctx, c.mergeRoots); err == nil {
-				merges = backoff{}
-			} else if merges.failed(); ctx.Err() == nil {
-				c.s.log.Warn("can't bring in the commits of another root yet", "error", err)
-			}
-		}
-		_ = c.onTheSide(ctx, c.settleSlow) // its requests are told
-	})
-}
-
-// onTheSide runs work from the tip, and waits until the main lane has taken its root.
-func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, history.Root, []*request) (settled, error)) error {
-	c.mu.Lock()
-	tip, requests := c.tip, c.requests
-	c.sideBusy, c.meantime = true, nil
-	c.mu.Unlock()
-	result, err := work(ctx, tip, requests)
-	if err == nil && result.root != tip {
-		side := &ahead{settled: result, done: make(chan struct{})}
-		c.update(func() { c.ahead = side })
-		select {
-		case <-side.done:
-		case <-ctx.Done():
-		}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sideBusy, c.meantime, c.merging = false, nil, false
-	return err
-}
-
-// settleSlow settles the large offers together, or else one that has failed before.
-func (c *coordinator) settleSlow(ctx context.Context, tip history.Root, requests []*request) (settled, error) {
-	requests = c.unapplied(ctx, tip, requests)
-	large := c.batch(requests, maxRoundEdits, func(r *request) bool { return !r.offer.small() && r.backoff.pause == 0 })
-	retries := c.batch(requests, maxRoundEdits, func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() })
-	var batches [][]*request
-	for _, r := range retries {
-		batches = append(batches, []*request{r})
-	}
-	// A request's first retry is likely to work: it probably failed for another's sake.
-	if c.mu.Lock(); len(retries) > 0 && retries[0].backoff.pause == firstBackoff {
-		batches = slices.Insert(batches, 1, large)
-	} else {
-		batches = slices.Insert(batches, 0, large)
-	}
-	c.mu.Unlock()
-	for _, batch := range batches {
-		if len(batch) == 0 {
-			continue
-		}
-		result, err := c.s.settle(ctx, tip, offersOf(batch))
-		c.report(batch, result, err)
-		if err != nil {
-			c.changed.ring()
-		}
-		if err != nil || result.root != tip {
-			return result, err
-		}
-	}
-	return settled{root: tip}, nil
-}
-
-// mergeRoots applies the commits that the tip lacks of the station's other
-// heads, and of the roots that requests need. This is the one case in which a
-// coordinator handles edits itself.
-func (c *coordinator) mergeRoots(ctx context.Context, tip history.Root, requests []*request) (settled, error) {
-	s, unchanged := c.s, settled{root: tip}
-	if len(requests) == 0 && s.Coordinator() != s.self {
-		return unchanged, nil
-	}
-	roots := slices.Clone(s.heads.list())
-	for _, head := range roots {
-		if newer, err := s.supersedes(ctx, head, tip); err != nil || newer && head != tip {
-			return unchanged, err // the main lane adopts it
-		}
-	}
-	for _, r := range requests {
-		roots = append(roots, r.needs...)
-	}
-	slices.SortFunc(roots, func(a, b history.Root) int { return a.Hash.Compare(b.Hash) })
-	ctx = op.WithTimeout(ctx, buildPatience)
-	var runs []history.Info
-	var failure error
-	for _, root := range slices.Compact(roots) {
-		tips, err := history.Beyond(ctx, s.shop.Reader, tip, root)
-		if err == nil && len(tips) > 0 {
-			c.update(func() { c.merging = true })
-			var parts []history.Part
-			parts, err = s.db.Cover(ctx, tip, tips)
-			for _, p := range parts {
-				runs = append(runs, p.Info)
-			}
-		}
-		failure = errors.Join(failure, err)
-	}
-	if len(runs) == 0 {
-		return unchanged, failure
-	}
-	o, release, err := s.offerRuns(ctx, history.Distinct(runs))
-	if err != nil {
-		return unchanged, err
-	}
-	defer release()
-	result, err := s.settle(ctx, tip, []*offer{o})
-	if err == nil && result.root == tip {
-		err = errors.New("they contradict this root's, or build on commits that neither has")
-	}
-	return result, err
 }
 
 // offerRuns sorts the edits of runs that this station holds.

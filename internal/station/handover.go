@@ -34,6 +34,7 @@ type intake struct {
 	couriers *couriers
 	holders  map[record.Writer][]member.ID
 	runs     []*takenRun
+	received int // bytes
 }
 
 type takenRun struct {
@@ -64,6 +65,7 @@ func (in *intake) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipp
 		return c, p.Settled, err
 	}
 	in.moved.Store(true)
+	in.received += len(p.Data)
 	if len(p.Data) == 0 {
 		c, err = chunk.GetOne(ctx, in.s.store, h)
 	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {

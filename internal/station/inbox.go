@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
@@ -216,13 +217,14 @@ func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
 		return err
 	}
 	defer release()
-	_, err = s.submit(ctx, settleRequest{Offer: *o, Needs: basesOf(runs)}, func(string) {})
+	_, err = s.submit(ctx, settleRequest{Offer: *o, Needs: basesOf(runs)}, nil, func(string) {})
 	return err
 }
 
 // submit has the coordinator settle a request, whichever station that comes to
 // be, and takes in the root. It passes on what the request is waiting for.
-func (s *Station) submit(ctx context.Context, req settleRequest, progress func(waiting string)) (settleNotice, error) {
+// copied, unless it is nil, is closed once the runs are on a second station.
+func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan struct{}, progress func(waiting string)) (settleNotice, error) {
 	defer s.inbox.begin(req.Offer.Runs)()
 	ctx, patience := op.Wait(op.WithTimeout(ctx, stuckPatience))
 	defer patience.End()
@@ -235,7 +237,7 @@ func (s *Station) submit(ctx context.Context, req settleRequest, progress func(w
 	}
 	for {
 		coordinator := s.Coordinator()
-		answer, err := s.askCoordinator(ctx, coordinator, req, note)
+		answer, err := s.askCoordinator(ctx, coordinator, req, copied, note)
 		if err == nil {
 			err = s.learn(ctx, *answer.Root, coordinator)
 		}
@@ -254,7 +256,10 @@ func (s *Station) submit(ctx context.Context, req settleRequest, progress func(w
 
 var errSuperseded = errors.New("another station coordinates now")
 
-func (s *Station) askCoordinator(ctx context.Context, coordinator [32]byte, req settleRequest, note func(string)) (settleNotice, error) {
+func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req settleRequest, copied <-chan struct{}, note func(string)) (settleNotice, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	req.Copying = copied != nil
 	stream, err := s.x.Node.Open(ctx, link.Target{ID: coordinator}, settleMethod)
 	if err != nil {
 		return settleNotice{}, err
@@ -262,6 +267,15 @@ func (s *Station) askCoordinator(ctx context.Context, coordinator [32]byte, req 
 	defer stream.Close()
 	if err := stream.Send(req); err != nil {
 		return settleNotice{}, err
+	}
+	if req.Copying {
+		go func() {
+			select {
+			case <-copied:
+				_ = stream.Send(true) // a failure reaches the reader too
+			case <-ctx.Done():
+			}
+		}()
 	}
 	for {
 		var n settleNotice

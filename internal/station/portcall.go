@@ -31,8 +31,11 @@ type call struct {
 	hello  exchange.Hello
 	moved  atomic.Bool // since the last notice
 
-	logMu   sync.Mutex
-	logSent map[chunk.Hash]bool // nodes that the boat has
+	logMu    sync.Mutex
+	logSent  map[chunk.Hash]bool // nodes that the boat has
+	logBytes int                 // sent
+
+	background sync.WaitGroup
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
@@ -46,8 +49,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if len(c.hello.Bases) == 0 || len(c.hello.Bases) > maxBases {
 		return op.BadInput("a call must name between 1 and %d settled roots", maxBases)
 	}
-	var background sync.WaitGroup
-	defer background.Wait()
+	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*learnPatience))
 	defer cancel()
 
@@ -56,7 +58,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Send(exchange.Notice{Held: &held}); err != nil {
 		return err
 	}
-	background.Go(func() {
+	c.background.Go(func() {
 		// The boat's downlink is idle while it uploads.
 		_ = c.sendLog(ctx, head)
 		for op.Sleep(ctx, noticeInterval) == nil {
@@ -114,6 +116,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := in.take(ctx, c.hello.Runs, settled); err != nil {
 		return result, err
 	}
+	c.background.Go(func() { c.pad(in.received) })
 	var runs []history.Info
 	if runs, result.Refused, err = in.accept(ctx, head); err != nil {
 		return result, err
@@ -127,20 +130,25 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
-	defer s.inbox.begin(runs)()
-	if err := in.secure(ctx, runs); err != nil {
-		return result, err
-	}
-	if err := c.stream.Send(exchange.Notice{HandedOver: true, Working: true}); err != nil {
-		return result, err
-	}
 	o, withdraw, err := s.newOffer(ctx, in.lot, runs)
 	if err != nil {
 		return result, err
 	}
-	// From here on the request outlives the call, or a boat that hangs up would fail a whole round.
+	// From here on the work outlives the call, or a boat that hangs up would fail a whole round.
 	req.Offer, release = *o, func() {}
-	answer, err := c.await(ctx, req, func() { withdraw(); in.lot.Rows.Close() })
+	sub := s.startSubmission(req, func() { withdraw(); in.lot.Rows.Close() })
+	if len(runs) == 0 {
+		defer sub.cancel() // nobody else is waiting for it
+	}
+	if err := in.secure(op.WithTimeout(s.ctx, learnPatience), runs); err != nil {
+		sub.cancel()
+		return result, err
+	}
+	close(sub.copied)
+	if err := c.stream.Send(exchange.Notice{HandedOver: true, Working: true}); err != nil {
+		return result, err
+	}
+	answer, err := c.await(ctx, sub)
 	if err != nil {
 		return result, err
 	}
@@ -158,44 +166,68 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	return result, nil
 }
 
-// await submits a request, and calls release when it has ended.
-func (c *call) await(ctx context.Context, req settleRequest, release func()) (answer settleNotice, err error) {
-	type outcome struct {
-		answer settleNotice
-		err    error
-	}
-	ended, waiting := make(chan outcome, 1), make(chan string, 1)
-	started := c.s.spawn(func(stationCtx context.Context) {
+// A submission is a request to the coordinator, under way.
+type submission struct {
+	copied  chan struct{}
+	cancel  context.CancelFunc
+	waiting chan string
+	ended   chan struct{}
+	answer  settleNotice
+	err     error
+}
+
+// startSubmission submits a request, and calls release when it has ended.
+func (s *Station) startSubmission(req settleRequest, release func()) *submission {
+	ctx, cancel := context.WithCancel(s.ctx)
+	sub := &submission{copied: make(chan struct{}), cancel: cancel, waiting: make(chan string, 1), ended: make(chan struct{})}
+	run := func(context.Context) {
+		defer close(sub.ended)
 		defer release()
-		if len(req.Offer.Runs) == 0 {
-			stationCtx = ctx // nobody else is waiting for it
-		}
-		answer, err := c.s.submit(stationCtx, req, func(why string) {
+		defer cancel()
+		sub.answer, sub.err = s.submit(ctx, req, sub.copied, func(why string) {
 			select {
-			case waiting <- why:
+			case sub.waiting <- why:
 			default:
 			}
 		})
-		ended <- outcome{answer, err}
-	})
-	if !started {
-		release()
-		return answer, op.Unreachable("the station is shutting down")
 	}
+	if !s.spawn(run) {
+		run(ctx) // which fails at once, as the station is closing
+	}
+	return sub
+}
+
+// await tells the boat how a submission is doing until it ends.
+func (c *call) await(ctx context.Context, sub *submission) (settleNotice, error) {
 	for {
 		select {
-		case o := <-ended:
-			if o.err != nil {
-				o.err = op.Unreachable("not settled yet: %w", o.err)
+		case <-sub.ended:
+			if sub.err != nil {
+				return settleNotice{}, op.Unreachable("not settled yet: %w", sub.err)
 			}
-			return o.answer, o.err
-		case why := <-waiting:
+			return sub.answer, nil
+		case why := <-sub.waiting:
 			if err := c.stream.Send(exchange.Notice{Working: why == "", Waiting: why}); err != nil {
-				return answer, err
+				return settleNotice{}, err
 			}
 		case <-ctx.Done():
-			return answer, context.Cause(ctx)
+			return settleNotice{}, context.Cause(ctx)
 		}
+	}
+}
+
+// mostPadding bounds what a call sends only to open the boat's downlink.
+const mostPadding = 448 << 10
+
+// pad sends the boat twice what it has uploaded, up to a limit, while it
+// waits for its root. TCP doubles its window once a round trip, so the query
+// that follows a call would otherwise start with five of them at a trickle.
+func (c *call) pad(uploaded int) {
+	c.logMu.Lock()
+	n := min(2*uploaded, mostPadding) - c.logBytes
+	c.logMu.Unlock()
+	if n >= 16<<10 && !c.s.isNearby(c.stream.Peer().ID) {
+		_ = c.stream.Send(exchange.Notice{Padding: make([]byte, n)})
 	}
 }
 
@@ -218,6 +250,7 @@ func (c *call) sendLog(ctx context.Context, root history.Root) error {
 	unsent := func(sub prolly.Subtree) bool { return !c.logSent[sub.Hash] }
 	err := prolly.Walk(ctx, s.shop.Reader, history.Tree(root.Log), nil, unsent, func(sub prolly.Subtree, n *prolly.Node) error {
 		c.logSent[sub.Hash], nodes = true, append(nodes, n.Chunk().Data)
+		c.logBytes += len(n.Chunk().Data)
 		return nil
 	})
 	for batch := range slices.Chunk(nodes, 256) {

@@ -17,10 +17,7 @@ import (
 // Stations learn who is up, the newest roots and the roster from pings. The
 // coordinator pings everyone. The others ping it, whoever would outrank it, and
 // one more at random; so idle traffic grows with the fleet, not with its square.
-var (
-	pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
-	warmMethod = link.Method{Name: "warm", MaxBytes: 16, Bulk: true}
-)
+var pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
 
 const (
 	pulseInterval = time.Second
@@ -180,27 +177,5 @@ func (s *Station) heed(from member.ID, p ping) {
 				s.log.Warn("can't take in a new root", "from", from, "error", err)
 			}
 		})
-	}
-}
-
-// warmLoop keeps connections open to all other stations, so that a round never waits for a handshake.
-func (s *Station) warmLoop(ctx context.Context) {
-	for {
-		rosterChanged := s.x.Book.Changed()
-		for _, id := range s.others() {
-			s.spawn(func(ctx context.Context) {
-				ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-				defer cancel()
-				if _, err := s.x.Node.Connect(ctx, link.Target{ID: id}); err == nil {
-					_, _ = link.Call[bool, bool](ctx, s.x.Node, link.Target{ID: id}, warmMethod, true)
-				}
-			})
-			if op.Sleep(ctx, 50*time.Millisecond) != nil {
-				return
-			}
-		}
-		if !await(ctx, time.Duration(10+len(s.others()))*time.Second, rosterChanged, nil) {
-			return
-		}
 	}
 }

@@ -29,7 +29,39 @@ type offer struct {
 	Cover   prolly.Spans    `cbor:",omitempty"` // where its rows lie, unless they are inline
 	Source  source
 	Inline  [][]byte `cbor:",omitempty"`
+
+	// A round may start while the runs are still on their way to a second
+	// station, but not end. This is closed once they are there; nil if they were.
+	copied chan struct{}
 }
+
+func (o *offer) awaitCopied(ctx context.Context, deadline <-chan time.Time) error {
+	if o.isCopied() {
+		return nil
+	}
+	select {
+	case <-o.copied:
+		return nil
+	case <-deadline:
+		return errNotCopied
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (o *offer) isCopied() bool {
+	select {
+	case <-o.copied:
+		return true
+	default:
+		return o.copied == nil
+	}
+}
+
+// copyPatience is how long a finished round waits for its runs to reach a second station.
+const copyPatience = 2 * time.Second
+
+var errNotCopied = errors.New("commits of this round have not reached a second station")
 
 // small reports whether the offer's rows came with it.
 func (o *offer) small() bool { return o.Source.Set == 0 }
@@ -107,14 +139,15 @@ func (s *Station) readyParts(ctx context.Context, base history.Root, offers []*o
 // maxAttempts is how often a round is tried, each time without the stations that failed it.
 const maxAttempts = 6
 
-// settle applies what it can of the offers to base, on the custodians.
-func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer) (settled, error) {
+// settle applies what it can of the offers to base, on the custodians. Halfway,
+// it gives up with errOutgrown if outgrown, which may be nil, says so.
+func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer, outgrown func() bool) (settled, error) {
 	ctx = op.WithTimeout(ctx, buildPatience)
 	parts, offers, err := s.readyParts(ctx, base, offers)
 	if err != nil || len(parts) == 0 {
 		return settled{root: base}, err
 	}
-	r := round{s: s, base: base, parts: parts, offers: offers}
+	r := round{s: s, base: base, parts: parts, offers: offers, outgrown: outgrown}
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
 	for attempt := 1; ; attempt++ {
 		result, err := r.run(ctx)
@@ -127,6 +160,8 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer
 		r.avoid = append(r.avoid, culprit.id)
 	}
 }
+
+var errOutgrown = errors.New("more is waiting than the round holds")
 
 // A blame is a failure that another choice of builders may avoid.
 type blame struct {
@@ -142,6 +177,8 @@ type round struct {
 	offers []*offer
 	bulk   bool
 	avoid  []member.ID
+
+	outgrown func() bool
 }
 
 // An input is rows for a stage, and where they lie.
@@ -173,6 +210,9 @@ func (r *round) run(ctx context.Context) (result settled, err error) {
 	if err != nil {
 		return result, err
 	}
+	if r.outgrown != nil && r.outgrown() {
+		return result, errOutgrown
+	}
 	documentsBuilt := time.Now()
 
 	indexes := stage{round: r, secured: secured}
@@ -203,6 +243,12 @@ func (r *round) run(ctx context.Context) (result settled, err error) {
 	}
 	if secured.waiting.Wait(); ctx.Err() != nil {
 		return result, context.Cause(ctx)
+	}
+	deadline := time.After(copyPatience)
+	for _, o := range r.offers {
+		if err := o.awaitCopied(ctx, deadline); err != nil {
+			return result, err
+		}
 	}
 	s.log.Info("settled", "root", result.root.Hash.Short(), "runs", len(r.parts), "edits", edits, "segments", len(outcome.Segments),
 		"documents", documentsBuilt.Sub(began).Round(time.Millisecond), "indexes", indexesBuilt.Sub(documentsBuilt).Round(time.Millisecond),

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"tidewater/internal/link"
@@ -29,6 +31,12 @@ const (
 	rowBlockBytes = 512 << 10
 	maxRowBlock   = 64 << 20
 	inlineBytes   = 2 << 20
+)
+
+// A block of rows starts with its codec. S2 takes a quarter of the time and half as many bytes again.
+const (
+	rowsZstd = iota + 1
+	rowsS2
 )
 
 var (
@@ -66,16 +74,22 @@ func (s *Station) shared(id uint64) (*sheet.Set, error) {
 	return set.(*sheet.Set), nil
 }
 
-// packRows passes emit the rows in the given spans, as compressed blocks that are valid during the call.
-func packRows(set *sheet.Set, spans prolly.Spans, emit func(block []byte) error) error {
+// packRows passes emit the rows in the given spans, as blocks that are valid during the call.
+func packRows(set *sheet.Set, spans prolly.Spans, codec byte, emit func(block []byte) error) error {
 	if len(spans) == 0 {
 		return nil
 	}
 	var raw, block []byte
 	flush := func() error {
-		e := rowEncoders.Get().(*zstd.Encoder)
-		block, raw = e.EncodeAll(raw, block[:0]), raw[:0]
-		rowEncoders.Put(e)
+		if block = append(block[:0], codec); codec == rowsZstd {
+			e := rowEncoders.Get().(*zstd.Encoder)
+			block = e.EncodeAll(raw, block)
+			rowEncoders.Put(e)
+		} else {
+			block = slices.Grow(block, s2.MaxEncodedLen(len(raw)))
+			block = block[:1+len(s2.Encode(block[1:cap(block)], raw))]
+		}
+		raw = raw[:0]
 		return emit(block)
 	}
 	it := set.Read(spans[0].Lo, spans[0].Hi)
@@ -102,7 +116,7 @@ var everything = prolly.Spans{{}}
 
 // inlineRows returns the blocks of the rows in the given spans.
 func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
-	err = packRows(set, spans, func(block []byte) error {
+	err = packRows(set, spans, rowsZstd, func(block []byte) error {
 		blocks = append(blocks, append([]byte(nil), block...))
 		return nil
 	})
@@ -116,10 +130,7 @@ type rowReader struct {
 }
 
 func (r *rowReader) add(block []byte) (err error) {
-	d := rowDecoders.Get().(*zstd.Decoder)
-	r.raw, err = d.DecodeAll(block, r.raw[:0])
-	rowDecoders.Put(d)
-	if err != nil {
+	if r.raw, err = decompressRows(r.raw[:0], block); err != nil {
 		return fmt.Errorf("a block of rows: %w", err)
 	}
 	for in := wire.NewReader(r.raw); in.Len() > 0; {
@@ -132,6 +143,20 @@ func (r *rowReader) add(block []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+func decompressRows(dst, block []byte) ([]byte, error) {
+	if len(block) > 0 && block[0] == rowsZstd {
+		d := rowDecoders.Get().(*zstd.Decoder)
+		defer rowDecoders.Put(d)
+		return d.DecodeAll(block[1:], dst)
+	}
+	if len(block) > 0 && block[0] == rowsS2 {
+		if n, err := s2.DecodedLen(block[1:]); err == nil && n <= maxRowBlock {
+			return s2.Decode(dst[:cap(dst)], block[1:])
+		}
+	}
+	return nil, wire.ErrMalformed
 }
 
 func addBlocks(set *sheet.Set, blocks [][]byte) (err error) {
@@ -158,7 +183,11 @@ func (s *Station) serveRows(_ context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	return packRows(set, req.Spans, func(block []byte) error { return stream.Send(block) })
+	codec := byte(rowsZstd)
+	if s.isNearby(stream.Peer().ID) {
+		codec = rowsS2
+	}
+	return packRows(set, req.Spans, codec, func(block []byte) error { return stream.Send(block) })
 }
 
 // pull adds a source's rows in the given spans to into.

@@ -10,6 +10,7 @@ package station
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type Station struct {
 	store *chunk.Store
 	log   *slog.Logger
 	self  member.ID
+	life  uint64 // tells this start of the station from any other
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
@@ -48,7 +50,7 @@ type Station struct {
 
 // Start runs a station over a peer's database and links, until Close.
 func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
-	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID()}
+	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.decoders = make(chan struct{}, settle.Workers()/2+1)
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -59,13 +61,13 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	link.HandleCall(x.Node, exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, pingMethod, s.servePing)
-	link.HandleCall(x.Node, warmMethod, func(context.Context, member.Member, bool) (bool, error) { return true, nil })
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
 	x.Node.Handle(settleMethod, s.coordinator.serveSettle)
 	x.Node.Handle(buildMethod, s.serveBuild)
 	x.Node.Handle(rowsMethod, s.serveRows)
 	for _, bulk := range []bool{false, true} {
+		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
 		x.Node.Handle(shipMethod(bulk), s.serveShip)
 		x.Node.Handle(relayMethod(bulk), s.serveRelay)
 	}

@@ -76,8 +76,24 @@ func (b *bench) openShore(ctx context.Context) error {
 		}
 	}
 	b.report.EarlierWaves = len(b.history.Waves) - min(b.Earlier, 1)
+	return b.moveApart(ctx)
+}
+
+// moveApart restarts the stations at their distances. A connection that lived
+// through the move would pace itself for a round trip that no longer exists.
+func (b *bench) moveApart(ctx context.Context) error {
+	if b.StationRTT == (interval{}) {
+		return nil
+	}
+	if err := b.shore.Stop(); err != nil {
+		return err
+	}
 	b.network.SetDistance(b.distances())
-	return nil
+	if err := b.shore.Serve(ctx); err != nil {
+		return err
+	}
+	_, err := b.shore.AwaitReplicated(ctx, time.Minute)
+	return err
 }
 
 // distances gives each pair of stations a round trip of its own, the same in every run.

@@ -1,0 +1,209 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+func (c *coordinator) mainLane(ctx context.Context) { c.loop(ctx, c.mainStep) }
+
+func (c *coordinator) mainStep(ctx context.Context) {
+	c.adopt(ctx)
+	c.mu.Lock()
+	tip, ahead, requests := c.tip, c.ahead, c.requests
+	base, again := tip, []*offer(nil)
+	if ahead != nil {
+		base, again = ahead.result.root, ahead.meantime
+	}
+	c.mu.Unlock()
+	batch := c.batch(c.unapplied(ctx, tip, requests), maxSmallEdits, func(r *request) bool { return r.offer.small() && r.backoff.pause == 0 })
+	if ahead == nil && len(batch) == 0 {
+		return
+	}
+	result, err := c.s.settle(ctx, base, slices.Concat(offersOf(batch), again), nil)
+	c.report(batch, result, err)
+	if err != nil && len(batch) > 0 {
+		c.changed.ring() // go on without them
+		return
+	}
+	if ahead == nil && result.root == tip {
+		return
+	}
+	// If the tip has jumped to another coordinator's root, the side lane must start again from there.
+	caughtUp := err == nil
+	if caughtUp && ahead != nil {
+		caughtUp, _ = result.root.Contains(ctx, c.s.shop.Reader, tip)
+		result.frames, result.conflicts = slices.Concat(ahead.result.frames, result.frames), slices.Concat(ahead.result.conflicts, result.conflicts)
+	}
+	c.update(func() {
+		if ahead != nil {
+			c.ahead = nil
+			close(ahead.taken)
+		}
+		if !caughtUp {
+			return
+		}
+		c.tip, c.frames = result.root, append(c.frames, result.frames...)
+		c.noteConflicts(result.conflicts)
+		for _, job := range []*sideJob{c.side, c.ahead} {
+			if job != nil {
+				job.meantime = slices.Concat(job.meantime, result.offers)
+			}
+		}
+	})
+}
+
+// adopt moves the tip to a root that another coordinator has settled, if that holds all of it.
+func (c *coordinator) adopt(ctx context.Context) {
+	c.mu.Lock()
+	tip := c.tip
+	c.mu.Unlock()
+	for _, head := range c.s.heads.list() {
+		if newer, _ := c.s.supersedes(ctx, head, tip); newer && head != tip {
+			c.update(func() { c.tip, c.frames = head, nil })
+			return
+		}
+	}
+}
+
+func (c *coordinator) sideLane(ctx context.Context) {
+	var merges backoff
+	c.loop(ctx, func(ctx context.Context) {
+		if merges.due() {
+			if err := c.onTheSide(ctx, c.mergeRoots); err == nil {
+				merges = backoff{}
+			} else if merges.failed(); ctx.Err() == nil {
+				c.s.log.Warn("can't bring in the commits of another root yet", "error", err)
+			}
+		}
+		_ = c.onTheSide(ctx, c.settleSlow) // its requests are told
+	})
+}
+
+// onTheSide runs work, and hands its root to the main lane. It starts from the
+// tip or, so as not to wait for the main lane, from the root that it last handed over.
+func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, *sideJob, []*request) (settled, error)) error {
+	c.mu.Lock()
+	job, last, requests := &sideJob{base: c.tip, taken: make(chan struct{})}, c.ahead, c.requests
+	if last != nil {
+		job.base, job.follows, job.carried = last.result.root, true, last.meantime
+	}
+	c.side = job
+	c.mu.Unlock()
+	var err error
+	job.result, err = work(ctx, job, requests)
+	progressed := err == nil && job.result.root != job.base
+	if progressed && last != nil {
+		select {
+		case <-last.taken:
+		case <-ctx.Done():
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.side, c.merging = nil, false; progressed && ctx.Err() == nil {
+		job.meantime, c.ahead = slices.Concat(job.carried, job.meantime), job
+		c.changed.ring()
+	}
+	return err
+}
+
+// settleSlow settles the large offers together, or else one that has failed before.
+func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
+	requests = c.unapplied(ctx, job.base, requests)
+	isLarge := func(r *request) bool { return !r.offer.small() && r.backoff.pause == 0 }
+	large := c.batch(requests, maxRoundEdits, isLarge)
+	var batches [][]*request
+	largeTurn := 0
+	for _, r := range c.batch(requests, maxRoundEdits, func(r *request) bool {
+		due := r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied()
+		if due && r.backoff.pause == firstBackoff {
+			largeTurn = 1 // a first retry is likely to work: it probably failed for another's sake
+		}
+		return due
+	}) {
+		batches = append(batches, []*request{r})
+	}
+	for _, batch := range slices.Insert(batches, largeTurn, large) {
+		if len(batch) == 0 {
+			continue
+		}
+		// Indexes cost several times what documents do, and much of that is the same
+		// for one call as for many. So if half as much again has arrived by the time the
+		// documents are built, as it has at the start of a burst, start over with all of it.
+		outgrown := func() bool {
+			c.mu.Lock()
+			now := c.requests
+			c.mu.Unlock()
+			return slices.Equal(batch, large) && 2*edits(c.batch(c.unapplied(ctx, job.base, now), maxRoundEdits, isLarge)) > 3*edits(batch)
+		}
+		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), outgrown)
+		c.report(batch, result, err)
+		if err != nil {
+			c.changed.ring()
+		}
+		if err != nil || slices.ContainsFunc(batch, func(r *request) bool { return slices.Contains(result.offers, r.offer) }) {
+			return result, err
+		}
+	}
+	return settled{root: job.base}, nil
+}
+
+func edits(requests []*request) (n uint64) {
+	for _, r := range requests {
+		n += r.offer.edits()
+	}
+	return n
+}
+
+// mergeRoots applies the commits that the tip lacks of the station's other
+// heads, and of the roots that requests need. This is the one case in which a
+// coordinator handles edits itself.
+func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
+	s, tip, unchanged := c.s, job.base, settled{root: job.base}
+	if len(requests) == 0 && s.Coordinator() != s.self || job.follows {
+		return unchanged, nil
+	}
+	roots := slices.Clone(s.heads.list())
+	for _, head := range roots {
+		if newer, err := s.supersedes(ctx, head, tip); err != nil || newer && head != tip {
+			return unchanged, err // the main lane adopts it
+		}
+	}
+	for _, r := range requests {
+		roots = append(roots, r.needs...)
+	}
+	slices.SortFunc(roots, func(a, b history.Root) int { return a.Hash.Compare(b.Hash) })
+	ctx = op.WithTimeout(ctx, buildPatience)
+	var runs []history.Info
+	var failure error
+	for _, root := range slices.Compact(roots) {
+		tips, err := history.Beyond(ctx, s.shop.Reader, tip, root)
+		if err == nil && len(tips) > 0 {
+			c.update(func() { c.merging = true })
+			var parts []history.Part
+			parts, err = s.db.Cover(ctx, tip, tips)
+			for _, p := range parts {
+				runs = append(runs, p.Info)
+			}
+		}
+		failure = errors.Join(failure, err)
+	}
+	if len(runs) == 0 {
+		return unchanged, failure
+	}
+	o, release, err := s.offerRuns(ctx, history.Distinct(runs))
+	if err != nil {
+		return unchanged, err
+	}
+	defer release()
+	result, err := s.settle(ctx, tip, []*offer{o}, nil)
+	if err == nil && result.root == tip {
+		err = errors.New("they contradict this root's, or build on commits that neither has")
+	}
+	return result, err
+}
