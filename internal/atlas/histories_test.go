@@ -178,11 +178,47 @@ func (s *story) checkNothingVanished(live, conflicts map[string]model.Record) {
 	}
 }
 
+// checkNames writes r's commits over no base and over each of the given ones that
+// holds only some of them. Ancestry alone says whether a commit must be the name.
+func (s *story) checkNames(p *peer, r replica, bases []replica) {
+	unsettled := history.Settled(p.Empty().Hash)
+	var sole chunk.Hash
+	for n, c := range s.commits {
+		if r.holds&(1<<n) != 0 {
+			unsettled = unsettled.With(c.tip)
+		}
+		if c.ancestors|1<<n == r.holds {
+			sole = c.tip.Hash
+		}
+	}
+	want := must(p.hashOf(ctx, unsettled))
+	isCommit := slices.ContainsFunc(s.commits, func(c pastCommit) bool { return c.tip.Hash == want })
+	if want != sole && (isCommit || !sole.IsZero()) {
+		s.fail("%v is named %s, and its one maximal commit is %s", unsettled, want, sole)
+	}
+	versions := []history.Version{r.version}
+	for _, b := range bases {
+		if b.holds&^r.holds == 0 {
+			versions = append(versions, must(history.Join(ctx, p.reader, unsettled, history.Version{Bases: b.version.Bases})))
+		}
+	}
+	for _, v := range versions {
+		if got := must(p.hashOf(ctx, v)); got != want && !v.IsSettled() {
+			s.fail("the same commits are named %s as %v, and %s as %v", got, v, want, unsettled)
+		}
+	}
+}
+
 // conclude merges the peers' replicas in every order and both ways. It reports whether there were conflicts.
 func (s *story) conclude() bool {
 	var roots [3]history.Root
+	bases := slices.Clone(s.earlier)
 	for i, p := range s.peers {
 		roots[i] = s.settle(p, s.now[i])
+		bases = append(bases, replica{version: history.Settled(roots[i].Hash), holds: s.now[i].holds})
+	}
+	for i, p := range s.peers {
+		s.checkNames(p, s.now[i], bases)
 	}
 	p, q := s.peers[0], s.peers[1]
 	var pending replica
@@ -201,6 +237,7 @@ func (s *story) conclude() bool {
 		root = diffMerge(diffMerge(roots[o[0]], roots[o[1]]), roots[o[2]])
 		names[must(by.hashOf(ctx, pending.version))], settled[root] = true, true
 	}
+	s.checkNames(q, pending, bases)
 	afresh := replica{version: history.Settled(q.Empty().Hash)}
 	for _, c := range s.commits {
 		afresh.version = afresh.version.With(c.tip)

@@ -33,7 +33,9 @@ func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error
 	if slices.ContainsFunc(v.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }) {
 		return named, nil
 	}
-	if known, ok, err := db.names.Get(named.Hash); ok || err != nil {
+	// A union keeps its name when the base moves under it. It is then listed
+	// anew, as the earlier base is the first to be collected.
+	if known, ok, err := db.names.Get(named.Hash); err != nil || ok && known.Version.Equal(v) {
 		named.MadeOf = known.MadeOf
 		return named, err
 	}
@@ -55,13 +57,7 @@ func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error)
 	if err != nil {
 		return chunk.Hash{}, err
 	}
-	var parents []history.Version
-	for _, p := range parts {
-		if p.To == v.Seq(p.Writer) {
-			parents = append(parents, p.Parent)
-		}
-	}
-	return history.Name(ctx, db.reader, v, parents)
+	return history.Name(ctx, db.reader, v, parts)
 }
 
 // nameMerge lists a root that this peer merged from v, once its chunks are durable.
@@ -126,6 +122,9 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	}
 	if prefix == head.Hash.String() {
 		return head, nil
+	}
+	if isTag && !tagged.Version.IsSettled() {
+		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
 	found, err := db.Known(ctx, prefix)
 	if err == nil && len(found) == 0 && !db.reader.Alone() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -80,7 +81,7 @@ func TestGoldenHashes(t *testing.T) {
 		"last commit":  {hashes[2].String(), "9873675fb5aec861ff5fa0a8dc8efa5bd5b1e149ca6f30524016a9358025af3b"},
 		"run":          {chunk.Sum(c.Data[:len(c.Data)-ed25519.SignatureSize]).String(), "4bc6bfe70ca9025d794bdef5f6798d82e5ed66f7358e53079023134f18478dd4"},
 		"version":      {both.Digest().String(), "329801b1d4cbabe5af129f82052e59e7d850ad25143fe5be96205adb8962b9d0"},
-		"union":        {must(Name(ctx, &store, both, []Version{r.Parent})).String(), "4389284c68ce8d76d9948617f157a7920c0630f5074f3d24eb56179dcbe55221"},
+		"union":        {must(Name(ctx, &store, both, []Part{{NewInfo(c.Hash, r, hashes), 1, 1}})).String(), "b4b31cfb96fd7a7c521b37ad6c0026773d0a93e278a096353a447401825d4027"},
 		"log":          {must(emptyRoot.AdvanceLog(ctx, &store, &store, []Tip{first})).String(), "b90f77483d1fd5d8fae4be4075bc3b3140a8b9fc6fe2082b4d75152b4f4ca556"},
 	} {
 		if pair[0] != pair[1] {
@@ -161,6 +162,30 @@ func TestOrderPutsParentsFirstAndHoldsBackOrphans(t *testing.T) {
 	}
 	if err != nil || !bytes.Equal(order, []byte{1, 2, 3}) || len(waiting) != 2 {
 		t.Errorf("the order is %v, with %d waiting: %v", order, len(waiting), err)
+	}
+}
+
+// BenchmarkName names concurrent commits over the log of a large fleet.
+func BenchmarkName(b *testing.B) {
+	var store chunk.Memory
+	writers := make([]Tip, 100_000)
+	for i := range writers {
+		h := chunk.Sum(fmt.Append(nil, i))
+		writers[i] = Tip{record.Writer(h[:]), 1, h}
+	}
+	base := NewRoot(16, chunk.Hash{}, must(emptyRoot.AdvanceLog(ctx, &store, &store, writers)))
+	_ = store.Put(base.Chunk(), chunk.Chunk{})
+	for _, n := range []int{1, 2, 10, 100} {
+		v, parts := Settled(base.Hash), []Part(nil)
+		for _, t := range writers[:n] {
+			t.Seq++
+			v, parts = v.With(t), append(parts, Part{Info{Writer: t.Writer, Parent: Settled(base.Hash)}, t.Seq, t.Seq})
+		}
+		b.Run(fmt.Sprint(n, " tips"), func(b *testing.B) {
+			for b.Loop() {
+				must(Name(ctx, &store, v, parts))
+			}
+		})
 	}
 }
 

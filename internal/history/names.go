@@ -1,10 +1,81 @@
 package history
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/record"
 )
+
+// Name returns the root hash of a pending version, given the parts that lead from
+// its first base to its tips: the commit that descends from all the others, or
+// else a hash of the log that the version will have once it is settled. Either
+// depends on the set of commits alone, and not on which of them v has in a base.
+func Name(ctx context.Context, src chunk.Source, v Version, parts []Part) (chunk.Hash, error) {
+	if tip, ok, err := soleMaximal(ctx, src, v, parts); ok || err != nil {
+		return tip.Hash, err
+	}
+	log, err := logOf(ctx, src, v)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	return chunk.Sum(append([]byte{kindUnion}, log[:]...)), nil
+}
+
+// soleMaximal returns the commit whose past is all the rest of v, if there is one.
+// Only a tip can be that commit: a base that held it would hold all of v.
+func soleMaximal(ctx context.Context, src chunk.Source, v Version, parts []Part) (Tip, bool, error) {
+	// Ruling out the tips that a parent lists reads nothing, and mostly leaves one.
+	listed := map[record.Writer]uint64{}
+	parents := map[record.Writer]Version{}
+	for _, p := range parts {
+		if p.To != v.Seq(p.Writer) {
+			continue
+		}
+		parents[p.Writer] = p.Parent
+		for _, t := range p.Parent.Tips {
+			listed[t.Writer] = max(listed[t.Writer], t.Seq)
+		}
+	}
+	for _, t := range v.Tips {
+		parent, ok := parents[t.Writer]
+		if !ok || listed[t.Writer] >= t.Seq {
+			continue
+		}
+		if all, err := NewPast(ctx, src, parent.With(t)).HasVersion(v); all || err != nil {
+			return t, all, err
+		}
+	}
+	return Tip{}, false, nil
+}
+
+// logOf returns the hash of the log of all v's commits. It stores nothing, and
+// reads only where that log differs from the first base's.
+func logOf(ctx context.Context, src chunk.Source, v Version) (chunk.Hash, error) {
+	first, err := LoadRoot(ctx, src, v.Bases[0])
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	held := NewPast(ctx, src, Settled(first.Hash))
+	tips := slices.DeleteFunc(slices.Clone(v.Tips), func(t Tip) bool { return held.Seq(t.Writer) >= t.Seq })
+	if err := held.Err(); err != nil {
+		return chunk.Hash{}, err
+	}
+	for _, h := range v.Bases[1:] {
+		other, err := LoadRoot(ctx, src, h)
+		if err != nil {
+			return chunk.Hash{}, err
+		}
+		beyond, err := Beyond(ctx, src, first, other)
+		if err != nil {
+			return chunk.Hash{}, err
+		}
+		tips = append(tips, beyond...)
+	}
+	return first.AdvanceLog(ctx, src, new(chunk.Memory), tips)
+}
 
 // Named is what a root hash stands for.
 type Named struct {

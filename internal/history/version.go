@@ -159,47 +159,6 @@ next:
 	return maximal, nil
 }
 
-// Name returns the root hash of v, given the parent of each of its tips' runs:
-// its one maximal commit or settled root, or else the hash of their list.
-func Name(ctx context.Context, src chunk.Source, v Version, parents []Version) (chunk.Hash, error) {
-	implied := map[record.Writer]uint64{}
-	for _, p := range parents {
-		for _, t := range p.Tips {
-			implied[t.Writer] = max(implied[t.Writer], t.Seq)
-		}
-	}
-	var maximal []chunk.Hash
-	for _, t := range v.Tips {
-		if implied[t.Writer] < t.Seq {
-			maximal = append(maximal, t.Hash)
-		}
-	}
-	below := Version{Tips: v.Tips}
-	for _, p := range parents {
-		below.Bases = append(below.Bases, p.Bases...)
-	}
-	slices.SortFunc(below.Bases, chunk.Hash.Compare)
-	below.Bases = slices.Compact(below.Bases)
-	for _, base := range v.Bases {
-		held, err := NewPast(ctx, src, below).HasRoot(base)
-		if err != nil {
-			return chunk.Hash{}, err
-		}
-		if !held {
-			maximal = append(maximal, base)
-		}
-	}
-	if len(maximal) == 1 {
-		return maximal[0], nil
-	}
-	slices.SortFunc(maximal, chunk.Hash.Compare)
-	union := []byte{kindUnion}
-	for _, h := range maximal {
-		union = append(union, h[:]...)
-	}
-	return chunk.Sum(union), nil
-}
-
 // A Past answers "does this version hold that commit?". It reads the bases'
 // logs one writer at a time, and remembers. It is safe for concurrent use.
 //
