@@ -42,8 +42,10 @@ type Chunk struct {
 	Data []byte
 
 	// A Store fills these in, so that Pack can use the chunk as its like.
-	base      *Chunk // the whole chunk that this one is a delta of; nil if it is stored whole
+	base      *Chunk // the whole chunk at the end of this one's chain; nil if it is stored whole
 	wholeSize int    // the size of that whole chunk's stored body
+	deltas    int    // how many lead from there to here
+	deltaSize int    // the size of their bodies together
 }
 
 // New hashes data, and takes ownership of it.

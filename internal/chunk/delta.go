@@ -13,9 +13,11 @@ import (
 // run's offset.
 
 const (
-	window    = 16 // bytes hashed to find a run, and the stride at which the base is indexed
-	minResume = 8  // bytes that must agree to resume the last run after a substitution
+	window    = 16   // bytes hashed to find a run, and the stride at which the base is indexed
+	minResume = 8    // bytes that must agree to resume the last run after a substitution
+	nearby    = 2048 // bytes of the base, on either side of the changes, that new rows may borrow from
 	tableBits = 11
+	tagBits   = 10 // what a window's number in a chunk of MaxSize leaves of 32
 )
 
 // A run is a stretch of the target that is also in the base.
@@ -26,7 +28,7 @@ func (r run) end() int { return r.at + r.n }
 // appendDelta appends a delta that turns base into target, and reports whether
 // it kept within limit bytes. It gives up early if it can't.
 func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
-	var scratch [32]run
+	var scratch [128]run
 	runs, ok := findRuns(scratch[:0], base, target, limit)
 	if !ok {
 		return dst, false
@@ -46,18 +48,21 @@ func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
 
 // findRuns covers target with runs, in order, unless more than limit bytes stay uncovered.
 func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
+	// Most rewrites touch one place, so only what lies between the common ends is searched.
+	head := commonPrefix(base, target)
+	tail := commonSuffix(base[head:], target[head:])
 	var table windowTable
-	table.fill(base)
-	covered, done, shift := 0, 0, 0 // shift is from-at of the last run
-	for at := 0; at+minResume <= len(target); at++ {
-		if at-covered > limit+2*window {
-			return nil, false
-		}
-		from := at + shift
-		if at < done || from+minResume > len(base) || word(base, from) != word(target, at) {
-			if from = table.find(base, target, at); from < 0 {
-				continue
-			}
+	table.fill(base[:min(len(base), len(base)-tail+nearby)], max(0, head-nearby))
+	if head > 0 {
+		runs = append(runs, run{0, 0, head})
+	}
+	last := run{len(target) - tail, len(base) - tail, tail}
+	target = target[:last.at]
+	covered, done, shift := head, head, 0 // shift is from-at of the last run
+	for at := head; at+window <= len(target); at++ {
+		var from int
+		if at, from = table.next(base, target[:min(len(target), covered+limit+3*window)], at, done, shift); from < 0 {
+			break
 		}
 		r := run{at, from, commonPrefix(base[from:], target[at:])}
 		if r.end() <= done {
@@ -80,40 +85,52 @@ func findRuns(runs []run, base, target []byte, limit int) ([]run, bool) {
 		// The windows that hold the first differing byte are likeliest to be unique.
 		at = max(at, done-window)
 	}
-	return runs, true
+	if last.n > 0 {
+		runs = append(runs, last)
+	}
+	return runs, len(target)-covered <= limit
 }
 
-// A windowTable finds the base's aligned windows by their hash. A slot holds a window's number.
+// A windowTable finds the base's aligned windows by their hash. A slot holds a
+// window's number above more bits of its hash, which spare most misses a look at the base.
 type windowTable [1 << tableBits]uint32
 
-func (t *windowTable) fill(base []byte) {
-	for i := 0; i+window <= len(base); i += window {
-		t[slot(base, i)] = uint32(i / window)
+func (t *windowTable) fill(base []byte, from int) {
+	for i := from / window * window; i+window <= len(base); i += window {
+		slot, tag := hashWindow((*[window]byte)(base[i:]))
+		t[slot] = uint32(i/window)<<tagBits | tag
 	}
 }
 
-// find returns where base has the window of target that starts at at, or -1.
-func (t *windowTable) find(base, target []byte, at int) int {
-	if at+window > len(target) || len(base) < window {
-		return -1
+// next returns the first place in target, from at on, where a run starts, and its
+// place in base, or -1 for that. From done on, a run may resume at the last one's shift.
+func (t *windowTable) next(base, target []byte, at, done, shift int) (_, from int) {
+	for ; at+window <= len(target); at++ {
+		w := (*[window]byte)(target[at:])
+		if from = at + shift; at >= done && from+minResume <= len(base) && word(base, from) == word(w[:], 0) {
+			return at, from
+		}
+		if slot, tag := hashWindow(w); t[slot]%(1<<tagBits) == tag {
+			if from = int(t[slot]>>tagBits) * window; from+window <= len(base) && *(*[window]byte)(base[from:]) == *w {
+				return at, from
+			}
+		}
 	}
-	from := int(t[slot(target, at)]) * window
-	if word(base, from) != word(target, at) || word(base, from+8) != word(target, at+8) {
-		return -1
-	}
-	return from
+	return at, -1
 }
 
-func slot(b []byte, i int) uint64 {
+func hashWindow(w *[window]byte) (slot uint64, tag uint32) {
 	const odd1, odd2 = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f
-	w := (*[window]byte)(b[i:])
-	return (binary.LittleEndian.Uint64(w[:])*odd1 + binary.LittleEndian.Uint64(w[8:])*odd2) >> (64 - tableBits)
+	h := (binary.LittleEndian.Uint64(w[:])*odd1 + binary.LittleEndian.Uint64(w[8:])*odd2) >> (64 - tableBits - tagBits)
+	return h >> tagBits, uint32(h) % (1 << tagBits)
 }
 
 func word(b []byte, i int) uint64 { return binary.LittleEndian.Uint64(b[i:]) }
 
+// block is how many bytes are compared at once, with vector instructions.
+const block = 128
+
 func commonPrefix(a, b []byte) int {
-	const block = 128 // compared with vector instructions
 	n, i := min(len(a), len(b)), 0
 	for i+block <= n && string(a[i:i+block]) == string(b[i:i+block]) {
 		i += block
@@ -131,6 +148,9 @@ func commonPrefix(a, b []byte) int {
 
 func commonSuffix(a, b []byte) int {
 	n, i := min(len(a), len(b)), 0
+	for i+block <= n && string(a[len(a)-i-block:len(a)-i]) == string(b[len(b)-i-block:len(b)-i]) {
+		i += block
+	}
 	for ; i+8 <= n; i += 8 {
 		if x := word(a, len(a)-i-8) ^ word(b, len(b)-i-8); x != 0 {
 			return i + bits.LeadingZeros64(x)/8
@@ -142,14 +162,17 @@ func commonSuffix(a, b []byte) int {
 	return i
 }
 
-// applyDelta returns, in new memory, what a delta's body makes of base.
-func applyDelta(base, body []byte) ([]byte, error) {
+// applyDelta returns what a delta's body makes of base, in dst's memory if that is enough.
+func applyDelta(dst, base, body []byte) ([]byte, error) {
 	r := wire.NewReader(body)
 	codec, size := r.Byte(), r.Uvarint()
 	if codec != codecDelta || size > MaxSize {
 		return nil, wire.ErrMalformed
 	}
-	out := make([]byte, 0, size)
+	out := dst[:0]
+	if dst == nil || uint64(cap(dst)) < size {
+		out = make([]byte, 0, size)
+	}
 	for r.Len() > 0 {
 		literal, n, from := r.Bytes(), r.Uvarint(), uint64(0)
 		if n > 0 {

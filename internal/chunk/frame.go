@@ -117,15 +117,10 @@ func (buf *buffer) sized(n int) []byte {
 
 // pack is Pack, with the frame's body left in the buffer.
 func (buf *buffer) pack(c, like Chunk) Frame {
-	// Deltas are cumulative: they skip over like to its whole base, so that a
-	// read needs two frames however often the chunk has been rewritten.
-	base := like
-	if like.base != nil {
-		base = *like.base
-	}
-	if len(base.Data) > 0 && base.Hash != c.Hash && !base.Hash.IsZero() {
+	base, limit := chooseBase(c, like)
+	if limit > 0 && base.Hash != c.Hash && !base.Hash.IsZero() {
 		var ok bool
-		if buf.b, ok = appendDelta(buf.b[:0], base.Data, c.Data, deltaLimit(c, base)); ok {
+		if buf.b, ok = appendDelta(buf.b[:0], base.Data, c.Data, limit); ok {
 			return Frame{Hash: c.Hash, Base: base.Hash, Body: buf.b}
 		}
 	}
@@ -133,13 +128,40 @@ func (buf *buffer) pack(c, like Chunk) Frame {
 	return Frame{Hash: c.Hash, Body: buf.b}
 }
 
-// deltaLimit is half of what c would take compressed. Compressing it to find out
-// would cost more than all the rest of a rewrite, so it is taken to shrink as its base did.
-func deltaLimit(c, base Chunk) int {
-	if base.wholeSize == 0 {
-		return len(c.Data) / 8
+const (
+	// maxDeltas bounds the deltas that Pack stacks on one whole chunk. Each costs every read a record.
+	maxDeltas = 4
+	// cheapToRepeat is the size of deltas that are better written again than read separately.
+	cheapToRepeat = 192
+)
+
+// chooseBase returns the chunk on which c should be a delta, and the most that the delta may take.
+//
+// A delta on like holds only the latest edits. One on the whole chunk behind like
+// repeats all the edits since, but starts the chain afresh.
+func chooseBase(c, like Chunk) (base Chunk, limit int) {
+	whole := like
+	if like.base != nil {
+		whole = *like.base
 	}
-	return int(int64(len(c.Data)) * int64(base.wholeSize) / int64(len(base.Data)) / 2)
+	// Compressing c to learn its size would cost more than all the rest of a
+	// rewrite, so it is taken to shrink as the whole chunk did.
+	size := len(c.Data) / 4
+	if len(whole.Data) == 0 {
+		return Chunk{}, 0
+	} else if whole.wholeSize > 0 {
+		size = int(int64(len(c.Data)) * int64(whole.wholeSize) / int64(len(whole.Data)))
+	}
+	switch {
+	case like.deltaSize <= cheapToRepeat:
+		return whole, size * 3 / 4
+	case like.deltas < maxDeltas:
+		// A chain's deltas take no more room than the chunk would.
+		return like, min(size*3/4, size-like.deltaSize)
+	case like.deltaSize < size/2:
+		return whole, size / 2
+	}
+	return Chunk{}, 0
 }
 
 // appendWhole fills dst, which is empty, with a self-contained body.

@@ -49,7 +49,7 @@ func TestDeltaCostsLittleMoreThanItsEdits(t *testing.T) {
 		}
 		target := bytes.Join(rows, nil)
 		delta, ok := appendDelta(nil, base, target, limit)
-		if got, err := applyDelta(base, delta); !ok || err != nil || !bytes.Equal(got, target) {
+		if got, err := applyDelta(nil, base, delta); !ok || err != nil || !bytes.Equal(got, target) {
 			t.Fatalf("a delta of %d bytes, with a limit of %d: %v", len(delta), limit, err)
 		}
 	}
@@ -79,9 +79,9 @@ func FuzzDelta(f *testing.F) {
 	f.Add(make([]byte, 40), make([]byte, 200))
 	f.Add([]byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, base, target []byte) {
-		applyDelta(base, target)
+		applyDelta(nil, base, target)
 		delta, _ := appendDelta(nil, base, target, math.MaxInt32/2)
-		if got, err := applyDelta(base, delta); err != nil || !bytes.Equal(got, target) {
+		if got, err := applyDelta(nil, base, delta); err != nil || !bytes.Equal(got, target) {
 			t.Fatalf("the delta gives %q, %v", got, err)
 		}
 	})

@@ -50,7 +50,7 @@ func isMissing(err error) bool { return err == errAbsent || err == errDamaged }
 // is false once a read has found the chunk damaged, so that a Put mends it.
 func (s *Store) Has(h Hash) bool {
 	return s.shared(func() error {
-		var scratch [2]row
+		var scratch [maxDeltas + 1]row
 		_, err := s.chain(scratch[:0], keyOf(h))
 		return err
 	}) == nil
@@ -110,7 +110,7 @@ func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() error {
-		var scratch [2]row
+		var scratch [maxDeltas + 1]row
 		rows, err := s.chain(scratch[:0], keyOf(h))
 		frames = frames[:0]
 		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
@@ -131,7 +131,7 @@ func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 
 // read returns a verified chunk and its stored frame, whose body is in buf.
 func (s *Store) read(buf *buffer, h Hash) (Frame, Chunk, error) {
-	var scratch [2]row
+	var scratch [maxDeltas + 1]row
 	rows, err := s.chain(scratch[:0], keyOf(h))
 	if err != nil {
 		return Frame{}, Chunk{}, err
@@ -167,7 +167,10 @@ func (s *Store) readChain(buf *buffer, rows []row) (Frame, Chunk, error) {
 
 // decodeChain checks checksums but no hash: the result's hash vouches for all that went into it.
 func (s *Store) decodeChain(buf *buffer, rows []row) (f Frame, c Chunk, err error) {
-	for _, r := range slices.Backward(rows) {
+	between := [2]*buffer{borrow(), borrow()} // take turns to hold the versions on the way
+	defer between[0].release()
+	defer between[1].release()
+	for i, r := range slices.Backward(rows) {
 		if f, err = s.readFrame(buf, r); err != nil {
 			return Frame{}, Chunk{}, err
 		}
@@ -178,7 +181,13 @@ func (s *Store) decodeChain(buf *buffer, rows []row) (f Frame, c Chunk, err erro
 			if c.base == nil {
 				c.base = new(c)
 			}
-			c.Data, err = applyDelta(c.Data, f.Body)
+			c.deltas, c.deltaSize = c.deltas+1, c.deltaSize+len(f.Body)
+			if into := between[i%2]; i > 0 {
+				into.b, err = applyDelta(into.b, c.Data, f.Body)
+				c.Data = into.b
+			} else {
+				c.Data, err = applyDelta(nil, c.Data, f.Body)
+			}
 		}
 		if c.Hash = f.Hash; err != nil {
 			return Frame{}, Chunk{}, errDamaged

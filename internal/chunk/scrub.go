@@ -66,7 +66,7 @@ func (s *Store) salvageHash(r row) (h Hash) {
 		data, _ = decodeWhole(rec[headerSize+len(h) : max(int(r.size), headerSize+len(h))])
 	} else if bases, err := s.chain(nil, r.base); err == nil {
 		_, base, _ := s.decodeChain(new(buffer), bases)
-		data, _ = applyDelta(base.Data, rec[headerSize+2*len(h):])
+		data, _ = applyDelta(nil, base.Data, rec[headerSize+2*len(h):])
 	}
 	if sum := Sum(data); keyOf(sum) == r.key {
 		return sum

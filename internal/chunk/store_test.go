@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -77,28 +78,61 @@ func TestSecondOpenIsRefused(t *testing.T) {
 	check(t, s.Close())
 }
 
-func TestRewritesStayOneDeltaFromAWholeChunk(t *testing.T) {
-	r, s := seeded(1), mustOpen(t, vfs.NewMem(), roomy)
-	c, wholes := testLeaf(r, 32), 0
-	check(t, s.Put(c, Chunk{}))
-	for range 200 {
-		like := mustGet(t, s, c)
-		c = edited(r, like)
-		check(t, s.Put(c, like))
-		rows, err := s.chain(nil, keyOf(c.Hash))
-		if check(t, err); len(rows) > 2 {
-			t.Fatalf("a chain of %d frames", len(rows))
-		} else if len(rows) == 1 {
-			wholes++
+func TestRewritesStayFewDeltasFromAWholeChunk(t *testing.T) {
+	r := seeded(1)
+	replaceRow := func(c Chunk) Chunk {
+		rows := bytes.SplitAfter(c.Data, []byte("\n"))
+		rows[r.IntN(len(rows)-1)] = testRow(r)
+		return New(bytes.Join(rows, nil))
+	}
+	for name, edit := range map[string]func(Chunk) Chunk{"a field": func(c Chunk) Chunk { return edited(r, c) }, "a row": replaceRow} {
+		const rewrites = 100
+		s, c, longest, wholes, written := mustOpen(t, vfs.NewMem(), roomy), testLeaf(r, 48), 0, 0, 0
+		check(t, s.Put(c, Chunk{}))
+		for range rewrites {
+			like := mustGet(t, s, c)
+			c = edit(like)
+			check(t, s.Put(c, like))
+			frames, err := s.Stored(c.Hash)
+			if check(t, err); len(frames) == 1 {
+				wholes++
+			}
+			longest, written = max(longest, len(frames)), written+len(frames[len(frames)-1].Body)
+		}
+		f, _, err := s.Frame(c.Hash)
+		check(t, err)
+		_, err = Unpack(f)
+		check(t, err)
+		if longest != maxDeltas+1 || wholes == 0 || written/rewrites > len(f.Body)/4 {
+			t.Errorf("editing %s: chains of up to %d frames, %d wholes, and %d bytes a rewrite of %d", name, longest, wholes, written/rewrites, len(f.Body))
 		}
 	}
-	if wholes == 0 || wholes > 20 {
-		t.Errorf("%d of 200 rewrites were stored whole", wholes)
+}
+
+// Damage within a chain costs the versions from there on, and putting that one version mends them all.
+func TestDamageWithinAChain(t *testing.T) {
+	for bad := range maxDeltas + 1 {
+		r, disk := seeded(1), vfs.NewMem()
+		s, versions := mustOpen(t, disk, roomy), []Chunk{testLeaf(r, 16)}
+		check(t, s.Put(versions[0], Chunk{}))
+		for i := range maxDeltas {
+			versions = append(versions, edited(r, versions[i]))
+			check(t, s.PutFrame(Pack(versions[i+1], versions[i])))
+		}
+		check(t, s.Sync())
+		e, _ := s.index.get(keyOf(versions[bad].Hash))
+		alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[e.offset+e.size-1] ^= 1 })
+		if _, err := GetOne(t.Context(), s, versions[maxDeltas].Hash); !errors.As(err, new(*MissingError)) {
+			t.Fatalf("with version %d damaged, the last gives %v", bad, err)
+		}
+		for i, c := range versions {
+			if s.Has(c.Hash) != (i < bad) {
+				t.Errorf("with version %d damaged, Has is %v of version %d", bad, s.Has(c.Hash), i)
+			}
+		}
+		check(t, s.Put(versions[bad], Chunk{}))
+		mustGet(t, s, versions[maxDeltas])
 	}
-	f, _, err := s.Frame(c.Hash)
-	check(t, err)
-	_, err = Unpack(f)
-	check(t, err)
 }
 
 func TestShippedDeltas(t *testing.T) {

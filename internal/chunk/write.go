@@ -48,7 +48,7 @@ func (s *Store) renew(k key) (held bool, err error) {
 	if err := s.checkpointIfDue(); err != nil {
 		return false, err
 	}
-	var scratch [2]row
+	var scratch [maxDeltas + 1]row
 	rows, err := s.chain(scratch[:0], k)
 	if isMissing(err) {
 		return false, nil
@@ -78,7 +78,7 @@ func (s *Store) store(f Frame) error {
 	if f.Base.IsZero() {
 		return s.append(f, nil)
 	}
-	var scratch [2]row
+	var scratch [maxDeltas + 1]row
 	bases, err := s.chain(scratch[:0], keyOf(f.Base))
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (s *Store) storeWhole(f Frame) error {
 	if err != nil {
 		return err
 	}
-	data, err := applyDelta(base.Data, f.Body)
+	data, err := applyDelta(nil, base.Data, f.Body)
 	if err != nil || Sum(data) != f.Hash {
 		return fmt.Errorf("the delta for chunk %s does not match its hash", f.Hash.Short())
 	}
