@@ -38,6 +38,7 @@ func newCache(slots int) *cache { return &cache{maxBuckets: slots / cacheShards 
 func (c *cache) capacity() int { return c.maxBuckets * cacheShards * bucketSlots }
 
 // Keys are random already, so their own bits choose a shard and a bucket.
+// Those must not be the leading bits, as refilter adds keys in order.
 func (c *cache) lock(k key) *shard {
 	sh := &c.shards[k[15]%cacheShards]
 	sh.mu.Lock()
@@ -45,7 +46,7 @@ func (c *cache) lock(k key) *shard {
 }
 
 func (sh *shard) bucket(k key) *bucket {
-	return &sh.buckets[binary.LittleEndian.Uint32(k[:])&uint32(len(sh.buckets)-1)]
+	return &sh.buckets[binary.LittleEndian.Uint32(k[8:])&uint32(len(sh.buckets)-1)]
 }
 
 // find returns k's slot, or else the one to give it: the first that is empty, or the last.

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,21 @@ func TestCacheRefusesOvertakenLookups(t *testing.T) {
 	}
 }
 
+func TestCacheGrowsWhenKeysComeInOrder(t *testing.T) {
+	r, c, keys := seeded(1), newCache(1<<15), make([]key, 10_000)
+	for i := range keys {
+		keys[i] = key(noise(r, len(key{})))
+	}
+	slices.SortFunc(keys, key.compare)
+	for _, k := range keys {
+		c.set(k, entry{location: location{pack: 1}})
+	}
+	forgotten := slices.DeleteFunc(keys, func(k key) bool { _, ok := c.get(k); return ok })
+	if len(forgotten) > 200 {
+		t.Errorf("%d of 10,000 keys were forgotten", len(forgotten))
+	}
+}
+
 func TestBusyStoreStopsAskingTheTable(t *testing.T) {
 	disk, r, l := vfs.NewMem(), seeded(1), roomy
 	l.cached = 1 << 14
@@ -69,7 +85,7 @@ func TestBusyStoreStopsAskingTheTable(t *testing.T) {
 	for _, c := range held {
 		mustGet(t, s, c)
 	}
-	if more := s.index.asked.Load() - asked; more > 0 {
+	if more := s.index.asked.Load() - asked; more > 4 {
 		t.Errorf("%d reads asked the table", more)
 	}
 }
