@@ -9,7 +9,6 @@ package atlas
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +64,7 @@ type DB struct {
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
 
+	holds     holds
 	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete
 
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
@@ -194,6 +194,7 @@ func (db *DB) Head() history.Version {
 // Merge computes the settled root of all that the versions hold. Settled roots
 // are merged by diffing their trees; pending commits are then applied.
 func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.Root, error) {
+	defer db.Work()()
 	if err := db.Seal(); err != nil {
 		return history.Root{}, err
 	}
@@ -201,6 +202,7 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 	if err != nil {
 		return history.Root{}, err
 	}
+	defer db.Hold(v.Bases...)()
 	base, err := db.base(ctx, v)
 	if err != nil {
 		return history.Root{}, err
@@ -218,17 +220,18 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 
 // base returns the settled root under v, merging its bases if it has several.
 func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error) {
+	if err := db.uncollected(ctx, v); err != nil {
+		return history.Root{}, err
+	}
+	if len(v.Bases) > 1 {
+		defer db.Work()()
+	}
 	key := history.Version{Bases: v.Bases}.Digest()
 	if root, ok := db.merged.Load(key); ok {
 		return root.(history.Root), nil
 	}
 	var base history.Root
 	for i, h := range v.Bases {
-		if named, _, err := db.names.Get(h); err != nil {
-			return base, err
-		} else if named.Collected {
-			return base, collectedError(h)
-		}
 		next, err := history.LoadRoot(ctx, db.reader, h)
 		if err == nil && i > 0 {
 			next, err = db.shop.Merge(ctx, base, next)
@@ -242,11 +245,4 @@ func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error)
 		db.merged.Store(key, base)
 	}
 	return base, nil
-}
-
-// ErrCollected matches a read at a root whose trees are no longer kept.
-var ErrCollected = errors.New("was collected")
-
-func collectedError(root chunk.Hash) error {
-	return fmt.Errorf("root %s %w: it was older than the retention period and had no tag", root.Short(), ErrCollected)
 }

@@ -2,48 +2,200 @@ package atlas
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
 )
 
-// Mark passes keep every chunk that the store holds of a run or a known root.
-func (db *DB) Mark(ctx context.Context, keep func(chunk.Hash) (already bool)) error {
+// A Policy says what a collection keeps, beyond what every peer does: shelved
+// runs, the chunk and log of every root, and the trees of roots merged here.
+type Policy struct {
+	Grace      time.Duration // chunks put this long before the oldest work under way stay too
+	CacheBytes int64
+	// Trees marks what is wanted of the retained roots. It runs before any
+	// other node of theirs is marked. If it is nil, they are cached.
+	Trees func(ctx context.Context, m Marker, retained []history.Root) error
+}
+
+// Collect frees the disk of chunks that nothing retains; see Expire.
+func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error) {
+	// A boat relies on leaves that it has merely read, from the moment that it
+	// keeps or edits their records. So neither may happen between mark and drop.
+	// A station that loses that race fetches them again.
+	unlock := func() {}
+	if !db.cfg.Ashore {
+		db.keepMu.Lock()
+		db.writeMu.Lock()
+		unlock = sync.OnceFunc(func() { db.writeMu.Unlock(); db.keepMu.Unlock() })
+	}
+	defer unlock()
+	// Work that ended before now has written its notes, and mark will read them.
+	return db.store.Sweep(ctx, chunk.Sweep{
+		Since: db.BusySince().Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock,
+		Mark: func(keep, cache func(chunk.Hash) bool) error {
+			return db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p)
+		},
+	})
+}
+
+func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
+	shore, own, err := db.markRoots(ctx, m)
+	if err != nil {
+		return err
+	}
+	if p.Trees != nil {
+		err = p.Trees(ctx, m, shore)
+	} else {
+		err = m.Cache(ctx, tops(shore)...)
+	}
+	if err == nil {
+		err = m.Keep(ctx, tops(own)...)
+	}
+	if err == nil {
+		err = db.markRuns(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
+	return db.markKept(ctx, m)
+}
+
+func tops(roots []history.Root) (trees []prolly.Subtree) {
+	for _, root := range roots {
+		trees = append(trees, history.Tree(root.Top)...)
+	}
+	return trees
+}
+
+// markRoots keeps every root's chunk and log. It returns the retained roots:
+// those that stations settled, and those that no other peer can supply.
+func (db *DB) markRoots(ctx context.Context, m Marker) (shore, own []history.Root, err error) {
+	head := db.Head()
+	err = db.names.Each("", func(named history.Named) error {
+		for _, h := range named.Version.Bases {
+			root, err := m.Root(ctx, h)
+			switch {
+			case err != nil:
+				return err
+			case named.Collected || h != named.Hash:
+			case named.MadeOf != nil || len(head.Bases) > 1 && slices.Contains(head.Bases, h):
+				own = append(own, root)
+			default:
+				shore = append(shore, root)
+			}
+		}
+		return nil
+	})
+	// A boat may read or tag a root that it only knows from the shore.
+	inUse, useErr := db.InUse(ctx)
+	for _, h := range inUse {
+		if root, rootErr := m.Root(ctx, h); rootErr != nil {
+			return nil, nil, rootErr
+		} else if !db.isCollected(h) {
+			shore = append(shore, root)
+		}
+	}
+	db.merged.Range(func(_, merged any) bool {
+		root, rootErr := m.Root(ctx, merged.(history.Root).Hash)
+		own, err = append(own, root), errors.Join(err, rootErr)
+		return true
+	})
+	return shore, own, errors.Join(err, useErr)
+}
+
+// markRuns keeps the shelved runs, and the logs that they build on.
+func (db *DB) markRuns(ctx context.Context, m Marker) error {
+	base, err := history.LoadRoot(ctx, db.reader, db.Head().Bases[0])
+	if err != nil {
+		return err
+	}
+	parents := map[chunk.Hash]bool{}
+	err = db.shelf.Each(func(info history.Info) error {
+		for _, h := range info.Parent.Bases {
+			parents[h] = true
+		}
+		chunks, err := db.runChunks(ctx, db.store, info)
+		for _, h := range chunks {
+			m.keep(h)
+		}
+		if _, missing := errors.AsType[*chunk.MissingError](err); !missing {
+			return err
+		}
+		// Its blocks can't be told. If it is settled, its custodians have them.
+		if tip, tipErr := base.Tip(ctx, db.reader, info.Writer); tipErr != nil || tip.Seq < info.Last {
+			return fmt.Errorf("unsettled commits of writer %s are damaged; run repair: %w", info.Writer, err)
+		}
+		return nil
+	})
+	for h := range parents {
+		if err == nil {
+			_, err = m.Root(ctx, h)
+		}
+	}
+	return err
+}
+
+// markKept keeps what this peer has promised to read offline: the kept queries,
+// at the head and at the other roots in use, and the records under pending edits.
+func (db *DB) markKept(ctx context.Context, m Marker) error {
+	kept, err := db.Kept()
+	if err != nil {
+		return err
+	}
+	inUse, err := db.InUse(ctx)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(inUse, chunk.Hash.Compare)
+	for _, h := range slices.Compact(inUse) {
+		root, err := m.Root(ctx, h)
+		for _, k := range kept {
+			if err == nil {
+				err = m.selected(ctx, root, k)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if db.cfg.Ashore {
+		return nil
+	}
+	if err := db.markPriors(ctx, m); err != nil {
+		return fmt.Errorf("find the records under pending edits: %w", err)
+	}
+	return nil
+}
+
+func (db *DB) markPriors(ctx context.Context, m Marker) error {
 	pins, _, err := history.ReadNote[[]chunk.Hash](db.store, pinsKey)
 	if err != nil {
 		return err
 	}
-	for _, h := range pins {
-		keep(h)
+	v, err := db.view(ctx, db.Head())
+	if err != nil {
+		return err
 	}
-	markRoot := func(h chunk.Hash) error {
-		if !db.store.Has(h) || keep(h) {
-			return nil
-		}
-		root, err := history.LoadRoot(ctx, db.store, h)
-		if err != nil {
-			return err
-		}
-		enter := func(s prolly.Subtree) bool { return db.store.Has(s.Hash) && !keep(s.Hash) && s.Kind != prolly.Leaf }
-		trees := append(history.Tree(root.Top), history.Tree(root.Log)...)
-		return prolly.Walk(ctx, db.store, trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
-	}
-	markBases := func(v history.Version) error {
-		for _, h := range v.Bases {
-			if err := markRoot(h); err != nil {
+	defer v.close()
+	keepKeys := func(keys prolly.Keys) error { return m.selected(ctx, v.base, index.Selection{Keys: keys}) }
+	for _, list := range pins {
+		var keys prolly.Keys
+		m.keep(list)
+		_ = db.eachPin(ctx, []chunk.Hash{list}, func(key []byte) error { keys = append(keys, key); return nil })
+		if len(keys) > 0 {
+			if err := keepKeys(settle.SortKeys(keys)); err != nil {
 				return err
 			}
 		}
-		return nil
 	}
-	if err := db.names.Each("", func(named history.Named) error { return markBases(named.Version) }); err != nil {
-		return err
-	}
-	return db.shelf.Each(func(info history.Info) error {
-		if err := db.EachRunChunk(ctx, info, func(c chunk.Chunk) error { keep(c.Hash); return nil }); err != nil {
-			return err
-		}
-		return markBases(info.Parent)
-	})
+	return v.eachPrior(ctx, keepKeys)
 }

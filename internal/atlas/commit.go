@@ -66,6 +66,7 @@ func (db *DB) write(ctx context.Context, r io.Reader, on *history.Version, messa
 
 	db.writeMu.Lock()
 	defer db.writeMu.Unlock()
+	defer db.Work()()
 	if f.parent = db.state.Head; on != nil {
 		f.parent = *on
 	}

@@ -177,6 +177,7 @@ func (db *DB) Seal() error {
 
 // seal leaves the journal empty, even of an entry whose write had failed.
 func (db *DB) seal() error {
+	defer db.Work()()
 	if db.open != nil {
 		run := db.open.run
 		if len(db.open.edits) > 0 {

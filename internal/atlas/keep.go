@@ -78,6 +78,7 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 	if len(kept) == 0 {
 		return 0, nil
 	}
+	defer db.Work()()
 	var b chunk.Batch
 	for _, k := range kept {
 		b.Delete(keepKey(k.Filter))
@@ -134,6 +135,9 @@ func (db *DB) Advance(ctx context.Context, root history.Root) error {
 		return err
 	} else if !ok || named.MadeOf != nil || named.Collected {
 		db.names.AddRoot(&b, root.Hash)
+	}
+	if err := db.names.Renew(&b, old.Bases...); err != nil {
+		return err
 	}
 	if len(next.Head.Tips) == 0 {
 		b.Delete(pinsKey)

@@ -127,7 +127,8 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
 	found, err := db.Known(ctx, prefix)
-	if err == nil && len(found) == 0 && !db.reader.Alone() {
+	known := len(found) > 0
+	if err == nil && !known && !db.reader.Alone() {
 		found, err = db.locate(ctx, prefix)
 	}
 	switch {
@@ -141,6 +142,8 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, op.Unreachable("no peer in reach knows a root %s", ref)
 	case found[0].Hash == head.Hash:
 		return head, nil // the head's way of writing it is the one that is kept readable
+	case found[0].Collected && known:
+		return found[0], db.uncollected(ctx, found[0].Version)
 	case found[0].Collected:
 		return head, collectedError(found[0].Hash)
 	}
@@ -153,6 +156,7 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 		return nil, op.BadInput("%q is not the start of a root", prefix)
 	}
 	add := func(named history.Named) error {
+		named.Collected = named.Collected || strings.HasPrefix(named.Hash.String(), prefix) && slices.ContainsFunc(named.Version.Bases, db.isCollected)
 		if strings.HasPrefix(named.Hash.String(), prefix) && !slices.ContainsFunc(found, func(n history.Named) bool { return n.Hash == named.Hash }) {
 			found = append(found, named)
 		}

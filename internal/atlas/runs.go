@@ -103,6 +103,7 @@ func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
 // Shelve fetches runs that other peers have described, checks everything about
 // them, and lists them on the shelf, durably.
 func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
+	defer db.Work()()
 	checked := make([]history.Info, len(runs))
 	err := settle.Each(ctx, len(runs), func(ctx context.Context, i int) error {
 		if db.shelf.Has(runs[i]) {
@@ -112,6 +113,9 @@ func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 		if err == nil {
 			err = db.cfg.Authorize(run)
 			checked[i] = history.NewInfo(runs[i].Hash, run, commits)
+		}
+		if err == nil {
+			err = db.secureRun(ctx, checked[i])
 		}
 		return err
 	})

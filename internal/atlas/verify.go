@@ -36,6 +36,7 @@ func (db *DB) Verify(ctx context.Context, version history.Version) (Report, erro
 	if err := db.Seal(); err != nil {
 		return Report{}, err
 	}
+	defer db.Hold(version.Bases...)()
 	a := &audit{db: db}
 	rand.Read(a.salt[:])
 	base, err := db.base(ctx, version)

@@ -31,7 +31,12 @@ type view struct {
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
-	v := &view{db: db}
+	v := &view{db: db, releases: []func(){db.Hold(version.Bases...)}}
+	defer func() {
+		if err != nil {
+			v.close()
+		}
+	}()
 	_, open := db.snapshot()
 	if v.base, err = db.base(ctx, version); err != nil {
 		return nil, err
@@ -56,7 +61,6 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 			return lot.Rows, nil
 		})
 		if err != nil {
-			v.close()
 			return nil, err
 		}
 		v.sealed, v.releases = append(v.sealed, set), append(v.releases, release)

@@ -67,6 +67,7 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream) error {
 	if err := b.X.Book.Roster().Admit(stream.Peer()); err != nil {
 		return errors.Join(err, link.ErrDenied)
 	}
+	defer b.DB.Work()()
 	var parcel atlas.Parcel
 	var g errgroup.Group
 	abandon := func(err error) error {

@@ -47,6 +47,7 @@ type call struct {
 // them, and moves the head there. first, unless it is zero, is the station to
 // try first. An attempt that breaks off is resumed, at any station.
 func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
+	defer b.DB.Work()()
 	holdings, parts, err := b.DB.Outgoing(ctx)
 	if err != nil {
 		return report, err

@@ -22,7 +22,24 @@ type CollectStats struct {
 // reports whether it has had that hash before. If mark fails, nothing is dropped.
 // Reads and writes go on meanwhile, and a crash at any point loses nothing kept.
 func (s *Store) Collect(ctx context.Context, grace time.Duration, mark func(keep func(Hash) (already bool)) error) (CollectStats, error) {
-	c := &collection{store: s, cutoff: s.now() - grace.Microseconds(), used: map[uint32]int64{}}
+	return s.Sweep(ctx, Sweep{Since: time.Now().Add(-grace), Mark: func(keep, _ func(Hash) bool) error { return mark(keep) }})
+}
+
+// A Sweep describes a collection that also bounds a cache.
+type Sweep struct {
+	Since time.Time // chunks put since then stay
+	// Mark passes keep the chunks that must stay, and cache those that may.
+	// Each of the two reports whether it has had that hash before.
+	Mark func(keep, cache func(Hash) (already bool)) error
+	// CacheBytes bounds the chunks that only cache had. The last to be put stay.
+	CacheBytes int64
+	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
+	Dropped func()
+}
+
+// Sweep is the general form of Collect.
+func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
+	c := &collection{store: s, cutoff: s.opened.UnixMicro() + sweep.Since.Sub(s.opened).Microseconds(), used: map[uint32]int64{}}
 	c.marks.exact = map[Hash]bool{}
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
@@ -30,9 +47,16 @@ func (s *Store) Collect(ctx context.Context, grace time.Duration, mark func(keep
 	defer s.setPinned(nil)
 	for _, step := range []func(context.Context) error{
 		c.list,
-		func(context.Context) error { return mark(c.marks.keep) },
+		func(context.Context) error { return sweep.Mark(c.marks.keep, c.marks.cache) },
+		func(ctx context.Context) error { return c.fillCache(ctx, sweep.CacheBytes) },
 		c.markBases,
 		c.drop,
+		func(context.Context) error {
+			if sweep.Dropped != nil {
+				sweep.Dropped()
+			}
+			return nil
+		},
 		c.compact,
 	} {
 		if err := step(ctx); err != nil {
@@ -72,22 +96,24 @@ func (s *Store) saveIndex() (at position, err error) {
 }
 
 // eachPage calls f with the table's rows in key order, outside the gate.
-func (s *Store) eachPage(ctx context.Context, f func([]row) error) error {
-	var rows []row
-	for ctx.Err() == nil {
-		var next []row
-		err := s.shared(func() (err error) {
-			next, err = s.index.page(rows)
-			return err
-		})
-		if rows = next; err != nil || len(rows) == 0 {
-			return err
-		}
-		if err := f(rows); err != nil {
-			return err
+func (s *Store) eachPage(ctx context.Context, f func([]row) error) (err error) {
+	for rows := []row(nil); err == nil; err = f(rows) {
+		if rows, err = s.pageAfter(ctx, rows); err != nil || len(rows) == 0 {
+			break
 		}
 	}
-	return context.Cause(ctx)
+	return err
+}
+
+func (s *Store) pageAfter(ctx context.Context, last []row) (rows []row, err error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	err = s.shared(func() (err error) {
+		rows, err = s.index.page(last)
+		return err
+	})
+	return rows, err
 }
 
 func (c *collection) list(ctx context.Context) (err error) {
@@ -100,6 +126,32 @@ func (c *collection) list(ctx context.Context) (err error) {
 		}
 		return nil
 	})
+}
+
+// fillCache spares the newest of the cached chunks, up to room bytes.
+func (c *collection) fillCache(ctx context.Context, room int64) error {
+	type candidate struct {
+		putAt int64
+		size  uint32
+		mark  uint32
+	}
+	var cached []candidate
+	err := c.store.eachPage(ctx, func(rows []row) error {
+		for _, r := range rows {
+			if i, ok := c.marks.onlyCached(r.key); ok {
+				cached = append(cached, candidate{r.putAt, r.size, uint32(i)})
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(cached, func(a, b candidate) int { return cmp.Compare(b.putAt, a.putAt) })
+	for _, next := range cached {
+		if room -= int64(next.size); room < 0 {
+			break
+		}
+		c.marks.needed[next.mark] = true
+	}
+	return err
 }
 
 // markBases takes one pass for each link of the longest chain, and one more.

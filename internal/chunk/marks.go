@@ -6,13 +6,14 @@ import (
 	"sync"
 )
 
-// marks is the set of chunks that one Collect will keep. It spends ten bytes on
+// marks is the set of chunks that one Collect will keep. It spends eleven bytes on
 // each chunk in the store, by knowing them by the first half of their keys.
 // Chunks that share that half are kept together, which is harmless.
 type marks struct {
 	prefixes []uint64 // of every indexed chunk, ascending
 	needed   []bool   // not to be dropped
 	visited  []bool   // passed to keep
+	cached   []bool   // passed to cache
 
 	mu    sync.Mutex
 	exact map[Hash]bool // passed to keep, but with no prefix of their own
@@ -27,6 +28,7 @@ func (m *marks) add(k key, needed bool) {
 		needed = true
 	}
 	m.prefixes, m.needed, m.visited = append(m.prefixes, prefixOf(k)), append(m.needed, needed), append(m.visited, false)
+	m.cached = append(m.cached, false)
 }
 
 // keep marks h, and reports whether it had been passed before. A wrong "yes"
@@ -41,6 +43,24 @@ func (m *marks) keep(h Hash) (already bool) {
 	}
 	already, m.visited[i], m.needed[i] = m.visited[i], true, true
 	return already
+}
+
+// cache marks h as worth keeping if there is room, and reports whether it had
+// been passed before. A wrong answer costs only cached chunks.
+func (m *marks) cache(h Hash) (already bool) {
+	i, found := slices.BinarySearch(m.prefixes, prefixOf(keyOf(h)))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if found {
+		already, m.cached[i] = m.cached[i], true
+	}
+	return already
+}
+
+// onlyCached returns k's place, if k is cached and not needed.
+func (m *marks) onlyCached(k key) (int, bool) {
+	i, found := slices.BinarySearch(m.prefixes, prefixOf(k))
+	return i, found && m.cached[i] && !m.needed[i]
 }
 
 // need marks k, and reports whether that is news.

@@ -1,6 +1,9 @@
 package chunk
 
-import "context"
+import (
+	"context"
+	"math"
+)
 
 // Scrub reads everything in the store. It calls damaged with each chunk that
 // can't be read, and writes metadata again if one of its copies has decayed.
@@ -10,32 +13,44 @@ import "context"
 // the data, the hash passed is right only in its first 16 bytes. Has is false
 // of the true hash in any case.
 func (s *Store) Scrub(ctx context.Context, damaged func(Hash)) error {
+	_, err := s.ScrubPart(ctx, nil, math.MaxInt64, damaged)
+	return err
+}
+
+// ScrubPart does about limit bytes of a Scrub, so that one can be spread over
+// time. from is nil at first, and then what the last part returned, which is
+// nil again at the end. The part that gets there also checks the metadata.
+func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged func(Hash)) (next []byte, err error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
-	if _, err := s.saveIndex(); err != nil {
-		return err
+	rows := make([]row, min(len(from), 1))
+	if len(from) > 0 {
+		copy(rows[0].key[:], from)
+	} else if _, err := s.saveIndex(); err != nil {
+		return nil, err
 	}
 	buf := borrow()
 	defer buf.release()
-	err := s.eachPage(ctx, func(rows []row) error {
+	for limit > 0 {
+		if rows, err = s.pageAfter(ctx, rows); err != nil {
+			return nil, err
+		} else if len(rows) == 0 {
+			return nil, s.scrubMeta(ctx)
+		}
 		for _, r := range rows {
 			var h Hash
 			err := s.shared(func() (err error) {
 				h, err = s.verify(buf, r.key)
 				return err
 			})
-			if err == errDamaged {
+			if limit -= int64(r.size); err == errDamaged {
 				damaged(h)
 			} else if err != nil && err != errAbsent {
-				return err
+				return nil, err
 			}
 		}
-		return nil
-	})
-	if err != nil {
-		return err
 	}
-	return s.scrubMeta(ctx)
+	return rows[len(rows)-1].key[:], nil
 }
 
 // verify reads a chunk. If it is damaged, verify also works out its hash.

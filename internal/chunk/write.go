@@ -43,6 +43,18 @@ func (s *Store) PutFrame(f Frame) error {
 	return err
 }
 
+// Renew is Has, but saves the chunk from Collect as a Put would.
+func (s *Store) Renew(h Hash) (held bool, err error) {
+	err = s.shared(func() (err error) {
+		held, err = s.renew(keyOf(h))
+		return err
+	})
+	return held, err
+}
+
+// Room returns ErrDiskFull while chunks would be refused for lack of space.
+func (s *Store) Room() error { return checkReserve(s.disk, s.dir, writeSize) }
+
 // renew restarts the grace of k, if it is held.
 func (s *Store) renew(k key) (held bool, err error) {
 	if err := s.checkpointIfDue(); err != nil {

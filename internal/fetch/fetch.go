@@ -113,6 +113,18 @@ func (r Reader) Ensure(ctx context.Context, w Want) error {
 	return r.fetch(ctx, w, nil)
 }
 
+// Secure is Ensure for a caller that is about to promise that the store holds
+// w. Nodes that were there already are saved from a collection, as new ones are.
+func (r Reader) Secure(ctx context.Context, w Want) error {
+	sel, err := w.Select.Selector()
+	for whole := false; err == nil && !whole; {
+		if err = r.Ensure(ctx, w); err == nil {
+			whole, err = renew(ctx, r.Store, w.From, sel, w.Depth)
+		}
+	}
+	return err
+}
+
 // Refresh is Ensure for a store that holds an older version of most of the
 // nodes. It spends a round trip on each level, and receives nothing twice.
 // Unlike a Want's selection, sel need not be one that can be sent.

@@ -94,6 +94,24 @@ func Missing(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel
 	return missing, err
 }
 
+// renew restarts the grace of the selected nodes, and reports whether the store holds them all.
+func renew(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector, depth Depth) (whole bool, err error) {
+	whole = true
+	var failure error
+	enter := func(s prolly.Subtree) bool {
+		if !whole || !depth.Reaches(s) {
+			return false
+		}
+		whole, failure = store.Renew(s.Hash)
+		return whole && s.Kind != prolly.Leaf
+	}
+	err = prolly.Walk(ctx, store, from, sel, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	if _, damaged := errors.AsType[*chunk.MissingError](err); damaged {
+		return false, failure
+	}
+	return whole, errors.Join(err, failure)
+}
+
 // Count returns how many entries lie in the selected leaves, apart from those
 // under the subtrees whose roots the store lacks, which it also returns.
 func Count(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector) (entries uint64, lacked []prolly.Subtree, err error) {

@@ -84,7 +84,7 @@ type Named struct {
 	// MadeOf is set for a settled root that this peer merged by itself. Stations
 	// don't know such a root, so a commit on it names what it was made of.
 	MadeOf    *Version `cbor:",omitempty"`
-	Time      int64    // Unix seconds when this peer first knew it
+	Time      int64    // Unix seconds when this peer first knew it or, if later, when it stopped being a head
 	Collected bool     `cbor:",omitempty"` // a settled root whose trees were given up
 }
 
@@ -104,6 +104,20 @@ func (Names) Set(b *chunk.Batch, named Named) { b.Set(namePrefix+named.Hash.Stri
 // AddRoot lists, as part of b, a root that a station has settled.
 func (n Names) AddRoot(b *chunk.Batch, root chunk.Hash) {
 	n.Set(b, Named{Hash: root, Version: Settled(root), Time: time.Now().Unix()})
+}
+
+// Renew starts, as part of b, the retention period of roots that are no longer heads.
+func (n Names) Renew(b *chunk.Batch, roots ...chunk.Hash) error {
+	for _, h := range roots {
+		named, ok, err := n.Get(h)
+		if err != nil {
+			return err
+		}
+		if named.Time = time.Now().Unix(); ok {
+			n.Set(b, named)
+		}
+	}
+	return nil
 }
 
 // Each calls f for every name whose hex digits start with prefix.

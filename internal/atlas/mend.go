@@ -1,0 +1,108 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+)
+
+// runChunks lists a run's chunk and its blocks.
+func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info) ([]chunk.Hash, error) {
+	c, err := chunk.GetOne(ctx, src, info.Hash)
+	if err != nil {
+		return nil, err
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return nil, err
+	}
+	return append(run.Blocks, info.Hash), nil
+}
+
+// secureRun makes the store hold all of a run, and saves it from a collection under way.
+func (db *DB) secureRun(ctx context.Context, info history.Info) error {
+	src := db.reader.Source(info.Writer[:])
+	chunks, err := db.runChunks(ctx, src, info)
+	for _, h := range chunks {
+		for held := false; err == nil && !held; {
+			if held, err = db.store.Renew(h); err == nil && !held {
+				_, err = chunk.GetOne(ctx, src, h)
+			}
+		}
+	}
+	return err
+}
+
+// MendRuns fetches whatever is damaged or missing of the shelved runs.
+func (db *DB) MendRuns(ctx context.Context) error {
+	var failure error
+	err := db.shelf.Each(func(info history.Info) error {
+		chunks, err := db.runChunks(ctx, db.store, info)
+		if err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) }) {
+			return nil
+		}
+		if err := db.secureRun(ctx, info); err != nil {
+			failure = fmt.Errorf("commits %d to %d of writer %s: %w", info.First, info.Last, info.Writer, err)
+		}
+		return context.Cause(ctx)
+	})
+	return errors.Join(err, failure, db.store.Sync())
+}
+
+// Unshelve forgets runs that are safe elsewhere, so that the next collection drops them.
+func (db *DB) Unshelve(runs []history.Info) error {
+	for batch := range slices.Chunk(runs, 1024) {
+		var b chunk.Batch
+		for _, info := range batch {
+			db.shelf.Remove(&b, info)
+		}
+		if err := db.ShelveChecked(&b, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MendKept fetches whatever is damaged or missing of what this peer needs offline.
+func (db *DB) MendKept(ctx context.Context) error {
+	db.keepMu.Lock()
+	defer db.keepMu.Unlock()
+	head := db.Head()
+	base, err := db.base(ctx, head)
+	if err == nil {
+		err = db.reader.Refresh(ctx, history.Tree(base.Log), nil, fetch.Leaves)
+	}
+	if err == nil {
+		err = db.refreshKept(ctx, base)
+	}
+	if err == nil && !db.cfg.Ashore {
+		err = db.fetchPriors(ctx, head)
+	}
+	return errors.Join(err, db.store.Sync())
+}
+
+// Rebuild settles a root again from all its commits, which puts every node of it in the store.
+func (db *DB) Rebuild(ctx context.Context, root history.Root) error {
+	empty := db.Empty()
+	tips, err := history.Beyond(ctx, db.reader, empty, root)
+	if err != nil {
+		return err
+	}
+	if err := db.Seal(); err != nil {
+		return err
+	}
+	parts, err := db.parts(ctx, empty, tips, nil)
+	if err != nil {
+		return err
+	}
+	rebuilt, err := db.shop.Apply(ctx, empty, parts)
+	if err == nil && rebuilt != root {
+		err = fmt.Errorf("the commits of root %s settle to %s", root.Hash.Short(), rebuilt.Hash.Short())
+	}
+	return err
+}
