@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"tidewater/internal/exchange"
@@ -31,7 +32,7 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	return p.spreadRoster(ctx)
 }
 
-// Retire implements DB.
+// Retire implements DB. It may be called again, to go on waiting.
 func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	id := p.self.ID()
 	if peer != "" {
@@ -43,10 +44,31 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 	if left := p.book.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
 		return op.BadInput("%s is the last station, and has nobody to hand its data to; add another first", id)
 	}
+	if id.String() == p.self.ID().String() && p.isStation() {
+		return p.retireSelf(ctx)
+	}
+	return p.retire(ctx, id)
+}
+
+func (p *Peer) retire(ctx context.Context, id member.ID) error {
 	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) }); err != nil {
 		return err
 	}
 	return p.spreadRoster(ctx)
+}
+
+func (p *Peer) retireSelf(ctx context.Context) error {
+	s := p.workingStation()
+	if s == nil || !p.isServing() {
+		return op.BadInput("the other stations fetch this one's data from it, so start serve before you retire it")
+	}
+	if _, err := p.Sync(ctx, SyncOptions{}); err != nil {
+		return fmt.Errorf("settle this station's own commits: %w", err)
+	}
+	if err := p.retire(ctx, p.self.ID()); err != nil {
+		return err
+	}
+	return s.HandOn(ctx)
 }
 
 // spreadRoster tells every station that it can reach of a change, and fails if that is none.

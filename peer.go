@@ -40,9 +40,10 @@ const (
 
 // Options are the settings of a peer that can change from one start to the next.
 type Options struct {
-	Log        *slog.Logger  // nil for none
-	CacheBytes int64         // 0 for DefaultCacheBytes
-	Retention  time.Duration // 0 for DefaultRetention
+	Log *slog.Logger // nil for none
+	// Zero means the default while the peer serves, and otherwise what it last served with.
+	CacheBytes int64
+	Retention  time.Duration
 }
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
@@ -63,6 +64,7 @@ type Peer struct {
 	closing    sync.Once
 	wrote      chan struct{} // there may be something to sync
 	syncer     syncer
+	upkeep     upkeep
 
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
@@ -139,7 +141,6 @@ func Open(dir string, o Options) (*Peer, error) {
 
 func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	o.CacheBytes, o.Retention = cmp.Or(o.CacheBytes, DefaultCacheBytes), cmp.Or(o.Retention, DefaultRetention)
 	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1), syncer: newSyncer()}
 	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: !p.isStation(), Log: o.Log})
 	if errors.Is(err, chunk.ErrLocked) {
@@ -207,6 +208,8 @@ func (p *Peer) amendRoster(amend func(*member.Roster) (*member.Roster, error)) e
 
 // startStation has this peer work as a station from now on.
 func (p *Peer) startStation() (err error) {
+	p.upkeep.idle.Lock()
+	defer p.upkeep.idle.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.ctx.Err() == nil {
@@ -226,6 +229,7 @@ func (p *Peer) workingStation() *station.Station {
 // have returned; everything that was acknowledged is on disk already.
 func (p *Peer) Close() (err error) {
 	p.closing.Do(func() {
+		p.trimCache()
 		p.stop()
 		if s := p.workingStation(); s != nil {
 			s.Close()

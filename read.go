@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -68,7 +69,15 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
 		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,
 	}
-	return result, err
+	return result, p.explain(ctx, err, root.Version)
+}
+
+// explain says so if a read failed because the stations have collected its root.
+func (p *Peer) explain(ctx context.Context, err error, versions ...history.Version) error {
+	if err == nil || !p.online() {
+		return err
+	}
+	return p.db.Explain(ctx, err, versions...)
 }
 
 // Get implements DB.
@@ -82,7 +91,7 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	}
 	state, err := p.db.Get(ctx, named.Version, id)
 	if err != nil {
-		return Record{}, err
+		return Record{}, p.explain(ctx, err, named.Version)
 	}
 	if !state.Live() {
 		return Record{}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
@@ -114,7 +123,7 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return p.explain(ctx, err, named.Version)
 	}
 	return out.Flush()
 }
@@ -153,7 +162,7 @@ func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 		return encoder.Encode(line{string(id), before, after})
 	})
 	if err != nil {
-		return err
+		return p.explain(ctx, err, versions...)
 	}
 	return out.Flush()
 }
@@ -209,7 +218,7 @@ func (p *Peer) Verify(ctx context.Context, root string) (VerifyResult, error) {
 	return VerifyResult{
 		OK: err == nil && len(report.Problems) == 0, Root: named.Hash.String(),
 		Records: report.Records, Segments: report.Segments, Problems: report.Problems,
-	}, err
+	}, p.explain(ctx, err, named.Version)
 }
 
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.

@@ -55,6 +55,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 		}
 		p.background.Go(p.attend)
 	}
+	p.background.Go(p.keepUp)
 	if !o.ManualSync {
 		p.background.Go(p.autoSync)
 	}

@@ -49,11 +49,11 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		}
 		st.Stations = append(st.Stations, StationStatus{Peer: e.ID.String(), Addr: e.Addr, Site: e.Site, Witness: slices.Contains(roster.Witnesses(), e.ID), Up: up})
 	}
-	if station == nil {
+	if st.Waiting = p.troubles(); station == nil {
 		return st, nil
 	}
-	shore, err := station.Status(ctx)
+	shore := station.Status(ctx)
 	st.Coordinator, st.Segments, st.Unsettled = shore.Coordinator.String(), shore.Segments, shore.Unsettled
-	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, shore.Waiting
-	return st, err
+	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
+	return st, nil
 }

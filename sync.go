@@ -77,7 +77,9 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		result, err = p.portCall(ctx, peer.ID)
+		if result, err = p.portCall(ctx, peer.ID); err == nil {
+			p.claimTags(ctx)
+		}
 	default:
 		result.Peer = peer.ID.String()
 		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {

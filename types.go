@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/op"
 )
 
@@ -16,6 +17,8 @@ var (
 	ErrUnreachable = op.ErrUnreachable
 	// ErrNotFound matches a record that does not exist at the root asked.
 	ErrNotFound = errors.New("no such record")
+	// ErrCollected matches a read at a root whose trees are no longer kept.
+	ErrCollected = atlas.ErrCollected
 	// ErrBusy matches a folder that another process has open.
 	ErrBusy = errors.New("another process has this folder open")
 )
@@ -209,14 +212,14 @@ type Status struct {
 	Online       bool              `json:"online"` // in touch with a station
 	Syncing      *Progress         `json:"syncing,omitempty"`
 	Stations     []StationStatus   `json:"peers"`
+	Waiting      []string          `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
-	Coordinator string   `json:"coordinator,omitempty"`
-	Segments    int64    `json:"segments,omitempty"`  // in this station's custody
-	Replicated  bool     `json:"replicated"`          // this station holds all that it should
-	AllCopies   bool     `json:"all_copies"`          // so does every other, and all are up
-	Waiting     []string `json:"waiting,omitempty"`   // what is waiting on what
-	Unsettled   int64    `json:"unsettled,omitempty"` // handed-over runs
+	Coordinator string `json:"coordinator,omitempty"`
+	Segments    int64  `json:"segments,omitempty"`  // in this station's custody
+	Replicated  bool   `json:"replicated"`          // this station holds all that it should
+	AllCopies   bool   `json:"all_copies"`          // so does every other, and all are up
+	Unsettled   int64  `json:"unsettled,omitempty"` // handed-over runs
 }
 
 // StationStatus is one station of the roster, as this peer sees it.

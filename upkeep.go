@@ -2,37 +2,171 @@ package tidewater
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/station"
 )
 
-// collectGrace spares whatever work under way may still be about to name.
-const collectGrace = 10 * time.Minute
+const (
+	upkeepInterval   = time.Second
+	fullDiskInterval = 30 * time.Second
+	// mendInterval is how often a boat tries again to fetch what it has lost, or to claim its tags.
+	mendInterval = 10 * time.Second
 
-// Collect implements DB.
-func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
-	stats, err := p.store.Collect(ctx, collectGrace, func(keep func(chunk.Hash) bool) error { return p.db.Mark(ctx, keep) })
-	return CollectResult{FreedBytes: stats.BytesFreed, DiskBytes: p.store.Stats().Bytes}, err
+	scrubKey = "upkeep/scrub"
+	// A scrub reads the whole store once in scrubPeriod, a part every scrubInterval.
+	scrubPeriod   = 24 * time.Hour
+	scrubInterval = time.Minute
+	minScrubBytes = 16 << 20
+)
+
+// upkeep is the state of a peer's collection, scrubbing and mending.
+type upkeep struct {
+	idle     sync.Mutex // held while a station that isn't working is open, and to start one
+	claiming sync.Mutex
+
+	collections, collecting, freed, scrubs atomic.Int64
+
+	mu       sync.Mutex
+	troubles map[string]string // by activity
+}
+
+func (p *Peer) isServing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.serving
+}
+
+// keepUp does a serving peer's upkeep, until it closes.
+func (p *Peer) keepUp() {
+	var wg sync.WaitGroup
+	for _, loop := range []func(){p.collectLoop, p.scrubLoop, p.mendLoop} {
+		wg.Go(loop)
+	}
+	wg.Wait()
+}
+
+// trouble notes how an activity last went, for status. It logs only when that changes.
+func (p *Peer) trouble(activity string, err error) {
+	u := &p.upkeep
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, troubled := u.troubles[activity]
+	switch {
+	case p.ctx.Err() != nil:
+	case err == nil && troubled:
+		delete(u.troubles, activity)
+		p.log.Info("no longer held up", "activity", activity)
+	case err != nil:
+		if u.troubles == nil {
+			u.troubles = map[string]string{}
+		}
+		if u.troubles[activity] = fmt.Sprintf("%s: %v", activity, err); !troubled {
+			p.log.Warn("held up", "activity", activity, "error", err)
+		}
+	}
+}
+
+// troubles says what upkeep is waiting for.
+func (p *Peer) troubles() []string {
+	p.trouble("writing", p.store.Room())
+	p.upkeep.mu.Lock()
+	lines := slices.Sorted(maps.Values(p.upkeep.troubles))
+	p.upkeep.mu.Unlock()
+	if _, differ := p.unclaimed(); differ && !p.isOnlyStation() {
+		lines = append(lines, "the stations have not heard of the latest tags; the next sync tells them")
+	}
+	if p.store.Stats().MetaLost > 0 {
+		lines = append(lines, "this disk has lost notes, and was treated as an old one; check it, and check tags and kept queries")
+	}
+	return lines
+}
+
+// mendLoop watches for damage, which any read may find, and has it mended.
+func (p *Peer) mendLoop() {
+	var seen chunk.Stats
+	var tried time.Time
+	lacking := true // it may have stopped between finding damage and mending it
+	for op.Sleep(p.ctx, upkeepInterval) == nil {
+		now, s := p.store.Stats(), p.workingStation()
+		damaged := now.Damaged > seen.Damaged || now.MetaLost > seen.MetaLost
+		if s != nil && now.MetaLost > seen.MetaLost {
+			s.Forgot()
+		} else if s != nil && damaged {
+			s.Damaged()
+		}
+		seen, lacking = now, lacking || damaged
+		p.trouble("writing", p.store.Room())
+		if !damaged && time.Since(tried) < mendInterval || !p.online() {
+			continue
+		}
+		if tried = time.Now(); lacking {
+			err := p.mendOwn(op.WithTimeout(p.ctx, upkeepInterval))
+			p.trouble("mending what is kept", err)
+			lacking = err != nil
+		}
+		p.claimTags(p.ctx)
+	}
+}
+
+// mendOwn fetches what is lost of the data that this peer holds for its own use.
+func (p *Peer) mendOwn(ctx context.Context) error {
+	if p.isStation() {
+		return p.db.MendKept(ctx) // custody sees to the runs
+	}
+	return errors.Join(p.db.MendRuns(ctx), p.db.MendKept(ctx))
+}
+
+// A scrubPlace is how far the background scrub has come. It survives a restart.
+type scrubPlace struct {
+	From  []byte // nil between passes
+	Began time.Time
+}
+
+// scrubLoop reads the store a little at a time. mendLoop sees the damage that it finds.
+func (p *Peer) scrubLoop() {
+	at, _, _ := history.ReadNote[scrubPlace](p.store, scrubKey)
+	for op.Sleep(p.ctx, scrubInterval) == nil {
+		if at.From == nil {
+			if time.Since(at.Began).Abs() < scrubPeriod {
+				continue
+			}
+			at.Began = time.Now()
+		}
+		share := max(p.store.Stats().Bytes/int64(scrubPeriod/scrubInterval), minScrubBytes)
+		next, err := p.store.ScrubPart(p.ctx, at.From, share, func(chunk.Hash) {})
+		if p.trouble("scrub", err); err != nil {
+			continue
+		}
+		if at.From = next; next == nil {
+			p.upkeep.scrubs.Add(1)
+		}
+		p.note(scrubKey, at)
+	}
 }
 
 // Repair implements DB.
-func (p *Peer) Repair(ctx context.Context) (RepairResult, error) {
-	var damaged atomic.Int64
-	err := p.store.Scrub(ctx, func(chunk.Hash) { damaged.Add(1) })
-	if s := p.workingStation(); err == nil && s != nil {
-		err = s.Repair(ctx)
+func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
+	op.Report(ctx, op.Progress{Stage: "checking the disk"})
+	if err := p.store.Scrub(ctx, func(chunk.Hash) { result.Damaged++ }); err != nil {
+		return result, err
 	}
-	return RepairResult{Damaged: damaged.Load(), Whole: err == nil}, err
-}
-
-// Metrics returns the peer's Prometheus metrics.
-func (p *Peer) Metrics() prometheus.Gatherer {
-	r := prometheus.NewRegistry()
-	r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_disk_bytes", Help: "Size of the store."},
-		func() float64 { return float64(p.store.Stats().Bytes) }))
-	return r
+	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
+	if p.isStation() {
+		err = p.withStation(func(s *station.Station) error { return s.Repair(ctx) })
+	}
+	if err == nil {
+		err = p.mendOwn(ctx)
+	}
+	result.Whole = err == nil
+	return result, err
 }

@@ -139,8 +139,18 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return named.Hash.String(), p.db.Tag(name, named)
+	if err := p.db.Tag(name, named); err != nil {
+		return "", err
+	}
+	p.claimTags(ctx)
+	return named.Hash.String(), nil
 }
 
 // Untag implements DB.
-func (p *Peer) Untag(_ context.Context, name string) error { return p.db.Untag(name) }
+func (p *Peer) Untag(ctx context.Context, name string) error {
+	err := p.db.Untag(name)
+	if err == nil {
+		p.claimTags(ctx)
+	}
+	return err
+}

@@ -131,7 +131,7 @@ func (db *DB) Expire(ctx context.Context, retention time.Duration, wanted []chun
 	if err != nil {
 		return 0, err
 	}
-	spared := map[chunk.Hash]bool{}
+	spared := map[chunk.Hash]bool{db.Empty().Hash: true}
 	for _, h := range slices.Concat(inUse, wanted) {
 		spared[h] = true
 	}

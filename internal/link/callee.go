@@ -25,7 +25,12 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 	h, err := n.authorise(c.peer, strings.TrimPrefix(r.URL.Path, "/"))
 	if err == nil {
 		defer c.watch.begin(h.parked)()
-		err = n.admission.run(r.Context(), c.peer.ID, h.Method, func() error { return n.runHandler(c, h, w, r) })
+		if !h.parked {
+			defer n.noteRequest(c.peer.ID)()
+		}
+		err = h.count(func() error {
+			return n.admission.run(r.Context(), c.peer.ID, h.Method, func() error { return n.runHandler(c, h, w, r) })
+		})
 	}
 	if err != nil {
 		writeError(w.Header(), err)

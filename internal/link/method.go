@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/member"
@@ -49,12 +50,14 @@ func (m Method) withDefaults() Method {
 type handler struct {
 	Method
 	run func(ctx context.Context, s *Stream) error
+
+	calls, failures, running, nanos atomic.Int64
 }
 
 // Handle serves a method, in place of any earlier handler. ctx ends when the
 // caller goes away or the node closes. The stream ends when h returns.
 func (n *Node) Handle(m Method, h func(ctx context.Context, s *Stream) error) {
-	n.handlers.Store(m.Name, &handler{m.withDefaults(), h})
+	n.handlers.Store(m.Name, &handler{Method: m.withDefaults(), run: h})
 }
 
 // HandleCall serves a method of one request and one response.

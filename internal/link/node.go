@@ -59,6 +59,7 @@ type Node struct {
 
 	admission admission
 	handlers  sync.Map   // method name to *handler
+	callers   sync.Map   // member.ID → *requests
 	looping   sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex

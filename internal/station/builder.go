@@ -75,6 +75,7 @@ func spansOf(tasks []prolly.Task) (spans prolly.Spans) {
 }
 
 func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
+	defer s.db.Work()()
 	var req buildRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
@@ -176,5 +177,5 @@ func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	return s.shop.Reader.Ensure(ctx, fetch.Want{From: settle.OldSegments(tasks), Select: index.Selection{Spans: spansOf(tasks)}})
+	return s.shop.Reader.Secure(ctx, fetch.Want{From: settle.OldSegments(tasks), Select: index.Selection{Spans: spansOf(tasks)}})
 }

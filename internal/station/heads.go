@@ -119,7 +119,11 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		return err
 	}
 	var b chunk.Batch
-	history.Names{Store: s.store}.AddRoot(&b, root.Hash)
+	names := history.Names{Store: s.store}
+	for _, old := range s.heads.list() {
+		names.AddRoot(&b, old.Hash) // its retention starts when it is last a head
+	}
+	names.AddRoot(&b, root.Hash)
 	b.Set(headsKey, history.Marshal(roots))
 	if err := s.persist(&b); err != nil {
 		return err

@@ -62,6 +62,7 @@ func (s *Station) admit(runs []history.Info) error {
 }
 
 func (s *Station) serveRelay(ctx context.Context, stream *link.Stream) error {
+	defer s.db.Work()()
 	var runs []history.Info
 	for {
 		var m relayed

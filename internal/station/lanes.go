@@ -12,6 +12,7 @@ import (
 func (c *coordinator) mainLane(ctx context.Context) { c.loop(ctx, c.mainStep) }
 
 func (c *coordinator) mainStep(ctx context.Context) {
+	defer c.s.db.Work()()
 	c.adopt(ctx)
 	c.mu.Lock()
 	tip, ahead, requests := c.tip, c.ahead, c.requests
@@ -87,6 +88,7 @@ func (c *coordinator) sideLane(ctx context.Context) {
 // onTheSide runs work, and hands its root to the main lane. It starts from the
 // tip or, so as not to wait for the main lane, from the root that it last handed over.
 func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, *sideJob, []*request) (settled, error)) error {
+	defer c.s.db.Work()()
 	c.mu.Lock()
 	job, last, requests := &sideJob{base: c.tip, taken: make(chan struct{})}, c.ahead, c.requests
 	if last != nil {

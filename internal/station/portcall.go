@@ -39,6 +39,7 @@ type call struct {
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
+	defer s.db.Work()()
 	c := &call{s: s, stream: stream}
 	if err := stream.Recv(&c.hello); err != nil {
 		return err
@@ -71,6 +72,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
+	s.lease(result.Root, stream.Peer())
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
 	}
@@ -259,27 +261,4 @@ func (c *call) sendLog(ctx context.Context, root history.Root) error {
 		}
 	}
 	return err
-}
-
-const invitePrefix = "station/invite/"
-
-// serveJoin gives a new member the roster and the head. A token admits one member.
-func (s *Station) serveJoin(ctx context.Context, from member.Member, _ bool) (exchange.Result, error) {
-	s.joining.Lock()
-	key := invitePrefix + from.Invite.Hex()
-	first, used, err := history.ReadNote[member.ID](s.store, key)
-	if err == nil && !used {
-		var b chunk.Batch
-		b.Set(key, history.Marshal(from.ID))
-		err = s.persist(&b)
-	}
-	s.joining.Unlock()
-	if err != nil {
-		return exchange.Result{}, err
-	}
-	if used && first != from.ID {
-		return exchange.Result{}, op.BadInput("this token has been used, by member %s; ask for a new one", first)
-	}
-	s.awaitCaughtUp(ctx, votePatience)
-	return exchange.Result{Root: s.Head(), Roster: s.roster().Encode()}, nil
 }

@@ -151,6 +151,9 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
 	for attempt := 1; ; attempt++ {
 		result, err := r.run(ctx)
+		if err != nil {
+			s.metrics.failures.Inc()
+		}
 		culprit, blamed := errors.AsType[blame](err)
 		if !blamed || attempt == maxAttempts || ctx.Err() != nil {
 			result.offers = offers
@@ -250,6 +253,7 @@ func (r *round) run(ctx context.Context) (result settled, err error) {
 			return result, err
 		}
 	}
+	s.metrics.round(edits, documentsBuilt.Sub(began), indexesBuilt.Sub(documentsBuilt), time.Since(indexesBuilt))
 	s.log.Info("settled", "root", result.root.Hash.Short(), "runs", len(r.parts), "edits", edits, "segments", len(outcome.Segments),
 		"documents", documentsBuilt.Sub(began).Round(time.Millisecond), "indexes", indexesBuilt.Sub(documentsBuilt).Round(time.Millisecond),
 		"copies", time.Since(indexesBuilt).Round(time.Millisecond))

@@ -173,6 +173,7 @@ func (y *yard) secure(ctx context.Context) error {
 const maxOrphans = 16 << 10
 
 func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
+	defer s.db.Work()()
 	ctx, builder := op.WithTimeout(ctx, buildPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
@@ -237,10 +238,8 @@ func (s *Station) adoptOrphans(ctx context.Context, orphans []chunk.Frame, build
 func (s *Station) complete(ctx context.Context, segments []prolly.Subtree, hint ...[32]byte) error {
 	slices.SortFunc(segments, compareAnchors)
 	// The inner nodes show which leaves are here already, as parts of older versions.
-	for _, depth := range []fetch.Depth{fetch.Inner, fetch.Leaves} {
-		if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: segments, Depth: depth, Hint: hint}); err != nil {
-			return err
-		}
+	if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: segments, Depth: fetch.Inner, Hint: hint}); err != nil {
+		return err
 	}
-	return nil
+	return s.shop.Reader.Secure(ctx, fetch.Want{From: segments, Hint: hint})
 }

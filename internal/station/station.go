@@ -45,21 +45,39 @@ type Station struct {
 	custody     custody
 	coordinator coordinator
 	decoders    chan struct{} // bounds the blocks being decoded
-	joining     sync.Mutex
+	stock       stock
+	collector   collector
+	records     sync.Mutex // held to change a claim or a redemption
+	metrics     metrics
+	opened      time.Time
 }
 
-// Start runs a station over a peer's database and links, until Close.
-func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
+// Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
+func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.decoders = make(chan struct{}, settle.Workers()/2+1)
+	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}
 	s.coordinator.init(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s, nil
+}
 
+// Start runs a station over a peer's database and links, until Close.
+func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
+	s, err := Open(x, db)
+	if err != nil {
+		return nil, err
+	}
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
-	link.HandleCall(x.Node, exchange.JoinMethod, s.serveJoin)
+	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
+	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
+	link.HandleCall(x.Node, exchange.ClaimMethod, s.serveClaim)
+	link.HandleCall(x.Node, claimsMethod, s.serveClaims)
+	link.HandleCall(x.Node, holdsMethod, s.serveHolds)
+	x.Node.Handle(stockMethod, s.serveStock)
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
@@ -75,7 +93,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.catchUpOnce(s.ctx)
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop,
+		s.pulseLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
 		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)

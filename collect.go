@@ -1,0 +1,177 @@
+package tidewater
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/station"
+)
+
+const (
+	limitsKey    = "upkeep/limits"
+	collectedKey = "upkeep/collected" // the store's size after the last collection
+	claimedKey   = "upkeep/claimed"   // the tagged roots, as the shore last accepted them
+
+	// maxCollectInterval is how often a peer collects that is given nothing new.
+	maxCollectInterval = 6 * time.Hour
+	// collectRest is how many times as long as a collection took the next one waits.
+	collectRest = 10
+)
+
+// limits say how much a peer keeps.
+type limits struct {
+	CacheBytes int64
+	Retention  time.Duration
+}
+
+// limits falls back on what the peer last served with, so that a command on a
+// folder at rest doesn't throw away what its operator meant to keep.
+func (p *Peer) limits() limits {
+	var last limits
+	if !p.isServing() {
+		last, _, _ = history.ReadNote[limits](p.store, limitsKey)
+	}
+	return limits{
+		CacheBytes: cmp.Or(p.options.CacheBytes, last.CacheBytes, DefaultCacheBytes),
+		Retention:  cmp.Or(p.options.Retention, last.Retention, DefaultRetention),
+	}
+}
+
+// note saves something that does no harm if a crash loses it.
+func (p *Peer) note(key string, value any) {
+	var b chunk.Batch
+	b.Set(key, history.Marshal(value))
+	if err := p.store.Apply(&b); err != nil {
+		p.log.Debug("a note was not saved", "key", key, "error", err)
+	}
+}
+
+// Collect implements DB.
+func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
+	l, began := p.limits(), time.Now()
+	// A quarter of the cache is left for what arrives before the next collection.
+	if l.CacheBytes -= l.CacheBytes / 4; p.store.Room() != nil {
+		l.CacheBytes = 0
+	}
+	stats, err := p.collect(ctx, l)
+	result := CollectResult{FreedBytes: stats.BytesFreed, DiskBytes: p.store.Stats().Bytes}
+	if p.upkeep.freed.Add(stats.BytesFreed); err != nil {
+		return result, err
+	}
+	p.note(collectedKey, result.DiskBytes)
+	p.upkeep.collections.Add(1)
+	p.upkeep.collecting.Add(int64(time.Since(began)))
+	log := p.log.Debug
+	if stats.BytesFreed >= 1<<20 {
+		log = p.log.Info
+	}
+	log("collected", "freed_bytes", result.FreedBytes, "disk_bytes", result.DiskBytes, "took", time.Since(began).Round(time.Millisecond))
+	return result, nil
+}
+
+func (p *Peer) collect(ctx context.Context, l limits) (stats chunk.CollectStats, err error) {
+	if p.isStation() {
+		err = p.withStation(func(s *station.Station) (err error) {
+			stats, err = s.Collect(ctx, l.Retention, l.CacheBytes)
+			return err
+		})
+		return stats, err
+	}
+	if _, err := p.db.Expire(ctx, l.Retention, nil); err != nil {
+		return stats, err
+	}
+	return p.db.Collect(ctx, atlas.Policy{CacheBytes: l.CacheBytes})
+}
+
+// withStation runs f on the station that this peer works as, or else on one that is opened for it.
+func (p *Peer) withStation(f func(*station.Station) error) error {
+	p.upkeep.idle.Lock()
+	if s := p.workingStation(); s != nil {
+		p.upkeep.idle.Unlock()
+		return f(s)
+	}
+	defer p.upkeep.idle.Unlock()
+	s, err := station.Open(p.x, p.db)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return f(s)
+}
+
+// outgrown reports whether the cache may have passed its bound since the last
+// collection. A station is given more slack: its growth is mostly custody, and comes in bursts.
+func (p *Peer) outgrown(l limits) bool {
+	last, _, _ := history.ReadNote[int64](p.store, collectedKey)
+	size, slack := p.store.Stats().Bytes, l.CacheBytes/4
+	if p.isStation() {
+		slack = max(l.CacheBytes, last/4)
+	}
+	return size > l.CacheBytes && size > last+slack
+}
+
+// collectLoop collects when the cache has grown or the disk is full, and several
+// times in a retention period for as long as there may be something to expire.
+func (p *Peer) collectLoop() {
+	l := p.limits()
+	p.note(limitsKey, l)
+	interval := min(max(l.Retention/2, upkeepInterval), maxCollectInterval)
+	last, lastWrite, written := time.Now(), time.Now(), int64(0)
+	for pause := upkeepInterval; op.Sleep(p.ctx, pause) == nil; {
+		if now := p.store.Stats().ChunksWritten; now != written {
+			written, lastWrite = now, time.Now()
+		}
+		expiring := last.Sub(lastWrite) < 2*l.Retention+10*interval
+		idle := time.Since(last)
+		if pause = upkeepInterval; !p.outgrown(l) && !(expiring && idle >= interval) && idle < maxCollectInterval &&
+			!(idle >= fullDiskInterval && p.store.Room() != nil) {
+			continue
+		}
+		began := time.Now()
+		_, err := p.Collect(p.ctx)
+		last, pause = time.Now(), max(pause, collectRest*time.Since(began))
+		if p.trouble("collection", err); err != nil {
+			pause = max(pause, min(interval, time.Minute))
+		}
+	}
+}
+
+// trimCache bounds the cache of a boat that doesn't serve, as it closes.
+func (p *Peer) trimCache() {
+	if p.db == nil || p.isStation() || p.isServing() || p.store.Stats().ChunksWritten == 0 || !p.outgrown(p.limits()) {
+		return
+	}
+	if _, err := p.Collect(p.ctx); err != nil {
+		p.log.Warn("the cache was not trimmed", "error", err)
+	}
+}
+
+// unclaimed returns the tagged roots, and whether the shore was last told of others.
+func (p *Peer) unclaimed() (roots []chunk.Hash, differ bool) {
+	roots, err := p.db.Tagged()
+	claimed, _, claimedErr := history.ReadNote[[]chunk.Hash](p.store, claimedKey)
+	return roots, errors.Join(err, claimedErr) == nil && !slices.Equal(roots, claimed)
+}
+
+// claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
+func (p *Peer) claimTags(ctx context.Context) {
+	p.upkeep.claiming.Lock()
+	defer p.upkeep.claiming.Unlock()
+	roots, differ := p.unclaimed()
+	local := p.workingStation() != nil
+	if !differ || p.isOnlyStation() && !local {
+		return
+	}
+	if err := p.x.Claim(ctx, roots, local); err != nil {
+		p.log.Debug("the stations don't know of the tags yet", "error", err)
+		return
+	}
+	p.note(claimedKey, roots)
+}

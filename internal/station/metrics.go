@@ -1,0 +1,44 @@
+package station
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metrics counts what one station does.
+type metrics struct {
+	stages                           *prometheus.HistogramVec
+	edits, failures, taken, rebuilds prometheus.Counter
+}
+
+func newMetrics() metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
+	}
+	return metrics{
+		stages: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidewater_round_stage_seconds", Help: "Time of each stage of the rounds that this station coordinated.",
+			Buckets: prometheus.ExponentialBuckets(0.004, 2, 16),
+		}, []string{"stage"}),
+		edits:    counter("round_edits", "Edits settled in those rounds."),
+		failures: counter("round_failures", "Attempts at a round that failed."),
+		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
+		rebuilds: counter("rebuilds", "Roots rebuilt from their commits."),
+	}
+}
+
+func (m metrics) round(edits uint64, documents, indexes, copies time.Duration) {
+	m.edits.Add(float64(edits))
+	m.stages.WithLabelValues("documents").Observe(documents.Seconds())
+	m.stages.WithLabelValues("indexes").Observe(indexes.Seconds())
+	m.stages.WithLabelValues("copies").Observe(copies.Seconds())
+}
+
+// Metrics sends the station's counters.
+func (s *Station) Metrics(to chan<- prometheus.Metric) {
+	m := s.metrics
+	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.taken, m.rebuilds} {
+		c.Collect(to)
+	}
+}

@@ -1,0 +1,103 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+// Rebuilding settles all of a root on one station, so it needs better evidence
+// than a fetch that timed out: a fleet under load must not start on it.
+const (
+	// lostAfter is how long a part must have been missing that every station denies having.
+	lostAfter = 8 * time.Second
+	// lostAnywayAfter is how long to wait for stations that may have it, but are down.
+	lostAnywayAfter = 15 * time.Minute
+)
+
+// makeUpFor gives up the roots with gaps that other stations have collected, or
+// else rebuilds one that is lost. It reports whether it did either.
+func (s *Station) makeUpFor(ctx context.Context, gaps []gap, urgent bool) (bool, error) {
+	if given, err := s.giveUpCollected(ctx, gaps); given > 0 || err != nil {
+		return err == nil, err
+	}
+	c := &s.custody
+	if c.missed == nil {
+		c.missed = map[chunk.Hash]time.Time{}
+	}
+	for _, g := range gaps {
+		if c.missed[g.root].IsZero() {
+			c.missed[g.root] = time.Now()
+		}
+		if urgent || s.x.Alone() || s.isLost(ctx, g, time.Since(c.missed[g.root])) {
+			delete(c.missed, g.root)
+			err := s.rebuild(ctx, g.root)
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
+	var collected []history.Named
+	wanted, err := s.wanted(ctx)
+	for _, g := range gaps {
+		if err != nil || slices.Contains(wanted, g.root) {
+			continue
+		}
+		if errors.Is(s.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
+			var named history.Named
+			named, _, err = history.Names{Store: s.store}.Get(g.root)
+			collected = append(collected, named)
+		}
+	}
+	if err != nil || len(collected) == 0 {
+		return 0, err
+	}
+	return s.db.GiveUp(collected...)
+}
+
+// isLost reports whether some of a gap is on no station.
+func (s *Station) isLost(ctx context.Context, g gap, missing time.Duration) bool {
+	if missing < lostAfter {
+		return false
+	}
+	others := s.others()
+	answers := askEach[holdsRequest, holdsAnswer](ctx, s, others, holdsMethod, holdsRequest{Segments: g.segments})
+	if len(answers) < len(others) && missing < lostAnywayAfter {
+		return false
+	}
+	held := map[int]bool{}
+	for _, a := range answers {
+		for _, i := range a.Segments {
+			held[i] = true
+		}
+	}
+	// A top tree is on every station, so there is no mark of it to ask about.
+	return len(held) < len(g.segments) || len(g.segments) == 0 && missing > 4*lostAfter
+}
+
+// rebuild settles a root again. The other custodians fetch their shares from
+// here: until they have, no collection drops them.
+func (s *Station) rebuild(ctx context.Context, h chunk.Hash) error {
+	defer s.db.Work()()
+	s.log.Warn("no station has all of a root; rebuilding it from the commits", "root", h.Short())
+	began := time.Now()
+	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+	if err == nil {
+		err = s.db.Rebuild(ctx, root)
+	}
+	if err != nil {
+		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
+	}
+	s.metrics.rebuilds.Inc()
+	s.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
+	return s.store.Sync()
+}
