@@ -77,13 +77,17 @@ func (db *DB) MendKept(ctx context.Context) error {
 	if err == nil {
 		err = db.reader.Refresh(ctx, history.Tree(base.Log), nil, fetch.Leaves)
 	}
-	if err == nil {
-		err = db.refreshKept(ctx, base)
+	kept, keptErr := db.Kept()
+	for _, k := range kept {
+		if err == nil {
+			err = db.reader.Ensure(ctx, fetch.Want{From: history.Tree(base.Top), Select: k})
+		}
 	}
+	db.refreshes.Add(1)
 	if err == nil && !db.cfg.Ashore {
 		err = db.fetchPriors(ctx, head)
 	}
-	return errors.Join(err, db.store.Sync())
+	return errors.Join(err, keptErr, db.store.Sync())
 }
 
 // Rebuild settles a root again from all its commits, which puts every node of it in the store.
