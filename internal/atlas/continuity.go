@@ -42,8 +42,9 @@ func (c *continuity) claim(t history.Tip) bool {
 		c.last = history.Tip{}
 		return last == t
 	}
-	lock := flock.New(filepath.Join(c.dir, "lock"))
-	if lock.Lock() != nil {
+	// The lock is on the note itself, and is never waited for: its holder may be a process that is paused.
+	lock := flock.New(c.path(t), flock.SetFlag(os.O_RDONLY))
+	if locked, _ := lock.TryLock(); !locked {
 		return false
 	}
 	defer lock.Close()

@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 
 	"tidewater/internal/history"
+	"tidewater/internal/record"
 )
 
 func (p *peer) backup() *vfs.MemFS {
@@ -99,4 +101,19 @@ func TestTheJournalCountsEvenIfACopyHasSealedIt(t *testing.T) {
 	check(t, p.Shelve(ctx, []history.Info{parts[0].Info}))
 	p.restart()
 	same(t, p.all(p.Head()), map[string]string{"a": doc("a", "")})
+}
+
+func TestAClaimNeverWaitsForAPausedProcess(t *testing.T) {
+	c := &continuity{dir: t.TempDir()}
+	stuck, other := history.Tip{Writer: record.Writer{1}, Seq: 1}, history.Tip{Writer: record.Writer{2}, Seq: 1}
+	c.note(stuck)
+	c.note(other)
+	paused := flock.New(c.path(stuck))
+	if err := paused.Lock(); err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	if c.claim(stuck) || !c.claim(other) {
+		t.Fatal("only the note that is being claimed elsewhere should be refused")
+	}
 }
