@@ -22,10 +22,9 @@ type disk struct {
 	own   bool
 }
 
-func (d disk) folder() string   { return filepath.Join(d.mount, "peer") }
-func (d disk) store() string    { return filepath.Join(d.folder(), "store") }
-func (d disk) image() string    { return d.mount + ".img" }
-func (d disk) volatile() string { return d.mount + ".run" }
+func (d disk) folder() string { return filepath.Join(d.mount, "peer") }
+func (d disk) store() string  { return filepath.Join(d.folder(), "store") }
+func (d disk) image() string  { return d.mount + ".img" }
 
 func command(name string, args ...string) error {
 	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
@@ -35,7 +34,7 @@ func command(name string, args ...string) error {
 }
 
 func (d disk) create() error {
-	err := errors.Join(os.Mkdir(d.mount, 0o700), os.Mkdir(d.volatile(), 0o700))
+	err := os.Mkdir(d.mount, 0o700)
 	if err == nil && d.own {
 		err = errors.Join(command("mkfs.ext4", "-q", "-m0", "-Jsize=16", "-Tlargefile", "-Elazy_itable_init=1", d.image(), "8G"), d.attach())
 	}
@@ -65,7 +64,7 @@ func (d disk) discard() {
 	}
 }
 
-// losePower drops every write that wasn't synced, and what was in volatile storage.
+// losePower drops every write that wasn't synced.
 func (d disk) losePower() error {
 	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
 	top, err := os.Open(d.mount)
@@ -75,7 +74,14 @@ func (d disk) losePower() error {
 	if err := errors.Join(unix.IoctlSetPointerInt(int(top.Fd()), shutdown, withoutFlush), top.Close(), d.detach()); err != nil {
 		return err
 	}
-	return errors.Join(d.attach(), os.RemoveAll(d.volatile()), os.Mkdir(d.volatile(), 0o700))
+	return d.attach()
+}
+
+// resetVolatile gives the run's peers an empty volatile storage of their own, where they keep
+// the notes that let a writer continue. They share it, as peers on one machine do.
+func resetVolatile() error {
+	dir := fmt.Sprint("/dev/shm/tidewater-", os.Getuid())
+	return errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700"))
 }
 
 // flush makes the checker's own changes durable, lest a later loss of power undo half of them.

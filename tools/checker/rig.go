@@ -93,6 +93,7 @@ func (r *rig) found() {
 	r.must(os.Mkdir(r.volumes(), 0o755))
 	if !r.plain {
 		r.must(unix.Mount("tmpfs", r.volumes(), "tmpfs", 0, ""))
+		r.must(resetVolatile())
 		r.network.SetDistance(r.network.roundTrip)
 	}
 	founder := r.newMachine(fleet.Station, "site0")
@@ -126,7 +127,7 @@ func (r *rig) newMachine(role, site string) *machine {
 	}
 	m.server.Listen = m.addr.String() + ":7400"
 	// Ten peers that each assume the whole machine would spend it on idle threads.
-	m.server.Env = []string{"GOMAXPROCS=2", "XDG_RUNTIME_DIR=" + m.disk.volatile()}
+	m.server.Env = []string{"GOMAXPROCS=2"}
 	if r.traffic.Forgetful {
 		m.server.Retention = 3 * time.Second
 	}

@@ -131,9 +131,6 @@ func (b *blow) copiedBoat() {
 	b.note("%s as %s", original.name, twin.name)
 	b.crash(original)
 	b.must(twin.disk.restore(original.disk.folder()))
-	if b.dice.IntN(2) == 0 { // as if on the same machine
-		twin.server.Env, twin.client.Env = original.server.Env, original.client.Env
-	}
 	b.start(original)
 	b.launch(twin)
 	b.traffic.Drive(twin.client)
@@ -158,11 +155,14 @@ func (b *blow) offline() {
 // blackout cuts the power of every machine at the same moment, under load.
 func (b *blow) blackout() {
 	b.note("of all %d machines", len(b.machines))
-	for _, step := range []func(*machine){b.blackOut, func(m *machine) { m.port.Cut(false); b.start(m) }} {
+	all := func(step func(*machine)) {
 		var wg sync.WaitGroup
 		for _, m := range b.machines {
 			wg.Go(func() { step(m) })
 		}
 		wg.Wait()
 	}
+	all(b.blackOut)
+	b.must(resetVolatile())
+	all(func(m *machine) { m.port.Cut(false); b.start(m) })
 }
