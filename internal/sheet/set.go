@@ -12,6 +12,10 @@ import (
 // times, logarithms to the base fanIn.
 const fanIn = 64
 
+// upperFanIn takes its place for files that have been merged once. Merging
+// those needs gigabytes of room, so it waits until a reader's blocks would.
+const upperFanIn = 256
+
 // ErrClosed reports the use of a set or a writer after its Close.
 var ErrClosed = errors.New("sheet: already closed")
 
@@ -133,7 +137,7 @@ func (s *Set) replace(old []*sheet, sh *sheet) ([]*sheet, error) {
 			tier = append(tier, o)
 		}
 	}
-	if len(tier) < fanIn {
+	if len(tier) < fanIn || sh.file != nil && sh.tier > 0 && len(tier) < upperFanIn {
 		return nil, nil
 	}
 	for _, o := range tier {
