@@ -4,12 +4,14 @@ package boat
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
@@ -60,8 +62,9 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report 
 	}
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
+		last := report.Station
 		if report.Station = first; first.IsZero() {
-			if report.Station, err = b.X.Nearest(ctx); err != nil {
+			if report.Station, err = c.pick(ctx, last); err != nil {
 				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
 			}
 		}
@@ -87,6 +90,24 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report 
 		return report, err
 	}
 	return report, c.finish(ctx, report)
+}
+
+// resumePatience is how long a boat tries for a station that has its upload so far.
+const resumePatience = 2 * time.Second
+
+// pick chooses the station for an attempt. After one at last has broken off, it
+// prefers that station and the custodians to whom it was relaying the upload.
+func (c *call) pick(ctx context.Context, last member.ID) (member.ID, error) {
+	if !last.IsZero() && len(c.parts) > 0 {
+		largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
+		holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), last)
+		briefly, cancel := context.WithTimeout(ctx, resumePatience)
+		defer cancel()
+		if id, err := c.X.Node.Nearest(briefly, func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }); err == nil {
+			return id, nil
+		}
+	}
+	return c.X.Nearest(ctx)
 }
 
 func (c *call) why(err error) any {

@@ -39,6 +39,8 @@ type buildRequest struct {
 	Sources []source `cbor:",omitempty"`
 	Down    []member.ID
 	Bulk    bool
+	// Unshipped says that the other custodians build the same segments themselves.
+	Unshipped bool
 
 	// For documents only:
 	Base  history.Root
@@ -81,7 +83,7 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	ctx = op.WithTimeout(ctx, buildPatience)
-	y := &yard{s: s, down: req.Down, couriers: s.newCouriers(shipMethod(req.Bulk))}
+	y := &yard{s: s, down: req.Down, unshipped: req.Unshipped, couriers: s.newCouriers(shipMethod(req.Bulk))}
 	derived := s.shop.Space.NewSet()
 	defer derived.Close()
 	var report buildReport
@@ -95,7 +97,7 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 		}
 		return err
 	}
-	if req.Bulk || derived.Bytes() > 4*inlineBytes {
+	if req.Bulk && derived.Rows() > 0 || derived.Bytes() > 4*inlineBytes {
 		var withdraw func()
 		report.Set, withdraw = s.share(derived)
 		defer withdraw()

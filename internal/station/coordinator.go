@@ -257,32 +257,3 @@ func (c *coordinator) noteConflicts(conflicts []settle.Conflicts) {
 		}
 	}
 }
-
-// offerRuns sorts the edits of runs that this station holds.
-func (s *Station) offerRuns(ctx context.Context, runs []history.Info) (o *offer, release func(), err error) {
-	for _, h := range basesOf(runs) {
-		if _, err := s.holdBase(ctx, h); err != nil {
-			return nil, nil, err
-		}
-	}
-	lot, err := s.shop.Stage(ctx, runs)
-	if err != nil {
-		return nil, nil, err
-	}
-	o, withdraw, err := s.newOffer(ctx, lot, runs)
-	if err != nil {
-		lot.Rows.Close()
-		return nil, nil, err
-	}
-	return o, func() { withdraw(); lot.Rows.Close() }, nil
-}
-
-// basesOf returns the settled roots that the runs build on, and any more that are given.
-func basesOf(runs []history.Info, more ...chunk.Hash) []chunk.Hash {
-	bases := slices.Clone(more)
-	for _, r := range runs {
-		bases = append(bases, r.Parent.Bases...)
-	}
-	slices.SortFunc(bases, chunk.Hash.Compare)
-	return slices.Compact(bases)
-}

@@ -26,15 +26,15 @@ import (
 // is left to do when the last arrives. All checks happen here: applying a
 // commit never refuses.
 type intake struct {
-	s      *Station
-	stream *link.Stream
-	lot    *settle.Lot
-	moved  *atomic.Bool
+	s        *Station
+	stream   *link.Stream
+	lot      *settle.Lot
+	moved    *atomic.Bool
+	received *atomic.Int64
 
 	couriers *couriers
 	holders  map[record.Writer][]member.ID
 	runs     []*takenRun
-	received int // bytes
 }
 
 type takenRun struct {
@@ -65,7 +65,7 @@ func (in *intake) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipp
 		return c, p.Settled, err
 	}
 	in.moved.Store(true)
-	in.received += len(p.Data)
+	in.received.Add(int64(len(p.Data)))
 	if len(p.Data) == 0 {
 		c, err = chunk.GetOne(ctx, in.s.store, h)
 	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {

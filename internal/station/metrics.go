@@ -28,11 +28,10 @@ func newMetrics() metrics {
 	}
 }
 
-func (m metrics) round(edits uint64, documents, indexes, copies time.Duration) {
+func (m metrics) round(edits uint64, documents, indexes time.Duration) {
 	m.edits.Add(float64(edits))
 	m.stages.WithLabelValues("documents").Observe(documents.Seconds())
 	m.stages.WithLabelValues("indexes").Observe(indexes.Seconds())
-	m.stages.WithLabelValues("copies").Observe(copies.Seconds())
 }
 
 // Metrics sends the station's counters.

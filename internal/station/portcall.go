@@ -26,10 +26,11 @@ const (
 
 // A call is one port call, as the station sees it.
 type call struct {
-	s      *Station
-	stream *link.Stream
-	hello  exchange.Hello
-	moved  atomic.Bool // since the last notice
+	s        *Station
+	stream   *link.Stream
+	hello    exchange.Hello
+	moved    atomic.Bool  // since the last notice
+	received atomic.Int64 // bytes of runs
 
 	logMu    sync.Mutex
 	logSent  map[chunk.Hash]bool // nodes that the boat has
@@ -62,6 +63,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	c.background.Go(func() {
 		// The boat's downlink is idle while it uploads.
 		_ = c.sendLog(ctx, head)
+		c.background.Go(func() { c.pad(ctx) })
 		for op.Sleep(ctx, noticeInterval) == nil {
 			if c.moved.Swap(false) {
 				_ = stream.Send(exchange.Notice{Working: true})
@@ -111,14 +113,13 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 // settle takes the boat's runs over, and waits for a root that holds them.
 func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash) (result exchange.Result, err error) {
 	s := c.s
-	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), moved: &c.moved}
+	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), moved: &c.moved, received: &c.received}
 	defer in.close()
 	release := in.lot.Rows.Close
 	defer func() { release() }()
 	if err := in.take(ctx, c.hello.Runs, settled); err != nil {
 		return result, err
 	}
-	c.background.Go(func() { c.pad(in.received) })
 	var runs []history.Info
 	if runs, result.Refused, err = in.accept(ctx, head); err != nil {
 		return result, err
@@ -221,15 +222,25 @@ func (c *call) await(ctx context.Context, sub *submission) (settleNotice, error)
 // mostPadding bounds what a call sends only to open the boat's downlink.
 const mostPadding = 448 << 10
 
-// pad sends the boat twice what it has uploaded, up to a limit, while it
-// waits for its root. TCP doubles its window once a round trip, so the query
-// that follows a call would otherwise start with five of them at a trickle.
-func (c *call) pad(uploaded int) {
+// pad sends the boat padding while the call lasts, up to about twice what it has
+// uploaded. TCP doubles its window once a round trip, so the query that follows a
+// call would otherwise start with five of them at a trickle. Each step fits the
+// window that the last one opened, so the result never waits behind it.
+func (c *call) pad(ctx context.Context) {
+	rtt := c.s.x.Node.RTT(c.stream.Peer().ID)
 	c.logMu.Lock()
-	n := min(2*uploaded, mostPadding) - c.logBytes
+	sent := c.logBytes
 	c.logMu.Unlock()
-	if n >= 16<<10 && !c.s.isNearby(c.stream.Peer().ID) {
-		_ = c.stream.Send(exchange.Notice{Padding: make([]byte, n)})
+	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && sent+step <= mostPadding; {
+		if int64(sent+step) <= 2*c.received.Load()+(40<<10) {
+			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
+				return
+			}
+			sent, step = sent+step, 2*step
+		}
+		if op.Sleep(ctx, rtt+rtt/8) != nil {
+			return
+		}
 	}
 }
 

@@ -71,8 +71,9 @@ func (k frameSink) Put(c, like chunk.Chunk) error {
 
 // A yard builds one stage's segments on this station, and ships them.
 type yard struct {
-	s    *Station
-	down []member.ID
+	s         *Station
+	down      []member.ID
+	unshipped bool
 
 	mu       sync.Mutex
 	couriers *couriers
@@ -84,7 +85,10 @@ type yard struct {
 func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	// A station that had the old segments gets what changes, as it is written.
 	// One that is new to this part of the tree gets all of it afterwards.
-	holders := y.s.copyHolders(t.Span.Lo, y.down)
+	var holders []member.ID
+	if !y.unshipped {
+		holders = y.s.copyHolders(t.Span.Lo, y.down)
+	}
 	var familiar, strangers []*courier
 	y.mu.Lock()
 	for _, id := range holders {
@@ -159,8 +163,11 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	return nil
 }
 
-// secure returns once every segment built is on this station's disk and on one more.
+// secure returns once every segment built is on this station's disk and, if it is shipped, on one more.
 func (y *yard) secure(ctx context.Context) error {
+	if y.unshipped {
+		return y.s.markWhole(y.built)
+	}
 	synced := make(chan error, 1)
 	go func() { synced <- y.s.markWhole(y.built) }()
 	err := y.couriers.secure(ctx, y.holders, func(i int) []byte { return y.built[i].Anchor }, func(c *courier, i int) error {
