@@ -31,6 +31,25 @@ type bucket [bucketSlots]cached
 type cached struct {
 	key, base key
 	location
+	proof proof
+}
+
+// A proof says that a chunk's chain was intact, and of how many frames. It spares
+// a delta on that chunk the lookups of the whole chain, and lapses with its
+// epoch, which ends whenever any chain may have broken. The zero proof says nothing.
+type proof uint32
+
+// proofLimit is above the length of any chain.
+const proofLimit = 2 * maxReadChain
+
+func newProof(epoch uint32, frames int) proof { return proof(epoch*proofLimit + uint32(frames)) }
+
+// frames returns 0 unless the proof is of this epoch.
+func (p proof) frames(epoch uint32) int {
+	if n := int(p % proofLimit); p == newProof(epoch, n) {
+		return n
+	}
+	return 0
 }
 
 func newCache(slots int) *cache { return &cache{maxBuckets: slots / cacheShards / bucketSlots} }
@@ -65,20 +84,55 @@ func (b *bucket) promote(i int, v cached) {
 	b[0] = v
 }
 
-// get returns k's entry without its putAt.
-func (c *cache) get(k key) (entry, bool) {
-	sh := c.lock(k)
-	defer sh.mu.Unlock()
+// use returns k's slot, or nil.
+func (sh *shard) use(k key) *cached {
 	if sh.used == 0 {
-		return entry{}, false
+		return nil
 	}
 	b := sh.bucket(k)
 	i, found := b.find(k)
 	if !found {
-		return entry{}, false
+		return nil
 	}
 	b.promote(i, b[i])
-	return entry{location: b[0].location, base: b[0].base}, true
+	return &b[0]
+}
+
+// get returns k's entry without its putAt.
+func (c *cache) get(k key) (entry, bool) {
+	sh := c.lock(k)
+	defer sh.mu.Unlock()
+	if v := sh.use(k); v != nil {
+		return entry{location: v.location, base: v.base}, true
+	}
+	return entry{}, false
+}
+
+func (c *cache) proof(k key) proof {
+	sh := c.lock(k)
+	defer sh.mu.Unlock()
+	if v := sh.use(k); v != nil {
+		return v.proof
+	}
+	return 0
+}
+
+func (c *cache) prove(k key, p proof) {
+	sh := c.lock(k)
+	defer sh.mu.Unlock()
+	if v := sh.use(k); v != nil {
+		v.proof = p
+	}
+}
+
+// reserve makes room for so many keys at once, which is cheaper than by doubling.
+func (c *cache) reserve(keys int) {
+	for i := range c.shards {
+		sh := &c.shards[i]
+		sh.mu.Lock()
+		c.fit(sh, keys/cacheShards)
+		sh.mu.Unlock()
+	}
 }
 
 // set remembers k's entry. If that is of a dropped or damaged chunk, it forgets k.
@@ -88,14 +142,11 @@ func (c *cache) set(k key, e entry) {
 	}
 	sh := c.lock(k)
 	defer sh.mu.Unlock()
-	// Buckets seldom overflow while they are half empty on average.
-	if len(sh.buckets) < c.maxBuckets && 2*sh.used >= len(sh.buckets)*bucketSlots {
-		sh.grow()
-	}
+	c.fit(sh, sh.used+1)
 	if e.pack == 0 || e.damaged {
 		sh.remove(k)
 	} else {
-		sh.add(cached{k, e.base, e.location})
+		sh.add(cached{key: k, base: e.base, location: e.location})
 	}
 }
 
@@ -117,9 +168,16 @@ func (sh *shard) remove(k key) {
 	}
 }
 
-func (sh *shard) grow() {
-	old := sh.buckets
-	sh.buckets, sh.used = make([]bucket, max(1, 2*len(old))), 0
+// fit grows a shard, if it may, until so many keys leave it half empty. Buckets then seldom overflow.
+func (c *cache) fit(sh *shard, keys int) {
+	old, n := sh.buckets, len(sh.buckets)
+	for n < c.maxBuckets && n*bucketSlots < 2*keys {
+		n = max(1, 2*n)
+	}
+	if n == len(old) {
+		return
+	}
+	sh.buckets, sh.used = make([]bucket, n), 0
 	for i := range old {
 		for j := bucketSlots - 1; j >= 0; j-- {
 			if v := old[i][j]; v.pack != 0 {

@@ -70,6 +70,7 @@ func (s *Store) setPinned(pinned map[key]bool) {
 	s.gate.Lock()
 	defer s.gate.Unlock()
 	s.pinned = pinned
+	s.epoch.Add(1) // no proof is used while Collect drops chunks, and none outlives it
 }
 
 // A collection is one run of Collect.

@@ -142,3 +142,23 @@ func TestCollectBesideReadsAndWrites(t *testing.T) {
 		}
 	}
 }
+
+// A delta that is put during a Collect saves its whole chain, however lately that was checked.
+func TestDeltaDuringCollectSavesItsChain(t *testing.T) {
+	r, s := seeded(1), mustOpen(t, vfs.NewMem(), roomy)
+	c := testLeaf(r, 16)
+	check(t, s.Put(c, Chunk{}))
+	extend := func() error {
+		base := c
+		c = edited(r, base)
+		return s.PutFrame(Pack(c, base))
+	}
+	check(t, errors.Join(extend(), extend()))
+	_, err := s.Collect(t.Context(), 0, func(func(Hash) bool) error { return extend() })
+	check(t, err)
+	mustGet(t, s, c)
+	_, err = s.Collect(t.Context(), 0, keepOnly())
+	if check(t, err); !errors.As(extend(), new(*MissingError)) {
+		t.Error("a delta was accepted on a chain that has been collected")
+	}
+}

@@ -61,7 +61,7 @@ func (s *Store) move(p *pack, sc *scanner) (moved int64, err error) {
 	}
 	k, here := keyOf(f.Hash), location{p.id, uint32(sc.offset), uint32(sc.size)}
 	err = s.shared(func() error {
-		if e, err := s.index.get(k); err != nil || e.location != here {
+		if e, err := s.index.locate(k); err != nil || e.location != here {
 			return err
 		}
 		if err := s.checkpointIfDue(); err != nil {
@@ -92,6 +92,7 @@ func (s *Store) removePack(p *pack) error {
 			return err
 		}
 		s.shelf.set(p.id, nil)
+		s.epoch.Add(1)
 		return nil
 	})
 	if err != nil {

@@ -47,13 +47,16 @@ func (x *index) cold() bool {
 // The first pass also fills the cache. It must not run beside save.
 func (x *index) refilter() error {
 	const entryBytes = 40 // in the table, roughly
-	toCache, saves := 0, x.saves.Load()
-	if f := x.filter.Load(); f == nil {
-		toCache = x.cache.capacity()
-	} else if f.room > 0 {
+	old := x.filter.Load()
+	if old != nil && old.room > 0 {
 		return nil
 	}
-	f := newFilter(2 * int(x.table.size()/entryBytes))
+	keys, toCache, saves := int(x.table.size()/entryBytes), 0, x.saves.Load()
+	if old == nil {
+		toCache = x.cache.capacity()
+		x.cache.reserve(keys)
+	}
+	f := newFilter(2 * keys)
 	rows, err := x.page(nil)
 	for ; err == nil && len(rows) > 0; rows, err = x.page(rows) {
 		for _, r := range rows {

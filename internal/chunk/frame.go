@@ -192,7 +192,7 @@ func decodeWhole(body []byte) ([]byte, error) {
 }
 
 func decompress(src []byte, size int) ([]byte, error) {
-	const slack = 16 // lets the decoder copy in whole words
+	const slack = 64 // lets the decoder take its fast path, which copies in whole vectors
 	dec := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(dec)
 	data, err := dec.DecodeAll(src, make([]byte, 0, size+slack))

@@ -234,6 +234,7 @@ func (s *Store) markDamaged(r row) error {
 	}
 	e.damaged = true
 	s.index.set(r.key, e)
+	s.epoch.Add(1)
 	s.mustSave.Store(true)
 	s.reportDamage(s.shelf.get(r.pack).path, int64(r.offset))
 	return nil

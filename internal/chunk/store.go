@@ -25,7 +25,7 @@ type limits struct {
 	backlog   int   // index changes in memory that call for a checkpoint
 	replay    int64 // bytes that Close may leave for Open to replay
 	cacheSize int64 // of index blocks
-	cached    int   // entries that the index's cache may hold, at 44 bytes each; a power of two
+	cached    int   // entries that the index's cache may hold, at 48 bytes each; a power of two
 }
 
 func (o Options) limits() limits {
@@ -53,6 +53,8 @@ type Store struct {
 	closed   bool
 	rebuilds int
 	pinned   map[key]bool // during Collect, the bases that new puts rely on; written under out.mu
+
+	epoch atomic.Uint32 // of proofs; advanced after any change that can break a chain
 
 	shelf *shelf
 	out   *appender // its mu also orders changes to the index as their records are ordered

@@ -130,6 +130,10 @@ func TestDamageWithinAChain(t *testing.T) {
 				t.Errorf("with version %d damaged, Has is %v of version %d", bad, s.Has(c.Hash), i)
 			}
 		}
+		last := versions[maxDeltas]
+		if err := s.PutFrame(Pack(edited(r, last), last)); !errors.As(err, new(*MissingError)) {
+			t.Errorf("with version %d damaged, a delta on the last gives %v", bad, err)
+		}
 		check(t, s.Put(versions[bad], Chunk{}))
 		mustGet(t, s, versions[maxDeltas])
 	}
