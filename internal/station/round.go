@@ -25,6 +25,9 @@ type settled struct {
 const (
 	// maxFailures is how many builders a round does without before it gives up.
 	maxFailures = 64
+	// Up to this many edits, every custodian builds its index segments itself. That
+	// takes three times the work, and saves the round trip of shipping them.
+	recomputeEdits = 8 << 10
 )
 
 var (
@@ -135,7 +138,7 @@ func (r *round) derived() (in inputs) {
 // buildIndexes returns once every segment of both stages is on two disks.
 func (r *round) buildIndexes(ctx context.Context, outcome settle.Outcome) error {
 	documents, indexes := &r.documents, &r.indexes
-	if indexes.inputs = r.derived; r.s.needsCopy() {
+	if indexes.inputs = r.derived; r.edits() <= recomputeEdits && len(r.derived().held) == 0 && r.s.needsCopy() {
 		indexes.builders = member.Copies
 	}
 	if err := indexes.plan(ctx, outcome.Added, outcome.Removed); err != nil {
