@@ -27,7 +27,7 @@ const (
 	maxFailures = 64
 	// Up to this many edits, every custodian builds its index segments itself. That
 	// takes three times the work, and saves the round trip of shipping them.
-	recomputeEdits = 0
+	recomputeEdits = 8 << 10
 )
 
 var (
