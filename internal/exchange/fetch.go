@@ -52,7 +52,7 @@ func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	todo := w.From
 	return Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
 		j.advanced = advanced
-		if x.isStation() || w.Depth == fetch.Leaves {
+		if x.isStation() {
 			todo = j.fromCustodians(ctx, todo)
 		} else {
 			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
