@@ -46,7 +46,7 @@ func postFrame(c *courier, f chunk.Frame) {
 
 // putFrame stores c, as a delta on like if that pays, and returns its frame.
 func (s *Station) putFrame(c, like chunk.Chunk) (chunk.Frame, error) {
-	f := chunk.Pack(c, chunk.Chunk{})
+	f := chunk.Pack(c, like)
 	err := s.store.PutFrame(f)
 	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
 		f = chunk.Pack(c, chunk.Chunk{})
