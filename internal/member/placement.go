@@ -58,17 +58,6 @@ func (s *seat) score(keyHash uint64) uint64 {
 // custodians appends the seats that keep a key: each is the best bidder of the
 // sites not yet used, or of all the rest once every site is.
 func (p placement) custodians(chosen []int, keyHash uint64) []int {
-	if groups := len(p.seats) / Copies; groups > 1 {
-		best := 0
-		for g := range groups {
-			if p.seats[g*Copies].score(keyHash) < p.seats[best*Copies].score(keyHash) {
-				best = g
-			}
-		}
-		for i := range Copies {
-			chosen = append(chosen, best*Copies+(i+int(keyHash>>40))%Copies)
-		}
-	}
 	for len(chosen) < min(Copies, len(p.seats)) {
 		best := bid{seat: -1}
 		for i := range p.seats {
