@@ -8,11 +8,11 @@ const (
 	// weightUnit is so much larger than a usual entry that editing a value
 	// seldom changes its weight, and so seldom moves a boundary.
 	weightUnit = 1024
-	// scaleSquared is λ² of a Weibull distribution of shape 2 and mean 64.
-	scaleSquared = 5215
+	// scaleSquared is λ² of a Weibull distribution of shape 2 and mean 32.
+	scaleSquared = 1304
 	// unitOdds, out of scaleSquared, is the chance that each whole weightUnit in
 	// an entry adds: 1 in 32, so that large entries give nodes of about 32 KiB.
-	unitOdds = 163
+	unitOdds = 41
 	// largeEntry is the size from which an entry always ends its node. Odds near
 	// one half would make an insert split a node most often.
 	largeEntry = 6 * weightUnit
