@@ -82,7 +82,7 @@ func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	case <-ctx.Done():
 		r.err = context.Cause(ctx)
 	}
-	if errors.Is(r.err, member.ErrStranger) && key.to.ID.IsZero() {
+	if (errors.Is(r.err, member.ErrStranger) || errors.Is(r.err, member.ErrRevoked)) && key.to.ID.IsZero() {
 		// Somebody typed this address, and waiting won't help.
 		r.err = op.BadInput("%s: %w", key.to, r.err)
 	} else if r.err != nil && !errors.Is(r.err, ErrDenied) {

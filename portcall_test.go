@@ -1,0 +1,221 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+func TestStationsSettleWhatOnePeerMerges(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 6)
+	var roots []string
+	for i, s := range f.stations[:2] {
+		roots = append(roots, must(s.Import(patient, sightings(300*i, 300*i+300), ImportOptions{})).Root)
+	}
+	f.stations[0].sync()
+	imported := f.stations[1].sync().Root
+	boats := []*testPeer{f.join("boat"), f.join("boat"), f.join("boat")}
+	for i, b := range boats {
+		b.sync()
+		must(b.Keep(patient, west))
+		b.commit(append(puts(1000+100*i, 1100+100*i), patch(1, fmt.Sprintf(`"count":%d`, i)), patch(20+i, `"decimalLongitude":19`))...)
+		roots = append(roots, b.commit(remove(40+i), patch(40+(i+1)%3, `"seen":true`)))
+	}
+	var calls sync.WaitGroup
+	for _, b := range boats {
+		calls.Go(func() {
+			if _, err := b.Sync(patient, SyncOptions{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	settled := boats[0].sync()
+
+	alone := f.join("reader")
+	if merged := must(alone.Merge(patient, roots[:2])); merged != imported {
+		t.Errorf("the stations settled the imports as %s, and one peer as %s", imported, merged)
+	}
+	if merged := must(alone.Merge(patient, roots)); merged != settled.Root || !settled.Fresh {
+		t.Errorf("the stations settled %+v, and one peer merged %s", settled, merged)
+	}
+	if report := must(alone.Verify(patient, settled.Root)); !report.OK {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	f.load(1000)
+	boat, others := f.join("boat"), []*testPeer{f.join("boat"), f.join("boat"), f.join("boat")}
+	must(boat.Keep(patient, west))
+	boat.commit(patch(1, `"count":1`))
+	const behind = 3000
+	for i := range behind {
+		others[i%len(others)].commit(put(20*(100+i) + 17)) // in the east
+	}
+	for _, other := range others {
+		other.sync()
+	}
+	result := boat.sync()
+	if cost, theirs := result.SentBytes+result.ReceivedBytes, int64(behind*noiseBytes); cost > theirs/8 {
+		t.Errorf("the call took %d bytes, after commits of at least %d", cost, theirs)
+	}
+	f.cutOff(true)
+	boat.answers(Query{Filter: west}, f.stations[0], result.Root)
+}
+
+func TestARefreshDoesNotBringBackTheBoatsOwnEdits(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 8)
+	f.load(1000)
+	area, ids := Filter{BBox: "0,0,15,20"}, Filter{IDFrom: "r01", IDTo: "r04"}
+	boat, other := f.join("boat"), f.join("boat")
+	must(boat.Keep(patient, area))
+	must(boat.Keep(patient, ids))
+	other.commit(patch(1, `"count":2`), remove(2), patch(3, `"decimalLongitude":19`), patch(19, `"decimalLongitude":1`), put(5000))
+	other.sync()
+	const edits = 1500
+	boat.commit(append(puts(1000, 1000+edits), patch(1, `"count":1`), patch(3, `"count":1`), remove(4))...)
+	result := boat.sync()
+	if result.ReceivedBytes > edits*noiseBytes/2 || !slices.Equal(result.ConflictIDs, []string{idOf(1)}) {
+		t.Errorf("after edits of at least %d bytes: %+v", edits*noiseBytes, result)
+	}
+	want := must(f.stations[0].ask(patient, Query{Filter: area, Root: result.Root, Scan: true}))
+	f.cutOff(true)
+	if got := must(boat.ask(hasty, Query{Filter: area})); !slices.Equal(got, want) {
+		t.Errorf("offline, the area has %d records, which are not the %d ashore", len(got), len(want))
+	}
+	must(boat.ask(hasty, Query{Filter: ids}))
+}
+
+func TestARefreshOutlivesALostCustodianAndBadRecipes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 6)
+	f.load(600)
+	f.awaitCopies()
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, Filter{}))
+	refresh := func(from, to int, fault func()) (received int64) {
+		boat.commit(puts(from, to)...)
+		fault()
+		result := boat.syncWith(station.addr())
+		got := boat.received(func() { boat.answers(Query{}, station, result.Root) })
+		if got > 1000 {
+			t.Errorf("%d bytes came for a query of what is kept", got)
+		}
+		return result.ReceivedBytes
+	}
+	const edits = 600
+	if got := refresh(1000, 1000+edits, func() { check(t, f.stations[3].Close()) }); got > edits*noiseBytes {
+		t.Errorf("with a custodian lost, %d bytes came after edits of at least %d", got, edits*noiseBytes)
+	}
+	refresh(2000, 2100, func() {
+		for _, s := range f.stations[:3] {
+			s.node.Handle(link.Method{Name: "recipes", Least: member.Reader}, func(_ context.Context, s *link.Stream) error {
+				_, err := s.Write([]byte("\x07garbage"))
+				return err
+			})
+		}
+	})
+}
+
+func TestABrokenRefreshResumes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	f.load(100)
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, Filter{}))
+	const records = 4000
+	must(station.Import(patient, sightings(100, records), ImportOptions{}))
+	sprung := station.gate.arm(trap{bytes: records * noiseBytes * 3 / 4, receiver: boat, chunks: records / 32 / 3})
+	result := boat.sync()
+	if !sprung() || result.ReceivedBytes > 2*records*noiseBytes {
+		t.Errorf("cut: %v; %d bytes came for records of at least %d", sprung(), result.ReceivedBytes, records*noiseBytes)
+	}
+	f.cutOff(true)
+	boat.answers(Query{}, station, result.Root)
+}
+
+func TestABrokenHandOverResumes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	boat, station := f.join("boat"), f.stations[0]
+	const runs, edits = 10, 200
+	for i := range runs {
+		boat.commit(puts(i*edits, (i+1)*edits)...)
+		check(t, boat.db.Seal())
+	}
+	const least = runs * edits * noiseBytes
+	sprung := station.gate.arm(trap{inward: true, bytes: least * 3 / 4, receiver: station, chunks: runs})
+	var result SyncResult
+	came := station.received(func() { result = boat.sync() })
+	if !sprung() || came > least*3/2 || result.Edits != runs*edits {
+		t.Errorf("cut: %v; %d bytes came for edits of at least %d: %+v", sprung(), came, least, result)
+	}
+	if got := must(station.ask(patient, Query{Root: result.Root})); len(got) != runs*edits {
+		t.Errorf("%d records are settled", len(got))
+	}
+}
+
+func TestOfflineWorkSurvivesRestarts(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(1000)
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, west))
+	f.cutOff(true)
+	boat.restart()
+	boat.commit(patch(1, `"count":1`), remove(2), put(2000), put(2019))
+	boat.restart()
+	boat.commit(patch(2000, `"count":2`), patch(3, `"decimalLongitude":17`))
+	boat.restart()
+	if !boat.has(idOf(4)) || !boat.has(idOf(2019)) || boat.has(idOf(2)) {
+		t.Error("a record is not as the boat left it")
+	}
+	cove := Query{Filter: Filter{BBox: "0,0,2,20", Species: []string{"Species 1"}}}
+	offline := must(boat.ask(hasty, cove))
+	_, queryErr := boat.ask(hasty, Query{Filter: east})
+	var getErr error
+	for n := 19; n < 1000 && getErr == nil; n += 20 { // a kept leaf at the area's edge holds a few of these
+		_, getErr = boat.Get(hasty, idOf(n), "")
+	}
+	_, syncErr := boat.Sync(hasty, SyncOptions{})
+	for what, err := range map[string]error{"query": queryErr, "get": getErr, "sync": syncErr} {
+		if !errors.Is(err, ErrUnreachable) {
+			t.Errorf("offline, a %s beyond what is kept: %v", what, err)
+		}
+	}
+
+	must(boat.Release(hasty, nil))
+	boat.restart()
+	f.cutOff(false)
+	result := boat.sync()
+	cove.Root, cove.Scan = result.Root, true
+	if ashore := must(station.ask(patient, cove)); result.Commits != 2 || !slices.Equal(offline, ashore) {
+		t.Errorf("%+v: offline the boat saw %d records, which are not the %d ashore", result, len(offline), len(ashore))
+	}
+}
+
+func TestABoatSyncsByItselfWhenALinkAppears(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	boat := f.join("boat")
+	f.cutOff(true)
+	boat.serve(ServeOptions{}).commit(put(1))
+	if _, err := boat.Sync(hasty, SyncOptions{}); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("without a link: %v", err)
+	}
+	f.cutOff(false)
+	eventually(t, "the boat's commit was settled", func() bool {
+		return f.stations[0].has(idOf(1)) && must(boat.Status(patient)).Settled
+	})
+}
