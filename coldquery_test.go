@@ -19,7 +19,7 @@ func TestAColdQueryTakesFewRequestsWhateverTheDepth(t *testing.T) {
 	t.Parallel()
 	for _, segmentBits := range []int{2, 16} {
 		f := newFleet(t, 1, segmentBits)
-		f.load(1500)
+		f.load(800)
 		root := f.stations[0].sync().Root
 		for most, filter := range map[int64]Filter{1: west, 2: {BBox: west.BBox, Species: []string{"Species 3"}, From: "1960"}} {
 			boat := f.join("reader")

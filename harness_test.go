@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -63,7 +64,7 @@ type testPeer struct {
 
 func newFleet(t testing.TB, stations, segmentBits int) *fleet {
 	founder := &testPeer{t: t, dir: t.TempDir()}
-	founder.adopt(Init(founder.dir, segmentBits, Options{}))
+	founder.adopt(Init(founder.dir, segmentBits, founder.options()))
 	f := &fleet{t: t, stations: []*testPeer{founder.serve(ServeOptions{ManualSync: true})}}
 	for len(f.stations) < stations {
 		f.stations = append(f.stations, f.join("station").serve(ServeOptions{ManualSync: true}))
@@ -75,7 +76,7 @@ func newFleet(t testing.TB, stations, segmentBits int) *fleet {
 // join returns a new member that is not serving.
 func (f *fleet) join(role string) *testPeer {
 	p, founder := &testPeer{t: f.t, dir: f.t.TempDir()}, f.stations[0]
-	p.adopt(Join(patient, p.dir, must(founder.Invite(patient, role)), founder.addr(), Options{}))
+	p.adopt(Join(patient, p.dir, must(founder.Invite(patient, role)), founder.addr(), p.options()))
 	return p
 }
 
@@ -102,6 +103,10 @@ func (f *fleet) cutOff(shut bool) {
 	}
 }
 
+func (p *testPeer) options() Options {
+	return Options{Log: slog.New(slog.NewTextHandler(p.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))}
+}
+
 func (p *testPeer) adopt(peer *Peer, err error) {
 	p.t.Helper()
 	check(p.t, err)
@@ -119,7 +124,7 @@ func (p *testPeer) addr() string { return p.gate.Addr().String() }
 
 func (p *testPeer) restart() {
 	check(p.t, p.Close())
-	p.adopt(Open(p.dir, Options{}))
+	p.adopt(Open(p.dir, p.options()))
 }
 
 func (p *testPeer) commit(edits ...string) string {
@@ -183,11 +188,15 @@ func idOf(n int) string { return fmt.Sprintf("r%07d", n*7919%1000003) }
 // noiseBytes is how much of each sighting no codec can shrink.
 const noiseBytes = 48
 
+func noise(seed, size int) []byte {
+	b := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)}).Read(b)
+	return b
+}
+
 func sighting(n int) string {
-	noise := make([]byte, noiseBytes)
-	rand.NewChaCha8([32]byte{byte(n), byte(n >> 8), byte(n >> 16)}).Read(noise)
 	return fmt.Sprintf(`{"occurrenceID":%q,"scientificName":"Species %d","decimalLongitude":%d.5,"decimalLatitude":%d.5,"eventDate":"%d-06","tag":"%x"}`,
-		idOf(n), n%7, n%20, n/20%20, 1950+n%70, noise)
+		idOf(n), n%7, n%20, n/20%20, 1950+n%70, noise(n, noiseBytes))
 }
 
 func sightings(from, to int) *bytes.Buffer {

@@ -73,6 +73,22 @@ func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
 	boat.answers(Query{Filter: west}, f.stations[0], result.Root)
 }
 
+// refresh syncs, and returns how many bytes came once there was a root to move to.
+// Those before it may include padding, which opens the downlink for a query.
+func (p *testPeer) refresh(addr string) (_ SyncResult, received int64) {
+	p.t.Helper()
+	var before int64
+	var once sync.Once
+	result, err := p.Sync(WithProgress(patient, func(progress Progress) {
+		if progress.Stage == "refreshing kept areas" {
+			once.Do(func() { _, before = p.node.Traffic() })
+		}
+	}), SyncOptions{Peer: addr})
+	check(p.t, err)
+	_, after := p.node.Traffic()
+	return result, after - before
+}
+
 func TestARefreshDoesNotBringBackTheBoatsOwnEdits(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 4, 8)
@@ -85,9 +101,9 @@ func TestARefreshDoesNotBringBackTheBoatsOwnEdits(t *testing.T) {
 	other.sync()
 	const edits = 1500
 	boat.commit(append(puts(1000, 1000+edits), patch(1, `"count":1`), patch(3, `"count":1`), remove(4))...)
-	result := boat.sync()
-	if result.ReceivedBytes > edits*noiseBytes/2 || !slices.Equal(result.ConflictIDs, []string{idOf(1)}) {
-		t.Errorf("after edits of at least %d bytes: %+v", edits*noiseBytes, result)
+	result, received := boat.refresh("")
+	if received > edits*noiseBytes/2 || !slices.Equal(result.ConflictIDs, []string{idOf(1)}) {
+		t.Errorf("%d bytes came after edits of at least %d: %+v", received, edits*noiseBytes, result)
 	}
 	want := must(f.stations[0].ask(patient, Query{Filter: area, Root: result.Root, Scan: true}))
 	f.cutOff(true)
@@ -104,15 +120,15 @@ func TestARefreshOutlivesALostCustodianAndBadRecipes(t *testing.T) {
 	f.awaitCopies()
 	boat, station := f.join("boat"), f.stations[0]
 	must(boat.Keep(patient, Filter{}))
-	refresh := func(from, to int, fault func()) (received int64) {
+	refresh := func(from, to int, fault func()) int64 {
 		boat.commit(puts(from, to)...)
 		fault()
-		result := boat.syncWith(station.addr())
+		result, received := boat.refresh(station.addr())
 		got := boat.received(func() { boat.answers(Query{}, station, result.Root) })
 		if got > 1000 {
 			t.Errorf("%d bytes came for a query of what is kept", got)
 		}
-		return result.ReceivedBytes
+		return received
 	}
 	const edits = 600
 	if got := refresh(1000, 1000+edits, func() { check(t, f.stations[3].Close()) }); got > edits*noiseBytes {
@@ -149,19 +165,19 @@ func TestABrokenHandOverResumes(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 8)
 	boat, station := f.join("boat"), f.stations[0]
-	const runs, edits = 10, 200
+	const runs, runBytes = 10, 200 << 10 // a cut loses the HTTP/2 frame under way, of up to 256 KiB
 	for i := range runs {
-		boat.commit(puts(i*edits, (i+1)*edits)...)
+		boat.commit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"photo":"%x"}}`, idOf(i), noise(i, runBytes)))
 		check(t, boat.db.Seal())
 	}
-	const least = runs * edits * noiseBytes
+	const least = runs * runBytes
 	sprung := station.gate.arm(trap{inward: true, bytes: least * 3 / 4, receiver: station, chunks: runs})
 	var result SyncResult
 	came := station.received(func() { result = boat.sync() })
-	if !sprung() || came > least*3/2 || result.Edits != runs*edits {
+	if !sprung() || came > least*3/2 || result.Edits != runs {
 		t.Errorf("cut: %v; %d bytes came for edits of at least %d: %+v", sprung(), came, least, result)
 	}
-	if got := must(station.ask(patient, Query{Root: result.Root})); len(got) != runs*edits {
+	if got := must(station.ask(patient, Query{Root: result.Root})); len(got) != runs {
 		t.Errorf("%d records are settled", len(got))
 	}
 }

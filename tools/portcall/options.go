@@ -34,7 +34,7 @@ type options struct {
 	Shape       string `json:"shape"`
 	OneRecord   bool   `json:"one_record"`
 	KeepOn      bool   `json:"keep_on"`
-	KeepWorld   bool   `json:"keep_world"`
+	KeepAll     bool   `json:"keep_all"`
 	Restart     bool   `json:"restart"`
 	Contested   bool   `json:"contested"`
 	Moves       bool   `json:"moves"`
@@ -92,7 +92,7 @@ func parseOptions(args []string) (*options, error) {
 	fs.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
 	fs.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
 	fs.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
-	fs.BoolVar(&o.KeepWorld, "keep-world", false, "keep every record with a position, not just the area that a boat corrects")
+	fs.BoolVar(&o.KeepAll, "keep-all", false, "keep every record, not just those that a boat corrects")
 	fs.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
 	fs.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
 	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")

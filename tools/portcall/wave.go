@@ -66,8 +66,8 @@ func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, e
 	boats := make([]*boat, len(wave.Scripts))
 	for i, script := range wave.Scripts {
 		c := &call{Wave: number + 1, Small: i >= b.Boats, Edits: len(script.Edits), Shape: survey.Shape(b.Shape)}
-		if b.KeepWorld && !c.Small {
-			script.Keep = []survey.Filter{{Box: &survey.Box{West: -180e6, South: -90e6, East: 180e6, North: 90e6}}}
+		if b.KeepAll && !c.Small {
+			script.Keep = []survey.Filter{{}}
 		}
 		serial := number*len(boats) + i
 		if b.Shape == allShapes {
