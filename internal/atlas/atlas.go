@@ -103,6 +103,7 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 		cfg.Now = time.Now
 	}
 	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
+	db.continuity.tidy(cfg.Now())
 	db.reader = fetch.Reader{Store: cfg.Store}
 	if cfg.Network != nil {
 		db.reader.Remote = cfg.Network

@@ -1,12 +1,10 @@
 package atlas
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"github.com/gofrs/flock"
+	"time"
 
 	"tidewater/internal/history"
 )
@@ -16,6 +14,9 @@ import (
 // would lose edits. So the writer's last commit is also noted outside the
 // folder, in storage that no backup holds. Only one folder can claim the note;
 // any other, and every folder after a reboot, starts a new writer.
+//
+// A note is an empty file, named by the writer and the commit. To claim it is
+// to remove it, which succeeds for one process only and waits for none.
 //
 // Any failure here just costs a new writer, so none is reported.
 type continuity struct {
@@ -32,7 +33,9 @@ func VolatileDir() string {
 	return filepath.Join(memory, fmt.Sprint("tidewater-", os.Getuid()))
 }
 
-func (c *continuity) path(t history.Tip) string { return filepath.Join(c.dir, t.Writer.String()) }
+func (c *continuity) path(t history.Tip) string {
+	return filepath.Join(c.dir, t.Writer.String()+"-"+t.Hash.String())
+}
 
 // claim reports whether t is its writer's last commit anywhere. Until note is
 // called, no later claim succeeds.
@@ -42,20 +45,37 @@ func (c *continuity) claim(t history.Tip) bool {
 		c.last = history.Tip{}
 		return last == t
 	}
-	// The lock is on the note itself, and is never waited for: its holder may be a process that is paused.
-	lock := flock.New(c.path(t), flock.SetFlag(os.O_RDONLY))
-	if locked, _ := lock.TryLock(); !locked {
-		return false
-	}
-	defer lock.Close()
-	noted, err := os.ReadFile(c.path(t))
-	return err == nil && bytes.Equal(noted, t.Hash[:]) && os.Remove(c.path(t)) == nil
+	return os.Remove(c.path(t)) == nil
 }
 
 // note records t, which is on disk, as its writer's last commit.
 func (c *continuity) note(t history.Tip) {
 	c.last = t
-	if c.dir != "" && os.WriteFile(c.path(t), t.Hash[:], 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
-		_ = os.WriteFile(c.path(t), t.Hash[:], 0o600)
+	if c.dir != "" && os.WriteFile(c.path(t), nil, 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
+		_ = os.WriteFile(c.path(t), nil, 0o600)
 	}
+}
+
+const (
+	noteLife     = 21 * 24 * time.Hour
+	tidyInterval = 24 * time.Hour
+)
+
+// tidy removes the notes of folders that were deleted, or haven't written for
+// weeks. Every command calls it, so it mostly just sees when that was last done.
+func (c *continuity) tidy(now time.Time) {
+	if c.dir == "" {
+		return
+	}
+	stamp := filepath.Join(c.dir, "tidied")
+	if info, err := os.Stat(stamp); err == nil && now.Sub(info.ModTime()).Abs() < tidyInterval {
+		return
+	}
+	notes, _ := os.ReadDir(c.dir)
+	for _, note := range notes {
+		if info, err := note.Info(); err == nil && now.Sub(info.ModTime()) > noteLife {
+			_ = os.Remove(filepath.Join(c.dir, note.Name()))
+		}
+	}
+	_ = os.WriteFile(stamp, nil, 0o600)
 }

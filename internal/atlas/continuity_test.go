@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -113,7 +115,43 @@ func TestAClaimNeverWaitsForAPausedProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer paused.Close()
-	if c.claim(stuck) || !c.claim(other) {
-		t.Fatal("only the note that is being claimed elsewhere should be refused")
+	if !c.claim(stuck) || !c.claim(other) {
+		t.Fatal("a lock that another process holds stood in the way of a claim")
+	}
+}
+
+func TestOnlyOneFolderClaimsANote(t *testing.T) {
+	dir := t.TempDir()
+	for n := range byte(100) {
+		tip := history.Tip{Seq: uint64(n) + 1, Hash: [32]byte{n + 1}}
+		(&continuity{dir: dir}).note(tip)
+		var wins atomic.Int64
+		var wg sync.WaitGroup
+		for range 8 {
+			wg.Go(func() {
+				c := &continuity{dir: dir}
+				if c.claim(history.Tip{Seq: uint64(n), Hash: [32]byte{n}}) {
+					t.Error("an earlier commit was continued")
+				}
+				if c.claim(tip) {
+					wins.Add(1)
+				}
+			})
+		}
+		if wg.Wait(); wins.Load() != 1 {
+			t.Fatalf("%d folders claimed one note", wins.Load())
+		}
+	}
+}
+
+func TestOldNotesAreRemoved(t *testing.T) {
+	c, now := &continuity{dir: t.TempDir()}, time.Now()
+	old, recent := history.Tip{Writer: record.Writer{1}}, history.Tip{Writer: record.Writer{2}}
+	for tip, age := range map[history.Tip]time.Duration{old: noteLife + time.Hour, recent: noteLife - time.Hour} {
+		c.note(tip)
+		check(t, os.Chtimes(c.path(tip), now, now.Add(-age)))
+	}
+	if c.tidy(now); c.claim(old) || !c.claim(recent) {
+		t.Error("just the old note should be gone")
 	}
 }
