@@ -21,6 +21,8 @@ func attach(ctx context.Context, flags *flag.FlagSet, args []string) (*traffic.T
 	var peers []*traffic.Peer
 	o.trafficFlags(flags)
 	path := flags.String("history", "history.ndjson", "the file to write, which must be new")
+	clock := flags.String("clock", "", "a `FILE` that lets the recorder ignore jumps of this machine's clock; see README.md")
+	forgetful := flags.Bool("forgetful", false, "the peers' --retention is so short that old roots are collected during the run")
 	flags.Func("peer", "`DISK,ROLE,FOLDER[,HOST:PORT]` of a peer on this machine; repeat for each. DISK is a name that is unique\n"+
 		"in the fleet; change it when the folder is wiped or restored", func(value string) error {
 		parts := append(strings.Split(value, ","), "")
@@ -44,7 +46,13 @@ func attach(ctx context.Context, flags *flag.FlagSet, args []string) (*traffic.T
 	if err != nil {
 		return nil, nil, err
 	}
+	if *clock != "" {
+		if w.Now, err = steadyClock(*clock); err != nil {
+			return nil, nil, err
+		}
+	}
 	t := o.traffic(w)
+	t.Forgetful = *forgetful
 	for _, p := range peers {
 		t.Add(p)
 	}

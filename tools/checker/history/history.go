@@ -121,6 +121,9 @@ type entry struct {
 
 // A Writer appends to a history file. It is safe for concurrent use.
 type Writer struct {
+	// Now is the recorder's clock. It must not jump.
+	Now func() time.Time
+
 	mu    sync.Mutex
 	file  *os.File
 	ranks map[string]int
@@ -131,7 +134,7 @@ type Writer struct {
 // Create starts a history file, which must not exist.
 func Create(path string) (*Writer, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	return &Writer{file: file, ranks: map[string]int{}}, err
+	return &Writer{Now: time.Now, file: file, ranks: map[string]int{}}, err
 }
 
 // Begin records a call before it is made, so that it counts as unknown if the recorder
@@ -141,19 +144,19 @@ func (w *Writer) Begin(c *Call) (end func()) {
 	w.calls++
 	id := w.calls
 	w.mu.Unlock()
-	c.Start, c.Exit = time.Now(), Unknown
+	c.Start, c.Exit = w.Now(), Unknown
 	if c.Stdin != nil {
 		w.write(entry{ID: id, Call: c})
 	}
 	return func() {
-		c.End = time.Now()
+		c.End = w.Now()
 		w.write(entry{ID: id, Call: c})
 	}
 }
 
 // Note records an event.
 func (w *Writer) Note(kind, format string, args ...any) {
-	w.write(entry{Note: &Note{time.Now(), kind, fmt.Sprintf(format, args...)}})
+	w.write(entry{Note: &Note{w.Now(), kind, fmt.Sprintf(format, args...)}})
 }
 
 func (w *Writer) write(e entry) {

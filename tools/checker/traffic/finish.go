@@ -3,6 +3,7 @@ package traffic
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,9 +27,11 @@ func (t *Traffic) Recall(h *history.History) {
 	peers := t.peers()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.recalled = map[string]bool{}
 	for _, c := range h.Calls {
+		t.recalled[c.Disk] = true
 		if i := slices.IndexFunc(peers, func(p *Peer) bool { return p.Disk() == c.Disk }); i >= 0 && c.Exit == 0 && c.Report().Root != "" {
-			t.note(c.Report().Root, peers[i], c.Disk)
+			t.learn(peers[i], c, c.Report())
 		}
 	}
 }
@@ -104,7 +107,10 @@ func (t *Traffic) readRest(station *Peer, final string) {
 	log := t.Must(station, healed, "log", "--json", "--root="+final, "--limit=1000000")
 	t.mu.Lock()
 	for _, entry := range log.Report().Commits {
-		t.note(entry.Root, station, station.Disk()).ashore = true
+		// In a fleet of many recorders, each reads the roots of its own commits.
+		if disk, _, _ := strings.Cut(entry.Message, "/"); t.recalled == nil || t.recalled[disk] {
+			t.note(entry.Root, station, station.Disk()).ashore = true
+		}
 	}
 	var unread []root
 	for _, r := range t.roots {

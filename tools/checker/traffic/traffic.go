@@ -31,6 +31,8 @@ type Traffic struct {
 	roots   []*root // in the order seen
 	known   map[string]*root
 	stopped bool
+	// recalled holds the disks of an earlier history, if there was one.
+	recalled map[string]bool
 }
 
 // A root is one that some call returned.
@@ -134,10 +136,15 @@ func (t *Traffic) call(p *Peer, c *history.Call, timeout time.Duration) *history
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.learn(p, c, report)
+	return c
+}
+
+// learn notes what a successful call says of its root. The caller holds t.mu.
+func (t *Traffic) learn(p *Peer, c *history.Call, report history.Report) {
 	r := t.note(report.Root, p, c.Disk)
 	r.ashore = r.ashore || c.Args[0] == "sync" && c.Other == "" && report.Settled
 	r.read = r.read || c.Args[0] == "query" && slices.Contains(c.Args, markerFilter()[0])
-	return c
 }
 
 // note returns a root, which is first seen now if it is new. The caller holds t.mu.
