@@ -47,6 +47,9 @@ func TestCacheRefusesOvertakenLookups(t *testing.T) {
 		if s.index.remember(k, old, saves); s.Has(c.Hash) {
 			t.Errorf("a damaged chunk is held again, with the change %s", where)
 		}
+		if e, err := s.index.refresh(row{k, old}, saves); err != nil || !e.damaged {
+			t.Errorf("with the change %s, the entry is %+v, %v", where, e, err)
+		}
 		_, err := s.saveIndex()
 		check(t, err)
 	}
@@ -77,9 +80,8 @@ func TestBusyStoreStopsAskingTheTable(t *testing.T) {
 	}
 	check(t, s.Close())
 	s = mustOpen(t, disk, l)
-	for !s.index.cold() {
-		s.Has(Sum(noise(r, 8)))
-	}
+	s.index.asked.Store(coldLookups - 1)
+	s.Has(Hash{})
 	check(t, s.Put(held[0], Chunk{}))
 	asked := s.index.asked.Load()
 	for _, c := range held {

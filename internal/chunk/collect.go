@@ -176,11 +176,13 @@ func (c *collection) markBases(ctx context.Context) error {
 
 func (c *collection) drop(ctx context.Context) error {
 	s := c.store
+	saves := s.index.saves.Load() // as of before each page is read
 	return s.eachPage(ctx, func(rows []row) error {
-		var doomed []key
+		defer func() { saves = s.index.saves.Load() }()
+		var doomed []row
 		for _, r := range rows {
 			if !c.marks.needs(r.key) || s.shelf.get(r.pack) == nil {
-				doomed = append(doomed, r.key)
+				doomed = append(doomed, r)
 			} else {
 				c.count(r.entry)
 			}
@@ -190,7 +192,7 @@ func (c *collection) drop(ctx context.Context) error {
 		}
 		err := s.exclusive(func() error {
 			for ; len(doomed) > 0; doomed = doomed[1:] {
-				if err := c.dropUnlessRenewed(doomed[0]); err != nil {
+				if err := c.dropUnlessRenewed(doomed[0], saves); err != nil {
 					return err
 				}
 			}
@@ -205,9 +207,9 @@ func (c *collection) drop(ctx context.Context) error {
 
 // dropUnlessRenewed runs alone, so a Put either came first and saves the chunk,
 // or comes later and finds it gone.
-func (c *collection) dropUnlessRenewed(k key) error {
-	s := c.store
-	e, err := s.index.get(k)
+func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
+	s, k := c.store, r.key
+	e, err := s.index.refresh(r, saves)
 	if err != nil {
 		return err
 	}

@@ -36,11 +36,10 @@ func (f *filter) mayHave(k key) bool {
 	return word.Load()&mask == mask
 }
 
-// cold reports whether lookups have cost enough to justify a first refilter.
-func (x *index) cold() bool {
-	const lookups = 4096
-	return x.filter.Load() == nil && x.asked.Load() >= lookups
-}
+// coldLookups of the table are enough work to justify a first refilter.
+const coldLookups = 4096
+
+func (x *index) cold() bool { return x.filter.Load() == nil && x.asked.Load() >= coldLookups }
 
 // refilter makes the filter, or a larger one if it is full. That takes a pass
 // over the table, so it is left until a process has done a good deal of work.

@@ -96,7 +96,7 @@ type index struct {
 	mu     sync.RWMutex
 	recent layer
 	frozen layer         // older than recent, and on its way to the table
-	saves  atomic.Uint64 // counts the frozen layers that have arrived there; changed under mu
+	saves  atomic.Uint64 // counts changes to the table, each before mu lets anyone rely on it
 }
 
 // unsaved returns k's entry if it is in memory.
@@ -140,9 +140,26 @@ func (x *index) locate(k key) (entry, error) {
 func (x *index) remember(k key, e entry, saves uint64) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if _, changed := x.inLayers(k); !changed && x.saves.Load() == saves {
+	if x.unchanged(k, saves) {
 		x.cache.set(k, e)
 	}
+}
+
+// refresh returns the current entry of a row that was read after so many saves.
+func (x *index) refresh(r row, saves uint64) (entry, error) {
+	x.mu.RLock()
+	unchanged := x.unchanged(r.key, saves)
+	x.mu.RUnlock()
+	if unchanged {
+		return r.entry, nil
+	}
+	return x.get(r.key)
+}
+
+// unchanged reports whether k's entry is surely what the table had after so many saves. The caller holds mu.
+func (x *index) unchanged(k key, saves uint64) bool {
+	_, changed := x.inLayers(k)
+	return !changed && x.saves.Load() == saves
 }
 
 func (x *index) get(k key) (e entry, err error) {
@@ -328,4 +345,5 @@ func (x *index) abandon(cause error) {
 func (x *index) forget() {
 	x.recent, x.frozen, x.cache = newLayer(), layer{}, newCache(x.cache.capacity())
 	x.filter.Store(nil)
+	x.saves.Add(1)
 }
