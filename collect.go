@@ -21,7 +21,7 @@ const (
 
 	// maxCollectInterval is how often a peer collects that is given nothing new.
 	maxCollectInterval = 6 * time.Hour
-	// collectRest is how many times as long as a collection took the next one waits.
+	// collectRest is how many times as long as a collection took the next one waits, unless the store grows fast.
 	collectRest = 10
 )
 
@@ -108,44 +108,68 @@ func (p *Peer) withStation(f func(*station.Station) error) error {
 
 // outgrown reports whether the cache may have passed its bound since the last
 // collection. A station is given more slack: its growth is mostly custody, and comes in bursts.
-func (p *Peer) outgrown(l limits) bool {
+func (p *Peer) outgrown(l limits, size int64) bool {
+	if size <= l.CacheBytes {
+		return false
+	}
 	last, _, _ := history.ReadNote[int64](p.store, collectedKey)
-	size, slack := p.store.Stats().Bytes, l.CacheBytes/4
+	slack := l.CacheBytes / 4
 	if p.isStation() {
 		slack = max(l.CacheBytes, last/4)
 	}
-	return size > l.CacheBytes && size > last+slack
+	return size > last+slack
 }
 
-// collectLoop collects when the cache has grown or the disk is full, and several
-// times in a retention period for as long as there may be something to expire.
+// A schedule decides when a serving peer collects.
+type schedule struct {
+	limits
+	last      time.Time     // when the last collection ended
+	took      time.Duration // and how long it was
+	failed    bool
+	size      int64 // of the store then
+	written   int64 // chunks
+	lastWrite time.Time
+}
+
+// due is true when the cache has grown or the disk is full, and twice in a
+// retention period for as long as there may be something to expire.
+func (s *schedule) due(p *Peer) bool {
+	store, idle := p.store.Stats(), time.Since(s.last)
+	if store.ChunksWritten != s.written {
+		s.written, s.lastWrite = store.ChunksWritten, time.Now()
+	}
+	interval := min(max(s.Retention/2, upkeepInterval), maxCollectInterval)
+	rest := collectRest * s.took
+	if store.Bytes > s.size+s.size/4 {
+		rest = s.took // garbage that piled up during a long rest would make the next one longer still
+	}
+	switch {
+	case idle < rest, s.failed && idle < min(interval, time.Minute):
+		return false
+	case idle >= interval && (s.failed || s.last.Sub(s.lastWrite) < 2*s.Retention+10*interval):
+		return true
+	}
+	return idle >= maxCollectInterval || p.outgrown(s.limits, store.Bytes) || idle >= fullDiskInterval && p.store.Room() != nil
+}
+
 func (p *Peer) collectLoop() {
-	l := p.limits()
-	p.note(limitsKey, l)
-	interval := min(max(l.Retention/2, upkeepInterval), maxCollectInterval)
-	last, lastWrite, written := time.Now(), time.Now(), int64(0)
-	for pause := upkeepInterval; op.Sleep(p.ctx, pause) == nil; {
-		if now := p.store.Stats().ChunksWritten; now != written {
-			written, lastWrite = now, time.Now()
-		}
-		expiring := last.Sub(lastWrite) < 2*l.Retention+10*interval
-		idle := time.Since(last)
-		if pause = upkeepInterval; !p.outgrown(l) && !(expiring && idle >= interval) && idle < maxCollectInterval &&
-			!(idle >= fullDiskInterval && p.store.Room() != nil) {
-			continue
-		}
-		began := time.Now()
-		_, err := p.Collect(p.ctx)
-		last, pause = time.Now(), max(pause, collectRest*time.Since(began))
-		if p.trouble("collection", err); err != nil {
-			pause = max(pause, min(interval, time.Minute))
+	s := schedule{limits: p.limits(), last: time.Now(), lastWrite: time.Now()}
+	p.note(limitsKey, s.limits)
+	for op.Sleep(p.ctx, upkeepInterval) == nil {
+		if began := time.Now(); s.due(p) {
+			result, err := p.Collect(p.ctx)
+			p.trouble("collection", err)
+			s.last, s.took, s.size, s.failed = time.Now(), time.Since(began), result.DiskBytes, err != nil
 		}
 	}
 }
 
 // trimCache bounds the cache of a boat that doesn't serve, as it closes.
 func (p *Peer) trimCache() {
-	if p.db == nil || p.isStation() || p.isServing() || p.store.Stats().ChunksWritten == 0 || !p.outgrown(p.limits()) {
+	if p.db == nil || p.isStation() || p.isServing() {
+		return
+	}
+	if store := p.store.Stats(); store.ChunksWritten == 0 || !p.outgrown(p.limits(), store.Bytes) {
 		return
 	}
 	if _, err := p.Collect(p.ctx); err != nil {

@@ -23,10 +23,9 @@ const (
 	mendInterval = 10 * time.Second
 
 	scrubKey = "upkeep/scrub"
-	// A scrub reads the whole store once in scrubPeriod, a part every scrubInterval.
+	// A scrub reads the whole store once in scrubPeriod, or sooner if it is small, a part every scrubInterval.
 	scrubPeriod   = 24 * time.Hour
-	scrubInterval = time.Minute
-	minScrubBytes = 16 << 20
+	scrubInterval = 10 * time.Second
 )
 
 // upkeep is the state of a peer's collection, scrubbing and mending.
@@ -142,7 +141,7 @@ func (p *Peer) scrubLoop() {
 			}
 			at.Began = time.Now()
 		}
-		share := max(p.store.Stats().Bytes/int64(scrubPeriod/scrubInterval), minScrubBytes)
+		share := p.store.Stats().Bytes/int64(scrubPeriod/scrubInterval) + 1
 		next, err := p.store.ScrubPart(p.ctx, at.From, share, func(chunk.Hash) {})
 		if p.trouble("scrub", err); err != nil {
 			continue

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 )
 
 // runChunks lists a run's chunk and its blocks.
@@ -90,8 +91,9 @@ func (db *DB) MendKept(ctx context.Context) error {
 	return errors.Join(err, keptErr, db.store.Sync())
 }
 
-// Rebuild settles a root again from all its commits, which puts every node of it in the store.
-func (db *DB) Rebuild(ctx context.Context, root history.Root) error {
+// Rebuild makes some segments of a root again, from all its commits. If none
+// are named, it settles the whole root, which also brings back the top tree.
+func (db *DB) Rebuild(ctx context.Context, root history.Root, segments []prolly.Subtree) error {
 	empty := db.Empty()
 	tips, err := history.Beyond(ctx, db.reader, empty, root)
 	if err != nil {
@@ -103,6 +105,9 @@ func (db *DB) Rebuild(ctx context.Context, root history.Root) error {
 	parts, err := db.parts(ctx, empty, tips, nil)
 	if err != nil {
 		return err
+	}
+	if len(segments) > 0 {
+		return db.shop.Salvage(ctx, parts, segments)
 	}
 	rebuilt, err := db.shop.Apply(ctx, empty, parts)
 	if err == nil && rebuilt != root {

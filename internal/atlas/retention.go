@@ -38,11 +38,12 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		} else if !named.Collected {
 			continue
 		}
-		if db.cfg.Ashore || named.MadeOf != nil || !slices.Contains(db.askCollected(ctx, h), false) {
+		if db.cfg.Ashore || !slices.Contains(db.askCollected(ctx, h), false) {
 			return collectedError(h)
 		}
 		var b chunk.Batch
-		db.names.AddRoot(&b, h)
+		named.Collected, named.Time = false, time.Now().Unix()
+		db.names.Set(&b, named)
 		if err := db.store.Apply(&b); err != nil {
 			return err
 		}

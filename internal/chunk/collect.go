@@ -43,6 +43,9 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	c.marks.exact = map[Hash]bool{}
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
+	s.gate.RLock()
+	c.rebuilds = s.rebuilds
+	s.gate.RUnlock()
 	s.setPinned(map[key]bool{})
 	defer s.setPinned(nil)
 	for _, step := range []func(context.Context) error{
@@ -75,12 +78,13 @@ func (s *Store) setPinned(pinned map[key]bool) {
 
 // A collection is one run of Collect.
 type collection struct {
-	store  *Store
-	cutoff int64    // chunks put before this may be dropped
-	start  position // the table lists every chunk before this
-	marks  marks
-	used   map[uint32]int64 // bytes of the chunks that stay, by pack
-	stats  CollectStats
+	store    *Store
+	cutoff   int64    // chunks put before this may be dropped
+	start    position // the table lists every chunk before this
+	rebuilds int      // of the index, before this began
+	marks    marks
+	used     map[uint32]int64 // bytes of the chunks that stay, by pack
+	stats    CollectStats
 }
 
 // saveIndex makes a checkpoint, and returns a position that it covers.
@@ -214,6 +218,7 @@ func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
 		return err
 	}
 	if s.shelf.get(e.pack) != nil && (e.putAt >= c.cutoff || s.pinned[k] || c.marks.needs(k)) {
+		c.marks.need(k)
 		c.count(e)
 		return nil
 	}
@@ -230,6 +235,15 @@ func (c *collection) count(e entry) {
 	}
 }
 
+// dropped reports whether this collection has dropped the frame at a location.
+// If its chunk has been put again since, that is at another. The caller holds the gate.
+func (c *collection) dropped(k key, at location) bool {
+	if c.store.rebuilds != c.rebuilds {
+		return false // a rebuild of the index brings dropped chunks back
+	}
+	return (at.pack < c.start.pack || int64(at.offset) < c.start.offset) && !c.marks.needs(k)
+}
+
 // compact rewrites the sparse packs, emptiest first: that needs the least room.
 func (c *collection) compact(ctx context.Context) error {
 	s := c.store
@@ -242,7 +256,7 @@ func (c *collection) compact(ctx context.Context) error {
 	})
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {
-		moved, err := s.rewritePack(ctx, p)
+		moved, err := s.rewritePack(ctx, p, c.dropped)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -160,5 +161,42 @@ func TestDeltaDuringCollectSavesItsChain(t *testing.T) {
 	_, err = s.Collect(t.Context(), 0, keepOnly())
 	if check(t, err); !errors.As(extend(), new(*MissingError)) {
 		t.Error("a delta was accepted on a chain that has been collected")
+	}
+}
+
+func TestSweepKeepsTheNewestOfTheCacheThatFit(t *testing.T) {
+	s, err := Open(t.TempDir(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	const size = 1000
+	var chunks []Chunk
+	for i := range 10 {
+		c := New(bytes.Repeat([]byte{byte(i)}, size))
+		if err := s.PutFrame(Raw(c)); err != nil {
+			t.Fatal(err)
+		}
+		chunks = append(chunks, c)
+		time.Sleep(time.Millisecond) // so that their times differ
+	}
+	if held, err := s.Renew(chunks[1].Hash); !held || err != nil {
+		t.Fatal(held, err)
+	}
+	time.Sleep(time.Millisecond)
+	_, err = s.Sweep(t.Context(), Sweep{Since: time.Now(), CacheBytes: 3.5 * size, Mark: func(keep, cache func(Hash) bool) error {
+		keep(chunks[0].Hash)
+		for _, c := range chunks[:9] {
+			cache(c.Hash)
+		}
+		return nil
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, c := range chunks {
+		if _, err := GetOne(t.Context(), s, c.Hash); (err == nil) != (i == 0 || i == 1 || i == 7 || i == 8) {
+			t.Errorf("chunk %d: %v", i, err)
+		}
 	}
 }

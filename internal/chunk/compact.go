@@ -7,7 +7,8 @@ import (
 
 // rewritePack moves what is current in p to the newest pack, removes p, and
 // returns the bytes of chunks moved. The caller holds maintenance.
-func (s *Store) rewritePack(ctx context.Context, p *pack) (moved int64, err error) {
+// dropped, if not nil, saves looking up frames that are known not to be current.
+func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, location) bool) (moved int64, err error) {
 	// Neither the appender nor the checkpoint may be left in a pack that is removed.
 	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
 		return 0, err
@@ -17,14 +18,14 @@ func (s *Store) rewritePack(ctx context.Context, p *pack) (moved int64, err erro
 			return 0, err
 		}
 	}
-	if moved, err = s.evacuate(ctx, p); err != nil {
+	if moved, err = s.evacuate(ctx, p, dropped); err != nil {
 		return 0, err
 	}
 	return moved, s.removePack(p)
 }
 
 // evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
-func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) {
+func (s *Store) evacuate(ctx context.Context, p *pack, dropped func(key, location) bool) (moved int64, err error) {
 	names, holes := map[string]bool{}, false
 	sc := p.survey(0) // and on past a torn write, in case the index knows better
 	for err == nil && sc.next() {
@@ -40,7 +41,7 @@ func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) 
 			err = addNames(names, sc.payload())
 		default:
 			var n int64
-			n, err = s.move(p, sc.scanner)
+			n, err = s.move(p, sc.scanner, dropped)
 			moved += n
 		}
 	}
@@ -54,13 +55,16 @@ func (s *Store) evacuate(ctx context.Context, p *pack) (moved int64, err error) 
 }
 
 // move appends the scanner's record again, if it is a frame that the index refers to.
-func (s *Store) move(p *pack, sc *scanner) (moved int64, err error) {
+func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (moved int64, err error) {
 	f, ok := frameOf(sc.rec)
 	if !ok {
 		return 0, nil
 	}
 	k, here := keyOf(f.Hash), location{p.id, uint32(sc.offset), uint32(sc.size)}
 	err = s.shared(func() error {
+		if dropped != nil && dropped(k, here) {
+			return nil
+		}
 		if e, err := s.index.locate(k); err != nil || e.location != here {
 			return err
 		}

@@ -86,6 +86,13 @@ func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration)
 	}
 	// A segment marked since then may belong to a root that is still being built.
 	cutoff := s.unixMilli(inv.busySince.Add(-grace))
+	if inv.behind { // or to one that is newer than the head
+		head, _, err := history.Names{Store: s.store}.Get(s.Head().Hash)
+		if err != nil {
+			return nil, err
+		}
+		cutoff = min(cutoff, time.Unix(head.Time, 0).Add(-maxGrace).UnixMilli())
+	}
 	var going []chunk.Hash
 	err = s.eachWhole(func(segment chunk.Hash, at int64) error {
 		if _, retained := listed.Load(segment); cached[segment] || !retained && at < cutoff {

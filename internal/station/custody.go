@@ -162,7 +162,7 @@ type look struct {
 // A gap is what a look could not get of one root.
 type gap struct {
 	root     chunk.Hash
-	segments []chunk.Hash // none if it is the top tree or the log
+	segments []prolly.Subtree // none if it is the top tree or the log
 }
 
 func (s *Station) beginLook() *look {
@@ -208,7 +208,7 @@ func (l *look) run(ctx context.Context) (failure error) {
 	// A station that had to fetch something has been out of touch, and may have missed whole roots.
 	if l.depth > quick || l.fetched.Load() || l.stock.overdue() {
 		if _, err := l.takeStock(ctx, l.recordKeepers()); l.depth > quick {
-			failure = cmp.Or(failure, err)
+			failure = cmp.Or(failure, err, l.store.Room())
 		}
 	}
 	l.custody.mu.Lock()
@@ -284,7 +284,7 @@ func (s *Station) segmentsUnder(ctx context.Context, trees []prolly.Subtree, see
 func (l *look) takeRoot(ctx context.Context, h chunk.Hash) (failure error) {
 	segments, failure := l.listSegments(ctx, h, true)
 	segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return !l.inCustody(seg.Anchor) || l.holdsWhole(seg.Hash) })
-	var lacking []chunk.Hash
+	var lacking []prolly.Subtree
 	for batch := range slices.Chunk(segments, repairBatch) {
 		l.fetched.Store(true)
 		left, err := l.takeSegments(ctx, batch)
@@ -302,7 +302,7 @@ func (l *look) takeRoot(ctx context.Context, h chunk.Hash) (failure error) {
 }
 
 // takeSegments fetches and marks some segments, and returns those that it could not get.
-func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (lacking []chunk.Hash, failure error) {
+func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
 	defer s.db.Work()()
 	if failure = s.complete(ctx, segments); failure != nil {
 		local := fetch.Reader{Store: s.store}
@@ -310,7 +310,7 @@ func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (
 			if local.Secure(ctx, fetch.Want{From: []prolly.Subtree{seg}}) == nil {
 				return false
 			}
-			lacking = append(lacking, seg.Hash)
+			lacking = append(lacking, seg)
 			return true
 		})
 	}

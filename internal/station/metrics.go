@@ -24,7 +24,7 @@ func newMetrics() metrics {
 		edits:    counter("round_edits", "Edits settled in those rounds."),
 		failures: counter("round_failures", "Attempts at a round that failed."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
-		rebuilds: counter("rebuilds", "Roots rebuilt from their commits."),
+		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/op"
 )
 
-// Rebuilding settles all of a root on one station, so it needs better evidence
+// Rebuilding sorts every edit of a root on one station, so it needs better evidence
 // than a fetch that timed out: a fleet under load must not start on it.
 const (
 	// lostAfter is how long a part must have been missing that every station denies having.
@@ -38,7 +38,7 @@ func (s *Station) makeUpFor(ctx context.Context, gaps []gap, urgent bool) (bool,
 		}
 		if urgent || s.x.Alone() || s.isLost(ctx, g, time.Since(c.missed[g.root])) {
 			delete(c.missed, g.root)
-			err := s.rebuild(ctx, g.root)
+			err := s.rebuild(ctx, g)
 			return err == nil, err
 		}
 	}
@@ -69,8 +69,12 @@ func (s *Station) isLost(ctx context.Context, g gap, missing time.Duration) bool
 	if missing < lostAfter {
 		return false
 	}
+	var req holdsRequest
+	for _, seg := range g.segments {
+		req.Segments = append(req.Segments, seg.Hash)
+	}
 	others := s.others()
-	answers := askEach[holdsRequest, holdsAnswer](ctx, s, others, holdsMethod, holdsRequest{Segments: g.segments})
+	answers := askEach[holdsRequest, holdsAnswer](ctx, s, others, holdsMethod, req)
 	if len(answers) < len(others) && missing < lostAnywayAfter {
 		return false
 	}
@@ -84,15 +88,15 @@ func (s *Station) isLost(ctx context.Context, g gap, missing time.Duration) bool
 	return len(held) < len(g.segments) || len(g.segments) == 0 && missing > 4*lostAfter
 }
 
-// rebuild settles a root again. The other custodians fetch their shares from
-// here: until they have, no collection drops them.
-func (s *Station) rebuild(ctx context.Context, h chunk.Hash) error {
+// rebuild fills a gap from the commits. The next look marks its segments.
+func (s *Station) rebuild(ctx context.Context, g gap) error {
+	h := g.root
 	defer s.db.Work()()
-	s.log.Warn("no station has all of a root; rebuilding it from the commits", "root", h.Short())
+	s.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
 	began := time.Now()
 	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
 	if err == nil {
-		err = s.db.Rebuild(ctx, root)
+		err = s.db.Rebuild(ctx, root, g.segments)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)

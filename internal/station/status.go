@@ -15,6 +15,7 @@ type Status struct {
 	Segments    int64 // of the head, in its custody
 	Unsettled   int64 // runs in its inbox
 	Whole       bool  // it holds its share of all that is retained
+	Lacking     bool  // it has tried to fetch its share, and failed
 	AllWhole    bool  // so does every other station, and all are up
 	Waiting     []string
 }
@@ -27,8 +28,8 @@ func (s *Station) Status(ctx context.Context) Status {
 	st.Segments = int64(len(slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return !s.inCustody(seg.Anchor) })))
 
 	s.custody.mu.Lock()
-	if problem := s.custody.problem; problem != nil {
-		wait("this station lacks part of its share: %v", problem)
+	if st.Lacking = s.custody.problem != nil; st.Lacking {
+		wait("this station lacks part of its share: %v", s.custody.problem)
 	} else if !st.Whole {
 		wait("this station is checking its share")
 	}

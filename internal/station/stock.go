@@ -1,7 +1,9 @@
 package station
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -39,6 +41,8 @@ type stockReport struct {
 	Wanted []chunk.Hash // roots to retain
 	Claims []claim      `cbor:",omitempty"`
 	Tokens []redemption `cbor:",omitempty"`
+
+	unstored bool // the disk that it was asked for is too full to take in its roots
 }
 
 type listedRoot struct {
@@ -63,6 +67,7 @@ func (k *stock) overdue() bool {
 type inventory struct {
 	busySince time.Time // all work that began before then has ended
 	everyone  bool      // answered
+	behind    bool      // there are roots whose top trees this station could not take in
 	wanted    []chunk.Hash
 	unnamed   []history.Root // coordinators' tips that aren't published
 }
@@ -120,11 +125,14 @@ func (s *Station) takeStock(ctx context.Context, from []member.ID) (inventory, e
 	var busy time.Duration
 	for id, r := range reports {
 		busy, inv.wanted = max(busy, r.Busy), append(append(inv.wanted, r.Wanted...), r.Tip.Hash)
+		inv.behind = inv.behind || r.unstored
 		if _, named, _ := (history.Names{Store: s.store}).Get(r.Tip.Hash); named || slices.Contains(inv.unnamed, r.Tip) {
 			continue
 		}
-		if inv.unnamed = append(inv.unnamed, r.Tip); s.holdTop(ctx, r.Tip, id) != nil {
-			inv.unnamed, inv.everyone = inv.unnamed[:len(inv.unnamed)-1], false
+		if s.holdTop(ctx, r.Tip, id) == nil {
+			inv.unnamed = append(inv.unnamed, r.Tip)
+		} else {
+			inv.behind = true
 		}
 	}
 	inv.busySince = began.Add(-busy)
@@ -158,16 +166,17 @@ func (s *Station) askStock(ctx context.Context, id member.ID, records bool) (rep
 	if err != io.EOF || !report.Tip.Valid() {
 		return report, fmt.Errorf("no whole report: %w", err)
 	}
-	if err := s.hear(ctx, report.Heads, id); err != nil || !records {
+	if err := cmp.Or(s.mergeClaims(report.Claims), s.mergeRedemptions(report.Tokens)); err != nil {
 		return report, err
 	}
-	if err = s.mergeClaims(report.Claims); err == nil {
-		err = s.mergeRedemptions(report.Tokens)
-	}
-	if err == nil {
+	if err = s.hear(ctx, report.Heads, id); err == nil {
 		err = s.listRoots(roots)
 	}
-	if err == nil {
+	// A full disk must not stand in the way of the collection that would empty it.
+	if report.unstored = errors.Is(err, chunk.ErrDiskFull); report.unstored {
+		return report, nil
+	}
+	if err == nil && records {
 		s.stock.asked.Store(id, began)
 	}
 	return report, err

@@ -1,0 +1,75 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/sheet"
+)
+
+// Salvage builds some segments of a root anew, from parts that are all of its
+// commits, in order. It sorts every edit, but stores only those segments.
+func (s Shop) Salvage(ctx context.Context, parts []history.Part, segments []prolly.Subtree) error {
+	segments = slices.SortedFunc(slices.Values(segments), func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
+	entries := s.Space.NewSet()
+	defer entries.Close()
+	job := Job{Rows: []*sheet.Set{entries}, Build: func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
+		return prolly.BuildSegment(ctx, s.Reader, s.Reader.Store, t.Span, nil, e)
+	}}
+	var spans prolly.Spans
+	for _, seg := range segments {
+		spans, job.Tasks = append(spans, seg.Span), append(job.Tasks, prolly.Task{Span: seg.Span})
+	}
+	if err := s.entriesIn(ctx, parts, spans, entries); err != nil {
+		return err
+	}
+	built, err := s.Indexes(ctx, job) // which takes each row as an entry, in any range
+	for i, seg := range segments {
+		if err == nil && built[i].Hash != seg.Hash {
+			err = fmt.Errorf("the commits give segment %s in place of %s", built[i].Hash.Short(), seg.Hash.Short())
+		}
+	}
+	return err
+}
+
+// entriesIn adds to out the entries in spans of the root that has just the parts.
+func (s Shop) entriesIn(ctx context.Context, parts []history.Part, spans prolly.Spans, out *sheet.Set) (err error) {
+	runs := make([]history.Info, len(parts))
+	for i, p := range parts {
+		runs[i] = p.Info
+	}
+	lot, err := s.Stage(ctx, runs)
+	if err != nil {
+		return err
+	}
+	defer lot.Rows.Close()
+	it, w, batch := lot.Rows.Read(nil, nil), out.NewWriter(), NewBatch(ctx, s.Reader, parts)
+	defer it.Close()
+	defer func() { err = cmp.Or(err, it.Err(), batch.Err(), context.Cause(ctx), w.Close()) }()
+	var next []byte
+	add := func(key, value []byte) error {
+		if next = append(append(next[:0], key...), 0); !spans.Overlaps(key, next) {
+			return nil
+		}
+		return w.Add(key, value)
+	}
+	var deriver index.Deriver
+	groups, update := NewGroups(it), batch.NewUpdater()
+	for _, ok := groups.Peek(); ok && ctx.Err() == nil; _, ok = groups.Peek() {
+		key, rows := groups.Take()
+		state, err := update(index.ID(key), nil, rows)
+		if err == nil && state != nil {
+			err = cmp.Or(add(key, state), deriver.Changes(index.ID(key), nil, state, add))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
