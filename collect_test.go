@@ -1,0 +1,202 @@
+package tidewater
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
+	t.Parallel()
+	const n = 150
+	f := newFleet(t, 4, 5)
+	f.load(n)
+	writer, tagger, stale := f.join("boat"), f.join("boat"), f.join("reader")
+	first := stale.sync().Root
+	tagged := writer.rewrite(n, 1)
+	must(tagger.Tag(patient, "cited", tagged))
+	want := writer.all(tagged)
+	commit := writer.commit(put(n))
+	plain := writer.rewrite(n, 2)
+	head := writer.rewrite(n, 3)
+	wantHead := writer.all(head)
+
+	f.stations[1].collect()
+	if f.stations[1].isCollected(plain) {
+		t.Fatal("a root was collected within the retention period")
+	}
+	f.reopen(Options{Retention: brief})
+	for _, s := range f.stations {
+		eventually(t, "old roots were collected", func() bool { s.collect(); return s.isCollected(plain) && s.isCollected(first) })
+	}
+	fresh := f.join("reader")
+	if !fresh.isCollected(plain) || !stale.isCollected("") {
+		t.Fatal("a read of a collected root did not say so")
+	}
+	fresh.shows(tagged, want)
+	fresh.shows(head, wantHead)
+	if got := fresh.all(commit); len(got) != n+1 {
+		t.Fatalf("a commit on the tagged root has %d records", len(got))
+	}
+	if log := must(fresh.Log(patient, "", 0)); len(log) != 5 {
+		t.Fatalf("%d of 5 commits are left", len(log))
+	}
+
+	check(t, tagger.Untag(patient, "cited"))
+	eventually(t, "the root went with its tag", func() bool { f.stations[2].collect(); return f.stations[2].isCollected(tagged) })
+}
+
+func TestACommitOnACollectedRootStillSettles(t *testing.T) {
+	t.Parallel()
+	const n = 100
+	f := newFleet(t, 1, 5)
+	f.load(n)
+	station, boat := f.stations[0], f.join("boat")
+	must(boat.Keep(patient, west))
+	base := boat.sync().Root
+	boat.commit(patch(0, `"note":"made at sea"`))
+	for generation := range 4 {
+		station.rewrite(n, generation+1)
+	}
+	before := must(station.Status(patient)).DiskBytes
+	f.reopen(Options{Retention: brief})
+	eventually(t, "the disk was freed", func() bool { return station.collect().DiskBytes < before*2/3 && station.isCollected(base) })
+	boat.sync()
+	if doc := must(station.Get(patient, idOf(0), boat.sync().Root)).Doc; !strings.Contains(string(doc), "made at sea") {
+		t.Fatalf("the edit is missing from %s", doc)
+	}
+	boat.answers(Query{Filter: west}, station, "")
+}
+
+func TestABoatsCacheIsBoundedAndSparesWhatItNeedsOffline(t *testing.T) {
+	t.Parallel()
+	const n, cache = 2000, 16 << 10
+	f := newFleet(t, 1, 7)
+	f.load(n)
+	boat := f.join("boat")
+	must(boat.Keep(patient, west))
+	must(boat.Keep(patient, east))
+	const pinned, cached = 17, 10 // one in the east, and one in neither area
+	boat.commit(patch(pinned, `"note":1`))
+	must(boat.Release(patient, &east))
+	boat.commit(patch(cached, `"note":2`), put(n))
+	wantWest := must(boat.ask(patient, Query{Filter: west}))
+	boat.all("")
+	must(boat.Verify(patient, ""))
+	full := boat.collect().DiskBytes
+
+	f.cutOff(true)
+	if _, err := boat.ask(hasty, Query{}); err != nil {
+		t.Fatalf("a collection emptied a cache that had room: %v", err)
+	}
+	boat.reopen(Options{CacheBytes: cache})
+	if left := boat.collect().DiskBytes; left > full/2 {
+		t.Fatalf("%d of %d bytes are left", left, full)
+	}
+	boat.reopen(Options{})
+	if got, err := boat.ask(hasty, Query{Filter: west}); err != nil || !slices.Equal(got, wantWest) {
+		t.Fatalf("the kept area gave %d of %d records: %v", len(got), len(wantWest), err)
+	}
+	for _, i := range []int{pinned, cached, n} {
+		must(boat.Get(hasty, idOf(i), ""))
+	}
+	if _, err := boat.ask(hasty, Query{}); err == nil {
+		t.Fatal("nothing was evicted")
+	}
+	f.cutOff(false)
+	boat.answers(Query{}, f.stations[0], boat.sync().Root)
+}
+
+func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T) {
+	t.Parallel()
+	const n = 400
+	f := newFleet(t, 1, 5)
+	f.load(n)
+	founder, small := f.stations[0], Options{Retention: brief, CacheBytes: 1}
+	want := founder.all("")
+	founder.reopen(small)
+	all := founder.keptChunks()
+
+	// These are on the roster, and take most of the custody, but fetch nothing.
+	for range 5 {
+		s := f.join("station")
+		s.gate = &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+		check(t, s.gate.Close())
+		check(t, s.enlist(s.addr(), ""))
+		check(t, s.spreadRoster(patient))
+		f.stations = append(f.stations, s)
+	}
+	if _, err := founder.Collect(hasty); err == nil {
+		t.Fatal("a station collected without hearing from the witnesses")
+	}
+	for _, s := range f.stations[1:3] {
+		s.reopen(small)
+	}
+	founder.collect() // of the three custodians of any segment, it is one itself or one is down
+	for _, s := range f.stations[1:3] {
+		check(t, s.Close())
+	}
+	founder.shows("", want)
+
+	f.reopen(small)
+	eventually(t, "the founder handed the rest back", func() bool { return founder.keptChunks() < all*3/4 })
+	f.drop(f.stations[1])
+	f.drop(f.stations[1])
+	f.stations[1].shows("", want)
+}
+
+func TestCollectionIsSafeBesideRoundsAndQueries(t *testing.T) {
+	t.Parallel()
+	const n, rounds = 200, 12
+	f := newFleet(t, 4, 4)
+	f.load(n)
+	small := Options{Retention: brief, CacheBytes: 1}
+	f.reopen(small)
+	boats := []*testPeer{f.join("boat"), f.join("boat")}
+	for _, b := range boats {
+		b.reopen(small)
+		must(b.Keep(patient, west))
+	}
+	ctx, stop := context.WithCancel(patient)
+	var collectors, writers sync.WaitGroup
+	for _, p := range slices.Concat(f.stations, boats) {
+		collectors.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, _ = p.Collect(ctx) // what counts is what is left
+			}
+		})
+	}
+	for i, b := range boats {
+		writers.Go(func() {
+			for round := range rounds {
+				edits := patch(20*round%n+i, fmt.Sprintf(`"round":%d`, round)) + "\n" + put(n+2*round+i)
+				must(b.Commit(patient, strings.NewReader(edits), CommitOptions{}))
+				must(b.Sync(patient, SyncOptions{}))
+				must(b.ask(patient, Query{Filter: west}))
+				must(f.stations[round%4].ask(patient, Query{Filter: east}))
+			}
+		})
+	}
+	writers.Wait()
+	stop()
+	collectors.Wait()
+	f.awaitAllCopies()
+	want := f.stations[0].all(boats[0].sync().Root)
+	if len(want) != n+2*rounds {
+		t.Fatalf("%d records are left", len(want))
+	}
+	for _, s := range f.stations {
+		s.collect()
+		if s.metric(t, "tidewater_rebuilds_total") > 0 || s.metric(t, "tidewater_store_damaged_total") > 0 {
+			t.Fatal("a collection dropped something that had to be rebuilt")
+		}
+	}
+	f.drop(f.stations[0])
+	f.drop(f.stations[0])
+	f.stations[0].shows("", want)
+}

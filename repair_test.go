@@ -1,0 +1,224 @@
+package tidewater
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+)
+
+func TestStationsThatAreWipedInTurnKeepOldRootsTagsAndCommits(t *testing.T) {
+	t.Parallel()
+	const n = 100
+	f := newFleet(t, 3, 5)
+	f.load(n)
+	boat := f.join("boat")
+	old, tagged := boat.rewrite(n, 1), boat.rewrite(n, 2)
+	must(boat.Tag(patient, "cited", tagged))
+	head := boat.rewrite(n, 3)
+	want := map[string][]string{old: boat.all(old), tagged: boat.all(tagged), head: boat.all(head)}
+	check(t, boat.Close())
+	f.awaitAllCopies()
+	for _, s := range f.stations {
+		s.reopen(Options{}, s.wipe)
+		f.awaitAllCopies()
+	}
+	last := f.stations[2]
+	for _, s := range slices.Clone(f.stations[:2]) {
+		if s.metric(t, "tidewater_rebuilds_total") > 0 {
+			t.Fatal("a root had to be rebuilt")
+		}
+		check(t, s.Close())
+	}
+	for root, records := range want {
+		last.shows(root, records)
+	}
+	if log := must(last.Log(patient, "", 0)); len(log) != 4 {
+		t.Fatalf("%d of 4 commits are left", len(log))
+	}
+	f.reopen(Options{Retention: brief})
+	eventually(t, "the old root was collected", func() bool { last.collect(); return last.isCollected(old) })
+	last.shows(tagged, want[tagged])
+}
+
+func TestDamageIsMendedOnStationsAndBoats(t *testing.T) {
+	t.Parallel()
+	const n = 400
+	f := newFleet(t, 2, 6)
+	f.load(n)
+	f.awaitAllCopies()
+	station, boat := f.stations[1], f.join("boat")
+	must(boat.Keep(patient, west))
+	want, wantWest := station.all(""), must(boat.ask(patient, Query{Filter: west}))
+
+	boat.reopen(Options{}, boat.decay(3001))
+	if r := must(boat.Repair(patient)); boat.metric(t, "tidewater_store_damaged_total") == 0 || !r.Whole {
+		t.Fatalf("the boat's repair: %+v", r)
+	}
+	// The station isn't asked to repair: it mends what a scrub comes across.
+	station.reopen(Options{}, station.decay(5003))
+	damaged := func() (n int) {
+		check(t, station.store.Scrub(patient, func(chunk.Hash) { n++ }))
+		return n
+	}
+	damaged()
+	if station.metric(t, "tidewater_store_damaged_total") == 0 {
+		t.Fatal("nothing was damaged")
+	}
+	eventually(t, "the station mended itself", func() bool { return damaged() == 0 && must(station.Status(patient)).Replicated })
+
+	f.drop(f.stations[0])
+	station.gate.setShut(true)
+	station.shows("", want)
+	must(station.Log(patient, "", 0))
+	if got, err := boat.ask(hasty, Query{Filter: west}); err != nil || !slices.Equal(got, wantWest) {
+		t.Fatalf("the kept area gave %d of %d records: %v", len(got), len(wantWest), err)
+	}
+}
+
+// lose stops a station, and damages the leaves of some segments of its head, in every range.
+func (p *testPeer) lose() {
+	root := p.workingStation().Head()
+	doomed := map[chunk.Hash]bool{}
+	segments := must(prolly.Segments(patient, p.store, root.Top, nil))
+	everyThird := func(s prolly.Subtree) bool {
+		return slices.IndexFunc(segments, func(seg prolly.Subtree) bool { return bytes.Equal(seg.Anchor, s.Anchor) })%3 == 0
+	}
+	check(p.t, prolly.Walk(patient, p.store, segments, nil, everyThird, func(s prolly.Subtree, n *prolly.Node) error {
+		doomed[s.Hash] = n.Kind() == prolly.Leaf
+		return nil
+	}))
+	check(p.t, p.Close())
+	p.corrupt(doomed)
+}
+
+func TestASegmentWithNoCopyLeftIsRebuiltFromTheCommits(t *testing.T) {
+	t.Parallel()
+	for name, stations := range map[string]int{"by repair on the only station": 1, "unasked in a fleet": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, stations, 6)
+			f.load(200)
+			f.stations[0].rewrite(50, 1)
+			f.awaitAllCopies()
+			want := f.stations[0].all("")
+			for _, s := range f.stations {
+				s.lose()
+			}
+			if only := f.stations[0]; stations == 1 {
+				only.gate = nil
+				only.reopen(Options{})
+				if r := must(only.Repair(patient)); only.metric(t, "tidewater_store_damaged_total") == 0 || !r.Whole {
+					t.Fatalf("%+v", r)
+				}
+			} else {
+				f.reopen(Options{})
+				eventually(t, "it was rebuilt", func() bool { v, _ := only.Verify(hasty, ""); return v.OK })
+				f.awaitAllCopies()
+				if only.metric(t, "tidewater_rebuilds_total")+f.stations[1].metric(t, "tidewater_rebuilds_total") == 0 {
+					t.Fatal("nothing was lost")
+				}
+			}
+			f.stations[0].shows("", want)
+		})
+	}
+}
+
+func TestTheOnlyStationRebuildsItsTopTree(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(100)
+	only := f.stations[0]
+	want, top := only.all(""), only.workingStation().Head().Top
+	only.reopen(Options{}, func() { only.corrupt(map[chunk.Hash]bool{top: true}) })
+	eventually(t, "it was rebuilt", func() bool { return only.metric(t, "tidewater_rebuilds_total") > 0 })
+	only.shows("", want)
+}
+
+func TestAStationRetiresOnlyOnceItsDataIsOnTheOthers(t *testing.T) {
+	t.Parallel()
+	const n = 200
+	f := newFleet(t, 1, 5)
+	f.load(n)
+	founder := f.stations[0]
+	old := founder.sync().Root
+	want := founder.all(old)
+	founder.rewrite(n, 1)
+	if err := founder.Retire(patient, ""); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("the last station retired: %v", err)
+	}
+	heir := f.join("station").serve(ServeOptions{ManualSync: true})
+	eventually(t, "the heir was listed", func() bool { return len(must(founder.Status(patient)).Stations) == 2 })
+	founder.commit(put(n))
+	check(t, founder.Retire(patient, ""))
+	check(t, founder.Close())
+
+	heir.shows(old, want)
+	heir.commit(put(n + 1))
+	if result := heir.sync(); !result.Fresh || len(heir.all("")) != n+2 || len(must(heir.Log(patient, "", 0))) != 4 {
+		t.Fatalf("the heir can't carry on alone: %+v", result)
+	}
+}
+
+func TestALostStationIsRetiredByTheHolderOfTheKey(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 5)
+	f.load(200)
+	f.awaitAllCopies()
+	founder, lost := f.stations[0], f.stations[3]
+	want, id := founder.all(""), lost.self.ID().String()
+	f.drop(lost)
+	eventually(t, "status named the station that is down", func() bool {
+		st := must(founder.Status(patient))
+		return !st.AllCopies && strings.Contains(strings.Join(st.Waiting, "\n"), id+" is down")
+	})
+	if err := f.stations[1].Retire(patient, id); err == nil {
+		t.Fatal("a station retired another without the atlas key")
+	}
+	check(t, founder.Retire(patient, id))
+	f.awaitAllCopies()
+	f.drop(f.stations[0])
+	f.drop(f.stations[0])
+	f.stations[0].shows("", want)
+}
+
+func TestATokenAdmitsOneMemberAtAnyStationAndIsBarredWithIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	token := must(f.stations[0].Invite(patient, "boat"))
+	boat := must(Join(patient, t.TempDir(), token, f.stations[1].addr(), Options{}))
+	check(t, boat.Close())
+	if _, err := Join(patient, t.TempDir(), token, f.stations[2].addr(), Options{}); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("a second use of a token: %v", err)
+	}
+	// Whoever has the token can make another key from it without joining.
+	twin := must(member.Redeem(token)).Member()
+	check(t, f.stations[0].Revoke(patient, boat.self.ID().String()))
+	for _, s := range f.stations {
+		eventually(t, "the token was barred", func() bool { return s.book.Roster().Revoked(twin) })
+	}
+}
+
+func TestMetricsCountCallsAndRounds(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	station, boat := f.stations[0], f.join("boat")
+	boat.commit(puts(0, 30)...)
+	if pending := boat.metric(t, "tidewater_pending_commits"); pending != 1 {
+		t.Fatalf("%v commits are pending", pending)
+	}
+	boat.sync()
+	if edits := station.metric(t, "tidewater_round_edits_total"); edits != 30 {
+		t.Fatalf("%v edits were settled", edits)
+	}
+	for _, name := range []string{"requests_total", "round_stage_seconds", "received_bytes_total", "disk_bytes", "custody_segments"} {
+		if station.metric(t, "tidewater_"+name) == 0 {
+			t.Errorf("%s is zero", name)
+		}
+	}
+}
