@@ -60,6 +60,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report 
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
 		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
 	}
+	c.hello.Edits = report.Edits
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		last := report.Station

@@ -22,6 +22,7 @@ var (
 type Hello struct {
 	Bases  []chunk.Hash // settled roots that the result must contain
 	Runs   []Listed     // in the order in which they follow
+	Edits  int64        // in those runs
 	Roster chunk.Hash   // digest
 }
 

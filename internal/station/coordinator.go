@@ -41,6 +41,7 @@ const (
 type settleRequest struct {
 	Offer offer
 	Needs []chunk.Hash
+	Boat  member.ID // whose call this is, if anyone's
 	// Copying says that the runs are still on their way to a second station. A second message says when they are there.
 	Copying bool
 }
@@ -56,10 +57,11 @@ type settleNotice struct {
 
 // A request is a settleRequest in hand.
 type request struct {
-	from     member.ID
-	offer    *offer
-	needs    []history.Root
-	answered chan settleNotice
+	from, boat member.ID
+	arrived    time.Time
+	offer      *offer
+	needs      []history.Root
+	answered   chan settleNotice
 
 	// Guarded by the coordinator's mu:
 	waiting   string
@@ -86,7 +88,8 @@ type coordinator struct {
 	changed bell
 
 	mu       sync.Mutex
-	requests []*request // oldest first
+	requests []*request             // oldest first
+	expected map[member.ID]expected // uploads that are about to end, by boat
 	tip      history.Root
 	frames   []chunk.Frame // written for tip since the last vote
 	side     *sideJob      // under way
@@ -104,7 +107,9 @@ type sideJob struct {
 	taken    chan struct{} // closed once the main lane is done with result
 }
 
-func (c *coordinator) init(s *Station) { c.s, c.tip = s, s.Head() }
+func (c *coordinator) init(s *Station) {
+	c.s, c.tip, c.expected = s, s.Head(), map[member.ID]expected{}
+}
 
 func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) error {
 	var req settleRequest
@@ -114,7 +119,7 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	if slices.ContainsFunc(req.Offer.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
 		return op.BadInput("an offered run is malformed")
 	}
-	r := &request{from: stream.Peer().ID, offer: &req.Offer, answered: make(chan settleNotice, 1)}
+	r := &request{from: stream.Peer().ID, boat: req.Boat, arrived: time.Now(), offer: &req.Offer, answered: make(chan settleNotice, 1)}
 	for _, h := range req.Needs {
 		root, err := c.s.holdBase(op.WithTimeout(ctx, learnPatience), h, r.from)
 		if err != nil {

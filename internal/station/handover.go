@@ -26,15 +26,23 @@ import (
 // is left to do when the last arrives. All checks happen here: applying a
 // commit never refuses.
 type intake struct {
-	s        *Station
-	stream   *link.Stream
-	lot      *settle.Lot
-	moved    *atomic.Bool
-	received *atomic.Int64
+	s      *Station
+	stream *link.Stream
+	lot    *settle.Lot
+	bulk   bool
+	*upload
 
 	couriers *couriers
 	holders  map[record.Writer][]member.ID
 	runs     []*takenRun
+}
+
+// upload is how far an intake has come.
+type upload struct {
+	moved    atomic.Bool  // since the boat was last told so
+	received atomic.Int64 // bytes
+	edits    atomic.Int64 // checked
+	taken    atomic.Bool  // all of it
 }
 
 type takenRun struct {
@@ -100,7 +108,7 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 	defer close(blocks)
 	if !settled {
 		taken := &takenRun{author: author}
-		in.runs, relay = append(in.runs, taken), in.relayTo(l.Tip.Writer, len(run.Blocks) > 1)
+		in.runs, relay = append(in.runs, taken), in.relayTo(l.Tip.Writer)
 		checkers.Go(func() error { return in.check(ctx, l.Hash, run, blocks, taken) })
 	}
 	relay(c)
@@ -118,9 +126,9 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 }
 
 // relayTo returns a function that passes a chunk on to a writer's custodians.
-func (in *intake) relayTo(w record.Writer, bulk bool) func(chunk.Chunk) {
+func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
 	if in.couriers == nil {
-		in.couriers, in.holders = in.s.newCouriers(relayMethod(bulk)), map[record.Writer][]member.ID{}
+		in.couriers, in.holders = in.s.newCouriers(relayMethod(in.bulk)), map[record.Writer][]member.ID{}
 	}
 	if _, ok := in.holders[w]; !ok {
 		in.holders[w] = in.s.copyHolders(w[:], nil)
@@ -141,6 +149,7 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 		if err := e.Validate(); err != nil {
 			return err
 		}
+		in.edits.Add(1)
 		writeErr = w.Add(dot, e)
 		return writeErr
 	}

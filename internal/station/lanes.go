@@ -119,6 +119,9 @@ func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*
 	requests = c.unapplied(ctx, job.base, requests)
 	isLarge := func(r *request) bool { return !r.offer.small() && r.backoff.pause == 0 }
 	large := c.batch(requests, maxRoundEdits, isLarge)
+	if len(large) > 0 && c.lingers(large) {
+		large = nil
+	}
 	var batches [][]*request
 	largeTurn := 0
 	for _, r := range c.batch(requests, maxRoundEdits, func(r *request) bool {
@@ -141,7 +144,7 @@ func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*
 			c.mu.Lock()
 			now := c.requests
 			c.mu.Unlock()
-			return slices.Equal(batch, large) && 2*edits(c.batch(c.unapplied(ctx, job.base, now), maxRoundEdits, isLarge)) > 3*edits(batch)
+			return slices.Equal(batch, large) && 2*edits(c.batch(c.unapplied(ctx, job.base, now), maxRoundEdits, isLarge)) >= 3*edits(batch)
 		}
 		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), outgrown)
 		c.report(batch, result, err)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -26,11 +25,10 @@ const (
 
 // A call is one port call, as the station sees it.
 type call struct {
-	s        *Station
-	stream   *link.Stream
-	hello    exchange.Hello
-	moved    atomic.Bool  // since the last notice
-	received atomic.Int64 // bytes of runs
+	s      *Station
+	stream *link.Stream
+	hello  exchange.Hello
+	upload
 
 	logMu    sync.Mutex
 	logSent  map[chunk.Hash]bool // nodes that the boat has
@@ -70,6 +68,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	})
+	c.background.Go(func() { c.forecast(ctx) })
 	result, err := c.settle(ctx, head, held.Settled)
 	if err != nil {
 		return err
@@ -113,18 +112,19 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 // settle takes the boat's runs over, and waits for a root that holds them.
 func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash) (result exchange.Result, err error) {
 	s := c.s
-	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), moved: &c.moved, received: &c.received}
+	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), upload: &c.upload, bulk: c.hello.Edits >= largeUpload}
 	defer in.close()
 	release := in.lot.Rows.Close
 	defer func() { release() }()
 	if err := in.take(ctx, c.hello.Runs, settled); err != nil {
 		return result, err
 	}
+	c.taken.Store(true)
 	var runs []history.Info
 	if runs, result.Refused, err = in.accept(ctx, head); err != nil {
 		return result, err
 	}
-	req := settleRequest{Needs: basesOf(runs, c.hello.Bases...)}
+	req := settleRequest{Needs: basesOf(runs, c.hello.Bases...), Boat: c.stream.Peer().ID}
 	if len(settled) > 0 {
 		req.Needs = append(req.Needs, head.Hash)
 	}

@@ -81,6 +81,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
+	link.HandleCall(x.Node, expectMethod, s.coordinator.serveExpect)
 	x.Node.Handle(settleMethod, s.coordinator.serveSettle)
 	x.Node.Handle(buildMethod, s.serveBuild)
 	x.Node.Handle(rowsMethod, s.serveRows)
