@@ -1,6 +1,7 @@
 # Storage: deltas, the index, and what the fault tests found
 
-[docs/storage.md](../docs/storage.md) has the result. Times are from one run each on a shared AMD EPYC with SHA
+[docs/storage.md](../docs/storage.md) has the result; [station-cpu.md](station-cpu.md) has later changes to deltas and the index,
+which the figures here predate. Times are from one run each on a shared AMD EPYC with SHA
 instructions, under a load average near 20, built without cgo; trust the bytes more than the microseconds.
 
 ## Rewritten leaves: whole or as deltas
@@ -38,7 +39,7 @@ The steps, for a 10.6 KB leaf (`-bench Steps -cpu 1`):
 
 Reading is now most of a rewrite, and decompression most of that.
 
-Deltas are cumulative on the last whole version. Chaining each on its predecessor would write less, but reads would
+Deltas were at first cumulative on the last whole version. Chaining each on its predecessor would write less, but reads would
 slow with age, and collection could rarely drop a version. Whether a delta is small enough is judged by how well its
 base compressed, since compressing to compare would cost nine times the diff. The limit of one half is reasoned, not
 tuned. Not tried: compressing a delta's literals, and a cache of decoded chunks.

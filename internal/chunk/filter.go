@@ -14,7 +14,7 @@ type filter struct {
 }
 
 func newFilter(capacity int) *filter {
-	const keysPerWord = 6
+	const keysPerWord = 4
 	return &filter{words: make([]atomic.Uint64, capacity/keysPerWord+1), room: capacity}
 }
 

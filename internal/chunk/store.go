@@ -26,13 +26,16 @@ type limits struct {
 	replay    int64 // bytes that Close may leave for Open to replay
 	cacheSize int64 // of index blocks
 	cached    int   // entries that the index's cache may hold, at 48 bytes each; a power of two
+	// uncompacted is how many checkpoints gather before they are merged. Each spans all keys, so a
+	// merge rewrites a whole level, but until then it slows Open and lookups that miss the cache.
+	uncompacted int
 }
 
 func (o Options) limits() limits {
 	if o.Small {
-		return limits{packSize: 16 << 20, backlog: 14_000, replay: 256 << 10, cacheSize: 2 << 20, cached: 1 << 14}
+		return limits{packSize: 16 << 20, backlog: 14_000, replay: 256 << 10, cacheSize: 2 << 20, cached: 1 << 14, uncompacted: 2}
 	}
-	return limits{packSize: 64 << 20, backlog: 56_000, replay: 256 << 10, cacheSize: 8 << 20, cached: 1 << 20}
+	return limits{packSize: 64 << 20, backlog: 56_000, replay: 256 << 10, cacheSize: 8 << 20, cached: 1 << 20, uncompacted: 6}
 }
 
 // A Store keeps chunks and named metadata in a folder. It is a Source and a
@@ -104,7 +107,8 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.out = &appender{shelf: s.shelf, packSize: l.packSize}
-	s.index = &index{recent: newLayer(), cache: newCache(l.cached), table: &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}}
+	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, uncompacted: l.uncompacted, log: s.log}
+	s.index = &index{recent: newLayer(), cache: newCache(l.cached), table: t}
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}

@@ -26,12 +26,13 @@ var errIndex = errors.New("the index is damaged")
 // next, so a short command makes Pebble write nothing. After any failure in
 // writing it goes back to read-only, which stops Pebble from retrying.
 type table struct {
-	disk      vfs.FS
-	dir       string
-	cacheSize int64
-	log       *slog.Logger
-	written   atomic.Int64
-	resting   sync.WaitGroup
+	disk        vfs.FS
+	dir         string
+	cacheSize   int64
+	uncompacted int // see limits
+	log         *slog.Logger
+	written     atomic.Int64
+	resting     sync.WaitGroup
 
 	mu      sync.RWMutex // shared to use db, exclusive to replace it
 	db      *pebble.DB   // nil if there is none
@@ -76,9 +77,8 @@ func (t *table) pebbleOptions(g *guard, readOnly bool) *pebble.Options {
 		MemTableSize:       256 << 10, // never written to
 		MaxOpenFiles:       256,
 		DisableTableStats:  true,
-		// Each ingested file spans all keys, so a compaction rewrites the whole next
-		// level. This lets six gather, not two; the cache spares most lookups the cost.
-		L0CompactionThreshold: 12, L0StopWritesThreshold: 64,
+		// Pebble compacts at half this many overlapping files.
+		L0CompactionThreshold: 2 * t.uncompacted, L0StopWritesThreshold: 64,
 	}
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

@@ -1,0 +1,79 @@
+# A station's CPU for each leaf
+
+In a burst, a port call waits for station CPU. `perf` on the stations showed about 45% of it in `internal/chunk`: looking
+chunks up, compressing, searching for deltas and decompressing. `prolly`'s and `index`'s own code was too little to matter,
+and they are unchanged. [storage.md](storage.md) has the design that this started from.
+
+The machine was shared, under a load average of 30-70 on 32 cores, without hardware counters. Runs of much the same code
+differed by 20% in CPU time, so each pair below ran side by side. Each is a single run: trust bytes and shares more than seconds.
+
+## Result
+
+    portcall -records 2000000 -stations 3 -boats 2 -procs 1 -station-rtt 0 -earlier 30 -profile scattered   # or survey
+
+The two binaries differed only in `internal/chunk`. Figures are for both calls on all stations.
+
+| | scattered, before | after | survey, before | after |
+|---|---|---|---|---|
+| CPU, s | 96.0 | 68.1 | 38.3 | 31.7 |
+| sent, MB | 1,911 | 1,422 | 819 | 770 |
+| peak memory, MiB | 609 | 595 | 579 | 568 |
+| share: lookups | 13.6% | 6.2% | 6.9% | 2.2% |
+| Pebble's compactions | 3.2% | 1.5% | 1.7% | |
+| compressing | 13.2% | 11.3% | 13.5% | 12.1% |
+| delta search | 8.7% | 4.4% | 6.9% | 2.8% |
+| decompressing | 8.2% | 10.3% | 6.1% | 4.8% |
+
+## What was kept
+
+**A cache of locations in front of Pebble.** `Has` of a held chunk fell from 2.4 µs to 0.13, and `PutFrame` of a delta from
+5.9 to 2.8 (`go test ./internal/chunk -run '^$' -bench Steps -cpu 1`). It grows with use to a million slots, 48 MiB, and
+Pebble's block cache shrank from 24 MiB to 8. *Costs:* that memory stays when the station is idle; peaks don't show it,
+as the collector's limit sets them. Putting a tiny new chunk takes 3.2 µs, not 2.4 (`-bench LargeIndex`). After a restart,
+one writer spends about a second filling the cache. If the store has more chunks than slots it is filled with dead ones
+as much as live ones: restarted stations with about 1.1 million chunks still spent 9-10% of their first burst in Pebble, against 2.7% without a restart.
+
+Wrong first version: the bucket came from a key's leading bits. The fill reads keys in order, so they crowded into a few
+buckets, the table never looked full enough to grow, and Pebble kept 11-16%. A test now adds keys in order.
+
+**Deltas on the predecessor, up to four deep.** Deltas had been cumulative on the last whole version. In a sample of
+what stations packed in a scattered run, accepted deltas averaged 750-1,820 bytes by range, and would have been 300-720 on the
+predecessor. The sample was one chunk in 21 with its `like`, written out by a throwaway patch to `pack`.
+With `-bench Rewrite`, a new row writes 381 bytes instead of 734, and a field 223 instead of 305. *Costs:* a read takes up to five
+records instead of two, which will be felt most on a cold disk (not measured); a live chunk's frames may take twice its compressed size,
+not 1.5 times; and `Collect` makes up to three more passes over the index. Four is reasoned, not tuned.
+
+**Proofs.** A longer chain means more lookups for each delta that a custodian is shipped, since its base must be held.
+So the cache remembers that a chain was intact, until anything is found damaged or is collected. Its gain was not
+isolated: it shows only from a leaf's second rewrite in a process, and the restarted fleet that it was tried on showed none.
+
+**A cheaper delta search.** It skips the common ends, indexes only the 2 KiB around what lies between, and keeps a tag
+in each slot so that a miss doesn't touch the base. On the sample, indexing all of the base saves 0.8% of the bytes; no margin costs 3%.
+
+**Small things.** zstd's decoder needs 32 spare bytes for its fast path and had 16. A station lets six checkpoints gather
+before Pebble merges them; on a boat that slowed `Open` from 1.7 ms to 2.9, so boats keep two. The Bloom filter has four
+keys a word, not six. `Collect` no longer looks up each chunk that it drops.
+
+## What was not
+
+Codecs, on leaves of the sample that were stored whole (11.5 KB). Times are the best of six, and still noisy.
+
+| | scattered: bytes | µs | survey: bytes | µs | decode, µs |
+|---|---|---|---|---|---|
+| zstd, fastest (kept) | 5,448 | 53 | 4,288 | 50 | 17-23 |
+| zstd without entropy coding | 6,942 | 50 | 5,320 | 50 | 11 |
+| S2 | 7,174 | 19 | 5,622 | 17 | 7-10 |
+| S2, then Huffman | 5,769 | 45 | 4,673 | 30 | |
+| MinLZ, fastest | 7,245 | 17 | 5,567 | 10 | |
+| MinLZ, then Huffman | 5,814 | 33 | 4,631 | 30 | |
+
+S2 would save an estimated 15% of a station's CPU, for 31% more bytes in every whole leaf, on disk and shipped. A scattered call now takes 34
+CPU-seconds and 28 seconds of a 200 Mbit/s link, summed over stations, so on one-core stations that only moves the bottleneck.
+With more bandwidth than that for each core, S2 is the next thing to try.
+
+- **Striding through unmatched bytes** in the delta search saved up to a third of its time, for 4-15% more bytes.
+- **Starting writeback** every 2 MiB (`sync_file_range`) cut the fsync after 32 MiB from 6 ms to 2 on this disk: not worth the code here.
+- **The scheduler's 9%** on 32 cores was idle threads looking for work. All mutexes together were 1.1%.
+- Not tried: a dictionary, and compressing a delta's literals.
+
+What is left is spread thin: SHA-256 5-9% (each leaf is checked when read and hashed when written), copying 6%, spilling sheets 4-8%, allocation 4-6%.
