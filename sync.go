@@ -123,6 +123,7 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 }
 
 func (p *Peer) portCall(ctx context.Context, station member.ID) (SyncResult, error) {
+	defer p.attendIfSlow(ctx)()
 	report, err := p.boat.Sync(ctx, station, p.syncer.broken.Load())
 	if p.syncer.broken.Store(err != nil); err != nil {
 		return SyncResult{}, err
@@ -132,4 +133,23 @@ func (p *Peer) portCall(ctx context.Context, station member.ID) (SyncResult, err
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
+}
+
+// attendIfSlow has a peer that isn't serving attend a station, if its call takes
+// a while: it may have the only copy of a log that its commits build on.
+func (p *Peer) attendIfSlow(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.serving || p.isStation() {
+		return stop
+	}
+	go func() {
+		for op.Sleep(ctx, attendInterval) == nil {
+			if station, err := p.x.Nearest(ctx); err == nil {
+				_ = p.node.Attend(ctx, station)
+			}
+		}
+	}()
+	return stop
 }

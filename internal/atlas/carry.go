@@ -198,6 +198,7 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 
+	checked := map[chunk.Hash]error{}
 	for _, tip := range slices.Concat(next.Carried, parcel.Tips) {
 		parts, _, err := db.coverLocally(ctx, base, []history.Tip{tip}, db.open)
 		if err != nil {
@@ -207,7 +208,10 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		if len(parts) == 0 || next.Head.Seq(tip.Writer) >= tip.Seq {
 			continue
 		}
-		if head, ok := db.readableWith(ctx, next.Head, parts, tip); ok {
+		if !slices.Contains(next.Carried, tip) && (db.checkTip(ctx, parts[len(parts)-1], tip) != nil || db.checkBases(ctx, parts, checked) != nil) {
+			continue
+		}
+		if head, ok := db.readableWith(ctx, next.Head, parts[len(parts)-1].Parent.With(tip), checked); ok {
 			next.Head = head
 		} else {
 			next.Carried = append(slices.Clip(next.Carried), tip)
@@ -217,10 +221,50 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	return db.save(new(chunk.Batch), next)
 }
 
-// readableWith returns head with tip, whose commits are parts, if that can be read offline.
-func (db *DB) readableWith(ctx context.Context, head history.Version, parts []history.Part, tip history.Tip) (history.Version, bool) {
-	joined, err := history.Join(ctx, db.reader, head, parts[len(parts)-1].Parent.With(tip))
-	return joined, err == nil && slices.Equal(joined.Bases, head.Bases) && db.fetchPriors(ctx, joined) == nil
+// readableWith returns head joined with another peer's version, if that can be
+// read offline and a station would take commits that build on it.
+func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, checked map[chunk.Hash]error) (history.Version, bool) {
+	joined, err := history.Join(ctx, db.reader, head, theirs)
+	if err != nil || !slices.Equal(joined.Bases, head.Bases) {
+		return head, false
+	}
+	base, err := db.base(ctx, joined)
+	if err != nil {
+		return head, false
+	}
+	for _, tip := range joined.Tips {
+		if slices.Contains(head.Tips, tip) {
+			continue
+		}
+		parts, err := db.cover(ctx, base, []history.Tip{tip}, db.open)
+		if err != nil || len(parts) > 0 && db.checkTip(ctx, parts[len(parts)-1], tip) != nil || db.checkBases(ctx, parts, checked) != nil {
+			return head, false
+		}
+	}
+	return joined, db.fetchPriors(ctx, joined) == nil
+}
+
+// checkTip fails unless a part ends in tip. Finding the part has compared only the start of its hash.
+func (db *DB) checkTip(ctx context.Context, p history.Part, tip history.Tip) error {
+	last, err := db.shop.TipOf(ctx, p)
+	if err == nil && last != tip {
+		err = op.BadInput("writer %s made no commit %s", tip.Writer, tip.Hash.Short())
+	}
+	return err
+}
+
+// SetAside takes other peers' writers out of the head, and carries their commits instead.
+func (db *DB) SetAside(writers []record.Writer) error {
+	if len(writers) == 0 {
+		return nil
+	}
+	db.writeMu.Lock()
+	defer db.writeMu.Unlock()
+	next := db.state
+	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) }
+	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), aside)
+	next.Carried = slices.DeleteFunc(Holdings{Head: db.state.Head, Carried: next.Carried}.Tips(), func(t history.Tip) bool { return next.Head.Seq(t.Writer) >= t.Seq })
+	return db.save(new(chunk.Batch), next)
 }
 
 // Disown gives up the pending and carried commits of another peer's writer,

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
+	"tidewater/internal/wire"
 )
 
 // A Policy says what a collection keeps, beyond what every peer does: shelved
@@ -137,8 +138,12 @@ func (db *DB) markRuns(ctx context.Context, m Marker) error {
 		return nil
 	})
 	for h := range parents {
-		if err == nil {
-			_, err = m.Root(ctx, h)
+		if err != nil {
+			break
+		}
+		// A run may name anything as its parent. One that is no root has nothing to keep.
+		if _, err = m.Root(ctx, h); errors.Is(err, wire.ErrMalformed) || errors.Is(err, prolly.ErrMalformed) {
+			err = nil
 		}
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -89,9 +90,16 @@ func (db *DB) write(ctx context.Context, r io.Reader, on *history.Version, messa
 // prepareParent makes sure that the head will be readable once it holds a commit on parent.
 func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 	for _, h := range parent.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
-		if err == nil {
-			err = db.Advance(ctx, base)
+		if err := db.CheckBase(ctx, h); err != nil {
+			return err
+		}
+		maximal, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(db.Head().Bases), h))
+		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
+		if i >= 0 {
+			// It is to be one of the head's bases.
+			if err = db.vouch(ctx, h); err == nil {
+				err = db.Advance(ctx, maximal[i])
+			}
 		}
 		if err != nil && !errors.Is(err, ErrDiverged) {
 			return err

@@ -204,8 +204,12 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 		if claim.MadeOf != nil && !claim.MadeOf.WellFormed() {
 			continue
 		}
-		if h, hashErr := db.hashOf(ctx, claim.Version); hashErr != nil {
-			err = hashErr
+		h, claimErr := db.hashOf(ctx, claim.Version)
+		if claimErr == nil && h == claim.Hash && claim.Hearsay {
+			claim, claimErr = db.confirm(ctx, claim)
+		}
+		if claimErr != nil {
+			err = claimErr
 		} else if h == claim.Hash {
 			found = append(found, claim)
 		}

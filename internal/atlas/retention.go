@@ -61,7 +61,9 @@ func (db *DB) askCollected(ctx context.Context, root chunk.Hash) (answers []bool
 	}
 	claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, askPatience), root.String())
 	for _, claim := range claims {
-		answers = append(answers, claim.Collected)
+		if !claim.Collected || !claim.Hearsay { // a boat's word can't make anyone give a root up
+			answers = append(answers, claim.Collected)
+		}
 	}
 	return answers
 }

@@ -112,7 +112,11 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			groups.Seek(span)
 		}
 		for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
-			e, n, err := v.edited(groups.Take())
+			key, rows, err := groups.TakeEdits()
+			if err != nil {
+				return err
+			}
+			e, n, err := v.edited(key, rows)
 			if err != nil {
 				return err
 			} else if n == 0 {

@@ -133,6 +133,9 @@ func (c *call) finish(ctx context.Context, report Report) error {
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
+	if err := c.DB.SetAside(report.Deferred); err != nil {
+		return err
+	}
 	var refusal error
 	for _, r := range report.Refused {
 		dropped, err := c.DB.Disown(ctx, r.Writer)
@@ -146,12 +149,13 @@ func (c *call) finish(ctx context.Context, report Report) error {
 	if refusal != nil {
 		return refusal
 	}
+	left := report.LeftOut()
 	for _, p := range c.parts {
 		tip, err := root.Tip(ctx, c.DB.Shop().Reader, p.Writer)
 		if err != nil {
 			return err
 		}
-		if tip.Seq < p.To && !slices.ContainsFunc(report.Refused, func(r exchange.Refusal) bool { return r.Writer == p.Writer }) {
+		if tip.Seq < p.To && !left[p.Writer] {
 			return fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
 		}
 	}

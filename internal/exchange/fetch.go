@@ -215,6 +215,11 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 		j.fatal = cmp.Or(j.fatal, local.error)
 		return
 	}
+	if errors.Is(err, prolly.ErrMalformed) {
+		// The source sent the very node that was asked for. It is the asker that described it wrongly.
+		j.fatal = cmp.Or(j.fatal, err)
+		return
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -230,7 +235,7 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 // fromBoats asks the boats that attend this station, and returns what is left.
 func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
 	var holders []member.ID
-	askAll(ctx, j.x, targets(j.x.Node.Attending()), seekMethod, newWalkRequest(j.want.Select, todo, j.want.Depth), func(boat link.Target, holds bool) bool {
+	askAll(ctx, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
 		}
@@ -241,6 +246,13 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree) []prolly.Sub
 
 var seekMethod = link.Method{Name: "seek", MaxConcurrent: 16, MaxBytes: maxWalkRequest}
 
+// maxSought bounds a question that goes to everyone, as any member can cause one. Later passes ask for the rest.
+const maxSought = 4096
+
+func (j *job) seekRequest(todo []prolly.Subtree) walkRequest {
+	return newWalkRequest(j.want.Select, todo[:min(len(todo), maxSought)], j.want.Depth)
+}
+
 // seekGrace is how long a seek waits for more holders once one has answered.
 const seekGrace = 300 * time.Millisecond
 
@@ -248,7 +260,7 @@ const seekGrace = 300 * time.Millisecond
 func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member.ID) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	askAll(ctx, j.x, targets(j.x.others()), seekMethod, newWalkRequest(j.want.Select, todo, j.want.Depth), func(station link.Target, holds bool) bool {
+	askAll(ctx, j.x, targets(j.x.others()), seekMethod, j.seekRequest(todo), func(station link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, station.ID)
 			time.AfterFunc(seekGrace, cancel)

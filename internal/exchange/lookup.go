@@ -94,6 +94,8 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			wg.Go(func() { ask([]member.ID{id}, share, itself) })
 		}
 		wg.Wait()
+		// The first answer counts, so no boat is heard while a station may have the truth.
+		ask(x.others(), history.Uncovered(want, runs), itself)
 		ask(x.others(), history.Uncovered(want, runs), itsBoats)
 	}
 	ask(x.Node.Attending(), history.Uncovered(want, runs), itself)
@@ -114,6 +116,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			var err error
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})
+			markHearsay(found, station)
 			if err == nil && len(found) == 0 {
 				err = fmt.Errorf("%s knows of no such root", to)
 			}
@@ -138,11 +141,18 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach) (found []
 	}
 	whole := len(prefix) == 2*len(chunk.Hash{})
 	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, func(from link.Target, named []history.Named) bool {
-		found = append(found, named...)
 		_, station := x.Book.Roster().Station(from.ID)
-		return whole && station && len(named) > 0
+		markHearsay(named, station)
+		found = append(found, named...)
+		return whole && slices.ContainsFunc(named, func(n history.Named) bool { return !n.Hearsay })
 	})
 	return found
+}
+
+func markHearsay(answers []history.Named, fromStation bool) {
+	for i := range answers {
+		answers[i].Hearsay = answers[i].Hearsay || !fromStation
+	}
 }
 
 // ShareRoster leaves this peer and another with all that either knows of the roster.

@@ -64,6 +64,21 @@ type Result struct {
 	ConflictIDs []string  `cbor:",omitempty"`
 	Refused     []Refusal `cbor:",omitempty"`
 	Roster      []byte    `cbor:",omitempty"` // if the boat's differs
+	// Deferred lists other members' writers with commits that were not taken over,
+	// as what they build on is not to be had. The boat carries them on.
+	Deferred []record.Writer `cbor:",omitempty"`
+}
+
+// LeftOut returns the writers that are refused or deferred.
+func (r Result) LeftOut() map[record.Writer]bool {
+	left := map[record.Writer]bool{}
+	for _, refusal := range r.Refused {
+		left[refusal.Writer] = true
+	}
+	for _, w := range r.Deferred {
+		left[w] = true
+	}
+	return left
 }
 
 // A Refusal says why a writer's commits will never settle.

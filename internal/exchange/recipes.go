@@ -49,6 +49,9 @@ func receiveOrder(s *link.Stream) (order recipe.Order, err error) {
 	if !order.Known.WellFormed() || len(order.Known.Bases) > 1 {
 		return order, op.BadInput("an order for recipes must build on one settled root")
 	}
+	if slices.ContainsFunc(order.Segments, func(seg recipe.Segment) bool { return !disjoint(seg.Old) }) {
+		return order, op.BadInput("the old segments of a recipe overlap")
+	}
 	return order, nil
 }
 

@@ -229,6 +229,10 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if err != nil {
 		return err
 	}
+	// Gathering lists all that is missing, so it must not meet a node twice.
+	if req.Gather > 0 && w.Depth != fetch.Single && !disjoint(w.From) {
+		return op.BadInput("the subtrees of a walk overlap")
+	}
 	if !req.Batched {
 		return x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
 			frame, c, err := x.Store.Frame(h)
@@ -258,6 +262,17 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 		_, err = x.reader().Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return out.send(n.Chunk().Data) })
 	}
 	return cmp.Or(out.close(), err)
+}
+
+// disjoint reports whether subtrees ascend without overlap, and so have no node in common.
+func disjoint(subtrees []prolly.Subtree) bool {
+	for i := 1; i < len(subtrees); i++ {
+		before := subtrees[i-1].Span
+		if len(before.Hi) == 0 || bytes.Compare(before.Lo, before.Hi) > 0 || bytes.Compare(before.Hi, subtrees[i].Span.Lo) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // lacking drops the error of a chunk that is merely not there.

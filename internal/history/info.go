@@ -60,7 +60,9 @@ func (i Info) Agrees(t Tip) bool {
 	switch {
 	case t.Seq+1 == i.First:
 		return t.Hash == i.Prev
-	case t.Seq >= i.First && t.Seq <= i.Last:
+	case t.Seq == i.Last:
+		return t.Hash == i.Tip
+	case t.Seq >= i.First && t.Seq < i.Last:
 		return bytes.HasPrefix(i.Marks[(t.Seq-i.First)*markSize:], t.Hash[:markSize])
 	}
 	return true
@@ -115,60 +117,6 @@ func Tail(runs []Info, held uint64, tip Tip) (parts []Part) {
 	}
 	slices.Reverse(parts)
 	return parts
-}
-
-// Order sorts parts so that each comes after those that hold its past, given
-// that base is applied already. Parts whose past is incomplete are returned apart.
-func Order(ctx context.Context, src chunk.Source, base Root, parts []Part) (ready, waiting []Part, err error) {
-	past := NewPast(ctx, src, Settled(base.Hash))
-	applied := map[record.Writer]uint64{}
-	holds := func(t Tip) bool { return max(applied[t.Writer], past.Seq(t.Writer)) >= t.Seq }
-	beyond, err := beyondBase(ctx, src, base, parts)
-	if err != nil {
-		return nil, nil, err
-	}
-	isReady := func(p Part) bool {
-		needs := append(slices.Clip(p.Parent.Tips), Tip{Writer: p.Writer, Seq: p.From - 1})
-		for _, b := range p.Parent.Bases {
-			needs = append(needs, beyond[b]...)
-		}
-		return !slices.ContainsFunc(needs, func(t Tip) bool { return !holds(t) })
-	}
-	// A parent with fewer tips tends to be older, so one or two passes are the rule.
-	waiting = slices.SortedStableFunc(slices.Values(parts), func(a, b Part) int {
-		return cmp.Or(cmp.Compare(len(a.Parent.Tips), len(b.Parent.Tips)), cmp.Compare(a.From, b.From))
-	})
-	for before := -1; before < len(ready); {
-		before = len(ready)
-		waiting = slices.DeleteFunc(waiting, func(p Part) bool {
-			if !isReady(p) {
-				return false
-			}
-			ready, applied[p.Writer] = append(ready, p), p.To
-			return true
-		})
-	}
-	return ready, waiting, past.Err()
-}
-
-// beyondBase returns, for each base of the parts' parents, its tips that base lacks.
-func beyondBase(ctx context.Context, src chunk.Source, base Root, parts []Part) (map[chunk.Hash][]Tip, error) {
-	beyond := map[chunk.Hash][]Tip{base.Hash: nil}
-	for _, p := range parts {
-		for _, h := range p.Parent.Bases {
-			if _, ok := beyond[h]; ok {
-				continue
-			}
-			other, err := LoadRoot(ctx, src, h)
-			if err != nil {
-				return nil, err
-			}
-			if beyond[h], err = Beyond(ctx, src, base, other); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return beyond, nil
 }
 
 // Beyond returns the tips of other that base does not hold.

@@ -17,7 +17,7 @@ func Name(ctx context.Context, src chunk.Source, v Version, parts []Part) (chunk
 	if tip, ok, err := soleMaximal(ctx, src, v, parts); ok || err != nil {
 		return tip.Hash, err
 	}
-	log, err := logOf(ctx, src, v)
+	log, err := LogOf(ctx, src, v)
 	if err != nil {
 		return chunk.Hash{}, err
 	}
@@ -51,9 +51,9 @@ func soleMaximal(ctx context.Context, src chunk.Source, v Version, parts []Part)
 	return Tip{}, false, nil
 }
 
-// logOf returns the hash of the log of all v's commits. It stores nothing, and
+// LogOf returns the hash of the log of all v's commits. It stores nothing, and
 // reads only where that log differs from the first base's.
-func logOf(ctx context.Context, src chunk.Source, v Version) (chunk.Hash, error) {
+func LogOf(ctx context.Context, src chunk.Source, v Version) (chunk.Hash, error) {
 	first, err := LoadRoot(ctx, src, v.Bases[0])
 	if err != nil {
 		return chunk.Hash{}, err
@@ -86,6 +86,8 @@ type Named struct {
 	MadeOf    *Version `cbor:",omitempty"`
 	Time      int64    // Unix seconds when this peer first knew it or, if later, when it stopped being a head
 	Collected bool     `cbor:",omitempty"` // a settled root whose trees were given up
+	// Hearsay marks an answer that came from a peer other than a station.
+	Hearsay bool `cbor:",omitempty"`
 }
 
 // Names lists the settled roots and unions that a store knows. Commits are found on the [Shelf].

@@ -61,7 +61,7 @@ func DecodeRoot(c chunk.Chunk) (Root, error) {
 	in.Fill(r.Top[:])
 	in.Fill(r.Log[:])
 	if in.Close() != nil {
-		return Root{}, fmt.Errorf("chunk %s is not a settled root", c.Hash.Short())
+		return Root{}, fmt.Errorf("chunk %s is not a settled root: %w", c.Hash.Short(), wire.ErrMalformed)
 	}
 	return r, nil
 }
@@ -121,6 +121,14 @@ func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, 
 		return Tip{}, err
 	}
 	return decodeTip(w[:], value)
+}
+
+// CheckLog reads all of r's log, and fails unless it is one that AdvanceLog could have made.
+func (r Root) CheckLog(ctx context.Context, src chunk.Source) error {
+	if err := prolly.Check(ctx, src, prolly.Subtree{Hash: r.Log}, -1); err != nil {
+		return err
+	}
+	return DiffLogs(ctx, src, Root{}, r, func(_, _ Tip) error { return nil })
 }
 
 // DiffLogs calls f for each writer whose tips in a and b differ. It costs the

@@ -21,6 +21,9 @@ type Version struct {
 	Tips  []Tip        // ascending by writer
 }
 
+// MaxBases bounds the bases of a version from another peer: each is read for every writer that it is asked about.
+const MaxBases = 64
+
 // Settled returns the version of a settled root.
 func Settled(root chunk.Hash) Version { return Version{Bases: []chunk.Hash{root}} }
 
@@ -84,7 +87,7 @@ func (v Version) WellFormed() bool {
 			return false
 		}
 	}
-	return len(v.Bases) > 0
+	return len(v.Bases) > 0 && len(v.Bases) <= MaxBases
 }
 
 func readVersion(in *wire.Reader) Version {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -25,6 +26,9 @@ const (
 	// keptBuffer is the largest buffer that a stream keeps for its next message.
 	keptBuffer = 256 << 10
 )
+
+// ErrTooLarge matches a message that was not sent, through no fault of the other end.
+var ErrTooLarge = errors.New("the message is too large")
 
 // An end is the caller's or the handler's side of a stream.
 type end interface {
@@ -133,7 +137,7 @@ func (s *Stream) Queue(v any) error {
 	err := s.codec.encoder.MarshalToBuffer(v, &s.out)
 	size := s.out.Len() - start - lengthSize
 	if err == nil && size > MaxMessage {
-		err = fmt.Errorf("it has %d bytes, and the limit is %d", size, MaxMessage)
+		err = fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, size, MaxMessage)
 	}
 	if err != nil {
 		s.out.Truncate(start)

@@ -6,11 +6,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
-	"sort"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
@@ -30,17 +31,17 @@ type Updater func(id []byte, old record.State, rows [][]byte) (record.State, err
 
 // A Batch is the Rule that applies commits. It ignores the rows of any other commit.
 type Batch struct {
-	parts    []history.Part
-	pasts    []*history.Past
-	byWriter map[record.Writer][]int // ascending
+	parts []history.Part
+	pasts []*history.Past
+	byRun map[RunTag]int
 }
 
 // NewBatch returns the batch of parts, which must be in the order that
 // history.Order gives. It reads their parents' logs from src.
 func NewBatch(ctx context.Context, src chunk.Source, parts []history.Part) *Batch {
-	b := &Batch{parts: parts, pasts: history.Pasts(ctx, src, parts), byWriter: map[record.Writer][]int{}}
+	b := &Batch{parts: parts, pasts: history.Pasts(ctx, src, parts), byRun: make(map[RunTag]int, len(parts))}
 	for i, p := range parts {
-		b.byWriter[p.Writer] = append(b.byWriter[p.Writer], i)
+		b.byRun[tagOf(p.Hash)] = i
 	}
 	return b
 }
@@ -55,20 +56,24 @@ func (b *Batch) Err() error {
 	return nil
 }
 
-// part returns the index of the part that holds dot, or -1.
-func (b *Batch) part(dot record.Dot) int {
-	own := b.byWriter[dot.Writer]
-	i := sort.Search(len(own), func(i int) bool { return b.parts[own[i]].To >= dot.Seq })
-	if i == len(own) || b.parts[own[i]].From > dot.Seq {
-		return -1
+// A RunTag is the start of a run's hash. A row names its run and not its writer,
+// who may have signed two commits with one dot: only the batch's own may be applied.
+type RunTag [12]byte
+
+func tagOf(run chunk.Hash) RunTag { return RunTag(run[:len(RunTag{})]) }
+
+// part returns the index of the part that holds a run's commit seq, or -1.
+func (b *Batch) part(run RunTag, seq uint64) int {
+	if i, ok := b.byRun[run]; ok && b.parts[i].From <= seq && seq <= b.parts[i].To {
+		return i
 	}
-	return own[i]
+	return -1
 }
 
 // Anchors returns, in order, the keys of those anchors that the batch brings.
 func (b *Batch) Anchors(anchors []Anchor) (keys [][]byte) {
 	for _, a := range anchors {
-		if b.part(a.Dot) >= 0 {
+		if b.part(a.Run, a.Seq) >= 0 {
 			keys = append(keys, a.Key)
 		}
 	}
@@ -94,8 +99,8 @@ type Step struct {
 	Edit record.Edit
 }
 
-func appendRow(dst []byte, dot record.Dot, e record.Edit) []byte {
-	dst = binary.AppendVarint(binary.AppendUvarint(append(dst, dot.Writer[:]...), dot.Seq), dot.Time)
+func appendRow(dst []byte, run RunTag, dot record.Dot, e record.Edit) []byte {
+	dst = binary.AppendVarint(binary.AppendUvarint(append(dst, run[:]...), dot.Seq), dot.Time)
 	return append(append(dst, byte(e.Op)), e.Fields...)
 }
 
@@ -104,13 +109,15 @@ func appendRow(dst []byte, dot record.Dot, e record.Edit) []byte {
 func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	for _, row := range rows {
 		in, s := wire.NewReader(row), Step{}
-		in.Fill(s.Dot.Writer[:])
+		var run RunTag
+		in.Fill(run[:])
 		s.Dot.Seq, s.Dot.Time = in.Uvarint(), in.Varint()
 		s.Edit = record.Edit{Op: record.Op(in.Byte()), ID: id, Fields: in.Rest()}
 		if err := in.Close(); err != nil {
 			return nil, fmt.Errorf("an edit of %q: %w", id, err)
 		}
-		if s.Part = b.part(s.Dot); s.Part >= 0 {
+		if s.Part = b.part(run, s.Dot.Seq); s.Part >= 0 {
+			s.Dot.Writer = b.parts[s.Part].Writer
 			steps = append(steps, s)
 		}
 	}
@@ -177,14 +184,34 @@ func (g *Groups) Peek() ([]byte, bool) {
 
 // Take consumes the group that Peek announced. The results are valid until the next Peek.
 func (g *Groups) Take() (key []byte, rows [][]byte) {
+	key, rows, _ = g.take(math.MaxInt)
+	return key, rows
+}
+
+// maxEditBytes bounds the memory for one document's edits in one batch. They
+// compress so well that a small upload could otherwise exhaust every builder.
+const (
+	maxEditBytes = 256 << 20
+	rowOverhead  = 128 // for a row's slice and its Step
+)
+
+// TakeEdits is Take for edits that may be another member's.
+func (g *Groups) TakeEdits() (key []byte, rows [][]byte, err error) { return g.take(maxEditBytes) }
+
+func (g *Groups) take(most int) (key []byte, rows [][]byte, err error) {
 	g.arena, g.rows = g.arena[:0], g.rows[:0]
-	for g.more && bytes.Equal(g.it.Key(), g.key) {
-		start := len(g.arena)
-		g.arena = append(g.arena, g.it.Value()...)
-		g.rows = append(g.rows, g.arena[start:])
-		g.more = g.it.Next()
+	for size := 0; g.more && bytes.Equal(g.it.Key(), g.key); g.more = g.it.Next() {
+		row := g.it.Value()
+		if size += len(row) + rowOverhead; size > most {
+			return nil, nil, fmt.Errorf("record %q has more than %d MiB of edits to be applied at once", index.ID(g.key), most>>20)
+		}
+		if len(row) > cap(g.arena)-len(g.arena) {
+			g.arena = make([]byte, 0, max(len(row), min(2*cap(g.arena), 1<<20))) // earlier rows keep the old one
+		}
+		g.arena = append(g.arena, row...)
+		g.rows = append(g.rows, g.arena[len(g.arena)-len(row):])
 	}
-	return g.key, g.rows
+	return g.key, g.rows, nil
 }
 
 // Seek moves on to a later span.

@@ -165,7 +165,10 @@ type documentEdits struct {
 }
 
 func (e *documentEdits) Apply(old []byte) ([]byte, error) {
-	key, rows := e.Take()
+	key, rows, err := e.TakeEdits()
+	if err != nil {
+		return nil, err
+	}
 	id := index.ID(key)
 	state, err := e.update(id, old, rows)
 	if err != nil || bytes.Equal(state, old) {

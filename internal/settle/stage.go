@@ -28,10 +28,11 @@ type Lot struct {
 	Anchors []Anchor
 }
 
-// An Anchor is a document key that starts a segment once the commit of Dot is applied.
+// An Anchor is a document key that starts a segment once commit Seq of a run is applied.
 type Anchor struct {
 	Key []byte
-	Dot record.Dot
+	Run RunTag
+	Seq uint64
 }
 
 // NewLot returns an empty lot. Closing its Rows frees it.
@@ -47,6 +48,7 @@ func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 	err := each(ctx, len(runs), func(ctx context.Context, next func() (int, bool)) error {
 		w := s.NewLotWriter(lot)
 		for i, ok := next(); ok; i, ok = next() {
+			w.Start(runs[i].Hash)
 			if _, _, err := s.readRun(ctx, runs[i], history.ParseRun, w.Add); err != nil {
 				w.Close()
 				return err
@@ -67,6 +69,7 @@ type LotWriter struct {
 	lot      *Lot
 	bits     int
 	rows     *sheet.Writer
+	run      RunTag
 	key, row []byte
 }
 
@@ -75,12 +78,15 @@ func (s Shop) NewLotWriter(lot *Lot) *LotWriter {
 	return &LotWriter{lot: lot, bits: s.Bits, rows: lot.Rows.NewWriter()}
 }
 
+// Start says which run the edits to come are of. Until it is called, that is the unsealed one, which has no hash.
+func (w *LotWriter) Start(run chunk.Hash) { w.run = tagOf(run) }
+
 // Add takes one edit of the commit that made dot.
 func (w *LotWriter) Add(dot record.Dot, e record.Edit) error {
-	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], dot, e)
+	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], w.run, dot, e)
 	if prolly.IsAnchor(w.key, w.bits) {
 		w.lot.mu.Lock()
-		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Dot: dot})
+		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Run: w.run, Seq: dot.Seq})
 		w.lot.mu.Unlock()
 	}
 	return w.rows.Add(w.key, w.row)

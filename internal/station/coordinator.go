@@ -44,6 +44,8 @@ type settleRequest struct {
 	Boat  member.ID // whose call this is, if anyone's
 	// Copying says that the runs are still on their way to a second station. A second message says when they are there.
 	Copying bool
+	// Reader says that the needs are a reader's, whose word brings in no commits.
+	Reader bool `cbor:",omitempty"`
 }
 
 // A settleNotice comes every second until the last, which has a root.
@@ -67,6 +69,7 @@ type request struct {
 	waiting   string
 	backoff   backoff
 	conflicts settle.Outcome
+	bringing  *request  // the commits of a root that it needs
 	staleAt   time.Time // when to stop trying for a fresh root
 }
 
@@ -137,6 +140,13 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 	c.update(func() { c.requests = append(c.requests, r) })
 	defer c.update(func() { c.drop(r) })
+	if !req.Reader {
+		c.s.spawn(func(station context.Context) {
+			needed, cancel := context.WithCancel(station)
+			defer context.AfterFunc(ctx, cancel)()
+			c.bringInNeeds(needed, r)
+		})
+	}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -156,12 +166,12 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 }
 
-// serveInHand reports whether some request has offered a writer's commits up to tip.
+// serveInHand reports whether some request that is getting somewhere has offered a writer's commits up to tip.
 func (c *coordinator) serveInHand(_ context.Context, _ member.Member, tip history.Tip) (bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.ContainsFunc(c.requests, func(r *request) bool {
-		return slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return run.LastTip() == tip })
+		return r.waiting == "" && slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return run.LastTip() == tip })
 	}), nil
 }
 
@@ -202,13 +212,16 @@ func (c *coordinator) unapplied(ctx context.Context, root history.Root, requests
 }
 
 // batch returns the first requests that pick accepts, up to a limit of edits.
+// Those that are stuck come last, or they could use up the limit for ever.
 func (c *coordinator) batch(requests []*request, limit uint64, pick func(*request) bool) (batch []*request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var edits uint64
-	for _, r := range requests {
-		if pick(r) && (len(batch) == 0 || edits+r.offer.edits() <= limit) {
-			batch, edits = append(batch, r), edits+r.offer.edits()
+	for _, stuck := range []bool{false, true} {
+		for _, r := range requests {
+			if (r.waiting != "") == stuck && pick(r) && (len(batch) == 0 || edits+r.offer.edits() <= limit) {
+				batch, edits = append(batch, r), edits+r.offer.edits()
+			}
 		}
 	}
 	return batch

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,9 +53,13 @@ type takenRun struct {
 func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(settle.Workers())
+	isSettled := map[chunk.Hash]bool{}
+	for _, h := range settled {
+		isSettled[h] = true
+	}
 	var err error
 	for _, l := range listed {
-		if err = in.takeRun(ctx, g, l, slices.Contains(settled, l.Hash)); err != nil {
+		if err = in.takeRun(ctx, g, l, isSettled[l.Hash]); err != nil {
 			break
 		}
 	}
@@ -143,6 +146,7 @@ func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
 // check validates a run's edits and adds them to the lot, as its blocks reach the store.
 func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
 	w := in.s.shop.NewLotWriter(in.lot)
+	w.Start(h)
 	defer func() { err = cmp.Or(err, w.Close()) }()
 	var writeErr error
 	add := func(dot record.Dot, e record.Edit) error {
@@ -177,44 +181,6 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 	}
 	taken.info = history.NewInfo(h, run, commits)
 	return nil
-}
-
-// accept returns the runs that may settle, and the reasons for the others. A
-// revoked member's commits are taken only if an accepted commit builds on them.
-func (in *intake) accept(ctx context.Context, head history.Root) (accepted []history.Info, refused []exchange.Refusal, err error) {
-	roster := in.s.roster()
-	var revoked []history.Info
-	for _, r := range in.runs {
-		tip, err := head.Tip(ctx, in.s.shop.Reader, r.info.Writer)
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case !r.info.Agrees(tip):
-			refused = append(refused, contradiction(r.info.Writer))
-		case roster.Revoked(r.author):
-			revoked = append(revoked, r.info)
-		default:
-			accepted = append(accepted, r.info)
-		}
-	}
-	accepted = slices.DeleteFunc(accepted, func(r history.Info) bool { return isRefused(refused, r.Writer) })
-	honest := len(accepted)
-	for _, r := range revoked {
-		if slices.ContainsFunc(accepted[:honest], func(a history.Info) bool { return a.Parent.Seq(r.Writer) >= r.First }) {
-			accepted = append(accepted, r)
-		} else {
-			refused = append(refused, exchange.Refusal{Writer: r.Writer, Reason: "its author has been revoked"})
-		}
-	}
-	return accepted, refused, nil
-}
-
-func contradiction(w record.Writer) exchange.Refusal {
-	return exchange.Refusal{Writer: w, Reason: "other commits with the same numbers are settled already"}
-}
-
-func isRefused(refused []exchange.Refusal, w record.Writer) bool {
-	return slices.ContainsFunc(refused, func(r exchange.Refusal) bool { return r.Writer == w })
 }
 
 // secure returns once the runs are on this station's disk and on one more.

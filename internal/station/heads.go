@@ -62,7 +62,10 @@ func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) 
 	if err != nil {
 		return root, err
 	}
-	return root, s.holdLog(ctx, root, from...)
+	if err := s.holdLog(ctx, root, from...); err != nil {
+		return root, err
+	}
+	return root, s.db.CheckBase(ctx, h)
 }
 
 // hear learns those of another station's heads that are news.

@@ -28,6 +28,8 @@ const (
 	inboxAge = 5 * time.Second
 	// maxDeliveries bounds the inbox's runs being settled at once, by writer.
 	maxDeliveries = 16
+	// maxLongShots is the same for runs whose past is not ashore. Anyone can make those, so they have slots of their own.
+	maxLongShots = 4
 	// stuckPatience is how long sorted edits are held for a request that gets nowhere.
 	stuckPatience = 2 * time.Minute
 )
@@ -134,14 +136,23 @@ func (s *Station) unsettled(ctx context.Context) (runs []history.Info, err error
 }
 
 func (s *Station) inboxLoop(ctx context.Context) {
-	slots := make(chan struct{}, maxDeliveries)
+	deliveries, longShots := make(chan struct{}, maxDeliveries), make(chan struct{}, maxLongShots)
 	for await(ctx, inboxInterval, nil, nil) {
 		runs, err := s.unsettled(op.WithTimeout(ctx, learnPatience))
 		if err != nil {
 			s.log.Warn("can't read the inbox", "error", err)
 			continue
 		}
-		for _, group := range s.inbox.overdue(runs) {
+		groups := s.inbox.overdue(runs)
+		if len(groups) == 0 {
+			continue
+		}
+		stranded, _, _ := s.stranded(ctx, s.Head(), nil, runs) // it only picks the slots
+		for _, group := range groups {
+			slots := deliveries
+			if stranded[group[0].Hash] {
+				slots = longShots
+			}
 			select {
 			case slots <- struct{}{}:
 			default:
@@ -242,7 +253,7 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 		if err == nil {
 			err = s.learn(ctx, *answer.Root, coordinator)
 		}
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, link.ErrTooLarge) {
 			return answer, err
 		}
 		if !errors.Is(err, errSuperseded) {

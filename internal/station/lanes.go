@@ -166,35 +166,28 @@ func edits(requests []*request) (n uint64) {
 }
 
 // mergeRoots applies the commits that the tip lacks of the station's other
-// heads, and of the roots that requests need. This is the one case in which a
-// coordinator handles edits itself.
+// heads. Only here and in bringIn does a coordinator handle edits itself.
 func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
 	s, tip, unchanged := c.s, job.base, settled{root: job.base}
 	if len(requests) == 0 && s.Coordinator() != s.self || job.follows {
 		return unchanged, nil
 	}
-	roots := slices.Clone(s.heads.list())
+	roots := s.heads.list()
 	for _, head := range roots {
 		if newer, err := s.supersedes(ctx, head, tip); err != nil || newer && head != tip {
 			return unchanged, err // the main lane adopts it
 		}
 	}
-	for _, r := range requests {
-		roots = append(roots, r.needs...)
-	}
-	slices.SortFunc(roots, func(a, b history.Root) int { return a.Hash.Compare(b.Hash) })
 	ctx = op.WithTimeout(ctx, buildPatience)
 	var runs []history.Info
 	var failure error
-	for _, root := range slices.Compact(roots) {
-		tips, err := history.Beyond(ctx, s.shop.Reader, tip, root)
-		if err == nil && len(tips) > 0 {
+	for _, root := range roots {
+		held, err := tip.Contains(ctx, s.shop.Reader, root)
+		if err == nil && !held {
 			c.update(func() { c.merging = true })
-			var parts []history.Part
-			parts, err = s.db.Cover(ctx, tip, tips)
-			for _, p := range parts {
-				runs = append(runs, p.Info)
-			}
+			var more []history.Info
+			more, err = s.runsBeyond(ctx, tip, root)
+			runs = append(runs, more...)
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -206,9 +199,12 @@ func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*
 		return unchanged, err
 	}
 	defer release()
+	for _, r := range o.Runs {
+		o.Grafts = append(o.Grafts, r.Hash) // or a writer who forked across the split would keep the roots apart
+	}
 	result, err := s.settle(ctx, tip, []*offer{o}, nil)
 	if err == nil && result.root == tip {
-		err = errors.New("they contradict this root's, or build on commits that neither has")
+		err = errors.New("they build on commits that neither has")
 	}
 	return result, err
 }

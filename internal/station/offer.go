@@ -21,6 +21,9 @@ type offer struct {
 	Cover   prolly.Spans    `cbor:",omitempty"` // where its rows lie, unless they are inline
 	Source  source
 	Inline  [][]byte `cbor:",omitempty"`
+	// Grafts are runs to be applied even if their writer's settled commits are of
+	// another chain, because honest commits would otherwise wait for them for ever.
+	Grafts []chunk.Hash `cbor:",omitempty"`
 
 	// A round may start while the runs are still on their way to a second
 	// station, but not end. This is closed once they are there; nil if they were.
@@ -88,8 +91,11 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 // in order, and the offers that hold them.
 func (s *Station) readyParts(ctx context.Context, base history.Root, offers []*offer) ([]history.Part, []*offer, error) {
 	var runs []history.Info
-	holder := map[chunk.Hash]*offer{}
+	holder, graft := map[chunk.Hash]*offer{}, map[chunk.Hash]bool{}
 	for _, o := range offers {
+		for _, h := range o.Grafts {
+			graft[h] = true
+		}
 		for _, r := range o.Runs {
 			runs, holder[r.Hash] = append(runs, r), cmp.Or(holder[r.Hash], o)
 		}
@@ -104,7 +110,7 @@ func (s *Station) readyParts(ctx context.Context, base history.Root, offers []*o
 				return nil, nil, err
 			}
 		}
-		if r.First <= tip.Seq+1 && tip.Seq < r.Last && r.Agrees(tip) {
+		if r.First <= tip.Seq+1 && tip.Seq < r.Last && (r.Agrees(tip) || graft[r.Hash]) {
 			parts, tip = append(parts, history.Part{Info: r, From: tip.Seq + 1, To: r.Last}), r.LastTip()
 		}
 		tips[r.Writer] = tip

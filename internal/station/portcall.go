@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	maxBases = 64
+	// maxHeld bounds the chunks that a boat is told not to send.
+	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
 )
@@ -43,11 +44,8 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&c.hello); err != nil {
 		return err
 	}
-	if len(c.hello.Runs) > 0 && stream.Peer().Role < member.Boat {
-		return fmt.Errorf("a reader can't hand over commits: %w", link.ErrDenied)
-	}
-	if len(c.hello.Bases) == 0 || len(c.hello.Bases) > maxBases {
-		return op.BadInput("a call must name between 1 and %d settled roots", maxBases)
+	if err := checkHello(c.hello, stream.Peer()); err != nil {
+		return err
 	}
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*learnPatience))
@@ -83,6 +81,23 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	return stream.Send(exchange.Notice{Result: &result})
 }
 
+func checkHello(hello exchange.Hello, from member.Member) error {
+	if len(hello.Runs) > 0 && from.Role < member.Boat {
+		return fmt.Errorf("a reader can't hand over commits: %w", link.ErrDenied)
+	}
+	if len(hello.Bases) == 0 || len(hello.Bases) > history.MaxBases {
+		return op.BadInput("a call must name between 1 and %d settled roots", history.MaxBases)
+	}
+	listed := map[chunk.Hash]bool{}
+	for _, l := range hello.Runs {
+		if listed[l.Hash] {
+			return op.BadInput("run %s is listed twice", l.Hash.Short())
+		}
+		listed[l.Hash] = true
+	}
+	return nil
+}
+
 // lastTips returns each listed writer's last commit.
 func (c *call) lastTips() []history.Tip {
 	var tips []history.Tip
@@ -101,7 +116,7 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 	for _, l := range c.hello.Runs {
 		if settled[l.Tip.Writer] {
 			held.Settled = append(held.Settled, l.Hash)
-		} else {
+		} else if len(held.Chunks) < maxHeld {
 			chunks, _ := c.s.heldChunks(ctx, l.Hash)
 			held.Chunks = append(held.Chunks, chunks...)
 		}
@@ -120,26 +135,30 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	c.taken.Store(true)
-	var runs []history.Info
-	if runs, result.Refused, err = in.accept(ctx, head); err != nil {
-		return result, err
-	}
-	req := settleRequest{Needs: basesOf(runs, c.hello.Bases...), Boat: c.stream.Peer().ID}
+	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
-		req.Needs = append(req.Needs, head.Hash)
+		held = append(held, head.Hash)
 	}
-	for _, h := range req.Needs {
+	for _, h := range held {
 		if _, err := s.holdBase(ctx, h); err != nil {
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
+	v, err := in.judge(ctx, head, held)
+	if err != nil {
+		return result, err
+	}
+	runs := v.accepted
+	result.Refused, result.Deferred = v.refused, v.deferred
+	req := settleRequest{Needs: basesOf(runs, held...), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
 	o, withdraw, err := s.newOffer(ctx, in.lot, runs)
 	if err != nil {
 		return result, err
 	}
 	// From here on the work outlives the call, or a boat that hangs up would fail a whole round.
+	o.Grafts = v.grafts
 	req.Offer, release = *o, func() {}
-	sub := s.startSubmission(req, func() { withdraw(); in.lot.Rows.Close() })
+	sub := s.startSubmission(ctx, req, func() { withdraw(); in.lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
@@ -156,17 +175,23 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	result.Root, result.Fresh, result.Conflicts, result.ConflictIDs = *answer.Root, answer.Fresh, answer.Conflicts, answer.ConflictIDs
+	return result, c.findContradictions(ctx, &result)
+}
+
+// findContradictions refuses the writers of whom the result holds other commits than the boat's.
+func (c *call) findContradictions(ctx context.Context, result *exchange.Result) error {
+	left := result.LeftOut()
 	for _, tip := range c.lastTips() {
-		if isRefused(result.Refused, tip.Writer) {
+		if left[tip.Writer] {
 			continue
 		}
-		if ok, err := s.onChain(ctx, result.Root, tip); err != nil {
-			return result, err
+		if ok, err := c.s.onChain(ctx, result.Root, tip); err != nil {
+			return err
 		} else if !ok {
 			result.Refused = append(result.Refused, contradiction(tip.Writer))
 		}
 	}
-	return result, nil
+	return nil
 }
 
 // A submission is a request to the coordinator, under way.
@@ -179,8 +204,9 @@ type submission struct {
 	err     error
 }
 
-// startSubmission submits a request, and calls release when it has ended.
-func (s *Station) startSubmission(req settleRequest, release func()) *submission {
+// startSubmission submits a request, and calls release when it has ended. One
+// that is stuck ends with its call, and is left to the inbox, which bounds how many it holds open.
+func (s *Station) startSubmission(call context.Context, req settleRequest, release func()) *submission {
 	ctx, cancel := context.WithCancel(s.ctx)
 	sub := &submission{copied: make(chan struct{}), cancel: cancel, waiting: make(chan string, 1), ended: make(chan struct{})}
 	run := func(context.Context) {
@@ -188,6 +214,9 @@ func (s *Station) startSubmission(req settleRequest, release func()) *submission
 		defer release()
 		defer cancel()
 		sub.answer, sub.err = s.submit(ctx, req, sub.copied, func(why string) {
+			if why != "" && call.Err() != nil {
+				cancel()
+			}
 			select {
 			case sub.waiting <- why:
 			default:

@@ -90,6 +90,8 @@ func (c *coordinator) satisfied(ctx context.Context, root history.Root, past *hi
 			defer c.mu.Unlock()
 			if r.waiting = "it builds on a root whose commits can't be reached"; c.merging {
 				r.waiting = ""
+			} else if r.bringing != nil {
+				r.waiting = r.bringing.waiting
 			}
 			return false
 		}

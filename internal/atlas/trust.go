@@ -1,0 +1,96 @@
+package atlas
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+// Anyone can make up a settled root: a true log over a false tree. The hash of a
+// root proves what it contains, but not that its commits lead there. So a root
+// that a boat has named is read for its log alone, as a claim of which commits
+// came before. Its tree counts only on a station's word.
+
+// CheckBase fails unless the root that some commit builds on has a log that any peer can read.
+func (db *DB) CheckBase(ctx context.Context, h chunk.Hash) error {
+	if named, known, err := db.names.Get(h); err != nil || known && named.Version.IsSettled() {
+		return err
+	}
+	root, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return err
+	}
+	if root.Bits != db.cfg.Bits {
+		return op.BadInput("root %s is not one of this atlas", h.Short())
+	}
+	return root.CheckLog(ctx, db.reader)
+}
+
+// checkBases is CheckBase for the parents of some parts. It skips those in checked, and adds to them.
+func (db *DB) checkBases(ctx context.Context, parts []history.Part, checked map[chunk.Hash]error) error {
+	for _, p := range parts {
+		for _, h := range p.Parent.Bases {
+			if _, ok := checked[h]; !ok {
+				checked[h] = db.CheckBase(ctx, h)
+			}
+			if checked[h] != nil {
+				return checked[h]
+			}
+		}
+	}
+	return nil
+}
+
+// vouch fails unless this peer knows a settled root, or a station does.
+func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
+	if _, known, err := db.names.Get(h); err != nil || known {
+		return err
+	}
+	if !db.reader.Alone() {
+		claims, err := db.cfg.Network.Locate(ctx, h.String())
+		if err != nil || slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == h && !c.Hearsay }) {
+			return err
+		}
+	}
+	return op.Unreachable("no station in reach has settled root %s, so its records can't be trusted", h.Short())
+}
+
+// confirm checks what a claim's hash leaves open, and returns the claim as far as it is true.
+func (db *DB) confirm(ctx context.Context, claim history.Named) (history.Named, error) {
+	if claim.Version.IsSettled() {
+		return claim, db.checkMadeOf(ctx, claim)
+	}
+	// A commit says itself what it was made on. Working out the hash has shelved its run.
+	if known, err := db.Known(ctx, claim.Hash.String()); err != nil {
+		return claim, err
+	} else if len(known) > 0 {
+		return known[0], nil
+	}
+	// The name of several commits covers their log, and not the tree under them.
+	claim.MadeOf = nil
+	for _, h := range claim.Version.Bases {
+		if err := db.vouch(ctx, h); err != nil {
+			return claim, err
+		}
+	}
+	return claim, nil
+}
+
+func (db *DB) checkMadeOf(ctx context.Context, claim history.Named) error {
+	if claim.MadeOf == nil {
+		return nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, claim.Hash)
+	if err != nil {
+		return err
+	}
+	log, err := history.LogOf(ctx, db.reader, *claim.MadeOf)
+	if err == nil && log != root.Log {
+		err = fmt.Errorf("root %s is not made of the commits that a peer claims", claim.Hash.Short())
+	}
+	return err
+}

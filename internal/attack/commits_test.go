@@ -1,0 +1,159 @@
+package attack
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+func TestForgedCommitsAreRefused(t *testing.T) {
+	f := newFleet(t, 2)
+	at, boat := f.stations[1], f.join("boat")
+	r, reader := f.rogue("boat"), f.rogue("reader")
+	altered := func(alter func(*signed)) []signed {
+		s := r.start(r.empty, "forged")
+		alter(&s)
+		return []signed{s}
+	}
+	once := r.start(r.empty, "forged")
+	for name, runs := range map[string][]signed{
+		"signed by a reader":  {reader.start(r.empty, "forged")},
+		"an id of bad UTF-8":  {r.sign(history.Run{Nonce: newNonce(), First: 1, Parent: r.empty}, []record.Edit{{Op: record.Put, ID: []byte{0xff}}})},
+		"listed twice":        {once, once},
+		"as another's writer": altered(func(s *signed) { s.Writer[5]++ }),
+		"another block":       altered(func(s *signed) { s.chunks[1] = r.start(r.empty, "other").chunks[1] }),
+		"a bad signature": altered(func(s *signed) {
+			data := slices.Clone(s.chunks[0].Data)
+			data[len(data)-1]++
+			s.chunks[0] = chunk.New(data)
+			s.Hash = s.chunks[0].Hash
+		}),
+	} {
+		if _, err := r.call(at, r.empty, runs...); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("a run with %s gave %v", name, err)
+		}
+	}
+	if _, err := reader.call(at, r.empty, once); !errors.Is(err, link.ErrDenied) {
+		t.Errorf("a reader's hand-over gave %v", err)
+	}
+	for _, method := range []string{"vote", "ping", "settle", "build", "ship", "relay", "rows", "seek", "count"} {
+		if _, err := link.Call[bool, any](patient, r.Node, at.target(), link.Method{Name: method}, true); !errors.Is(err, link.ErrDenied) {
+			t.Errorf("a boat's call of %s gave %v", method, err)
+		}
+	}
+
+	first := r.start(r.empty, "true")
+	root := must(r.call(at, r.empty, first)).Root
+	if replayed := must(r.call(f.stations[0], r.empty, first)); replayed.Root != root || len(replayed.Refused) > 0 {
+		t.Errorf("a replay gave %+v", replayed)
+	}
+	if twin := must(r.call(at, r.empty, r.twin(first, "forged"))); twin.Root != root || len(twin.Refused) != 1 {
+		t.Errorf("a second commit with one number gave %+v", twin)
+	}
+	boat.put("honest")
+	boat.holds(boat.sync(at).Root, "honest", "true")
+	f.audit()
+}
+
+func names(prefix string, n int) (ids []string) {
+	for i := range n {
+		ids = append(ids, fmt.Sprint(prefix, i))
+	}
+	return ids
+}
+
+func TestOnlyOneOfTwoChainsInARoundIsApplied(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.rogue("boat")
+	a := r.start(r.empty, names("a", 100)...) // enough for some to be anchors
+	must(r.call(f.stations[1], r.empty, a, r.twin(a, names("b", 100)...)))
+	f.audit()
+}
+
+func TestAForkAcrossASplitIsReconciled(t *testing.T) {
+	f := newFleet(t, 4)
+	r, boats := f.rogue("boat"), []*peer{f.join("boat"), f.join("boat")}
+	// Each side gets the longer chain of one writer, so neither root can simply be extended.
+	v, w := r.start(r.empty, "v"), r.start(r.empty, "w")
+	v2, w2 := r.twin(v, "v2"), r.twin(w, "w2")
+	chains := [][]signed{{v, r.follow(v, "x"), w}, {v2, w2, r.follow(w2, "y")}}
+	for i, side := range [][]*peer{f.stations[:2], f.stations[2:]} {
+		for _, s := range f.stations {
+			if !slices.Contains(side, s) {
+				s.reopen()
+			}
+		}
+		if i > 0 {
+			side[0].serve()
+			side[1].serve()
+		}
+		must(r.call(side[0], r.empty, chains[i]...))
+		boats[i].put(fmt.Sprint("honest", i))
+		must(boats[i].Sync(patient, tidewater.SyncOptions{Peer: side[0].addr}))
+	}
+	f.stations[0].serve()
+	f.stations[1].serve()
+	for i, boat := range boats {
+		eventually(t, "a root was fresh again", func() bool {
+			return must(boat.Sync(patient, tidewater.SyncOptions{Peer: f.stations[2*i].addr})).Fresh
+		})
+		if ids := must(boat.ids(patient, "")); !slices.Contains(ids, "honest0") || !slices.Contains(ids, "honest1") {
+			t.Fatalf("boat %d has only %q", i, ids)
+		}
+	}
+}
+
+func TestACommitThatWaitsForEverHoldsUpNobody(t *testing.T) {
+	f := newFleet(t, 2)
+	r, boat := f.rogue("boat").attend(), f.join("boat")
+	// It claims to have a root with the parent of its commit, which has as many edits as a small round takes.
+	head := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(never())))
+	edits := slices.Repeat([]record.Edit{{Op: record.Delete, ID: []byte("x")}}, 64<<10)
+	r.jam(f.stations[0], head, r.sign(history.Run{Nonce: newNonce(), First: 1, Parent: head}, edits))
+	boat.put("honest")
+	boat.holds(boat.sync(f.stations[1]).Root, "honest")
+}
+
+func TestRootsThatCannotBeHadHoldUpNobody(t *testing.T) {
+	f := newFleet(t, 2)
+	r, boat := f.rogue("boat").attend(), f.join("boat")
+	var head history.Version
+	for range 32 {
+		head.Bases = append(head.Bases, r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(never()))).Bases...)
+	}
+	r.jam(f.stations[0], head)
+	// A large call, which takes the same lane as the merging of roots.
+	var lines strings.Builder
+	for _, id := range names("honest", 5) {
+		fmt.Fprintf(&lines, `{"op":"put","doc":{"occurrenceID":%q,"text":%q}}`+"\n", id, strings.Repeat("x", 500<<10))
+	}
+	must(boat.Commit(patient, strings.NewReader(lines.String()), tidewater.CommitOptions{}))
+	boat.sync(f.stations[1])
+}
+
+func TestARevokedBoatsCommitsDoNotComeInThroughAReader(t *testing.T) {
+	f := newFleet(t, 2)
+	revoked, carrier, reader, boat := f.rogue("boat"), f.rogue("boat"), f.rogue("reader").attend(), f.join("boat")
+	check(t, f.stations[0].Revoke(patient, revoked.Self.ID().Hex()))
+	run := revoked.start(revoked.empty, "revoked")
+	if result := must(carrier.call(f.stations[1], carrier.empty, run)); len(result.Refused) != 1 {
+		t.Errorf("carrying it ashore gave %+v", result)
+	}
+	// The reader says that it has a settled root with the commit, and supplies that when asked.
+	reader.runs = revoked.runs
+	for _, c := range run.chunks {
+		reader.put(c)
+	}
+	reader.jam(f.stations[0], reader.keep(history.NewRoot(segmentBits, chunk.Hash{}, reader.logOf(run.LastTip()))))
+	boat.put("honest")
+	boat.holds(boat.sync(f.stations[0]).Root, "honest")
+}

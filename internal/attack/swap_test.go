@@ -1,0 +1,95 @@
+package attack
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
+)
+
+// Whatever a boat is given at sea, its own commits must settle, and it must go on swapping.
+func TestASwapCannotPoisonABoat(t *testing.T) {
+	// give swaps a commit on a made-up root, with all that root's chunks.
+	give := func(r *rogue, boat *peer, root history.Root) {
+		s := r.start(r.keep(root), "rogue")
+		r.swap(boat, tipsOf(s), []signed{s}, slices.DeleteFunc([]chunk.Hash{root.Hash, root.Log}, chunk.Hash.IsZero)...)
+	}
+	attacks := map[string]func(r *rogue, boat *peer){
+		"a parent that never comes": func(r *rogue, boat *peer) {
+			s := r.start(r.empty.With(never()), "rogue")
+			r.swap(boat, tipsOf(s), []signed{s})
+		},
+		"two commits that are each other's parent": func(r *rogue, boat *peer) {
+			a := r.start(r.empty)
+			b := r.start(r.empty.With(a.LastTip()), "rogue")
+			a = r.commit(history.Run{Nonce: a.nonce, First: 1, Parent: r.empty.With(b.LastTip())}, "rogue")
+			r.swap(boat, tipsOf(a, b), []signed{a, b})
+		},
+		"a commit after a gap": func(r *rogue, boat *peer) {
+			s := r.follow(r.start(r.empty), "rogue")
+			r.swap(boat, tipsOf(s), []signed{s})
+		},
+		"a base that nobody has": func(r *rogue, boat *peer) {
+			s := r.start(history.Settled(chunk.Sum(nil)), "rogue")
+			r.swap(boat, tipsOf(s), []signed{s})
+		},
+		"a base with commits that never come": func(r *rogue, boat *peer) {
+			give(r, boat, history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(never())))
+		},
+		"a base of another atlas": func(r *rogue, boat *peer) {
+			give(r, boat, forgeLoser(r.empty.Bases[0], segmentBits+1))
+		},
+		"a base with a malformed log": func(r *rogue, boat *peer) {
+			give(r, boat, history.NewRoot(segmentBits, chunk.Hash{}, r.put(prolly.EncodeLeaf([][]byte{{1}}, [][]byte{{1}}))))
+		},
+		"a base that only the boat has": func(r *rogue, boat *peer) {
+			give(r, boat, forgeLoser(r.empty.Bases[0], segmentBits))
+		},
+		"a tip with a wrong hash": func(r *rogue, boat *peer) {
+			s := r.start(r.empty, "rogue")
+			tip := s.LastTip()
+			tip.Hash[31]++
+			r.swap(boat, []history.Tip{tip}, []signed{s})
+		},
+		"a longer chain than the one ashore": func(r *rogue, boat *peer) {
+			a := r.start(r.empty, "rogue")
+			must(r.call(r.f.stations[0], r.empty, r.twin(a, "twin")))
+			b := r.follow(a, "rogue")
+			r.swap(boat, tipsOf(b), []signed{a, b})
+		},
+	}
+	for name, attack := range attacks {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			boat, other := f.join("boat").serve(), f.join("boat")
+			boat.put("before")
+			attack(f.rogue("boat"), boat)
+			boat.put("after")
+			_, err := other.Sync(patient, tidewater.SyncOptions{Peer: boat.addr})
+			check(t, err)
+			root := boat.reopen().sync(f.stations[0]).Root // as a command, with no peer running
+			if ids := must(other.ids(patient, other.sync(f.stations[0]).Root)); !slices.Contains(ids, "before") || !slices.Contains(ids, "after") {
+				t.Fatalf("only %q are settled", ids)
+			}
+			if status := must(boat.Status(patient)); status.Root != root {
+				t.Fatalf("the boat's head is not root %s: %+v", root, status)
+			}
+			for _, p := range []*peer{boat, f.stations[0]} {
+				_, err := p.Collect(patient)
+				check(t, err)
+			}
+		})
+	}
+}
+
+// forgeLoser returns a root of no commits that loses the tie with the given one.
+func forgeLoser(to chunk.Hash, bits int) history.Root {
+	for top := chunk.Sum(nil); ; top = chunk.Sum(top[:]) {
+		if root := history.NewRoot(bits, top, chunk.Hash{}); root.Hash.Compare(to) > 0 {
+			return root
+		}
+	}
+}

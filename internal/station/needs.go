@@ -1,0 +1,73 @@
+package station
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+// A request may need a root that no station has as a head any more, as when
+// those that had it are lost. Its commits must then be found and settled again.
+// But only a boat says that the root ever existed, so the search takes no turn of
+// either lane, and what it finds is a request like any other.
+
+// needsDelay leaves time for a root that another station has as its head to be heard of.
+const needsDelay = time.Second
+
+// bringInNeeds works on r's needs until ctx ends.
+func (c *coordinator) bringInNeeds(ctx context.Context, r *request) {
+	for pause := needsDelay; op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxBackoff) {
+		for _, need := range r.needs {
+			if err := c.bringIn(ctx, r, need); err != nil && ctx.Err() == nil {
+				c.s.log.Warn("can't bring in the commits of a root that a call builds on", "root", need.Hash.Short(), "error", err)
+			}
+		}
+	}
+}
+
+func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root) error {
+	s := c.s
+	defer s.db.Work()()
+	ctx = op.WithTimeout(ctx, buildPatience)
+	c.mu.Lock()
+	tip := c.tip
+	c.mu.Unlock()
+	for _, root := range append(slices.Clip(s.heads.list()), tip) {
+		if held, err := root.Contains(ctx, s.shop.Reader, need); held || err != nil {
+			return err
+		}
+	}
+	runs, err := s.runsBeyond(ctx, tip, need)
+	if err != nil {
+		return err
+	}
+	o, release, err := s.offerRuns(ctx, runs)
+	if err != nil {
+		return err
+	}
+	defer release()
+	found := &request{from: s.self, offer: o, answered: make(chan settleNotice, 1)}
+	c.update(func() { c.requests, r.bringing = append(c.requests, found), found })
+	defer c.update(func() { c.drop(found); r.bringing = nil })
+	select {
+	case <-found.answered:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
+func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) (runs []history.Info, err error) {
+	tips, err := history.Beyond(ctx, s.shop.Reader, base, root)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := s.db.Cover(ctx, base, tips)
+	for _, p := range parts {
+		runs = append(runs, p.Info)
+	}
+	return runs, err
+}
