@@ -29,16 +29,9 @@ func (r *rogue) forge(like history.Root) history.Version {
 	}
 }
 
-// awaitAttendance returns once a station can get a chunk that only r has.
-func (r *rogue) awaitAttendance(through *peer) {
-	probe := r.keep(history.NewRoot(segmentBits, r.treeOf("probe"), chunk.Hash{}))
-	must(r.call(through, probe))
-}
-
 func TestALieAboutARootGivesNoWrongAnswer(t *testing.T) {
 	f := newFleet(t, 1)
 	r := f.rogue("boat").attend()
-	r.awaitAttendance(f.stations[0])
 	must(r.call(f.stations[0], r.empty, r.start(r.empty, "settled")))
 	base := must(r.call(f.stations[0], r.empty)).Root
 	forged := r.forge(base)

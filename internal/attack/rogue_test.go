@@ -76,6 +76,12 @@ func (r *rogue) attend() *rogue {
 	for _, s := range r.Book.Roster().Stations() {
 		go r.Node.Attend(r.f.t.Context(), s.ID)
 	}
+	// A call succeeds once the station can get a root that only the rogue has.
+	probe := r.keep(history.NewRoot(segmentBits, r.treeOf("probe"), chunk.Hash{}))
+	eventually(r.f.t, "the rogue attended", func() bool {
+		_, err := r.call(r.f.stations[0], probe)
+		return err == nil
+	})
 	return r
 }
 
