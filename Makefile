@@ -6,7 +6,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-page test-tools lint demo campaign dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint demo campaign mutants dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -40,6 +40,10 @@ SEEDS    ?= 50
 PARALLEL ?= 3
 campaign: build
 	go run ./tools/checker campaign --binary ./tidewater --first $(FIRST) --seeds $(SEEDS) --parallel $(PARALLEL)
+
+# Shows that the checker catches deliberately broken builds. Needs root.
+mutants:
+	go run ./tools/checker mutants --parallel $(PARALLEL)
 
 dist: $(PLATFORMS)
 

@@ -38,8 +38,11 @@ func campaignCommand(ctx context.Context, args []string) error {
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
-		name := fmt.Sprint(seed)
-		args := append([]string{"run", "--seed", name, "--binary", *binary, "--dir", filepath.Join(folder, name)}, flags.Args()...)
+		name, build := fmt.Sprint(seed), "--binary="+*binary
+		if seed%5 == 0 {
+			build = "--clocks"
+		}
+		args := append([]string{"run", "--seed", name, build, "--dir", filepath.Join(folder, name)}, flags.Args()...)
 		group.Go(func() error { c.run(ctx, seed, args); return nil })
 	}
 	group.Wait()
@@ -90,6 +93,7 @@ func (c *campaign) add(t judge.Totals) {
 	c.totals.ConflictLines += t.ConflictLines
 	c.totals.Unread += t.Unread
 	c.totals.Unsure += t.Unsure
+	c.totals.Collected += t.Collected
 }
 
 func (c *campaign) print() {
@@ -98,6 +102,7 @@ func (c *campaign) print() {
 	fmt.Printf("%d faults injected: %v\n", sum(t.Faults), t.Faults)
 	fmt.Printf("%d commits merged, %d of them with an unknown outcome\n", t.Merged, t.InDoubt)
 	fmt.Printf("%d calls answered: %v\n", sum(t.Calls), t.Calls)
+	fmt.Printf("%d calls were told that their root had been collected\n", t.Collected)
 	fmt.Printf("%d records and %d conflicts checked; %d answers and %d records could not be\n", t.Records, t.ConflictLines, t.Unread, t.Unsure)
 }
 

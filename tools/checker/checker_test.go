@@ -8,6 +8,19 @@ import (
 	"testing"
 )
 
+// The edits quote the code that they change, so they have to follow it.
+func TestEveryEditStillApplies(t *testing.T) {
+	edits := settableClock()
+	for _, m := range mutants() {
+		edits = append(edits, m.edit)
+	}
+	for _, e := range edits {
+		if _, _, err := e.apply(t.Context()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // TestShortRun plays one seed. The checker and the peers are built without the race
 // detector, which would leave two cores no time for traffic.
 func TestShortRun(t *testing.T) {

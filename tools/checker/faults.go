@@ -40,6 +40,8 @@ func faults() []fault {
 		{"restart", false, false, (*blow).restart},
 		{"pause", false, false, (*blow).pause},
 		{"power-loss", true, false, (*blow).powerLoss},
+		{"mid-gc", false, false, func(b *blow) { b.interrupt("gc") }},
+		{"mid-repair", false, false, func(b *blow) { b.interrupt("repair") }},
 		{"full-disk", true, false, (*blow).fullDisk},
 		{"partition", true, false, (*blow).partition},
 		{"one-way", true, false, (*blow).oneWay},
@@ -48,6 +50,7 @@ func faults() []fault {
 		{"stall", true, false, (*blow).stall},
 		{"old-disk", false, true, (*blow).oldDisk},
 		{"empty-disk", false, true, (*blow).emptyDisk},
+		{"mid-refill", false, true, (*blow).midRefill},
 		{"flipped-bits", false, true, (*blow).flippedBits},
 	}
 }
@@ -112,6 +115,10 @@ func (r *rig) mix(choices []fault) {
 		})
 	}
 	r.fragile = r.fragile || lossy
+	for i := 0; r.clocks && i < 3; i++ {
+		b := r.newBlow("clock-jump", victims[i])
+		blows = append(blows, func() { r.sleep(between(b.dice, 0, 2000)); b.clockJump() })
+	}
 	var wg sync.WaitGroup
 	for _, strike := range blows {
 		wg.Go(strike)
@@ -204,6 +211,32 @@ func (r *rig) blackOut(m *machine) {
 	m.port.Cut(true)
 	r.crash(m)
 	r.must(m.disk.losePower())
+}
+
+// interrupt strikes while the victim runs a command of upkeep.
+func (b *blow) interrupt(command string) {
+	defer b.traffic.Repeat(b.victim.client, command)()
+	b.sleep(between(b.dice, 50, 1000))
+	b.note("%s", b.victim.name)
+	b.bounce()
+}
+
+// midRefill strikes again while a wiped peer gets its data back.
+func (b *blow) midRefill() {
+	b.emptyDisk()
+	b.sleep(between(b.dice, 50, 2000))
+	b.bounce()
+}
+
+// bounce cuts the victim's power, or without root kills it, and starts it again.
+func (b *blow) bounce() {
+	if b.plain {
+		b.crash(b.victim)
+	} else {
+		b.blackOut(b.victim)
+		b.victim.port.Cut(false)
+	}
+	b.start(b.victim)
 }
 
 func (b *blow) fullDisk() {

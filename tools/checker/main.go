@@ -22,6 +22,7 @@ const usage = `usage: checker COMMAND [FLAGS]
 
   run       one seed on a local fleet: record, then check
   campaign  many seeds, several at once, with totals
+  mutants   show that deliberately broken builds are caught
   drive     record traffic on peers that something else runs and breaks
   finish    record the end of such a run, once the fleet has healed
   check     check history files`
@@ -29,7 +30,8 @@ const usage = `usage: checker COMMAND [FLAGS]
 func main() {
 	fleet.Main("checker", func(ctx context.Context) error {
 		commands := map[string]func(context.Context, []string) error{
-			"run": runCommand, "campaign": campaignCommand, "drive": driveCommand, "finish": finishCommand, "check": checkCommand,
+			"run": runCommand, "campaign": campaignCommand, "mutants": mutantsCommand,
+			"drive": driveCommand, "finish": finishCommand, "check": checkCommand,
 		}
 		if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 			return errors.New(usage)

@@ -128,6 +128,10 @@ func (r *rig) newMachine(role, site string) *machine {
 	m.server.Listen = m.addr.String() + ":7400"
 	// Ten peers that each assume the whole machine would spend it on idle threads.
 	m.server.Env = []string{"GOMAXPROCS=2"}
+	if r.clocks {
+		r.must(m.setClock(0))
+		m.server.Env = append(m.server.Env, clockVariable+"="+m.clockFile())
+	}
 	if r.traffic.Forgetful {
 		m.server.Retention = 3 * time.Second
 	}

@@ -26,6 +26,7 @@ type options struct {
 	pace            time.Duration
 	only            string
 	plain, keep     bool
+	clocks          bool
 }
 
 func (o *options) trafficFlags(flags *flag.FlagSet) {
@@ -53,7 +54,11 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
+	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; this builds its own binary")
 	flags.Parse(args)
+	if o.clocks && o.binary != "" {
+		return errors.New("--clocks needs a binary whose clock can be set, so leave out --binary")
+	}
 	if o.stations < 5 || o.boats < 2 {
 		return errors.New("the faults need at least 5 stations and 2 boats")
 	}
@@ -68,7 +73,12 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	if o.dir, err = newFolder(o.dir); err != nil {
 		return err
 	}
-	if o.binary, err = fleet.Locate(ctx, o.binary, o.dir); err != nil {
+	if o.clocks {
+		o.binary, err = buildEdited(ctx, o.dir, settableClock()...)
+	} else {
+		o.binary, err = fleet.Locate(ctx, o.binary, o.dir)
+	}
+	if err != nil {
 		return err
 	}
 	if err := recordAndCheck(ctx, o); err != nil {

@@ -25,6 +25,8 @@ func scenarios() []scenario {
 		{"mid-burst", false, (*blow).midBurst},
 		{"vanish", false, (*blow).vanish},
 		{"copied-boat", false, (*blow).copiedBoat},
+		{"retire", false, (*blow).retireSelf},
+		{"revoke", false, (*blow).revoke},
 		{"offline", true, (*blow).offline},
 		{"blackout", true, (*blow).blackout},
 	}
@@ -39,6 +41,9 @@ func (r *rig) calm() (resume func()) {
 	}
 	if !ok || !r.traffic.AwaitCopies() {
 		r.abort(errors.New("the fleet didn't recover between faults"))
+	}
+	if r.traffic.Forgetful {
+		r.traffic.Tag(shuffled(r.rng, r.machines)[0].client)
 	}
 	r.fragile, r.flipped = false, false
 	return resume

@@ -41,6 +41,8 @@ type Call struct {
 	Other string `json:"other,omitempty"`
 	// Must says why the call has to succeed, if it does.
 	Must string `json:"must,omitempty"`
+	// Revoked is true if every member knows that this one is revoked.
+	Revoked bool `json:"revoked,omitempty"`
 	// Final marks the last status of a disk that survived the run.
 	Final  bool      `json:"final,omitempty"`
 	Start  time.Time `json:"start"`

@@ -36,6 +36,7 @@ const (
 	Available   Promise = 15
 	Converges   Promise = 16
 	Recovers    Promise = 17
+	ShutOut     Promise = 26
 )
 
 // A Violation is a broken promise, with the calls that show it.
@@ -55,6 +56,8 @@ type Totals struct {
 	// Unread counts answers at roots whose markers were never read, and Unsure records that
 	// depend on a commit whose past was never learned. Neither could be checked.
 	Unread, Unsure int
+	// Collected counts the calls that were told that their root had been collected.
+	Collected int
 }
 
 // A Verdict is the result of a check.
@@ -103,6 +106,7 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j.checkRoots()
 	j.checkHeads()
 	j.checkSyncs()
+	j.checkRevoked()
 	j.checkEnd()
 	j.checkAnswers()
 	return j.Verdict
@@ -149,6 +153,8 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Statuses, "verify exited 0 without ok", c)
 	case c.Exit == 0:
 		j.Calls[command]++
+	case strings.Contains(c.Stderr, "was collected"):
+		j.Collected++
 	}
 }
 

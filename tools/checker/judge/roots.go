@@ -178,6 +178,27 @@ func (j *judge) checkSyncs() {
 	}
 }
 
+// checkRevoked checks that a revoked member syncs with nobody, and that its commits get nowhere.
+func (j *judge) checkRevoked() {
+	barred := new(big.Int)
+	for _, c := range j.commits {
+		if c.call.Revoked {
+			barred = with(barred, c)
+		}
+	}
+	for _, c := range j.calls {
+		if c.Revoked && c.Args[0] == "sync" && c.Exit == 0 {
+			j.fail(ShutOut, "a revoked member synced", c)
+		}
+		if s := j.held(c); s != nil && !c.Revoked {
+			if leaked := new(big.Int).And(s, barred); leaked.Sign() != 0 {
+				j.fail(ShutOut, "a member's root holds what a revoked one wrote: "+j.names(leaked), c)
+				return
+			}
+		}
+	}
+}
+
 // saidHandedOver matches a sync that could hand over but not settle.
 var saidHandedOver = regexp.MustCompile(`handed over and safe`)
 

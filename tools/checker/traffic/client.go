@@ -278,6 +278,17 @@ func (t *Traffic) Burst(p *Peer) (stop func()) {
 	return func() { stopped.Store(true); wg.Wait() }
 }
 
+// Repeat runs a command over and over until stop, so that a fault finds it under way.
+func (t *Traffic) Repeat(p *Peer, command string) (stop func()) {
+	var stopped atomic.Bool
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for !stopped.Load() && t.Try(p, Brief, command).Exit != history.Unknown {
+		}
+	})
+	return func() { stopped.Store(true); wg.Wait() }
+}
+
 // PortCall commits, syncs and queries the new root, all of which must succeed.
 func (t *Traffic) PortCall(p *Peer, why string) {
 	d := t.client(p).spareDice()

@@ -36,11 +36,13 @@ func (t *Traffic) Recall(h *history.History) {
 	}
 }
 
-// Deliver syncs every peer, and reports whether all succeeded. The fleet must be healed.
+// Deliver syncs every member, and reports whether all succeeded. The fleet must be healed.
 func (t *Traffic) Deliver() bool {
 	var group errgroup.Group
 	for _, p := range t.peers() {
-		group.Go(func() error { return t.Must(p, healed, "sync", "--json").Err() })
+		if !p.Revoked.Load() {
+			group.Go(func() error { return t.Must(p, healed, "sync", "--json").Err() })
+		}
 	}
 	return group.Wait() == nil
 }
@@ -75,6 +77,28 @@ func (t *Traffic) Repair() {
 	each(t.peers(), func(p *Peer) { t.Must(p, healed, "repair", "--json") })
 }
 
+// Tag names the root that a peer is at, and tells the stations. If the disk survives, Finish
+// reads that root in full. The fleet must be healed and take no writes.
+func (t *Traffic) Tag(p *Peer) {
+	hash := t.Must(p, healed, "sync", "--json").Report().Root
+	if hash == "" || t.Must(p, healed, "tag", "at-"+hash[:8], hash).Exit != 0 || t.Must(p, healed, "sync", "--json").Exit != 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tagged = append(t.tagged, root{hash: hash, peer: p, disk: p.Disk()})
+}
+
+func (t *Traffic) readTagged() {
+	for _, r := range t.tagged {
+		if r.survived() {
+			t.Must(r.peer, "this peer tagged the root", queryAt(r.hash, nil)...)
+		}
+	}
+}
+
+func (r root) survived() bool { return r.peer.isOpen() && r.peer.Disk() == r.disk }
+
 // Finish ends a run on a healed fleet whose commits have all been delivered. It records the
 // root that each peer ends at, verifies and reads it, and reads the markers of every root.
 func (t *Traffic) Finish() {
@@ -98,6 +122,7 @@ func (t *Traffic) Finish() {
 			t.Must(p, healed, queryAt(final, d.filter())...)
 		}
 	}
+	t.readTagged()
 	t.readRest(peers[0], final)
 }
 
@@ -124,7 +149,7 @@ func (t *Traffic) readRest(station *Peer, final string) {
 	for _, r := range unread {
 		group.Go(func() error {
 			args := queryAt(r.hash, markerFilter())
-			switch survived := r.peer.isOpen() && r.peer.Disk() == r.disk; {
+			switch survived := r.survived(); {
 			case t.Forgetful || !survived && !r.ashore:
 				t.Try(station, Brief/4, args...)
 			case survived:

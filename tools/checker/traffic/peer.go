@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/tools/checker/history"
@@ -31,6 +32,8 @@ type Peer struct {
 	// Within, if set, wraps the start of each process.
 	Within func(start func() error) error
 	Env    []string
+	// Revoked is set once every member knows that this one is revoked.
+	Revoked atomic.Bool
 
 	mu      sync.Mutex
 	disk    string
@@ -104,6 +107,7 @@ func (t *Traffic) run(p *Peer, c *history.Call, timeout time.Duration) {
 	if c.Disk == "" {
 		c.Disk = p.Disk()
 	}
+	c.Revoked = p.Revoked.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+grace)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, t.Binary, slices.Concat(c.Args, []string{"--dir=" + p.Dir, "--timeout=" + timeout.String()})...)

@@ -30,6 +30,7 @@ type Traffic struct {
 	clients []*client
 	roots   []*root // in the order seen
 	known   map[string]*root
+	tagged  []root
 	stopped bool
 	// recalled holds the disks of an earlier history, if there was one.
 	recalled map[string]bool

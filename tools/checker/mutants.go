@@ -1,0 +1,107 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/tools/checker/judge"
+)
+
+// A mutant is the product with one deliberate bug, which the checker must find.
+type mutant struct {
+	name string
+	edit edit
+	// faults are those that bring the bug out.
+	faults string
+	// breaks lists the promises that count as finding it. Calls that merely fail don't,
+	// nor does the product's own verify.
+	breaks []judge.Promise
+}
+
+func mutants() []mutant {
+	lost := []judge.Promise{judge.Saved, judge.HeadGrows, judge.Fresh, judge.HandedOver}
+	return []mutant{
+		{"skip-journal-fsync", edit{"tidewater/internal/chunk/journal.go",
+			"err = j.file.SyncData()", "err = nil",
+		}, "power-loss", lost},
+		{"skip-pack-fsync", edit{"tidewater/internal/chunk/appender.go",
+			"err := syncFile(a.file)", "var err error",
+		}, "power-loss,blackout", lost},
+		// The value that is shown stays right: only the loser of a conflict vanishes.
+		{"drop-concurrent-value", edit{"tidewater/internal/record/merge.go",
+			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
+		}, "pause", []judge.Promise{judge.Conflicts}},
+		// An index entry whose key stays the same keeps its old value.
+		{"skip-index-update", edit{"tidewater/internal/index/derive.go",
+			"if len(d.newKey) == 0 {", "if len(d.newKey) == 0 || bytes.Equal(d.oldKey, d.newKey) {",
+		}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
+		// The markers are spared, so the checker has to miss the records themselves.
+		{"cut-answer-short", edit{"tidewater/internal/atlas/query.go",
+			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
+		}, "pause", []judge.Promise{judge.Snapshot}},
+		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
+			"r.answer(tip, result.fresh)", "r.answer(tip, true)",
+		}, "partition", []judge.Promise{judge.Fresh}},
+	}
+}
+
+func mutantsCommand(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("mutants [FLAGS] [NAME...]", flag.ExitOnError)
+	parallel := flags.Int("parallel", 3, "runs at once; each keeps two or three cores busy")
+	flags.Parse(args)
+	if err := canIsolate(); err != nil {
+		return fmt.Errorf("some mutants show only under partitions and power loss: %w", err)
+	}
+	folder, err := newFolder("")
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(*parallel)
+	for _, m := range mutants() {
+		if flags.NArg() == 0 || slices.Contains(flags.Args(), m.name) {
+			group.Go(func() error { return m.hunt(ctx, filepath.Join(folder, m.name)) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("%w; see %s", err, folder)
+	}
+	return os.RemoveAll(folder)
+}
+
+// hunt runs a few seeds, as a bug may need a race to show, and prints how each went.
+func (m mutant) hunt(ctx context.Context, dir string) error {
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return err
+	}
+	binary, err := buildEdited(ctx, dir, m.edit)
+	if err != nil {
+		fmt.Printf("%s: NOT BUILT: %v\n", m.name, err)
+		return err
+	}
+	for _, seed := range []string{"1", "2", "3"} {
+		run := filepath.Join(dir, seed)
+		out, _ := self(ctx, []string{"run", "--binary", binary, "--seed", seed, "--dir", run, "--keep", "--rounds=6", "--only", m.faults}).CombinedOutput()
+		verdict, err := check(0, filepath.Join(run, "history.ndjson"))
+		if err != nil {
+			return fmt.Errorf("%s: %w: %s", m.name, err, out)
+		}
+		found := slices.DeleteFunc(verdict.Violations, func(v judge.Violation) bool { return !slices.Contains(m.breaks, v.Promise) })
+		if len(found) > 0 {
+			first, _, _ := strings.Cut(found[0].Text, "\n")
+			fmt.Printf("%s: caught by seed %s, %d times; first promise %d: %.120s\n", m.name, seed, len(found), found[0].Promise, first)
+			return nil
+		}
+		fmt.Printf("%s: missed by seed %s\n", m.name, seed)
+	}
+	return fmt.Errorf("the checker missed %s", m.name)
+}

@@ -1,0 +1,63 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+)
+
+// An edit changes a file of Go source for one build, and leaves the file itself alone.
+type edit struct {
+	// file is an import path and a file name.
+	file string
+	// old must occur exactly once. If it is empty, the file is a new one.
+	old, new string
+}
+
+// apply returns the file's path, and its text with the edit made.
+func (e edit) apply(ctx context.Context) (name string, text []byte, err error) {
+	dir, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", path.Dir(e.file)).Output()
+	if err != nil {
+		return "", nil, fmt.Errorf("find %s (run this inside the repository): %w", e.file, err)
+	}
+	name = filepath.Join(strings.TrimSpace(string(dir)), path.Base(e.file))
+	if e.old == "" {
+		return name, []byte(e.new), nil
+	}
+	if text, err = os.ReadFile(name); err != nil {
+		return "", nil, err
+	}
+	if n := bytes.Count(text, []byte(e.old)); n != 1 {
+		return "", nil, fmt.Errorf("%s has %q %d times, not once; make the edit in tools/checker do the same to the code as it is now", e.file, e.old, n)
+	}
+	return name, bytes.Replace(text, []byte(e.old), []byte(e.new), 1), nil
+}
+
+// buildEdited builds the binary into dir, with at most one edit to each file, and returns its path.
+func buildEdited(ctx context.Context, dir string, edits ...edit) (string, error) {
+	replace := map[string]string{}
+	for i, e := range edits {
+		name, text, err := e.apply(ctx)
+		if err != nil {
+			return "", err
+		}
+		replace[name] = filepath.Join(dir, fmt.Sprint("edited", i))
+		if err := os.WriteFile(replace[name], text, 0o644); err != nil {
+			return "", err
+		}
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tidewater")
+	text, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
+	if err := os.WriteFile(overlay, text, 0o644); err != nil {
+		return "", err
+	}
+	return binary, command("env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-overlay", overlay, "-o", binary, "tidewater/cmd/tidewater")
+}
