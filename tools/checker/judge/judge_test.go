@@ -130,6 +130,8 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a diff leaves a change out":       {Diff, prints("diff")},
 		"a call hangs":                     {Statuses, exits("merge", history.Hung)},
 		"a port call fails in an outage":   {Available, func(s *story) { s.call["merge"].Exit, s.call["merge"].Must = 3, "two are down" }},
+		"a revoked member syncs":           {ShutOut, func(s *story) { s.call["second sync"].Revoked = true }},
+		"a revoked member's commit lands":  {ShutOut, func(s *story) { s.call["commit c"].Revoked = true }},
 		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
 		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
