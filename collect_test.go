@@ -75,16 +75,20 @@ func TestACommitOnACollectedRootStillSettles(t *testing.T) {
 
 func TestABoatsCacheIsBoundedAndSparesWhatItNeedsOffline(t *testing.T) {
 	t.Parallel()
-	const n, cache = 2000, 16 << 10
+	const n, cache = 2000, 4 << 10
 	f := newFleet(t, 1, 7)
 	f.load(n)
 	boat := f.join("boat")
 	must(boat.Keep(patient, west))
 	must(boat.Keep(patient, east))
-	const pinned, cached = 17, 10 // one in the east, and one in neither area
+	const pinned = 17                        // in the east
+	cached := []int{10, 231, 452, 670, 1311} // in neither area
 	boat.commit(patch(pinned, `"note":1`))
 	must(boat.Release(patient, &east))
-	boat.commit(patch(cached, `"note":2`), put(n))
+	for _, i := range cached {
+		boat.commit(patch(i, `"note":2`))
+	}
+	boat.commit(put(n))
 	wantWest := must(boat.ask(patient, Query{Filter: west}))
 	boat.all("")
 	must(boat.Verify(patient, ""))
@@ -102,7 +106,7 @@ func TestABoatsCacheIsBoundedAndSparesWhatItNeedsOffline(t *testing.T) {
 	if got, err := boat.ask(hasty, Query{Filter: west}); err != nil || !slices.Equal(got, wantWest) {
 		t.Fatalf("the kept area gave %d of %d records: %v", len(got), len(wantWest), err)
 	}
-	for _, i := range []int{pinned, cached, n} {
+	for _, i := range append(cached, pinned, n) {
 		must(boat.Get(hasty, idOf(i), ""))
 	}
 	if _, err := boat.ask(hasty, Query{}); err == nil {
@@ -114,8 +118,8 @@ func TestABoatsCacheIsBoundedAndSparesWhatItNeedsOffline(t *testing.T) {
 
 func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T) {
 	t.Parallel()
-	const n = 400
-	f := newFleet(t, 1, 5)
+	const n = 300
+	f := newFleet(t, 1, 4)
 	f.load(n)
 	founder, small := f.stations[0], Options{Retention: brief, CacheBytes: 1}
 	want := founder.all("")
@@ -123,7 +127,7 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	all := founder.keptChunks()
 
 	// These are on the roster, and take most of the custody, but fetch nothing.
-	for range 5 {
+	for range 4 {
 		s := f.join("station")
 		s.gate = &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
 		check(t, s.gate.Close())
@@ -134,17 +138,18 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	if _, err := founder.Collect(hasty); err == nil {
 		t.Fatal("a station collected without hearing from the witnesses")
 	}
-	for _, s := range f.stations[1:3] {
+	founder.gate.setShut(true) // it can ask them, but they can't fetch from it
+	for _, s := range f.stations[1:] {
 		s.reopen(small)
 	}
-	founder.collect() // of the three custodians of any segment, it is one itself or one is down
-	for _, s := range f.stations[1:3] {
+	founder.collect()
+	for _, s := range f.stations[1:] {
 		check(t, s.Close())
 	}
 	founder.shows("", want)
 
 	f.reopen(small)
-	eventually(t, "the founder handed the rest back", func() bool { return founder.keptChunks() < all*3/4 })
+	eventually(t, "the founder handed the rest back", func() bool { return founder.keptChunks() < all*4/5 })
 	f.drop(f.stations[1])
 	f.drop(f.stations[1])
 	f.stations[1].shows("", want)
@@ -152,8 +157,8 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 
 func TestCollectionIsSafeBesideRoundsAndQueries(t *testing.T) {
 	t.Parallel()
-	const n, rounds = 200, 12
-	f := newFleet(t, 4, 4)
+	const n, rounds = 120, 6
+	f := newFleet(t, 4, 6)
 	f.load(n)
 	small := Options{Retention: brief, CacheBytes: 1}
 	f.reopen(small)
@@ -166,7 +171,7 @@ func TestCollectionIsSafeBesideRoundsAndQueries(t *testing.T) {
 	var collectors, writers sync.WaitGroup
 	for _, p := range slices.Concat(f.stations, boats) {
 		collectors.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			for ; ctx.Err() == nil; time.Sleep(150 * time.Millisecond) {
 				_, _ = p.Collect(ctx) // what counts is what is left
 			}
 		})

@@ -140,7 +140,20 @@ func TestTheOnlyStationRebuildsItsTopTree(t *testing.T) {
 	only.shows("", want)
 }
 
-func TestAStationRetiresOnlyOnceItsDataIsOnTheOthers(t *testing.T) {
+func TestAStationRetiresOnlyOnceItsDataIsOnAllItsNewCustodians(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 4)
+	f.load(100)
+	f.awaitAllCopies()
+	want := f.stations[0].all("")
+	check(t, f.stations[1].Retire(patient, ""))
+	for _, s := range f.stations[:3] {
+		check(t, s.Close())
+	}
+	f.stations[3].shows("", want) // each of the three that were left is a custodian of everything
+}
+
+func TestTheFounderCanHandEverythingToAnHeir(t *testing.T) {
 	t.Parallel()
 	const n = 200
 	f := newFleet(t, 1, 5)
