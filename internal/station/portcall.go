@@ -261,7 +261,7 @@ func (c *call) pad(ctx context.Context) {
 	sent := c.logBytes
 	c.logMu.Unlock()
 	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && sent+step <= mostPadding; {
-		if int64(sent+step) <= 2*c.received.Load()+(40<<10) {
+		if int64(sent+step) <= 2*c.received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
 			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
 				return
 			}
