@@ -56,6 +56,8 @@ func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.load(1000)
 	boat, others := f.join("boat"), []*testPeer{f.join("boat"), f.join("boat"), f.join("boat")}
+	idle := f.join("boat") // which is sent no padding, as it hands nothing over
+	must(idle.Keep(patient, west))
 	must(boat.Keep(patient, west))
 	boat.commit(patch(1, `"count":1`))
 	const behind = 3000
@@ -65,9 +67,12 @@ func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
 	for _, other := range others {
 		other.sync()
 	}
-	result := boat.sync()
-	if cost, theirs := result.SentBytes+result.ReceivedBytes, int64(behind*noiseBytes); cost > theirs/8 {
-		t.Errorf("the call took %d bytes, after commits of at least %d", cost, theirs)
+	result, refreshed := boat.refresh("")
+	whole := idle.sync()
+	for _, cost := range []int64{result.SentBytes + refreshed, whole.SentBytes + whole.ReceivedBytes} {
+		if theirs := int64(behind * noiseBytes); cost > theirs/8 {
+			t.Errorf("a call took %d bytes, after commits of at least %d", cost, theirs)
+		}
 	}
 	f.cutOff(true)
 	boat.answers(Query{Filter: west}, f.stations[0], result.Root)
