@@ -19,7 +19,8 @@ func (a *app) tagCommand() *cobra.Command {
 		Use:   "tag [NAME [ROOT]]",
 		Short: "Name a root, or list the names",
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
-never collected. Without arguments, tag lists the tags.`,
+never collected, here or ashore, where the next sync takes a tag made offline.
+Without arguments, tag lists the tags.`,
 		Example: `  tidewater tag before-cruise
   tidewater tag --delete before-cruise`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(2)),
