@@ -36,11 +36,12 @@ runs; the table pairs boats for which it was the same.
 | `--contested` | 120,000 | 0 | 2.0 | 14.89 | 0.79 | 3.0 → 3.4 |
 | `--contested` | 120,000 | 38.35 | 117.1 | 32.79 | 21.68 | 5.4 → 6.0 |
 | `--contested --moves --boats 2` | 120,000 | 18.74 | 58.2 | not run | 8.48 | 4.6 |
+| `--one-record --boats 1` | 120,000 | 0 | 2.0 | not run | 1.23 | 2.8 |
 | `--profile scattered --keep-all --edits 2000 --boats 4` | 1,000,000 | 0 | 2.0 | 6.14 | 0.25 | 3.2 → 2.1 |
 | the same | 1,000,000 | 0.83 | 4.5 | 17.20 | 0.82 | 5.2 → 2.4 |
 | `--profile scattered --keep-all --boats 1` | 1,000,000 | 0 | 2.0 | 97.37 | 1.56 | 17.2 → 7.3 |
 
-No recipe went astray in these runs. The last four rows were measured after stations began to pad the downlink, which adds up
+No recipe went astray in these runs. The last five rows were measured after stations began to pad the downlink, which adds up
 to 0.46 MB; the first six before. Every `sync` was quicker too, but the machine's load varied too much to say by how much.
 
 ## What is left
