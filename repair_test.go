@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
 )
@@ -126,6 +127,30 @@ func TestASegmentWithNoCopyLeftIsRebuiltFromTheCommits(t *testing.T) {
 			}
 			f.stations[0].shows("", want)
 		})
+	}
+}
+
+func TestAPeerWithPendingCommitsStartsAlthoughItsBaseIsDamaged(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{"root", "log"} {
+		f := newFleet(t, 2, 5)
+		f.load(20)
+		f.awaitAllCopies()
+		for i, p := range []*testPeer{f.join("boat"), f.stations[1]} {
+			p.sync()
+			base := must(history.LoadRoot(patient, p.store, p.db.Head().Bases[0]))
+			p.commit(put(100 + i))
+			doomed := map[chunk.Hash]bool{base.Hash: part == "root", base.Log: part == "log"}
+			p.reopen(Options{}, func() { p.corrupt(doomed) })
+			p.commit(put(200 + i))
+			root := p.sync().Root
+			if p.metric(t, "tidewater_store_damaged_total") == 0 {
+				t.Fatalf("the %s wasn't damaged", part)
+			}
+			if got, want := len(f.stations[0].all(root)), 22+2*i; got != want {
+				t.Errorf("with the %s damaged, %d of %d records settled", part, got, want)
+			}
+		}
 	}
 }
 

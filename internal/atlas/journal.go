@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tidewater/internal/chunk"
@@ -91,9 +92,14 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	}
 	tip := open.info.LastTip()
 	// Only the store is asked: a boat must open without a link.
-	if db.state.Head, err = history.Join(ctx, db.store, db.state.Head, open.version()); err != nil {
+	head, err := history.Join(ctx, db.store, db.state.Head, open.version())
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		// A base is damaged, and only a peer that is open can fetch it again.
+		head = history.Union(db.state.Head, open.version())
+	} else if err != nil {
 		return fmt.Errorf("add the commit journal to the head: %w", err)
 	}
+	db.state.Head = head
 	// The run may be sealed already, if the process ended before it cleared the
 	// journal. Sealing it again gives the same chunks.
 	db.open, db.state.Own = open, own{Nonce: open.run.Nonce, Tip: tip}

@@ -108,15 +108,20 @@ func readVersion(in *wire.Reader) Version {
 	return v
 }
 
-// Join returns the version that holds the commits of all the given ones,
-// without any base or tip that another base implies.
-func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, error) {
-	var hashes []chunk.Hash
-	var tips []Tip
+// Union returns a version that holds the commits of all the given ones. It reads
+// nothing, so it may list more than is needed.
+func Union(versions ...Version) (all Version) {
 	for _, v := range versions {
-		hashes, tips = append(hashes, v.Bases...), append(tips, v.Tips...)
+		all.Bases, all.Tips = append(all.Bases, v.Bases...), append(all.Tips, v.Tips...)
 	}
-	bases, err := MaximalRoots(ctx, src, hashes)
+	slices.SortFunc(all.Bases, chunk.Hash.Compare)
+	return Version{Bases: slices.Compact(all.Bases), Tips: latest(all.Tips)}
+}
+
+// Join is Union without any base or tip that another base implies.
+func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, error) {
+	all := Union(versions...)
+	bases, err := MaximalRoots(ctx, src, all.Bases)
 	if err != nil {
 		return Version{}, err
 	}
@@ -125,7 +130,7 @@ func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, 
 		joined.Bases = append(joined.Bases, b.Hash)
 	}
 	settled := NewPast(ctx, src, joined)
-	for _, t := range latest(tips) {
+	for _, t := range all.Tips {
 		if settled.Seq(t.Writer) < t.Seq {
 			joined.Tips = append(joined.Tips, t)
 		}
