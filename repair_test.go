@@ -3,6 +3,8 @@ package tidewater
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -80,6 +82,29 @@ func TestDamageIsMendedOnStationsAndBoats(t *testing.T) {
 	if got, err := boat.ask(hasty, Query{Filter: west}); err != nil || !slices.Equal(got, wantWest) {
 		t.Fatalf("the kept area gave %d of %d records: %v", len(got), len(wantWest), err)
 	}
+}
+
+func TestAStationThatLosesNotesSaysSoAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(100)
+	f.awaitAllCopies()
+	station := f.stations[1]
+	want := station.all("")
+	station.reopen(Options{}, func() {
+		check(t, os.RemoveAll(filepath.Join(station.dir, "store", "index")))
+		for _, path := range must(filepath.Glob(filepath.Join(station.dir, "store", "*.pack"))) {
+			data := bytes.ReplaceAll(must(os.ReadFile(path)), []byte("station/heads"), []byte("station/ruins"))
+			check(t, os.WriteFile(path, data, 0o600))
+		}
+	})
+	if waiting := must(station.Status(patient)).Waiting; !strings.Contains(strings.Join(waiting, "\n"), "lost notes") {
+		t.Fatalf("status says only %q", waiting)
+	}
+	f.awaitAllCopies()
+	eventually(t, "it voted again", func() bool { return f.stations[0].sync().Fresh })
+	f.drop(f.stations[0])
+	station.shows("", want)
 }
 
 // lose stops a station, and damages the leaves of some segments of its head, in every range.

@@ -71,7 +71,8 @@ func (m Marker) walk(ctx context.Context, from []prolly.Subtree, sel prolly.Sele
 	return nil
 }
 
-// children returns none for a node that the store lacks.
+// children returns none for a node that the store lacks, or that is malformed:
+// a root that another boat made up must not stop every collection.
 func (m Marker) children(ctx context.Context, s prolly.Subtree) ([]prolly.Subtree, error) {
 	c, err := chunk.GetOne(ctx, m.store, s.Hash)
 	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
@@ -81,7 +82,7 @@ func (m Marker) children(ctx context.Context, s prolly.Subtree) ([]prolly.Subtre
 	}
 	n, err := s.Open(c)
 	if err != nil || n.Kind() == prolly.Leaf {
-		return nil, err
+		return nil, nil
 	}
 	return n.Children(s), nil
 }

@@ -85,7 +85,10 @@ func (s *Station) Forgot() {
 	s.witness.mu.Lock()
 	s.witness.caughtUp, s.witness.since = false, time.Time{}
 	s.witness.mu.Unlock()
-	s.spawn(func(ctx context.Context) { s.catchUpOnce(ctx) })
+	s.spawn(func(ctx context.Context) {
+		for !s.caughtUp() && !s.catchUpOnce(ctx) && op.Sleep(ctx, custodyDelay) == nil {
+		}
+	})
 	s.stock.asked.Clear()
 	s.Damaged()
 }
