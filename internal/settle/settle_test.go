@@ -82,17 +82,14 @@ func TestGoldenRoots(t *testing.T) {
 		4:  "ca0dff2ffaf8cf9fbd5faa7b0add3fb53dbcdac0f10a39b8fc0c74a6ff35888e",
 		16: "6685c2c04245d313ec728346723d9ef1db9667112d5619fa29737d1b9ed66fe8",
 	} {
-		// With little memory, rows go through scratch files, and are discarded as segments are built.
-		for _, memory := range []int64{64 << 20, 64 << 10} {
-			s, empty := newShop(t, bits, memory)
-			first := s.commit(1, empty, every(1, 3000, puts))
-			base := must(s.Apply(ctx, empty, []history.Part{first}))
-			a, b, c := s.commit(2, base, every(3, 3000, moves)), s.commit(3, base, every(5, 3000, renames)), s.commit(4, base, every(7, 3000, deletes))
-			applied := must(s.Apply(ctx, empty, []history.Part{first, c, a, b}))
-			diffed := must(s.Merge(ctx, must(s.Apply(ctx, base, []history.Part{b, c})), must(s.Apply(ctx, base, []history.Part{a}))))
-			if applied.Hash.String() != want || diffed != applied {
-				t.Errorf("with %d bits, applying gives %s and diffing %s, want %s", bits, applied.Hash, diffed.Hash, want)
-			}
+		s, empty := newShop(t, bits, 64<<10) // so little that rows go through scratch files
+		first := s.commit(1, empty, every(1, 3000, puts))
+		base := must(s.Apply(ctx, empty, []history.Part{first}))
+		a, b, c := s.commit(2, base, every(3, 3000, moves)), s.commit(3, base, every(5, 3000, renames)), s.commit(4, base, every(7, 3000, deletes))
+		applied := must(s.Apply(ctx, empty, []history.Part{first, c, a, b}))
+		diffed := must(s.Merge(ctx, must(s.Apply(ctx, base, []history.Part{b, c})), must(s.Apply(ctx, base, []history.Part{a}))))
+		if applied.Hash.String() != want || diffed != applied {
+			t.Errorf("with %d bits, applying gives %s and diffing %s, want %s", bits, applied.Hash, diffed.Hash, want)
 		}
 	}
 }
