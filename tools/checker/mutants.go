@@ -51,7 +51,7 @@ func mutants() []mutant {
 		}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
 			"r.answer(tip, result.fresh)", "r.answer(tip, true)",
-		}, "partition", []judge.Promise{judge.Fresh}},
+		}, "partition,split", []judge.Promise{judge.Fresh}},
 	}
 }
 

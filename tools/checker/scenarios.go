@@ -4,8 +4,10 @@ package main
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/tools/checker/traffic"
 	"tidewater/tools/internal/fleet"
@@ -27,6 +29,7 @@ func scenarios() []scenario {
 		{"copied-boat", false, (*blow).copiedBoat},
 		{"retire", false, (*blow).retireSelf},
 		{"revoke", false, (*blow).revoke},
+		{"split", true, (*blow).split},
 		{"offline", true, (*blow).offline},
 		{"blackout", true, (*blow).blackout},
 	}
@@ -108,6 +111,29 @@ func (b *blow) portCalls(why string) {
 		wg.Go(func() { b.traffic.PortCall(m.client, why) })
 	}
 	wg.Wait()
+}
+
+// split parts one site and a boat from the rest, until each side has settled commits that the
+// other lacks. Most other partitions heal before the smaller side gives up on the witnesses.
+func (b *blow) split() {
+	resume, station, boats := b.calm(), b.coordinatorFirst()[0], b.draw(fleet.Boat)
+	inside := map[netip.Addr]bool{boats[0].addr: true}
+	for _, m := range b.draw(fleet.Station) {
+		inside[m.addr] = m.server.Site == station.server.Site
+	}
+	b.note("%s and %s from the rest", station.server.Site, boats[0].name)
+	defer b.network.impose(func(from, to netip.Addr) time.Duration {
+		if inside[from] != inside[to] {
+			return lost
+		}
+		return 0
+	})()
+	resume()
+	for range 2 {
+		b.traffic.PortCall(boats[1].client, "only one site is out of reach")
+		b.traffic.Put(boats[0].client, "")
+		b.traffic.Try(boats[0].client, 10*traffic.Brief, "sync", "--json", "--peer="+station.server.Listen)
+	}
 }
 
 // vanish loses a boat and the station that it just handed over to, and replaces both. The
