@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -64,6 +66,9 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 		return nil, err
 	}
 	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Last, a.Last)) })
+	if err := db.fetchLogged(ctx, runs, limit); err != nil {
+		return nil, err
+	}
 	var log []Logged
 	for _, info := range runs {
 		if limit > 0 && len(log) == limit && log[limit-1].Time > info.Time {
@@ -80,6 +85,34 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 		}
 	}
 	return distinct(log), nil
+}
+
+// logFetches is how many runs a log fetches at once.
+const logFetches = 64
+
+// fetchLogged fetches the runs that a log of so many commits is sure to read.
+// One after another, each would cost two round trips.
+func (db *DB) fetchLogged(ctx context.Context, runs []history.Info, limit int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(logFetches)
+	commits := 0
+	for _, info := range runs {
+		if limit > 0 && commits >= limit || ctx.Err() != nil {
+			break
+		}
+		commits += int(info.Last - info.First + 1)
+		group.Go(func() error {
+			src := db.reader.Source(info.Writer[:])
+			chunks, err := db.runChunks(ctx, src, info)
+			for _, h := range chunks {
+				if err == nil && !db.store.Has(h) {
+					_, err = chunk.GetOne(ctx, src, h)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 func distinct(log []Logged) []Logged {
