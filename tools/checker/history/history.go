@@ -43,6 +43,8 @@ type Call struct {
 	Must string `json:"must,omitempty"`
 	// Revoked is true if every member knows that this one is revoked.
 	Revoked bool `json:"revoked,omitempty"`
+	// OtherRevoked says the same of the far end of a swap.
+	OtherRevoked bool `json:"other_revoked,omitempty"`
 	// Final marks the last status of a disk that survived the run.
 	Final  bool      `json:"final,omitempty"`
 	Start  time.Time `json:"start"`

@@ -187,7 +187,7 @@ func (j *judge) checkRevoked() {
 		}
 	}
 	for _, c := range j.calls {
-		if c.Revoked && c.Args[0] == "sync" && c.Exit == 0 {
+		if (c.Revoked || c.OtherRevoked) && c.Args[0] == "sync" && c.Exit == 0 {
 			j.fail(ShutOut, "a revoked member synced", c)
 		}
 		if s := j.held(c); s != nil && !c.Revoked {

@@ -185,7 +185,7 @@ func (c *client) sync() {
 
 func (c *client) swap() {
 	if p := c.other(false); p != nil && !c.peer.Station {
-		c.t.call(c.peer, &history.Call{Args: []string{"sync", "--json", "--peer=" + p.Addr}, Other: p.Disk()}, Brief)
+		c.t.call(c.peer, &history.Call{Args: []string{"sync", "--json", "--peer=" + p.Addr}, Other: p.Disk(), OtherRevoked: p.Revoked.Load()}, Brief)
 	}
 }
 
