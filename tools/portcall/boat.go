@@ -43,7 +43,7 @@ func timed(seconds *float64, f func() error) error {
 // chooseQuery finds a query of the size asked for. The generator sizes one by the base
 // records alone, and a boat's whole cruise may lie inside it; a larger answer would raise F
 // and flatter the call. So it tries a few, and takes the first that is near, or the nearest.
-func (b *bench) chooseQuery(wave *oracle.Wave, t *boat) error {
+func (b *bench) chooseQuery(wave *oracle.Wave, expected oracle.Held, t *boat) error {
 	const tries = 8
 	want := b.Results
 	if t.Small {
@@ -56,7 +56,7 @@ func (b *bench) chooseQuery(wave *oracle.Wave, t *boat) error {
 		if err != nil {
 			return err
 		}
-		got := wave.Count(wave.All(), f)
+		got := wave.Count(expected, f)
 		if miss := max(got-want, want-got); miss < least {
 			least, t.query, t.Filter = miss, f, f.Args()
 		}

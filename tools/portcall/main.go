@@ -63,16 +63,25 @@ func run(ctx context.Context, args []string) (err error) {
 	if err := b.openShore(ctx); err != nil {
 		return errors.Join(err, b.shore.crashes())
 	}
-	for wave := 0; wave < o.Waves && err == nil; wave++ {
-		err = b.runWave(ctx, wave)
-	}
-	if err != nil {
+	if err = b.runCalls(ctx); err != nil {
 		err = errors.Join(err, b.shore.crashes())
 	}
 	if ctx.Err() != nil || len(b.report.Calls) == 0 {
 		return err
 	}
 	return errors.Join(err, b.report.write(o.json))
+}
+
+func (b *bench) runCalls(ctx context.Context) error {
+	if b.Sustain > 0 {
+		return b.sustain(ctx)
+	}
+	for wave := range b.Waves {
+		if err := b.runWave(ctx, wave); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // makeScratch makes a folder on the same disk as the fleet's.
@@ -111,6 +120,9 @@ func (b *bench) add(g *group, dir, role string, number int, link netem.Link) err
 	p := &fleet.Peer{
 		Binary: b.binary, Dir: filepath.Join(dir, role+"-"+strconv.Itoa(number)), Role: role, Manual: role == fleet.Boat,
 		Listen: netip.AddrPortFrom(m.Addr, peerPort).String(), Timeout: b.timeout, Within: m.Do,
+	}
+	if role == fleet.Station {
+		p.Retention = b.Retention
 	}
 	if b.Procs > 0 {
 		p.Env = []string{"GOMAXPROCS=" + strconv.Itoa(b.Procs)}

@@ -40,6 +40,12 @@ type options struct {
 	Moves       bool   `json:"moves"`
 	Small       int    `json:"small"`
 
+	Sustain   time.Duration `json:"sustain_ns"`
+	Every     time.Duration `json:"every_ns"`
+	Lead      time.Duration `json:"lead_ns"`
+	Slice     time.Duration `json:"slice_ns"`
+	Retention time.Duration `json:"retention_ns"`
+
 	Down       float64  `json:"down_mbit"`
 	Up         float64  `json:"up_mbit"`
 	Loss       float64  `json:"loss_percent"`
@@ -98,6 +104,12 @@ func parseOptions(args []string) (*options, error) {
 	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
 	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
 
+	fs.DurationVar(&o.Sustain, "sustain", 0, "instead of waves, have new boats call at a steady rate for this long")
+	fs.DurationVar(&o.Every, "every", 30*time.Second, "with --sustain: the time from one call to the next")
+	fs.DurationVar(&o.Lead, "lead", time.Minute, "with --sustain: how long before its call a boat starts to get ready")
+	fs.DurationVar(&o.Slice, "slice", 5*time.Minute, "with --sustain: the time that one row of the report covers")
+	fs.DurationVar(&o.Retention, "retention", 0, "the stations' --retention (default: unset)")
+
 	fs.Float64Var(&o.Down, "down", 50, "Mbit/s to each boat")
 	fs.Float64Var(&o.Up, "up", 10, "Mbit/s from each boat")
 	fs.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
@@ -133,6 +145,10 @@ func (o *options) validate() error {
 		return fmt.Errorf("--kill takes station or coordinator, not %q", o.Kill)
 	case o.Kill != "" && o.Stations < 3:
 		return errors.New("--kill needs at least 3 stations")
+	case o.Sustain < 0 || min(o.Every, o.Lead, o.Slice) <= 0:
+		return errors.New("--sustain, --every, --lead and --slice must be above 0")
+	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Kill != "" || o.Contested || o.KeepOn):
+		return errors.New("--sustain doesn't go with --waves, --small, --kill, --contested or --keep-on")
 	case o.Contested && o.OneRecord:
 		return errors.New("--contested and --one-record don't go together: the model could not tell how much of a boat's work a root holds")
 	}

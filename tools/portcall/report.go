@@ -23,6 +23,8 @@ type report struct {
 	Small        summary      `json:"small,omitempty"`
 	Shore        shoreSummary `json:"shore"`
 	Waves        []waveReport `json:"waves"`
+	Periods      []period     `json:"periods,omitempty"` // of a sustained run
+	Samples      []sample     `json:"samples,omitempty"`
 	Calls        []*call      `json:"calls"`
 }
 
@@ -56,6 +58,9 @@ type call struct {
 	Shape      survey.Shape `json:"shape"`
 	Filter     []string     `json:"filter"`
 	Error      string       `json:"error,omitempty"`
+
+	DueSeconds  float64 `json:"due_seconds,omitempty"`  // in a sustained run
+	LateSeconds float64 `json:"late_seconds,omitempty"` // after that, until the boat was ready
 
 	Seconds     float64 `json:"seconds"`
 	SyncSeconds float64 `json:"sync_seconds"`
@@ -130,6 +135,9 @@ func (r *report) summarise() {
 	large, small := r.succeeded(false), r.succeeded(true)
 	r.Cores, r.Failed = runtime.NumCPU(), len(r.Calls)-len(large)-len(small)
 	r.Large, r.Small = summarise(large, figures(r.Options, false)), summarise(small, figures(r.Options, true))
+	if r.Options.Sustain > 0 {
+		r.Periods = r.periods()
+	}
 	s := &r.Shore
 	for _, w := range r.Waves {
 		for _, station := range w.Stations {

@@ -43,6 +43,9 @@ func figures(o *options, small bool) []figure {
 			figure{"up_offered_mb", "up, with what was dropped, MB", func(c *call) float64 { return mb(c.Link.Up.SentBytes) }, 0},
 			figure{"sync_sent_mb", "sent in sync by the boat's count, MB", func(c *call) float64 { return mb(c.SyncSent) }, 0})
 	}
+	if o.Sustain > 0 {
+		extra = append(extra, figure{"late_seconds", "boat not ready when due, s", func(c *call) float64 { return c.LateSeconds }, 0})
+	}
 	return slices.Concat([]figure{
 		{"seconds", "time, s", func(c *call) float64 { return c.Seconds }, timeTarget},
 		{"sync_seconds", "  in sync", func(c *call) float64 { return c.SyncSeconds }, 0},
@@ -77,11 +80,18 @@ func (r *report) printTable(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s, %d records, %d stations %v apart, %d earlier commits, %d earlier waves, %d cores\n",
 		o.Profile, o.Records, o.Stations, o.StationRTT, o.Earlier, r.EarlierWaves, r.Cores)
-	fmt.Fprintf(w, "%d boats at once with %d edits each; %g/%g Mbit/s, %v, %g%% loss\n", o.Boats, o.Edits, o.Down, o.Up, o.RTT, o.Loss)
+	pace := fmt.Sprintf("%d boats at once", o.Boats)
+	if o.Sustain > 0 {
+		pace = fmt.Sprintf("a boat every %v for %v,", o.Every, o.Sustain)
+	}
+	fmt.Fprintf(w, "%s with %d edits each; %g/%g Mbit/s, %v, %g%% loss\n", pace, o.Edits, o.Down, o.Up, o.RTT, o.Loss)
 	r.printCalls(w, "large", r.Large, false)
 	r.printCalls(w, "small", r.Small, true)
 	if o.Shape == allShapes {
 		r.printShapes(w)
+	}
+	if o.Sustain > 0 {
+		r.printPeriods(w)
 	}
 	r.printShore(w)
 	if r.Failed > 0 {

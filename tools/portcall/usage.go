@@ -109,3 +109,8 @@ func readMachine() (t machineTimes) {
 	t.own = measure(&fleet.Peer{PID: os.Getpid()}).CPU
 	return t
 }
+
+// since returns the fraction of all cores that was busy, and this process's CPU seconds.
+func (t machineTimes) since(earlier machineTimes) (busy, own float64) {
+	return (t.busy - earlier.busy) / max(t.total-earlier.total, 0.01), t.own - earlier.own
+}

@@ -65,32 +65,47 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 func (b *bench) launch(afloat *group, wave *oracle.Wave, number int) ([]*boat, error) {
 	boats := make([]*boat, len(wave.Scripts))
 	for i, script := range wave.Scripts {
-		c := &call{Wave: number + 1, Small: i >= b.Boats, Edits: len(script.Edits), Shape: survey.Shape(b.Shape)}
-		if b.KeepAll && !c.Small {
-			script.Keep = []survey.Filter{{}}
-		}
-		serial := number*len(boats) + i
-		if b.Shape == allShapes {
-			c.Shape = survey.Shapes()[(number*b.Boats+i)%len(survey.Shapes())]
-		}
-		link := netem.Link{RTT: b.RTT.spread(i, b.Boats), Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
+		c := &call{Wave: number + 1, Small: i >= b.Boats, Shape: b.shapeOf(number*b.Boats + i)}
+		rtt := b.RTT.spread(i, b.Boats)
 		if c.Small {
-			link.RTT = smallRTT
+			rtt = smallRTT
 		}
-		if err := b.add(afloat, b.scratch, fleet.Boat, serial, link); err != nil {
+		t, err := b.launchBoat(afloat, c, script, number*len(boats)+i, rtt)
+		if err != nil {
 			return nil, err
 		}
-		c.Boat, c.RTTSeconds = afloat.Fleet[i].Name(), link.RTT.Seconds()
-		boats[i] = &boat{Peer: afloat.Fleet[i], call: c, machine: afloat.machines[i], index: i, script: script}
+		t.index, boats[i] = i, t
 	}
 	return boats, nil
+}
+
+// launchBoat adds a boat to a group. No two boats of a run may have the same serial number.
+func (b *bench) launchBoat(afloat *group, c *call, script *oracle.Script, serial int, rtt time.Duration) (*boat, error) {
+	if b.KeepAll && !c.Small {
+		script.Keep = []survey.Filter{{}}
+	}
+	i := len(afloat.Fleet)
+	link := netem.Link{RTT: rtt, Down: b.Down, Up: b.Up, Loss: b.Loss, NAT: true}
+	if err := b.add(afloat, b.scratch, fleet.Boat, serial, link); err != nil {
+		return nil, err
+	}
+	c.Boat, c.RTTSeconds, c.Edits = afloat.Fleet[i].Name(), rtt.Seconds(), len(script.Edits)
+	return &boat{Peer: afloat.Fleet[i], call: c, machine: afloat.machines[i], script: script}, nil
+}
+
+// shapeOf returns the query shape of a run's nth call.
+func (b *bench) shapeOf(n int) survey.Shape {
+	if b.Shape == allShapes {
+		return survey.Shapes()[n%len(survey.Shapes())]
+	}
+	return survey.Shape(b.Shape)
 }
 
 // prepare does all that comes before the clock.
 func (b *bench) prepare(ctx context.Context, wave *oracle.Wave, afloat fleet.Fleet, boats []*boat) error {
 	log.Print("boats join and keep their areas")
 	err := afloat.Each(ctx, func(ctx context.Context, i int, _ *fleet.Peer) error {
-		if err := b.chooseQuery(wave, boats[i]); err != nil {
+		if err := b.chooseQuery(wave, wave.All(), boats[i]); err != nil {
 			return err
 		}
 		return b.putToSea(ctx, boats[i])
@@ -141,8 +156,7 @@ func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result 
 	over()
 	killer.Wait()
 	result.Seconds = seconds
-	result.MachineBusy = (now.busy - machine.busy) / max(now.total-machine.total, 0.01)
-	result.EmulatorCPU = now.own - machine.own
+	result.MachineBusy, result.EmulatorCPU = now.since(machine)
 	return result, errors.Join(err, context.Cause(ctx))
 }
 
