@@ -157,3 +157,31 @@ func TestARevokedBoatsCommitsDoNotComeInThroughAReader(t *testing.T) {
 	boat.put("honest")
 	boat.holds(boat.sync(f.stations[0]).Root, "honest")
 }
+
+func TestABoatsWordBringsInTheCommitsOfALostRoot(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.rogue("boat").attend()
+	lost := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(r.start(r.empty, "lost").LastTip())))
+	root := must(r.call(f.stations[1], lost, r.start(lost, "later"))).Root
+	f.join("reader").holds(root.Hash.String(), "later", "lost")
+	f.audit()
+}
+
+func TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver(t *testing.T) {
+	f := newFleet(t, 1)
+	station, r, late := f.stations[0], f.rogue("boat").attend(), f.rogue("boat")
+	parent := late.start(late.empty, "parent")
+	var runs []signed
+	stuck, waiting := r.empty.With(never()), r.empty.With(parent.LastTip())
+	for range 40 {
+		runs = append(runs, r.start(stuck))
+	}
+	r.jam(station, r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(stuck.Tips[0], parent.LastTip()))), append(runs, r.start(waiting, "child"))...)
+	check(t, r.Node.Close())
+	eventually(t, "only a few of the stuck commits were being tried", func() bool {
+		n := len(must(station.Status(patient)).Waiting)
+		return n > 0 && n < 8
+	})
+	must(late.call(station, late.empty, parent))
+	eventually(t, "the commit settled without its boat", func() bool { return slices.Contains(must(station.ids(patient, "")), "child") })
+}

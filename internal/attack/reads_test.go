@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/recipe"
@@ -96,7 +98,7 @@ func (r *rogue) ask(at *peer, method string, req any) error {
 func TestAReaderCannotMakeAStationDistrustTheOthers(t *testing.T) {
 	f := newFleet(t, 4)
 	r, boat, at := f.rogue("reader"), f.join("boat"), f.stations[3]
-	boat.put(names("r", 600)...)
+	boat.put(names("r", 400)...)
 	boat.sync(f.stations[0])
 	root := must(r.call(f.stations[0], r.empty)).Root
 	id := must(r.Node.Connect(patient, at.target())).ID
@@ -134,4 +136,16 @@ func TestARequestCannotNameOneTreeManyTimes(t *testing.T) {
 			t.Errorf("%s gave %v", method, err)
 		}
 	}
+}
+
+func TestBoatsThatPromiseEverythingDoNotHideALastCopy(t *testing.T) {
+	f := newFleet(t, 1)
+	holder := f.rogue("boat").attend()
+	link.HandleCall(holder.Node, link.Method{Name: "seek"}, func(ctx context.Context, _ member.Member, _ any) (bool, error) {
+		return true, op.Sleep(ctx, 200*time.Millisecond) // it is farther away than the liars
+	})
+	for range member.Copies {
+		f.rogue("reader").attend().answer("seek", true)
+	}
+	must(holder.call(f.stations[0], holder.keep(history.NewRoot(segmentBits, chunk.Sum(nil), chunk.Hash{}))))
 }

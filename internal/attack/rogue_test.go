@@ -77,7 +77,7 @@ func (r *rogue) attend() *rogue {
 		go r.Node.Attend(r.f.t.Context(), s.ID)
 	}
 	// A call succeeds once the station can get a root that only the rogue has.
-	probe := r.keep(history.NewRoot(segmentBits, r.treeOf("probe"), chunk.Hash{}))
+	probe := r.keep(history.NewRoot(segmentBits, chunk.Sum([]byte(r.Self.ID().Hex())), chunk.Hash{}))
 	eventually(r.f.t, "the rogue attended", func() bool {
 		_, err := r.call(r.f.stations[0], probe)
 		return err == nil

@@ -233,15 +233,27 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 }
 
 // fromBoats asks the boats that attend this station, and returns what is left.
+// Those that promise and don't deliver go last next time, however fast they promise.
 func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
 	var holders []member.ID
+	trusted := 0
 	askAll(ctx, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
 		}
-		return len(holders) == member.Copies
+		if holds && !j.x.Health.Down(boat.ID) {
+			trusted++
+		}
+		return trusted == member.Copies
 	})
-	return j.inTurn(ctx, todo, func([]byte) []member.ID { return holders })
+	holders = j.x.Health.UpFirst(holders)[:min(len(holders), member.Copies)]
+	left := j.inTurn(ctx, todo, func([]byte) []member.ID { return holders })
+	if slices.EqualFunc(left, todo, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash }) {
+		for _, id := range holders {
+			j.x.Health.Failed(id)
+		}
+	}
+	return left
 }
 
 var seekMethod = link.Method{Name: "seek", MaxConcurrent: 16, MaxBytes: maxWalkRequest}

@@ -136,3 +136,24 @@ func FuzzRows(f *testing.F) {
 		}
 	})
 }
+
+func TestTheEditsOfOneRecordTakeBoundedMemory(t *testing.T) {
+	rows := sheet.NewSpace(t.TempDir(), 16<<20).NewSet()
+	defer rows.Close()
+	w, edit := rows.NewWriter(), make([]byte, 1<<20)
+	for range maxEditBytes>>20 + 1 {
+		if err := w.Add([]byte("dx"), edit); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	it := rows.Read(nil, nil)
+	defer it.Close()
+	groups := NewGroups(it)
+	groups.Peek()
+	if _, taken, err := groups.TakeEdits(); err == nil {
+		t.Errorf("it took %d MiB", len(taken))
+	}
+}

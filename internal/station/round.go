@@ -28,6 +28,10 @@ const (
 	// Up to this many edits, every custodian builds its index segments itself. That
 	// takes three times the work, and saves the round trip of shipping them.
 	recomputeEdits = 8 << 10
+	// A round that hears nothing for silencePatience, and a second more for every
+	// slowestEdits edits, does without the builders that it is waiting for.
+	silencePatience = 15 * time.Second
+	slowestEdits    = 5000
 )
 
 var (
@@ -169,6 +173,8 @@ func (r *round) await(ctx context.Context) error {
 	var e event
 	select {
 	case e = <-r.events:
+	case <-time.After(silencePatience + time.Duration(r.edits()/slowestEdits)*time.Second):
+		return r.doWithoutSilent()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -193,6 +199,26 @@ func (r *round) await(ctx context.Context) error {
 	default:
 		if err := sh.accept(report); err != nil {
 			return r.doWithout(sh.builder, err)
+		}
+	}
+	return nil
+}
+
+// doWithoutSilent gives up on builders that answer pings but don't finish, as with
+// a disk that hangs. If they are many, it is the fleet that is slow, and it waits on.
+func (r *round) doWithoutSilent() error {
+	silent := map[member.ID]bool{}
+	for _, sh := range slices.Concat(r.documents.shares, r.indexes.shares) {
+		if sh.alive() && !sh.safe() {
+			silent[sh.builder] = true
+		}
+	}
+	if 3*(len(silent)+len(r.down())) > len(r.s.roster().Stations()) {
+		return nil
+	}
+	for id := range silent {
+		if err := r.doWithout(id, errors.New("it is taking too long")); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -61,6 +61,9 @@ func (sh *share) accept(report buildReport) error {
 		return errors.New("it built the wrong number of segments")
 	}
 	for i, t := range sh.tasks {
+		if seg := segments[i]; !seg.Hash.IsZero() && (seg.Count == 0 || seg.Kind != prolly.Leaf && seg.Kind != prolly.Inner) {
+			return fmt.Errorf("what it built as %s is no segment", seg.Hash.Short())
+		}
 		if known := st.built[t]; !bytes.Equal(segments[i].Anchor, st.tasks[t].Span.Lo) || known.Anchor != nil && known.Hash != segments[i].Hash {
 			return fmt.Errorf("it built segment %s where another was due", segments[i].Hash.Short())
 		}

@@ -1,0 +1,239 @@
+package attack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/link"
+	"tidewater/internal/prolly"
+	"tidewater/internal/recipe"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/wire"
+)
+
+// enlist puts a rogue station on the roster, where it answers pings and nothing else that only stations do.
+func (f *fleet) enlist() *rogue {
+	r, l := f.rogue("station"), must(net.Listen("tcp", "127.0.0.1:0"))
+	go r.Node.Serve(l)
+	r.answer("ping", map[int]any{1: chunk.Hash{}})
+	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", time.Now()))))
+	for _, s := range f.stations {
+		check(f.t, r.ShareRoster(patient, s.target()))
+	}
+	return r
+}
+
+func (r *rogue) answer(method string, with any) {
+	r.Node.Handle(link.Method{Name: method}, func(_ context.Context, s *link.Stream) error { return s.Send(with) })
+}
+
+// A mangler makes messages of the right shape out of true parts in the wrong places.
+type mangler struct {
+	*rand.Rand
+	root  history.Root
+	nodes []prolly.Subtree
+}
+
+func newMangler(r *rogue) *mangler {
+	m := &mangler{Rand: rand.New(rand.NewPCG(1, 2)), root: must(r.call(r.f.stations[0], r.empty)).Root}
+	for _, tree := range []chunk.Hash{m.root.Top, m.root.Log} {
+		must(r.reader().Walk(patient, fetch.Want{From: history.Tree(tree)}, func(s prolly.Subtree, _ *prolly.Node) error {
+			m.nodes = append(m.nodes, s)
+			return nil
+		}))
+	}
+	m.nodes = append(m.nodes, prolly.Subtree{Hash: m.root.Top}, prolly.Subtree{Hash: m.root.Hash})
+	return m
+}
+
+func some[T any](m *mangler, one func() T) (list []T) {
+	for range m.IntN(4) {
+		list = append(list, one())
+	}
+	return list
+}
+
+func (m *mangler) node() prolly.Subtree { return m.nodes[m.IntN(len(m.nodes))] }
+
+func (m *mangler) key() []byte {
+	return [][]byte{nil, {}, {0}, {'d'}, {'s', 1}, {0xff}, m.node().Span.Lo, m.node().Span.Hi}[m.IntN(8)]
+}
+
+func (m *mangler) number() uint64 { return []uint64{0, 1, 2, 255, 1 << 32, math.MaxUint64}[m.IntN(6)] }
+
+func (m *mangler) span() prolly.Span { return prolly.Span{Lo: m.key(), Hi: m.key()} }
+
+func (m *mangler) subtree() prolly.Subtree {
+	s := m.node()
+	switch m.IntN(8) {
+	case 0:
+		s.Kind = prolly.Kind(m.IntN(5))
+	case 1:
+		s.Span = m.span()
+	case 2:
+		s.Anchor = m.key()
+	case 3:
+		s.Count, s.Level = m.number(), uint8(m.number())
+	case 4:
+		s = prolly.Subtree{Hash: s.Hash}
+	}
+	return s
+}
+
+func (m *mangler) selection() index.Selection {
+	return []index.Selection{{}, {}, {Keys: some(m, m.key)}, {Spans: some(m, m.span)}, {Range: index.Range("dsctx"[m.IntN(5)])}}[m.IntN(5)]
+}
+
+func (m *mangler) segment() recipe.Segment {
+	return recipe.Segment{New: m.subtree(), Old: some(m, m.subtree)}
+}
+
+func (m *mangler) task() prolly.Task {
+	old := m.subtree()
+	return prolly.Task{Span: []prolly.Span{old.Span, m.span(), {}}[m.IntN(3)], Old: []prolly.Subtree{old}[:m.IntN(2)], Drops: some(m, m.key)}
+}
+
+func (m *mangler) part() history.Part {
+	parent := []history.Version{{}, history.Settled(m.root.Hash)}[m.IntN(2)]
+	return history.Part{Info: history.Info{First: m.number(), Last: m.number(), Parent: parent}, From: m.number(), To: m.number()}
+}
+
+// rows returns a block of rows that look like edits of the run with no hash, or like nothing.
+func (m *mangler) rows() []byte {
+	var raw []byte
+	for _, key := range some(m, m.key) {
+		value := append(make([]byte, len(settle.RunTag{})), 1, 0, byte(m.IntN(5)))
+		value = append(value, m.key()...)
+		raw = wire.AppendBytes(wire.AppendBytes(raw, append(slices.Clip(key), 'a')), value[:len(value)*min(m.IntN(4), 1)])
+	}
+	return append([]byte{2}, s2.Encode(nil, raw)...)
+}
+
+func (m *mangler) readerRequests() map[string]any {
+	return map[string]any{
+		"walk":     map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5), 5: m.IntN(2), 6: m.IntN(2) == 0},
+		"estimate": map[string]any{"Top": m.node().Hash, "Selections": some(m, m.selection)},
+		"recipes":  recipe.Order{Select: m.selection(), Known: history.Settled(m.root.Hash).With(some(m, never)...), Segments: some(m, m.segment)},
+		"runs":     map[string]any{"Want": []history.Stretch{{From: m.number(), To: m.number()}}, "Reach": m.IntN(4)},
+		"locate":   map[string]any{"Prefix": m.node().Hash.String()[:m.IntN(65)], "Reach": m.IntN(4)},
+		"roster":   m.key(),
+	}
+}
+
+func (m *mangler) stationRequests() map[string]any {
+	return map[string]any{
+		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Parts": some(m, m.part), "Unshipped": true},
+		"count": map[int]any{1: some(m, m.subtree), 3: m.selection()},
+		"seek":  map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
+		"rows":  map[string]any{"Set": m.number(), "Spans": some(m, m.span)},
+		"relay": map[int]any{2: m.part().Info},
+		"ping":  map[int]any{1: chunk.Hash{}, 2: []history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]},
+		"vote":  map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}},
+		"holds": map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}},
+	}
+}
+
+// askWithoutPanic fails the test if the handler panics. A panic anywhere else ends it.
+func (r *rogue) askWithoutPanic(at *peer, method string, req any) {
+	if err := r.ask(at, method, req); strings.Contains(err.Error(), "internal error") {
+		r.f.t.Fatalf("%s of %+v: %v", method, req, err)
+	}
+}
+
+func TestMangledRequestsCrashNoStation(t *testing.T) {
+	f := newFleet(t, 1)
+	station, reader := f.stations[0], f.rogue("reader")
+	ids := names("r", 200)
+	station.put(ids...)
+	station.sync(station)
+	m := newMangler(reader)
+	for range 50 {
+		for method, req := range m.readerRequests() {
+			reader.askWithoutPanic(station, method, req)
+		}
+	}
+	f.stations = append(f.stations, f.join("station").serve())
+	r := f.enlist()
+	for range 50 {
+		for method, req := range m.stationRequests() {
+			r.askWithoutPanic(station, method, req)
+		}
+	}
+	boat := f.join("boat")
+	boat.put("honest")
+	boat.holds(boat.sync(station).Root, append(ids, "honest")...)
+}
+
+func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
+	endless := func(_ context.Context, s *link.Stream) error {
+		for noise := slices.Repeat([]byte{3, 1, 2, 3}, 1<<10); ; {
+			if _, err := s.Write(noise); err != nil {
+				return err
+			}
+		}
+	}
+	builders := map[string]func(context.Context, *link.Stream) error{
+		"noise": endless,
+		"segments that can't be": func(_ context.Context, s *link.Stream) error {
+			var req struct{ Tasks []prolly.Task }
+			err := s.Recv(&req)
+			outcome := settle.Outcome{Cells: []uint32{math.MaxUint32}, Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
+			for _, task := range req.Tasks {
+				outcome.Segments = append(outcome.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
+			}
+			return errors.Join(err, s.Send(map[string]any{"Outcome": outcome}), s.Send(struct{}{}))
+		},
+		"silence": func(_ context.Context, s *link.Stream) error {
+			_, err := io.Copy(io.Discard, s)
+			return err
+		},
+	}
+	for name, build := range builders {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3)
+			boat, reader := f.join("boat"), f.join("reader")
+			r := f.enlist()
+			var asked atomic.Bool
+			r.Node.Handle(link.Method{Name: "build", Idle: link.Forever}, func(ctx context.Context, s *link.Stream) error {
+				asked.Store(true)
+				return build(ctx, s)
+			})
+			// It takes copies as if it were sound, so as to be given work.
+			for _, method := range []string{"ship", "relay"} {
+				r.Node.Handle(link.Method{Name: method}, builders["silence"])
+			}
+			for _, method := range []string{"walk", "walk.bulk", "stock"} {
+				r.Node.Handle(link.Method{Name: method}, endless)
+			}
+			r.answer("vote", map[string]any{"Counts": true, "Beyond": []history.Root{{}}})
+			r.answer("runs", []history.Info{{Writer: record.Writer{1}, First: 1, Last: math.MaxUint64}})
+			r.answer("seek", true)
+			r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}})
+			var ids []string
+			for !asked.Load() {
+				more := names(fmt.Sprint(len(ids), "-"), 60)
+				boat.put(more...)
+				boat.sync(f.stations[1])
+				ids = append(ids, more...)
+			}
+			reader.holds(reader.sync(f.stations[2]).Root, ids...)
+		})
+	}
+}
