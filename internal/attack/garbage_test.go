@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/link"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/recipe"
 	"tidewater/internal/record"
@@ -182,12 +183,13 @@ func TestMangledRequestsCrashNoStation(t *testing.T) {
 }
 
 func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
-	endless := func(_ context.Context, s *link.Stream) error {
-		for noise := slices.Repeat([]byte{3, 1, 2, 3}, 1<<10); ; {
-			if _, err := s.Write(noise); err != nil {
-				return err
-			}
+	// Read as frames or as messages, the noise soon has one that is wrong.
+	endless := func(ctx context.Context, s *link.Stream) (err error) {
+		for noise := slices.Repeat([]byte{0, 0, 0, 3, 1, 2, 3}, 1<<10); err == nil; {
+			_, err = s.Write(noise)
+			err = errors.Join(err, s.Flush(), op.Sleep(ctx, 10*time.Millisecond))
 		}
+		return err
 	}
 	builders := map[string]func(context.Context, *link.Stream) error{
 		"noise": endless,
