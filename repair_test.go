@@ -267,6 +267,17 @@ func TestATokenAdmitsOneMemberAtAnyStationAndIsBarredWithIt(t *testing.T) {
 	}
 }
 
+func TestSyncingWithARevokedBoatFailsWithoutBlamingTheInput(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	revoked := f.join("boat").serve(ServeOptions{ManualSync: true})
+	check(t, f.stations[0].Revoke(patient, revoked.self.ID().String()))
+	_, err := f.join("boat").Sync(patient, SyncOptions{Peer: revoked.addr()})
+	if !errors.Is(err, member.ErrRevoked) || errors.Is(err, ErrBadInput) || errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+}
+
 func TestMetricsCountCallsAndRounds(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 5)

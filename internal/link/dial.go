@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -82,10 +83,13 @@ func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	case <-ctx.Done():
 		r.err = context.Cause(ctx)
 	}
-	if (errors.Is(r.err, member.ErrStranger) || errors.Is(r.err, member.ErrRevoked)) && key.to.ID.IsZero() {
-		// Somebody typed this address, and waiting won't help.
+	// If somebody typed the address of a stranger or a revoked member, waiting won't help.
+	switch typed := key.to.ID.IsZero(); {
+	case typed && errors.Is(r.err, member.ErrStranger):
 		r.err = op.BadInput("%s: %w", key.to, r.err)
-	} else if r.err != nil && !errors.Is(r.err, ErrDenied) {
+	case typed && errors.Is(r.err, member.ErrRevoked):
+		r.err = fmt.Errorf("%s: %w", key.to, r.err)
+	case r.err != nil && !errors.Is(r.err, ErrDenied):
 		r.err = op.Unreachable("cannot reach peer %s: %v", key.to, r.err)
 	}
 	return r
