@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/op"
 )
 
+// Member returns this peer's id and role. Unlike Status, it needs none of the peer's data.
+func (p *Peer) Member() (id, role string) { return p.self.ID().String(), p.self.Role().String() }
+
 // Invite implements DB.
 func (p *Peer) Invite(_ context.Context, role string) (string, error) {
 	r, err := member.ParseRole(role)

@@ -78,7 +78,7 @@ func (a *app) serve(f serveFlags) error {
 		return err
 	}
 	s := &service{peer: peer, log: log, closers: []io.Closer{peer}}
-	if err := s.start(ctx, a.dir, f, web); err != nil {
+	if err := s.start(a.dir, f, web); err != nil {
 		return errors.Join(err, s.close())
 	}
 	// Scripts wait for this line, so --json doesn't change it.
@@ -110,7 +110,7 @@ type service struct {
 	closers []io.Closer // in the order started
 }
 
-func (s *service) start(ctx context.Context, dir string, f serveFlags, web api.Options) error {
+func (s *service) start(dir string, f serveFlags, web api.Options) error {
 	l, bound, err := listenTCP("--listen", f.listen)
 	if err != nil {
 		return err
@@ -120,11 +120,8 @@ func (s *service) start(ctx context.Context, dir string, f serveFlags, web api.O
 		l.Close()
 		return err
 	}
-	status, err := s.peer.Status(ctx)
-	if err != nil {
-		return err
-	}
-	s.ready = []string{bound, "peer=" + status.Peer, "role=" + status.Role}
+	id, role := s.peer.Member()
+	s.ready = []string{bound, "peer=" + id, "role=" + role}
 	if f.metrics != "" {
 		if err := s.serveHTTP("metrics", f.metrics, metricsHandler(s.peer)); err != nil {
 			return err
@@ -140,7 +137,7 @@ func (s *service) start(ctx context.Context, dir string, f serveFlags, web api.O
 		return err
 	}
 	s.closers = append(s.closers, commands)
-	s.log.Info("ready", "listen", bound, "peer", status.Peer, "role", status.Role, "version", buildVersion())
+	s.log.Info("ready", "listen", bound, "peer", id, "role", role, "version", buildVersion())
 	return nil
 }
 

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -96,5 +100,34 @@ func TestPipeWithinOneFolder(t *testing.T) {
 	}
 	if err := query.Wait(); err != nil {
 		t.Errorf("query: %v", err)
+	}
+}
+
+func TestADamagedPeerServesWhileNobodyIsInReach(t *testing.T) {
+	shore, boat := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	shore.must(records("a", 5, 0), "import", "-")
+	station := shore.serve()
+	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", station.ready[1])
+	var synced tidewater.SyncResult
+	shore.must("", "sync")
+	if err := json.Unmarshal([]byte(boat.must("", "sync", "--json")), &synced); err != nil {
+		t.Fatal(err)
+	}
+	station.kill()
+	boat.must(records("b", 1, 0), "import", "-")
+
+	// The frame of the head's base follows its hash.
+	base, _ := hex.DecodeString(synced.Root)
+	packs, _ := filepath.Glob(filepath.Join(boat.dir, "store", "*.pack"))
+	for _, path := range packs {
+		data, _ := os.ReadFile(path)
+		if at := bytes.Index(data, base); at >= 0 {
+			data[at+len(base)+2] ^= 4
+			os.WriteFile(path, data, 0o600)
+		}
+	}
+	boat.serve()
+	if _, _, status := boat.run("", "query", "--timeout", "100ms"); status == exitDone {
+		t.Error("the base wasn't damaged")
 	}
 }
