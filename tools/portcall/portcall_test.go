@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
@@ -36,22 +37,59 @@ func TestARunAndItsReuse(t *testing.T) {
 		if err := run(t.Context(), args); err != nil {
 			t.Fatal(err)
 		}
-		text, err := os.ReadFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		var r struct {
-			EarlierWaves int `json:"earlier_waves"`
-			Calls        []call
-		}
-		if err := json.Unmarshal(text, &r); err != nil || r.EarlierWaves != earlier || len(r.Calls) != 2 {
-			t.Fatalf("run %d reports %+v, %v", earlier+1, r, err)
+		r := readReport(t, path)
+		if r.EarlierWaves != earlier || len(r.Calls) != 2 {
+			t.Fatalf("run %d reports %+v", earlier+1, r)
 		}
 		for _, c := range r.Calls {
 			if c.Results == 0 || c.Link.Up.Bytes < c.SyncSent || c.Link.Down.Bytes == 0 || c.Floor == 0 {
 				t.Errorf("implausible figures: %+v", c)
 			}
 		}
+	}
+	if err := run(t.Context(), append(args, strings.Fields("--sustain 900ms --every 300ms --lead 1s --slice 600ms")...)); err != nil {
+		t.Fatal(err)
+	}
+	r := readReport(t, path)
+	if p := r.Periods; len(p) != 2 || p[0].Calls != 2 || p[1].Calls != 1 || p[1].DiskBytes == 0 {
+		t.Errorf("a sustained run of three calls reports %+v", p)
+	}
+}
+
+type savedReport struct {
+	EarlierWaves int `json:"earlier_waves"`
+	Calls        []call
+	Periods      []period
+}
+
+func readReport(t *testing.T, path string) (r savedReport) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestPeriodsTakeInTheLeadAndTheTail(t *testing.T) {
+	r := report{
+		Options: &options{Sustain: 2 * time.Minute, Slice: time.Minute},
+		Calls:   []*call{{Seconds: 5}, {DueSeconds: 60, Seconds: 7}, {DueSeconds: 90, Error: "wrong"}},
+		Samples: []sample{
+			{Seconds: -70, Unsettled: 3, DiskBytes: 9, usage: usage{Written: 1, PeakMemory: 8}},
+			{Seconds: 59, DiskBytes: 7, usage: usage{Written: 2, PeakMemory: 4}},
+			{Seconds: 200, Unsettled: 1, DiskBytes: 5},
+		},
+	}
+	p := r.periods()
+	if first := p[0]; first.MeanUnsettled != 1.5 || first.MostUnsettled != 3 || first.DiskBytes != 7 || first.Written != 3 || first.PeakMemory != 8 {
+		t.Errorf("first period: %+v", first)
+	}
+	if last := p[1]; last.Calls != 1 || last.Large["seconds"].Worst != 7 || last.DiskBytes != 5 {
+		t.Errorf("last period: %+v", last)
 	}
 }
 
