@@ -40,3 +40,38 @@ Each entry says what was seen, why, and which test now holds it. The promises ar
   when the checker calls it hung (promise 14). On one machine it had never shown.
 - **Cause:** runs were fetched one after another, at two round trips each.
 - **Fix:** 7a61f76 fetches 64 at once. **Test:** `TestALogFetchesItsRunsSideBySide`.
+
+## A misbehaving member
+
+Found by reading the code for what it takes on a member's word, and then attacking a fleet on loopback:
+`go test ./internal/attack`. Each test there that is named below failed on the code before its fix.
+
+| Bug | Cause | Regression test |
+|---|---|---|
+| A query at an honest commit or union returned forged records | A pending name covers logs and not trees, and any attending boat could say which base it stood on | `TestALieAboutARootGivesNoWrongAnswer` |
+| `commit --root` moved a head, a station's too, to a forged tree | Roots with equal logs tie by hash, which a forger can grind, and any parent's base was adopted | `TestACommitOnAForgedRootDoesNotMoveAHeadThere` |
+| Stations settled a root that its commits don't make | Sorted edits were picked by dot, so both of two commits with one number were applied | `TestOnlyOneOfTwoChainsInARoundIsApplied` |
+| After a split, no root was ever fresh again | A writer had forked across it, so neither head could be made to contain the other | `TestAForkAcrossASplitIsReconciled` |
+| One swap stopped an honest boat from ever syncing, in ten ways | A call waited for every carried run and its base; a tip was matched by 8 bytes of its hash; a boat that wasn't serving couldn't be asked for a log | `TestASwapCannotPoisonABoat` |
+| One stuck call held up all small calls for two minutes | It was oldest, and used up the batch's limit of edits | `TestACommitThatWaitsForEverHoldsUpNobody` |
+| A call that named made-up roots held the side lane | The lane itself searched for their commits, 4 s for each | `TestRootsThatCannotBeHadHoldUpNobody` |
+| A reader got a revoked boat's commits settled | That search skipped the hand-over's checks | `TestARevokedBoatsCommitsDoNotComeInThroughAReader` |
+| Stuck commits outlived their calls without limit, and could take all of an inbox's slots | Nothing told them from commits that could settle | `TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver` |
+| 70 patches of 1 MB made a root with a leaf that no store can read, and an honest large call after it never ended | Stations store leaves by their compressed size | `internal/settle`: `TestARecordCannotOutgrowALeaf`. The attack itself takes two CPU-minutes under the race detector, so the test is of the limit alone |
+| A builder held any amount of one record's edits in memory (seen in the code; not run to exhaustion) | They are sorted by id alone, and then read whole | `internal/settle`: `TestTheEditsOfOneRecordTakeBoundedMemory` |
+| A run could be listed many times in a call, and a tree in a walk | Each was worked on again | `TestForgedCommitsAreRefused`, `TestARequestCannotNameOneTreeManyTimes` |
+| A reader made a station take the others to be down | A true node that didn't fit the reader's description was blamed on its source | `TestAReaderCannotMakeAStationDistrustTheOthers` |
+| Three readers hid a last copy | The first three boats to promise a chunk were the only ones asked | `TestBoatsThatPromiseEverythingDoNotHideALastCopy` |
+| A builder that answered pings but never finished, or reported what is no segment, stopped every round | There was no limit on its time, and the bad report failed the round without blame | `TestAStationThatAnswersGarbageIsPassedOver` |
+
+Changed on reading alone, with no test of the attack: ordering commits took quadratic time if their writer chose so; a
+request that was too large to send marked the coordinator as down; a stuck request counted as having another boat's run in
+hand; a boat could answer about runs before the stations that hold them, or say that a root was collected; a run whose
+parent is no root failed every collection.
+
+No panic was found: 4,000 mangled requests to each of 14 methods caused none. The test sends 50.
+
+**Grafting gives up a little of promise 2.** If a writer forks and both chains are in use, one must give way. Dropping a
+chain means rebuilding from before the fork, at the cost of all that has been settled since. Refusing it leaves honest
+commits that build on it waiting for ever. Applying the rest of the longer chain on top of the shorter keeps every honest
+edit, and all stations reach one root; only, that root can't be recomputed from its log. See [the threat model](../docs/threat-model.md).

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
@@ -151,6 +153,11 @@ func (p *progress) finish(i int) int64 {
 	return int64(p.done)
 }
 
+// maxStateBytes keeps a leaf within what a store can read back. Each edit is far
+// smaller, but patches and concurrent values add up. Dropping some of them would
+// make roots depend on order, so the commit that goes too far has to wait.
+const maxStateBytes = chunk.MaxSize - 4<<20
+
 // documentEdits updates documents as a segment is built, and derives as it goes.
 type documentEdits struct {
 	*Groups
@@ -173,6 +180,9 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 	state, err := e.update(id, old, rows)
 	if err != nil || bytes.Equal(state, old) {
 		return old, err
+	}
+	if len(state) > maxStateBytes {
+		return nil, fmt.Errorf("record %q would grow beyond %d MiB; put it anew to make room", id, maxStateBytes>>20)
 	}
 	if state.HasConflict() {
 		e.noteConflict(id, state)
