@@ -57,7 +57,7 @@ Found by reading the code for what it takes on a member's word, and then attacki
 | A call that named made-up roots held the side lane | The lane itself searched for their commits, 4 s for each | `TestRootsThatCannotBeHadHoldUpNobody` |
 | A reader got a revoked boat's commits settled | That search skipped the hand-over's checks | `TestARevokedBoatsCommitsDoNotComeInThroughAReader` |
 | Stuck commits outlived their calls without limit, and could take all of an inbox's slots | Nothing told them from commits that could settle | `TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver` |
-| 70 patches of 1 MB made a root with a leaf that no store can read, and an honest large call after it never ended | Stations store leaves by their compressed size | `internal/settle`: `TestARecordCannotOutgrowALeaf`. The attack itself takes two CPU-minutes under the race detector, so the test is of the limit alone |
+| 70 patches of 1 MB made a root with a leaf that no store can read, and an honest large call after it had not ended a minute later | Stations store leaves by their compressed size | `internal/settle`: `TestARecordCannotOutgrowALeaf`. The attack itself takes two CPU-minutes under the race detector, so the test is of the limit alone |
 | A builder held any amount of one record's edits in memory (seen in the code; not run to exhaustion) | They are sorted by id alone, and then read whole | `internal/settle`: `TestTheEditsOfOneRecordTakeBoundedMemory` |
 | A run could be listed many times in a call, and a tree in a walk | Each was worked on again | `TestForgedCommitsAreRefused`, `TestARequestCannotNameOneTreeManyTimes` |
 | A reader made a station take the others to be down | A true node that didn't fit the reader's description was blamed on its source | `TestAReaderCannotMakeAStationDistrustTheOthers` |
