@@ -41,6 +41,13 @@ Each entry says what was seen, why, and which test now holds it. The promises ar
 - **Cause:** runs were fetched one after another, at two round trips each.
 - **Fix:** 7a61f76 fetches 64 at once. **Test:** `TestALogFetchesItsRunsSideBySide`.
 
+## A damaged peer wouldn't serve while nobody was in reach
+
+- **Seen:** after 7959732, the mutant that skips the packs' fsync still wouldn't start. A flipped bit in the base's
+  root, with the station down, gave the same in the real product (promise 17).
+- **Cause:** `serve` asked for the whole status just to print the peer's id and role, and ended if that failed.
+- **Fix:** 1061f9b. **Test:** `TestADamagedPeerServesWhileNobodyIsInReach`.
+
 ## A misbehaving member
 
 Found by reading the code for what it takes on a member's word, and then attacking a fleet on loopback:

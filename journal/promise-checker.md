@@ -8,13 +8,27 @@ dots or logs. Asking `log` instead would trust the bookkeeping under test. Which
 peers' clocks, so the judge asks only for one order that explains all answers.
 
 Partitions use the packet forwarder of the benchmarks, so they need no firewall. Power loss shuts down an ext4 image
-without a flush, since a kill alone loses nothing that was written. Clock jumps are missing: Linux has one wall clock.
+without a flush, since a kill alone loses nothing that was written. Linux has one wall clock, so
+clock jumps use a build with an edited `time` package; on separate machines they are real.
 
-**Can it fail?** `go test ./tools/checker/judge` tells it 28 lies, among them a dropped concurrent value, a skipped index
-update, a short answer and a stale root called fresh. Those are edited histories, not broken builds. One broken build was
-run: with fsync made a no-op in the boats (a `-overlay` on Go's `syscall.Syscall`),
-`run --seed 5 --rounds 3 --only power-loss` reported 12 violations, 10 of them heads that had lost acknowledged commits.
-A first try patched only `syscall.Fsync` and `syscall.Fdatasync`, which left boats' commits durable, and passed.
+## Can it fail?
+
+`go test ./tools/checker/judge` tells it 32 lies. Those are edited histories; `make mutants` runs broken builds. At be353fc
+each was caught by its first seed, in 7.5 minutes for all, one at a time:
+
+| Mutant | Violations that count | The first |
+|---|---|---|
+| The commit journal isn't fsynced | 215 | A head lost a commit (8) |
+| Packs aren't fsynced (at 1061f9b) | 288 | A head lost a commit (8) |
+| The loser of concurrent values is dropped | 21 | A conflict isn't listed (5) |
+| An index entry keeps its old value | 11 | A record shows a field that it doesn't have (3) |
+| An index query stops after 8 leaves | 17 | An answer lacks a record (3) |
+| Every root is called fresh | 132 | A fresh root lacks commits (10) |
+
+The first try missed two. **The false `fresh` passed three seeds of partitions**, most likely because they healed before
+the smaller side gave up on the witnesses. So the first campaigns said little about promise 10. The `split` scenario, which
+lasts until both sides have settled, closed that hole. Without the packs' fsync all three runs did fail, but only by a peer
+that wouldn't start. Asking why turned up two real bugs; since they were fixed, the peers start and the loss itself shows.
 
 ## The first campaigns
 
@@ -32,11 +46,35 @@ Seed 27 was lost to a race in the checker itself. Outside the second row, which 
 although their call failed: kills
 rarely land between the fsync and the answer.
 
-## Bugs found
+## On separate machines
 
-1. No commit could be read back: "run is not signed by its author". Fixed by 67a9949; any run catches it.
-2. One set of commits had two pending names, depending on the peer's base (promise 2). This is every failure in the
-   table. See [pending-names.md](pending-names.md).
-3. All peers of one user shared one lock for their writers' notes, and waited for it without limit. While a peer of
-   another atlas was paused, seeds 4 to 6 hung in every commit for nearly four minutes (promises 14 and 15). Holding the
-   lock with `flock` shows the same.
+Ten virtual machines of two cores, in three sites with round trips of 50, 150 and 300 ms: six stations and eight boats,
+driven as the [README](../tools/checker/README.md#on-separate-machines) says at `--pace 300ms`. A loss of power killed a
+machine's programs and dropped its unsynced writes. It struck single machines, the coordinator, whole sites and all at once,
+some during partitions. Clocks were set with `date -s`, by up to 10 days either way. The last two runs shared the machines
+and their faults.
+
+| Commit | Retention | Machines that lost power (times all at once) | Clocks set | Partitions | Commits merged | Records checked | Violations |
+|---|---|---|---|---|---|---|---|
+| e8d1ee7 | 30 days | 97 (7) | 50 | 12 | 3,636 | 11.3 million | 4: `log` hung |
+| 7a61f76 | 30 days | 44 (3) | 40 | 2 | 3,568 | 11.4 million | none |
+| 7a61f76 | 3 s | 44 (3) | 40 | 2 | 3,613 | 12.1 million | none |
+
+With the fix, a full `log` took 2 to 10 s. No commit merged although its call had failed, so these runs, too, say little
+about a loss of power between the fsync and the answer.
+
+## With retirement, revocation and clocks
+
+At 1061f9b, with the default flags:
+
+| Seeds | Where | Faults | Commits merged | Failed | Time |
+|---|---|---|---|---|---|
+| 404-408 | `make campaign`, one at a time on a shared machine | 152 | 5,582 | none | 10.5 minutes |
+| 511-524, but not the two with clocks | `run`, three at a time on 8 cores | 294 | 13,038 | none | 7.8 minutes |
+
+Before that, seed 404 failed at 7959732 because the new `revoke` scenario was wrong. A boat that is told to swap with a
+revoked one exits 2, which the contract allows and the product means. The judge now accepts that status just where the
+checker itself revoked the far end, and demands that such a swap fails.
+
+The bugs are in [bugs-found-by-faults.md](bugs-found-by-faults.md). Every failure of the first campaigns was the second
+one there.

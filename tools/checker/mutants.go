@@ -33,10 +33,9 @@ func mutants() []mutant {
 		{"skip-journal-fsync", edit{"tidewater/internal/chunk/journal.go",
 			"err = j.file.SyncData()", "err = nil",
 		}, "power-loss", lost},
-		// This mostly loses so much that the peer won't start again.
 		{"skip-pack-fsync", edit{"tidewater/internal/chunk/appender.go",
 			"err := syncFile(a.file)", "var err error",
-		}, "power-loss,blackout", append(lost, judge.Recovers)},
+		}, "power-loss,blackout", lost},
 		// The value that is shown stays right: only the loser of a conflict vanishes.
 		{"drop-concurrent-value", edit{"tidewater/internal/record/merge.go",
 			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
