@@ -28,9 +28,11 @@ type appender struct {
 	shelf    *shelf
 	packSize int64
 	written  atomic.Int64
+	early    atomic.Bool  // an fsync that nobody asked for is under way
+	earlyAt  atomic.Int64 // written, when the last such began
 
 	syncing sync.Mutex // held across an fsync; taken before mu
-	mu      sync.Mutex
+	mu      busyMutex
 	tail
 	file     vfs.File // opened by the first write
 	buf      []byte   // the records that follow pack.size

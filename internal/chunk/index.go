@@ -93,7 +93,10 @@ type index struct {
 	cache  *cache                 // changed only under mu, so that it never has an outdated entry
 	asked  atomic.Int64           // chunks looked up in the table
 
-	mu     sync.RWMutex
+	chunksBehind, metaBehind atomic.Int64 // see backlog
+
+	metaMu sync.RWMutex // guards the layers' metadata; taken before mu
+	mu     busyMutex    // guards their chunks
 	recent layer
 	frozen layer         // older than recent, and on its way to the table
 	saves  atomic.Uint64 // counts changes to the table, each before mu lets anyone rely on it
@@ -101,8 +104,8 @@ type index struct {
 
 // unsaved returns k's entry if it is in memory.
 func (x *index) unsaved(k key) (entry, bool) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	return x.inLayers(k)
 }
 
@@ -117,8 +120,8 @@ func (x *index) inLayers(k key) (entry, bool) {
 
 // isRecent reports whether k has changed since the last checkpoint began.
 func (x *index) isRecent(k key) bool {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	_, ok := x.recent.chunks[k]
 	return ok
 }
@@ -138,8 +141,8 @@ func (x *index) locate(k key) (entry, error) {
 
 // remember caches an entry that was read after so many saves, unless it may have changed since.
 func (x *index) remember(k key, e entry, saves uint64) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
+	x.mu.Lock()
+	defer x.mu.Unlock()
 	if x.unchanged(k, saves) {
 		x.cache.set(k, e)
 	}
@@ -147,9 +150,9 @@ func (x *index) remember(k key, e entry, saves uint64) {
 
 // refresh returns the current entry of a row that was read after so many saves.
 func (x *index) refresh(r row, saves uint64) (entry, error) {
-	x.mu.RLock()
+	x.mu.Lock()
 	unchanged := x.unchanged(r.key, saves)
-	x.mu.RUnlock()
+	x.mu.Unlock()
 	if unchanged {
 		return r.entry, nil
 	}
@@ -181,6 +184,7 @@ func (x *index) set(k key, e entry) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.recent.chunks[k] = e
+	x.chunksBehind.Store(int64(len(x.recent.chunks) + len(x.frozen.chunks)))
 	x.cache.set(k, e)
 }
 
@@ -212,12 +216,12 @@ func (x *index) page(last []row) ([]row, error) {
 
 // meta returns nil if name is not set.
 func (x *index) meta(name string) (value []byte, err error) {
-	x.mu.RLock()
+	x.metaMu.RLock()
 	value, ok := x.recent.meta[name]
 	if !ok {
 		value, ok = x.frozen.meta[name]
 	}
-	x.mu.RUnlock()
+	x.metaMu.RUnlock()
 	if ok {
 		return bytes.Clone(value), nil
 	}
@@ -231,8 +235,8 @@ func (x *index) meta(name string) (value []byte, err error) {
 // metaUnder returns the metadata whose names start with prefix and are
 // not below least, as of one moment.
 func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
+	x.metaMu.RLock()
+	defer x.metaMu.RUnlock()
 	found := map[string][]byte{}
 	from := append([]byte{metaPrefix}, prefix...)
 	err := x.table.scan(append([]byte{metaPrefix}, max(prefix, least)...), func(k, value []byte) (bool, error) {
@@ -256,38 +260,47 @@ func (x *index) metaUnder(prefix, least string) (map[string][]byte, error) {
 
 // apply makes a batch's changes visible, all at once.
 func (x *index) apply(changes []change) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	x.metaMu.Lock()
+	defer x.metaMu.Unlock()
 	for _, c := range changes {
 		x.recent.meta[c.name] = c.value
 		x.recent.metaBytes += len(c.name) + len(c.value)
 	}
+	x.weighMeta()
 }
 
 // backlog measures the changes in memory, in chunk entries.
-func (x *index) backlog() int {
+func (x *index) backlog() int { return int(x.chunksBehind.Load() + x.metaBehind.Load()) }
+
+// weighMeta updates the metadata's part of the backlog. The caller holds metaMu.
+func (x *index) weighMeta() {
 	const entryBytes, metaWeight = 64, 8 // ScanMeta visits every name in memory, so keep them few
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	n := 0
-	for _, l := range []layer{x.frozen, x.recent} {
-		n += len(l.chunks) + metaWeight*len(l.meta) + l.metaBytes/entryBytes
-	}
-	return n
+	x.metaBehind.Store(int64(metaWeight*(len(x.recent.meta)+len(x.frozen.meta)) + (x.recent.metaBytes+x.frozen.metaBytes)/entryBytes))
+}
+
+// changeLayers calls f with both locks held.
+func (x *index) changeLayers(f func()) {
+	x.metaMu.Lock()
+	defer x.metaMu.Unlock()
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	f()
+	x.chunksBehind.Store(int64(len(x.recent.chunks) + len(x.frozen.chunks)))
+	x.weighMeta()
 }
 
 // freeze sets the changes so far aside for save, with those of a save that failed.
 func (x *index) freeze() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.frozen.chunks == nil {
-		x.frozen = x.recent
-	} else {
-		maps.Copy(x.frozen.chunks, x.recent.chunks)
-		maps.Copy(x.frozen.meta, x.recent.meta)
-		x.frozen.metaBytes += x.recent.metaBytes
-	}
-	x.recent = newLayer()
+	x.changeLayers(func() {
+		if x.frozen.chunks == nil {
+			x.frozen = x.recent
+		} else {
+			maps.Copy(x.frozen.chunks, x.recent.chunks)
+			maps.Copy(x.frozen.meta, x.recent.meta)
+			x.frozen.metaBytes += x.recent.metaBytes
+		}
+		x.recent = newLayer()
+	})
 }
 
 // save moves the frozen changes to the table, in one step with the checkpoint that they reach.
@@ -318,10 +331,10 @@ func (x *index) save(checkpoint []byte) error {
 		put([]byte{checkpointKey}, checkpoint)
 	})
 	if err == nil {
-		x.mu.Lock()
-		x.frozen = layer{}
-		x.saves.Add(1)
-		x.mu.Unlock()
+		x.changeLayers(func() {
+			x.frozen = layer{}
+			x.saves.Add(1)
+		})
 	}
 	return err
 }
@@ -343,7 +356,7 @@ func (x *index) abandon(cause error) {
 }
 
 func (x *index) forget() {
-	x.recent, x.frozen, x.cache = newLayer(), layer{}, newCache(x.cache.capacity())
+	x.changeLayers(func() { x.recent, x.frozen, x.cache = newLayer(), layer{}, newCache(x.cache.capacity()) })
 	x.filter.Store(nil)
 	x.saves.Add(1)
 }

@@ -149,6 +149,7 @@ func (s *Store) append(f Frame, bases []row) error {
 		buf.b = appendRecord(buf.b[:0], kindDelta, f.Hash[:], f.Base[:], f.Body)
 	}
 	e := entry{putAt: s.now(), base: keyOf(f.Base)}
+	s.syncEarly()
 	if err := s.out.lockFor(len(buf.b), false); err != nil {
 		return err
 	}
@@ -158,6 +159,22 @@ func (s *Store) append(f Frame, bases []row) error {
 	s.pin(bases)
 	s.chunksWritten.Add(1)
 	return nil
+}
+
+// earlySyncBytes is how much may be written before the disk is set to work on it.
+const earlySyncBytes = 8 << 20
+
+// syncEarly has the disk write while the writers go on computing. Otherwise it
+// would start only when a pack is full, or a round ends, with everyone waiting.
+func (s *Store) syncEarly() {
+	a := s.out
+	if written := a.written.Load(); written-a.earlyAt.Load() >= earlySyncBytes && a.early.CompareAndSwap(false, true) {
+		a.earlyAt.Store(written)
+		go func() {
+			defer a.early.Store(false)
+			_ = s.Sync() // after a failure, the next Sync writes everything again, or fails too
+		}()
+	}
 }
 
 // pin keeps a running Collect from dropping bases. The caller holds out.mu.
