@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 )
@@ -239,4 +241,28 @@ func TestABoatSyncsByItselfWhenALinkAppears(t *testing.T) {
 	eventually(t, "the boat's commit was settled", func() bool {
 		return f.stations[0].has(idOf(1)) && must(boat.Status(patient)).Settled
 	})
+}
+
+// As a split heals, a station's head can follow one coordinator while its own sync is answered by another.
+func TestASyncOutlivesAMoveOfTheHeadToAnotherRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	station, caller, other := f.stations[0], f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
+	eventually(t, "the other boat to be in touch", func() bool { return !station.x.Alone() })
+	elsewhere := must(station.Merge(patient, []string{other.commit(put(1))}))
+	caller.commit(put(2))
+
+	var move sync.Once
+	ctx := WithProgress(patient, func(p Progress) {
+		if p.Stage == "settling" {
+			move.Do(func() {
+				check(t, caller.db.Advance(patient, must(history.LoadRoot(patient, station.store, must(chunk.ParseHash(elsewhere))))))
+			})
+		}
+	})
+	result, err := caller.Sync(ctx, SyncOptions{})
+	check(t, err)
+	if got := must(caller.ask(patient, Query{Root: result.Root})); len(got) != 2 || result.Edits != 1 {
+		t.Errorf("the root holds %d records, want those of both sides: %+v", len(got), result)
+	}
 }

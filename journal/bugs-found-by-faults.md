@@ -82,3 +82,9 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 chain means rebuilding from before the fork, at the cost of all that has been settled since. Refusing it leaves honest
 commits that build on it waiting for ever. Applying the rest of the longer chain on top of the shorter keeps every honest
 edit, and all stations reach one root; only, that root can't be recomputed from its log. See [the threat model](../docs/threat-model.md).
+
+## Found by the campaign on `c44600c`, and by the benchmark
+| Bug | Cause | Test |
+|---|---|---|
+| A station's own `sync` exited 1 just after a split healed (seed 1135, one of 66) | Its head had followed one coordinator's root while the call was answered with another's, which did not contain it. Now it calls again, for a root that holds both | `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` |
+| After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | The stations that had the first part were tried while the link was still down, and then whichever answered first was taken | `portcall --outage 60s` only |

@@ -48,8 +48,25 @@ type call struct {
 // Sync hands over the pending and carried commits, waits for a root that holds
 // them, and moves the head there. first, unless it is zero, is the station to
 // try first. An attempt that breaks off is resumed, at any station.
-func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
+func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report, error) {
 	defer b.DB.Work()()
+	var sum Report
+	for {
+		before := b.DB.Head().Bases
+		report, err := b.call(ctx, first, resuming)
+		if sum.Commits > 0 { // an earlier call handed them over
+			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
+		}
+		// A station's head follows the shore by itself. As a split heals, it may have
+		// moved to another coordinator's root meanwhile; the next root will hold both.
+		if !errors.Is(err, atlas.ErrDiverged) || slices.Equal(before, b.DB.Head().Bases) {
+			return report, err
+		}
+		sum = report
+	}
+}
+
+func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	holdings, parts, err := b.DB.Outgoing(ctx)
 	if err != nil {
 		return report, err
@@ -94,21 +111,33 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (report 
 }
 
 // resumePatience is how long a boat tries for a station that has its upload so far.
-const resumePatience = 2 * time.Second
+const resumePatience = 4 * time.Second
 
 // pick chooses the station for an attempt. After one at last has broken off, it
 // prefers that station and the custodians to whom it was relaying the upload.
 func (c *call) pick(ctx context.Context, last member.ID) (member.ID, error) {
-	if !last.IsZero() && len(c.parts) > 0 {
-		largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-		holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), last)
+	if last.IsZero() || len(c.parts) == 0 {
+		return c.X.Nearest(ctx)
+	}
+	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
+	holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), last)
+	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
+	holder := func() (member.ID, error) {
 		briefly, cancel := context.WithTimeout(ctx, resumePatience)
 		defer cancel()
-		if id, err := c.X.Node.Nearest(briefly, func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }); err == nil {
-			return id, nil
+		return c.X.Node.Nearest(briefly, isOther)
+	}
+	if id, err := holder(); err == nil {
+		return id, nil
+	}
+	// If it is the boat's link that is down, any station may be the first to answer when it returns.
+	id, err := c.X.Nearest(ctx)
+	if err == nil && isOther(id) {
+		if better, err := holder(); err == nil {
+			return better, nil
 		}
 	}
-	return c.X.Nearest(ctx)
+	return id, err
 }
 
 func (c *call) why(err error) any {

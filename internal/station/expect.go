@@ -10,18 +10,20 @@ import (
 	"tidewater/internal/op"
 )
 
-// Between distant stations, much of a large round's time goes on round trips
-// and is the same for one call as for many. A call that just misses a round
-// waits for all of that twice. So stations say when an upload is about to end,
-// and the coordinator holds a round back for it, but never for longer than
-// those round trips would take. Between neighbours it doesn't wait at all.
+// Much of a large round's time is the same for one call as for many: its round
+// trips, and in a crowd, the leaves that several calls rewrite. A call that just
+// misses a round waits for all of that twice. So stations say when an upload is
+// about to end, and the coordinator holds a round back for it, but only for about
+// as long as that would save.
 
 var expectMethod = link.Method{Name: "expect", MaxBytes: 1 << 10}
 
 const (
 	// lingerTrips is about how many round trips a large round takes, with its transfers' slow starts.
 	lingerTrips = 10
-	maxLinger   = 3 * time.Second
+	// lingerPerCall is a guess at the work that each call shares with the others.
+	lingerPerCall = 300 * time.Millisecond
+	maxLinger     = 4 * time.Second
 	// A forecast is renewed this often, and forgotten if it misses two turns.
 	forecastInterval = 400 * time.Millisecond
 	// largeUpload is the edits from which a call is worth waiting for.
@@ -54,9 +56,14 @@ func (c *coordinator) serveExpect(_ context.Context, _ member.Member, f forecast
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.expected, func(_ member.ID, e expected) bool { return now.After(e.forgotten) })
+	c.forget(now)
 	c.expected[f.Boat] = expected{at: now.Add(f.Left), forgotten: now.Add(5 * forecastInterval / 2)}
 	return true, nil
+}
+
+// forget drops the forecasts that were not renewed. The caller holds mu.
+func (c *coordinator) forget(now time.Time) {
+	maps.DeleteFunc(c.expected, func(_ member.ID, e expected) bool { return now.After(e.forgotten) })
 }
 
 // lingers reports whether a batch of large requests, oldest first, should wait for more.
@@ -65,14 +72,16 @@ func (c *coordinator) lingers(batch []*request) bool {
 	for _, id := range c.s.others() {
 		farthest = max(farthest, c.s.x.Node.RTT(id))
 	}
-	now, latest := time.Now(), batch[0].arrived.Add(min(lingerTrips*farthest, maxLinger))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range c.requests {
 		delete(c.expected, r.boat)
 	}
+	now := time.Now()
+	c.forget(now)
+	latest := batch[0].arrived.Add(min(lingerTrips*farthest+lingerPerCall*time.Duration(len(batch)+len(c.expected)-1), maxLinger))
 	for _, e := range c.expected {
-		if now.Before(latest) && now.Before(e.forgotten) && e.at.Before(latest) {
+		if now.Before(latest) && e.at.Before(latest) {
 			return true
 		}
 	}
