@@ -145,7 +145,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Available, "a call failed, although "+c.Must, c)
 	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0:
 		j.fail(Snapshot, "a failed query printed records", c)
-	case c.Exit == 2 && command != "get" && (reads || command == "sync" && !c.OtherRevoked):
+	case c.Exit == 2 && command != "get" && (reads || command == "sync"):
 		j.fail(Statuses, "good input was called bad", c)
 	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
 		j.fail(Statuses, "a command named no root", c)

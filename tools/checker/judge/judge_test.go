@@ -134,6 +134,7 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a revoked member's commit lands":   {ShutOut, func(s *story) { s.call["commit c"].Revoked = true }},
 		"a member syncs with a revoked one": {ShutOut, func(s *story) { s.call["second sync"].OtherRevoked = true }},
 		"a good sync is called bad":         {Statuses, exits("second sync", 2)},
+		"a revoked boat is called a typo":   {Statuses, func(s *story) { s.call["second sync"].Exit, s.call["second sync"].OtherRevoked = 2, true }},
 		"peers end apart":                   {Converges, prints("end of one", settled("twin")...)},
 		"a peer doesn't survive a restart":  {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
