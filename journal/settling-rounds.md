@@ -23,7 +23,7 @@ first three steps below and smaller segments took the worst call from 33.1 to 22
 | Start the round while the runs are still being copied | One round trip before every round | A round may not end until they are |
 | Start the next large round from the last one's root | It waited 2 s for the small lane | It doesn't wait |
 | Start over with a larger batch after the documents | The first boat's lone index stage delayed all the others | A burst makes one round, not two |
-| Hold a round back for uploads about to end | Worst times were either 21 or 23 s, by whether the slowest boat caught the round | At most 3 s, and none between neighbours |
+| Hold a round back for uploads about to end | Worst times were either 21 or 23 s, by whether the slowest boat caught the round | At most 4 s; less between neighbours, or for few calls |
 | Build again only a failed builder's share | A kill restarted the whole round | |
 | Resume an upload at a custodian that it was relayed to | A boat whose station died sent everything again | |
 
@@ -40,4 +40,4 @@ The stations are idle while a burst uploads, for about as many core-seconds as t
 have arrived would hide some of it. But a commit is atomic, so one stalled boat would spoil the speculative root for all; and
 corrections would rewrite the same leaves on every pass. We put the gain at 1 to 2.5 s of 18, and left it.
 
-A coordinator that dies takes its round with it. If it dies silently, that is 4.5 s to notice and the round again: 7 s in one run.
+A coordinator that dies takes its round with it. If it dies silently, that is 4.5 s to notice and the round again: 8 to 9 s.

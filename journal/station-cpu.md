@@ -77,3 +77,15 @@ With more bandwidth than that for each core, S2 is the next thing to try.
 - Not tried: a dictionary, and compressing a delta's literals.
 
 What is left is spread thin: SHA-256 5-9% (each leaf is checked when read and hashed when written), copying 6%, spilling sheets 4-8%, allocation 4-6%.
+
+## Sixteen workers kept four cores busy
+Merging two scattered commits of 200,000 edits at 8 million records used a flat 4.0 cores of 32. No profile of CPU shows that;
+stack dumps did, with most workers waiting for the appender's lock. Each `Put` held it for about a microsecond, but also waited
+under it for the index's read-write lock, and waking a sleeping thread costs far more than that on a virtual machine. So they queued.
+
+Now the chunk index has a lock of its own, both locks try for a while before they sleep, and the backlog is read without either.
+The merge went from 29 and 32 s to 20 s, for 11% more CPU. A burst of 16 calls at 3 stations went from 35.7 s to 30.4 and 32.7 s.
+These are single runs on a shared machine, and the burst also gained from an fsync in the background every 8 MiB, which was not timed apart.
+
+It still reaches only 8 cores. What waits now is Pebble's block cache, for a store too large for the table in front of it.
+Four times the cache changed nothing (10.6 s against 10.4 and 10.7).
