@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -264,5 +266,43 @@ func TestASyncOutlivesAMoveOfTheHeadToAnotherRoot(t *testing.T) {
 	check(t, err)
 	if got := must(caller.ask(patient, Query{Root: result.Root})); len(got) != 2 || result.Edits != 1 {
 		t.Errorf("the root holds %d records, want those of both sides: %+v", len(got), result)
+	}
+}
+
+func TestAHandOverResumesAtAHolderAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7, 8)
+	boat := f.join("boat")
+	roster, self := boat.book.Roster(), boat.self.ID()
+	byID := map[member.ID]*testPeer{}
+	for _, s := range f.stations {
+		byID[s.self.ID()] = s
+	}
+	// A writer whose custodians are not the stations that this boat would try first.
+	var custodians []member.ID
+	for n := 0; n == 0 || slices.Contains(custodians, roster.Rank(self[:])[0]); n++ {
+		commit := must(boat.Commit(patient, strings.NewReader(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"a","photo":"%x"}}`, noise(n, (100+n)<<10))),
+			CommitOptions{Parent: boat.db.Empty().Hash.String()}))
+		writer := must(boat.db.Resolve(patient, commit.Root)).Version.Tips[0].Writer
+		custodians = roster.Custodians(writer[:])
+		// The boat goes by the run with the most edits.
+		must(boat.Commit(patient, strings.NewReader(strings.Join(puts(0, 2+n), "\n")), CommitOptions{Parent: commit.Root}))
+	}
+	first := byID[roster.Rank(self[:])[0]]
+	f.cutOff(true)
+	first.gate.setShut(false)
+	sprung := first.gate.arm(trap{inward: true, bytes: 50 << 10, receiver: first, thenShut: true})
+	go func() {
+		for !sprung() {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(500 * time.Millisecond) // several tries find nobody
+		for _, id := range slices.Concat(custodians, roster.Rank(self[:])[1:]) {
+			byID[id].gate.setShut(false)
+		}
+	}()
+	result := boat.syncWith(first.addr())
+	if !slices.ContainsFunc(custodians, func(id member.ID) bool { return id.String() == result.Peer }) {
+		t.Errorf("the call was resumed at %s, and not at one of %v, to whom the upload was being relayed", result.Peer, custodians)
 	}
 }

@@ -41,6 +41,7 @@ type call struct {
 	parts      []history.Part
 	hello      exchange.Hello
 	uploaded   atomic.Bool // to some station
+	last       member.ID   // the station of the last attempt
 	handedOver bool
 	waiting    string // what the station last said the call was waiting for
 }
@@ -80,12 +81,12 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 	c.hello.Edits = report.Edits
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
-		last := report.Station
 		if report.Station = first; first.IsZero() {
-			if report.Station, err = c.pick(ctx, last); err != nil {
+			if report.Station, err = c.pick(ctx); err != nil {
 				return exchange.IsRefusal(err), fmt.Errorf("no station answers: %w", err)
 			}
 		}
+		c.last = report.Station
 		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
 		if err == nil || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
@@ -113,14 +114,14 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 // resumePatience is how long a boat tries for a station that has its upload so far.
 const resumePatience = 4 * time.Second
 
-// pick chooses the station for an attempt. After one at last has broken off, it
+// pick chooses the station for an attempt. After one has broken off, it
 // prefers that station and the custodians to whom it was relaying the upload.
-func (c *call) pick(ctx context.Context, last member.ID) (member.ID, error) {
-	if last.IsZero() || len(c.parts) == 0 {
+func (c *call) pick(ctx context.Context) (member.ID, error) {
+	if c.last.IsZero() || len(c.parts) == 0 {
 		return c.X.Nearest(ctx)
 	}
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), last)
+	holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), c.last)
 	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
 	holder := func() (member.ID, error) {
 		briefly, cancel := context.WithTimeout(ctx, resumePatience)
