@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -60,8 +61,6 @@ func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
 	f := newFleet(t, 1, 8)
 	f.load(1000)
 	boat, others := f.join("boat"), []*testPeer{f.join("boat"), f.join("boat"), f.join("boat")}
-	idle := f.join("boat") // which is sent no padding, as it hands nothing over
-	must(idle.Keep(patient, west))
 	must(boat.Keep(patient, west))
 	boat.commit(patch(1, `"count":1`))
 	const behind = 3000
@@ -71,15 +70,39 @@ func TestABoatFarBehindPaysOnlyForItsOwnArea(t *testing.T) {
 	for _, other := range others {
 		other.sync()
 	}
-	result, refreshed := boat.refresh("")
-	whole := idle.sync()
-	for _, cost := range []int64{result.SentBytes + refreshed, whole.SentBytes + whole.ReceivedBytes} {
-		if theirs := int64(behind * noiseBytes); cost > theirs/8 {
-			t.Errorf("a call took %d bytes, after commits of at least %d", cost, theirs)
-		}
+	result := boat.sync() // with no padding, as it hands over next to nothing
+	if cost, theirs := result.SentBytes+result.ReceivedBytes, int64(behind*noiseBytes); cost > theirs/8 {
+		t.Errorf("the call took %d bytes, after commits of at least %d", cost, theirs)
 	}
 	f.cutOff(true)
 	boat.answers(Query{Filter: west}, f.stations[0], result.Root)
+}
+
+// The boat keeps nothing, so nearly all that it receives is padding.
+func TestPaddingIsBoundedByTheUploadAndByALimit(t *testing.T) {
+	t.Parallel()
+	const firstStep, limit, rest = 12 << 10, 448 << 10, 8 << 10
+	const edits = 400 // enough to be sent the first step at once
+	f := newFleet(t, 1, 8)
+	station := f.stations[0]
+	for _, photos := range []int{0, 15} {
+		boat, addr := &testPeer{t: t, dir: t.TempDir()}, delayed(t, station.addr(), 4*time.Millisecond)
+		boat.adopt(Join(patient, boat.dir, must(station.Invite(patient, "boat")), addr, boat.options()))
+		lines := puts(1000*photos, 1000*photos+edits)
+		for i := range photos {
+			lines = append(lines, photo(i, 200<<10))
+		}
+		boat.commit(lines...)
+		result := boat.syncWith(addr)
+		if most := min(limit, 2*result.SentBytes+40*edits) + rest; result.ReceivedBytes < firstStep || result.ReceivedBytes > most {
+			t.Errorf("%d bytes came for an upload of %d, want from %d to %d", result.ReceivedBytes, result.SentBytes, firstStep, most)
+		}
+	}
+}
+
+// photo puts a record with so many bytes that no codec can shrink.
+func photo(n, size int) string {
+	return fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"photo":"%x"}}`, idOf(n), noise(n, size))
 }
 
 // refresh syncs, and returns how many bytes came once there was a root to move to.
@@ -163,7 +186,8 @@ func TestABrokenRefreshResumes(t *testing.T) {
 	must(station.Import(patient, sightings(100, records), ImportOptions{}))
 	sprung := station.gate.arm(trap{bytes: records * noiseBytes * 3 / 4, receiver: boat, chunks: records / 32 / 3})
 	result := boat.sync()
-	if !sprung() || result.ReceivedBytes > 2*records*noiseBytes {
+	// Resuming takes about 1.55 times the noise, and starting again 1.8.
+	if !sprung() || result.ReceivedBytes > records*noiseBytes*17/10 {
 		t.Errorf("cut: %v; %d bytes came for records of at least %d", sprung(), result.ReceivedBytes, records*noiseBytes)
 	}
 	f.cutOff(true)
@@ -176,7 +200,7 @@ func TestABrokenHandOverResumes(t *testing.T) {
 	boat, station := f.join("boat"), f.stations[0]
 	const runs, runBytes = 10, 200 << 10 // a cut loses the HTTP/2 frame under way, of up to 256 KiB
 	for i := range runs {
-		boat.commit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"photo":"%x"}}`, idOf(i), noise(i, runBytes)))
+		boat.commit(photo(i, runBytes))
 		check(t, boat.db.Seal())
 	}
 	const least = runs * runBytes
@@ -211,7 +235,10 @@ func TestOfflineWorkSurvivesRestarts(t *testing.T) {
 	_, queryErr := boat.ask(hasty, Query{Filter: east})
 	var getErr error
 	for n := 19; n < 1000 && getErr == nil; n += 20 { // a kept leaf at the area's edge holds a few of these
-		_, getErr = boat.Get(hasty, idOf(n), "")
+		var got Record
+		if got, getErr = boat.Get(hasty, idOf(n), ""); getErr == nil && !bytes.Equal(got.Doc, must(station.Get(patient, idOf(n), "")).Doc) {
+			t.Errorf("offline, a get beyond what is kept gave %s", got.Doc)
+		}
 	}
 	_, syncErr := boat.Sync(hasty, SyncOptions{})
 	for what, err := range map[string]error{"query": queryErr, "get": getErr, "sync": syncErr} {

@@ -70,9 +70,9 @@ func (s *stopwatch) Write(p []byte) (int, error) {
 }
 
 // delayed returns an address that leads to addr, a round trip away.
-func delayed(b *testing.B, addr string, roundTrip time.Duration) string {
+func delayed(t testing.TB, addr string, roundTrip time.Duration) string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	b.Cleanup(func() { l.Close() })
+	t.Cleanup(func() { l.Close() })
 	go func() {
 		for boat, err := l.Accept(); err == nil; boat, err = l.Accept() {
 			shore := must(net.Dial("tcp", addr))

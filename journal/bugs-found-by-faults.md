@@ -88,3 +88,17 @@ edit, and all stations reach one root; only, that root can't be recomputed from 
 |---|---|---|
 | A station's own `sync` exited 1 just after a split healed (seed 1135, one of 66) | Its head had followed one coordinator's root while the call was answered with another's, which did not contain it. Now it calls again, for a root that holds both | `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` |
 | After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | A try that found no station at all made the call forget which one had the first part. Our first fix was a guess at another cause, and missed this | `TestAHandOverResumesAtAHolderAfterAnOutage` |
+| After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | The stations that had the first part were tried while the link was still down, and then whichever answered first was taken | `portcall --outage 60s` only |
+
+## Found by reviewing the tests that had been changed
+Each was tried against a build with the bug that it is meant to catch.
+
+| Test | Finding | Now |
+|---|---|---|
+| The three byte counts that left out padding | With a limit of 64 MiB and a hundred times the ratio, the top package's tests and `portcall`'s still passed | `TestPaddingIsBoundedByTheUploadAndByALimit` catches either change. The boat that is far behind has its whole call counted again |
+| `TestABrokenRefreshResumes` | It allowed 384 kB. Resuming takes 285 to 305, and starting again 347, so it passed either way | It allows 326 kB |
+| `TestOfflineWorkSurvivesRestarts` | It passed over any `get` that succeeded, without looking at the record | It compares them with the station's |
+
+**Still open:** `TestABrokenRefreshResumes` hung in 2 of 200 runs on a loaded machine. The test's trap holds back the
+station's bytes until the boat has stored 41 chunks, and both runs were stopped in that wait. Probably the trap had cut
+short the HTTP/2 frame that held those chunks.
