@@ -13,7 +13,7 @@ clock jumps use a build with an edited `time` package; on separate machines they
 
 ## Can it fail?
 
-`go test ./tools/checker/judge` tells it 32 lies. Those are edited histories; `make mutants` runs broken builds. At be353fc
+`go test ./tools/checker/judge` tells it 33 lies. Those are edited histories; `make mutants` runs broken builds. At be353fc
 each was caught by its first seed, in 7.5 minutes for all, one at a time:
 
 | Mutant | Violations that count | The first |
@@ -72,9 +72,25 @@ At 1061f9b, with the default flags:
 | 404-408 | `make campaign`, one at a time on a shared machine | 152 | 5,582 | none | 10.5 minutes |
 | 511-524, but not the two with clocks | `run`, three at a time on 8 cores | 294 | 13,038 | none | 7.8 minutes |
 
-Before that, seed 404 failed at 7959732 because the new `revoke` scenario was wrong. A boat that is told to swap with a
-revoked one exits 2, which the contract allows and the product means. The judge now accepts that status just where the
-checker itself revoked the far end, and demands that such a swap fails.
+Before that, seed 404 failed at 7959732: a boat that was told to swap with a revoked one exited 2. For a while the judge
+accepted that. The product now exits 1 (a5449c0), and the judge again allows no `sync` to exit 2. It still demands that
+such a swap fails.
+
+## The last two campaigns
+
+Each ran on eleven virtual machines of 8 cores, six seeds on each. The later one, on machine n from 3 to 13, was
+`checker campaign --first $((2000 + 10*n)) --seeds 6 --parallel 2`, and took 8 minutes.
+
+| Commit | Seeds | Faults | Commits merged | Failed |
+|---|---|---|---|---|
+| c44600c | 66 | not recorded | not recorded | 1135: a station's `sync` exited 1 after a split healed. Fixed by ed4d344 |
+| 9a31ea1 | 66 new ones | 2,123 | 72,186 | none; no violations |
+| 9a31ea1 | 1135 again, once | 53 | 1,340 | none |
+
+A seed doesn't fix the timing, so the last row says little; `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` forces that race.
+In the 66 runs at 9a31ea1, 283,258 calls were answered, and 76.7 million records and 8.1 million conflicts were compared with
+the model. 147 answers and 80,050 records could not be, as the checker never learned their root's or commit's past. 15 commits
+merged although their call had failed.
 
 The bugs are in [bugs-found-by-faults.md](bugs-found-by-faults.md). Every failure of the first campaigns was the second
 one there.
