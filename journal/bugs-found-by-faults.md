@@ -88,7 +88,6 @@ edit, and all stations reach one root; only, that root can't be recomputed from 
 |---|---|---|
 | A station's own `sync` exited 1 just after a split healed (seed 1135, one of 66) | Its head had followed one coordinator's root while the call was answered with another's, which did not contain it. Now it calls again, for a root that holds both | `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` |
 | After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | A try that found no station at all made the call forget which one had the first part. Our first fix was a guess at another cause, and missed this | `TestAHandOverResumesAtAHolderAfterAnOutage` |
-| After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | The stations that had the first part were tried while the link was still down, and then whichever answered first was taken | `portcall --outage 60s` only |
 
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.

@@ -76,18 +76,19 @@ Before that, seed 404 failed at 7959732: a boat that was told to swap with a rev
 accepted that. The product now exits 1 (a5449c0), and the judge again allows no `sync` to exit 2. It still demands that
 such a swap fails.
 
-## The last two campaigns
+## The last campaigns
 
-Each ran on eleven virtual machines of 8 cores, six seeds on each. The later one, on machine n from 3 to 13, was
-`checker campaign --first $((2000 + 10*n)) --seeds 6 --parallel 2`, and took 8 minutes.
+They ran on virtual machines of 8 cores. At 9a31ea1, machine n from 3 to 13 ran
+`checker campaign --first $((2000 + 10*n)) --seeds 6 --parallel 2`; at aa42c70, `--first $((3000 + 10*n)) --seeds 3 --parallel 3`.
 
 | Commit | Seeds | Faults | Commits merged | Failed |
 |---|---|---|---|---|
 | c44600c | 66 | not recorded | not recorded | 1135: a station's `sync` exited 1 after a split healed. Fixed by ed4d344 |
 | 9a31ea1 | 66 new ones | 2,123 | 72,186 | none; no violations |
 | 9a31ea1 | 1135 again, once | 53 | 1,340 | none |
+| aa42c70 | 33 new ones | 1,084 | 34,428 | none; no violations |
 
-A seed doesn't fix the timing, so the last row says little; `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` forces that race.
+A seed doesn't fix the timing, so repeating 1135 says little; `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` forces that race.
 In the 66 runs at 9a31ea1, 283,258 calls were answered, and 76.7 million records and 8.1 million conflicts were compared with
 the model. 147 answers and 80,050 records could not be, as the checker never learned their root's or commit's past. 15 commits
 merged although their call had failed.
