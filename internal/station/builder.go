@@ -179,5 +179,12 @@ func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	return s.shop.Reader.Secure(ctx, fetch.Want{From: settle.OldSegments(tasks), Select: index.Selection{Spans: spansOf(tasks)}})
+	old, spans := settle.OldSegments(tasks), index.Selection{Spans: spansOf(tasks)}
+	// A custodian that is merely a round behind has nearly every leaf. If it
+	// fetched whole segments, it would fall further behind, and slow its sources too.
+	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.inCustody(seg.Anchor) })
+	if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
+		return err
+	}
+	return s.shop.Reader.Secure(ctx, fetch.Want{From: old, Select: spans})
 }
