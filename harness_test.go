@@ -239,6 +239,7 @@ type trap struct {
 	receiver *testPeer
 	chunks   int64
 	thenShut bool
+	sprung   bool
 }
 
 func (g *gate) Accept() (net.Conn, error) {
@@ -283,7 +284,7 @@ func (g *gate) arm(t trap) (sprung func() bool) {
 	return func() bool {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		return t.bytes <= 0
+		return t.sprung
 	}
 }
 
@@ -292,10 +293,12 @@ func (g *gate) passed(inward bool, n int) {
 	defer g.mu.Unlock()
 	if t := g.trap; t != nil && t.inward == inward {
 		if t.bytes -= n; t.bytes <= 0 {
-			for deadline := time.Now().Add(time.Minute); t.receiver.store.Stats().ChunksWritten < t.chunks && time.Now().Before(deadline); {
-				time.Sleep(time.Millisecond)
+			for deadline := time.Now().Add(time.Second); t.receiver.store.Stats().ChunksWritten < t.chunks; time.Sleep(time.Millisecond) {
+				if time.Now().After(deadline) {
+					return // the receiver needs more to go on, so one more step passes
+				}
 			}
-			g.trap, g.shut = nil, t.thenShut
+			g.trap, g.shut, t.sprung = nil, t.thenShut, true
 			g.cut()
 		}
 	}
