@@ -17,6 +17,7 @@ import (
 
 	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
+	"tidewater/tools/internal/oracle"
 	"tidewater/tools/internal/survey"
 )
 
@@ -49,7 +50,7 @@ func run(ctx context.Context, args []string) (err error) {
 	fs.StringVar(&b.binary, "binary", "", "the tidewater command (default: build it)")
 	parent := fs.String("dir", "", "where to make the folder, which is removed afterwards (default: the system's place)")
 	fs.StringVar(&b.dolt, "dolt", "", "compare with this dolt `binary`")
-	fs.IntVar(&b.edits, "edits", 200_000, "with --dolt: the edits on each side of the merge")
+	fs.IntVar(&b.edits, "edits", 200_000, "the edits on each side of the merge")
 	fs.StringVar(&b.hyperbee, "hyperbee", "", "compare with the hyperbee2 and corestore packages in this `folder`'s node_modules")
 	fs.StringVar((*string)(&b.shape), "shape", string(survey.ShapeTime), "with --hyperbee: time, species or ids")
 	fs.Int64Var(&b.results, "results", 200_000, "with --hyperbee: about how many records the query matches")
@@ -61,8 +62,8 @@ func run(ctx context.Context, args []string) (err error) {
 	if err := fs.Parse(args); err != nil {
 		return err
 	}
-	if (b.dolt == "") == (b.hyperbee == "") {
-		return errors.New("give either --dolt or --hyperbee")
+	if b.dolt != "" && b.hyperbee != "" {
+		return errors.New("give --dolt or --hyperbee, not both")
 	}
 	if b.world, err = survey.New(config); err != nil {
 		return err
@@ -78,10 +79,19 @@ func run(ctx context.Context, args []string) (err error) {
 		return err
 	}
 	fmt.Printf("%s, %d records, %d cores\n", config.Profile, config.Records, runtime.NumCPU())
-	if b.dolt != "" {
-		return b.againstDolt(ctx)
+	if b.hyperbee != "" {
+		return b.againstHyperbee(ctx)
 	}
-	return b.againstHyperbee(ctx)
+	plan := survey.Plan{Edits: b.edits, Corrections: config.Profile.Corrections()}
+	wave, err := oracle.NewLedger(b.world).Begin([]survey.Plan{plan, plan})
+	if err != nil {
+		return err
+	}
+	if b.dolt != "" {
+		return b.againstDolt(ctx, wave)
+	}
+	_, err = b.measure(ctx, &tidewater{bench: &b}, wave) // the log has the figures
+	return err
 }
 
 func (b *bench) path(name string) string { return filepath.Join(b.dir, name) }

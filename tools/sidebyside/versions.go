@@ -38,12 +38,7 @@ type figures struct {
 	disk, handedIn      int64
 }
 
-func (b *bench) againstDolt(ctx context.Context) error {
-	plan := survey.Plan{Edits: b.edits, Corrections: b.world.Profile.Corrections()}
-	wave, err := oracle.NewLedger(b.world).Begin([]survey.Plan{plan, plan})
-	if err != nil {
-		return err
-	}
+func (b *bench) againstDolt(ctx context.Context, wave *oracle.Wave) error {
 	d, err := newDolt(ctx, b.dolt, b.path("dolt"), b.world)
 	if err != nil {
 		return err
