@@ -47,5 +47,9 @@ A rewritten leaf is stored, and shipped, as a delta on its predecessor. The lose
   whole segments for gaps. A delta's base was often missing, because a segment that had moved was sent as whole leaves, while
   its builder went on making deltas on older ones. Now a moved segment takes its bases along, and a receiver that still lacks
   one fetches just that.
+- Ending a small round at two builders leaves the third behind. In the next round it lacked the old segment's root, so it
+  fetched the whole segment, fell further behind, and slowed its sources. We saw it only because 3,000 small commits took 75 and
+  89 s in two benchmark runs, against the baseline's 22. It now fetches the inner nodes first, and then only the leaves that it
+  lacks. In five pairs of runs, those commits and the wait for all copies went from 28-61 s to 22-33 s.
 - Shipped frames are stored unread. Checking one means decoding its base and hashing it, which is most of the work of building
   it. Every read checks the hash, and so does the scrub; but until then, a second copy is only as good as its builder.
