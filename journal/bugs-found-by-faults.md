@@ -98,6 +98,17 @@ Each was tried against a build with the bug that it is meant to catch.
 | `TestABrokenRefreshResumes` | It allowed 384 kB. Resuming takes 285 to 305, and starting again 347, so it passed either way | It allows 326 kB |
 | `TestOfflineWorkSurvivesRestarts` | It passed over any `get` that succeeded, without looking at the record | It compares them with the station's |
 
-**Still open:** `TestABrokenRefreshResumes` hung in 2 of 200 runs on a loaded machine. The test's trap holds back the
-station's bytes until the boat has stored 41 chunks, and both runs were stopped in that wait. Probably the trap had cut
-short the HTTP/2 frame that held those chunks.
+`TestABrokenRefreshResumes` also hung in 2 of 200 runs on a loaded machine. The test's trap held back the station's bytes
+until the boat had stored 41 chunks, and probably it had cut short the HTTP/2 frame that held them. Since 8558bd4 the trap
+lets 4 KiB more pass for each second of that wait. Then 200 runs of 200 passed on a loaded machine; three took 3.6 to 8.6 s,
+and the rest a second or less. The tests that use the trap were tried again on broken builds, 20 times each:
+
+| Build | Test | Failed |
+|---|---|---|
+| A refresh asks again for the segments that are done | `TestABrokenRefreshResumes` | 20, with 345 to 364 kB |
+| A fetch starts again | `TestABrokenQueryResumes` | 20 |
+| An upload ignores what the station holds | `TestABrokenHandOverResumes` | 20 |
+| The call forgets its station, as before aa42c70 | `TestAHandOverResumesAtAHolderAfterAnOutage` | 11 |
+
+**Still open:** the last test misses its bug about half the time, most likely as a boat that has forgotten may still reach
+a custodian first. Use `-count 10` after changing how a call picks its station.

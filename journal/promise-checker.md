@@ -79,7 +79,8 @@ such a swap fails.
 ## The last campaigns
 
 They ran on virtual machines of 8 cores. At 9a31ea1, machine n from 3 to 13 ran
-`checker campaign --first $((2000 + 10*n)) --seeds 6 --parallel 2`; at aa42c70, `--first $((3000 + 10*n)) --seeds 3 --parallel 3`.
+`checker campaign --first $((2000 + 10*n)) --seeds 6 --parallel 2`; at aa42c70, `--first $((3000 + 10*n)) --seeds 3 --parallel 3`;
+at 8558bd4, `--first $((4000 + 10*n)) --seeds 6 --parallel 2`.
 
 | Commit | Seeds | Faults | Commits merged | Failed |
 |---|---|---|---|---|
@@ -87,11 +88,15 @@ They ran on virtual machines of 8 cores. At 9a31ea1, machine n from 3 to 13 ran
 | 9a31ea1 | 66 new ones | 2,123 | 72,186 | none; no violations |
 | 9a31ea1 | 1135 again, once | 53 | 1,340 | none |
 | aa42c70 | 33 new ones | 1,084 | 34,428 | none; no violations |
+| 8558bd4 | 66 new ones | 2,127 | 71,793 | none; no violations |
 
 A seed doesn't fix the timing, so repeating 1135 says little; `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` forces that race.
 In the 66 runs at 9a31ea1, 283,258 calls were answered, and 76.7 million records and 8.1 million conflicts were compared with
 the model. 147 answers and 80,050 records could not be, as the checker never learned their root's or commit's past. 15 commits
 merged although their call had failed.
+
+At the end of seed 4104, with a retention of 3 s, a station took 4.5 s to exit 3 for each of several roots that no peer knew,
+although the queries had `--timeout=500ms`. That is within what promise 14 checks. We did not find out why.
 
 The bugs are in [bugs-found-by-faults.md](bugs-found-by-faults.md). Every failure of the first campaigns was the second
 one there.
