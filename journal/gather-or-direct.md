@@ -1,7 +1,7 @@
 # A boat asks one station, which gathers for it
 
 A cold query's leaves lie with many custodians. The boat can ask each, or one station can fetch them and pass them on.
-The loser, `ebc921c`, has the boat ask each custodian; the other build is `59f6efb`.
+The loser, `ebc921c`, has the boat ask each custodian; both builds were made on `bba20b9`.
 
 Each table alternates two builds three times on one virtual machine of 8 cores, with seeds 1 to 3. Times are those of
 each run, and the other figures are medians. Machines differ, so compare only neighbouring rows. Every answer was checked.

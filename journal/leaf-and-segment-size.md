@@ -10,7 +10,7 @@ each run, and the other figures are medians. Machines differ, so compare only ne
     portcall --binary BUILD --records 2000000 --stations 9 --boats 3 --small 6 --earlier 300 --profile P --seed N
 
 ## Leaves
-The losers are `20b2241` (16) and `af57fdc` (64); the other build is `59f6efb`.
+The losers are `20b2241` (16) and `af57fdc` (64); both builds were made on `bba20b9`.
 
 | Profile | Design | Worst large call, s | Median small call, s | Worst small call, s | Station CPU, s | Disk written, MB | Sent, MB | Down a call, MB |
 |---|---|---|---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Custodians by free rendezvous, for now
 
 A segment's custodians can be any three stations, or one of a fixed set of groups of three. The loser, `03fb00c`, has fixed
-groups, formed in order of joining; the other build is `59f6efb`.
+groups, formed in order of joining; both builds were made on `bba20b9`.
 
 Each table alternates two builds three times on one virtual machine of 8 cores, with seeds 1 to 3. Times are those of
 each run, and the other figures are medians. Machines differ, so compare only neighbouring rows. Every answer was checked.
@@ -14,7 +14,8 @@ each run, and the other figures are medians. Machines differ, so compare only ne
 | survey | groups | 20.6, 26.7, 24.5 | 2.5, 2.9, 2.9 | 3.7, 4.0, 3.5 | 46 | 1,730 | 1,398 | 12.2 |
 
 Speed is the same within the noise. What differs is the chance that some segment has no custodian up. Calculated for 249
-stations and 49,000 segments, with failures independent of sites:
+stations and 49,000 segments, with failures independent of sites. With d down, three given stations are all down with chance
+p = C(d,3) / C(249,3), and the table has 1 - (1-p)^49,000 against 1 - (1-p)^83:
 
 | Stations down at once | Free: some segment is out | Segments out, on average | Groups: some segment is out | Segments out, if any are |
 |---|---|---|---|---|

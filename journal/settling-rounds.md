@@ -4,7 +4,7 @@ At the baseline, `a1ae6b8`, eight boats with 200,000 edits each took 47 s agains
 on a crowded machine). Uploading took 10 s of that and the query 6. The coordinator's log showed the rest: a round for the first
 boat alone (13 s), a small round to catch up (2 s), and a round for the other seven (18 s). The profile was flat, with nothing
 above 9%, so most of the work went into the chain of waits. On a quiet machine of 8 cores, with two boats and 8 stations, the
-first three steps below and smaller segments took the worst call from 33.1 to 22.2 s (one run each).
+first four steps below, smaller segments and a first padding of the downlink together took the worst call from 33.1 to 22.2 s (one run each).
 
 ## The shape
 - **Pull, not push.** Builders pull their rows from whoever holds them. Pushing would save a round trip a stage, but needs every
@@ -22,12 +22,12 @@ first three steps below and smaller segments took the worst call from 33.1 to 22
 | Open the windows of new connections between stations | Pulling 12,000 rows took 1.9 s, as TCP started slowly at 300 ms | With smaller segments, a lone call's documents went from 2.0-5.3 s to 1.0-1.3 s |
 | Start the round while the runs are still being copied | One round trip before every round | A round may not end until they are |
 | Start the next large round from the last one's root | It waited 2 s for the small lane | It doesn't wait |
-| Start over with a larger batch after the documents | The first boat's lone index stage delayed all the others | A burst makes one round, not two |
+| Start over with a larger batch after the documents | The first boat's lone index stage delayed all the others | Often one round for a burst; stragglers still made a second in several runs |
 | Hold a round back for uploads about to end | Worst times were either 21 or 23 s, by whether the slowest boat caught the round | At most 4 s; less between neighbours, or for few calls |
 | Build again only a failed builder's share | A kill restarted the whole round | |
 | Resume an upload at a custodian that it was relayed to | A boat whose station died sent everything again | |
 
-The last three were not timed on their own.
+None of these was timed on its own.
 
 ## Wrong guesses
 - We estimated 30 µs of station CPU an edit. It was about 60 on a quiet machine, and 150 on a crowded one.
