@@ -1,7 +1,6 @@
 package editblock
 
 import (
-	"strconv"
 	"time"
 
 	"tidewater/internal/coding"
@@ -82,17 +81,7 @@ func appendDecimal(dst []byte, q quantity, width int) []byte {
 	if q.units < 0 {
 		dst = append(dst, '-')
 	}
-	var buf [20]byte
-	digits, places := strconv.AppendUint(buf[:0], coding.Magnitude(q.units), 10), int(q.scale)
-	for n := len(digits); n < width+places; n++ {
-		dst = append(dst, '0')
-	}
-	if dst = append(dst, digits...); places > 0 {
-		point := len(dst) - places
-		dst = append(dst[:point+1], dst[point:]...)
-		dst[point] = '.'
-	}
-	return dst
+	return coding.AppendDecimal(dst, coding.Magnitude(q.units), width, int(q.scale))
 }
 
 // parseTime reads the longest valid date, with or without minutes and seconds,

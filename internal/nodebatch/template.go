@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
-	"strconv"
 
 	"tidewater/internal/coding"
 )
@@ -199,14 +198,5 @@ func (x number) append(dst []byte, mark byte, width, places int) []byte {
 		}
 		return hex.AppendEncode(append(dst, '-'), raw[10:])
 	}
-	digits := strconv.AppendUint(buf[:0], uint64(x.units), 10)
-	for n := len(digits); n < width+places; n++ {
-		dst = append(dst, '0')
-	}
-	if dst = append(dst, digits...); places > 0 {
-		point := len(dst) - places
-		dst = append(dst[:point+1], dst[point:]...)
-		dst[point] = '.'
-	}
-	return dst
+	return coding.AppendDecimal(dst, uint64(x.units), width, places)
 }
