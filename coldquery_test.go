@@ -98,15 +98,23 @@ func TestAPeerThatSendsWrongOrTooFewChunksIsPassedOver(t *testing.T) {
 		"nothing":          func([]byte) []byte { return nil },
 		"marks of lacking": func(b []byte) []byte { return make([]byte, len(b)) },
 	} {
-		// A station that is told to try the liar first.
+		// A station that is told to try the liar first. On a busy machine it may pass the
+		// liar over as stalled before the lie is told, so stations ask until one has been.
 		lies := liar.lie(station, alter)
-		asker := f.join("station")
-		asker.node.Alias(liar.self.ID(), liar.addr())
-		everything := fetch.Want{From: history.Tree(top), Hint: [][32]byte{liar.self.ID()}}
-		check(t, asker.db.Shop().Reader.Ensure(patient, everything))
-		if missing := must(fetch.Missing(patient, asker.store, everything.From, nil, fetch.Leaves)); len(missing) > 0 || lies.Load() == 0 {
-			t.Errorf("%s: after %d lies, a station lacks %d subtrees", name, lies.Load(), len(missing))
-		}
+		eventually(t, name+": a station was lied to", func() bool {
+			asker := f.join("station")
+			asker.node.Alias(liar.self.ID(), liar.addr())
+			everything := fetch.Want{From: history.Tree(top), Hint: [][32]byte{liar.self.ID()}}
+			before := lies.Load()
+			check(t, asker.db.Shop().Reader.Ensure(patient, everything))
+			if missing := must(fetch.Missing(patient, asker.store, everything.From, nil, fetch.Leaves)); len(missing) > 0 {
+				t.Errorf("%s: after %d lies, a station lacks %d subtrees", name, lies.Load()-before, len(missing))
+			}
+			if lies.Load() == before && !asker.x.Health.Down(liar.self.ID()) {
+				t.Fatalf("%s: the station never tried the liar", name)
+			}
+			return lies.Load() > before
+		})
 
 		// A boat at sea that met the liar last.
 		lies = liar.lie(honest, alter)
