@@ -91,7 +91,7 @@ func TestABoatsCacheIsBoundedAndSparesWhatItNeedsOffline(t *testing.T) {
 	boat.commit(put(n))
 	wantWest := must(boat.ask(patient, Query{Filter: west}))
 	boat.all("")
-	must(boat.Verify(patient, ""))
+	must(boat.Verify(patient, "", VerifyOptions{}))
 	full := boat.collect().DiskBytes
 
 	f.cutOff(true)

@@ -34,8 +34,8 @@ type DB interface {
 
 	// Merge computes the settled root of all that the roots hold. The head stays.
 	Merge(ctx context.Context, roots []string) (string, error)
-	// Verify checks a root's hashes, shape and indexes.
-	Verify(ctx context.Context, root string) (VerifyResult, error)
+	// Verify checks a root's hashes, shape and indexes, or that its commits lead to it.
+	Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error)
 	// Tag names a root on this peer and keeps its tree. It returns the root's hash.
 	Tag(ctx context.Context, name, root string) (string, error)
 	// Untag removes a tag.

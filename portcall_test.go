@@ -51,7 +51,7 @@ func TestStationsSettleWhatOnePeerMerges(t *testing.T) {
 	if merged := must(alone.Merge(patient, roots)); merged != settled.Root || !settled.Fresh {
 		t.Errorf("the stations settled %+v, and one peer merged %s", settled, merged)
 	}
-	if report := must(alone.Verify(patient, settled.Root)); !report.OK {
+	if report := must(alone.Verify(patient, settled.Root, VerifyOptions{})); !report.OK {
 		t.Errorf("%+v", report)
 	}
 }

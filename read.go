@@ -208,19 +208,6 @@ func (p *Peer) History(ctx context.Context, id, root string) ([]Change, error) {
 	return changes, err
 }
 
-// Verify implements DB.
-func (p *Peer) Verify(ctx context.Context, root string) (VerifyResult, error) {
-	named, err := p.db.Resolve(ctx, root)
-	if err != nil {
-		return VerifyResult{}, err
-	}
-	report, err := p.db.Verify(ctx, named.Version)
-	return VerifyResult{
-		OK: err == nil && len(report.Problems) == 0, Root: named.Hash.String(),
-		Records: report.Records, Segments: report.Segments, Problems: report.Problems,
-	}, p.explain(ctx, err, named.Version)
-}
-
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.
 const typicalRecordBytes = 130
 

@@ -153,12 +153,21 @@ type Change struct {
 	Edit json.RawMessage `json:"edit"`
 }
 
+// VerifyOptions choose how a root is checked. Without any, this peer fetches and reads all of it.
+type VerifyOptions struct {
+	Ashore    bool   `json:"ashore,omitempty"`     // the custodians read it instead, where it lies
+	AllCopies bool   `json:"all_copies,omitempty"` // implies Ashore: each custodian checks the hashes of its copy
+	Commits   bool   `json:"commits,omitempty"`    // this peer settles the root's commits instead, and compares
+	Since     string `json:"since,omitempty"`      // implies Commits: only those beyond this trusted, settled root
+}
+
 // VerifyResult lists what is wrong with a root, if anything.
 type VerifyResult struct {
 	OK       bool     `json:"ok"`
 	Root     string   `json:"root"`
 	Records  int64    `json:"records"`
 	Segments int64    `json:"segments"`
+	Commits  int64    `json:"commits,omitempty"` // settled again
 	Problems []string `json:"problems,omitempty"`
 }
 

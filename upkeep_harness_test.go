@@ -71,7 +71,7 @@ func (p *testPeer) shows(root string, want []string) {
 	if got := p.all(root); len(want) == 0 || !slices.Equal(got, want) {
 		p.t.Fatalf("root %s has %d records, which are not the %d that it had", root, len(got), len(want))
 	}
-	if v := must(p.Verify(patient, root)); !v.OK {
+	if v := must(p.Verify(patient, root, VerifyOptions{})); !v.OK {
 		p.t.Fatalf("root %s: %q", root, v.Problems)
 	}
 }

@@ -12,22 +12,30 @@ import (
 
 func (a *app) verifyCommand() *cobra.Command {
 	var root string
+	var o tidewater.VerifyOptions
 	cmd := &cobra.Command{
 		Use:   "verify",
 		Short: "Check a root's hashes, shape and indexes",
 		Long: `Verify checks every hash of a root, that its tree is canonical, and that its
-indexes equal its documents. If anything is wrong, it lists that and exits 1.`,
-		Example: "  tidewater verify --root before-cruise",
-		Args:    cobra.NoArgs,
+indexes equal its documents. If anything is wrong, it lists that and exits 1.
+
+By itself it fetches the whole root. With --ashore the stations check it where it
+lies, and no records move. With --commits this peer settles the root's commits
+again and compares, which also shows up a sound root that was made up; --since
+does so for just the commits beyond an older root that you trust.`,
+		Example: `  tidewater verify --root before-cruise
+  tidewater verify --ashore
+  tidewater verify --since before-cruise`,
+		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.VerifyResult, error) {
-				return db.Verify(ctx, root)
+				return db.Verify(ctx, root, o)
 			})
 			if err != nil {
 				return err
 			}
 			if r.OK {
-				return a.reportLine(r, "ok: root %s, %s in %s", r.Root, count(r.Records, "record"), count(r.Segments, "segment"))
+				return a.reportLine(r, "ok: root %s, %s", r.Root, verified(r, o))
 			}
 			err = a.report(r, func(w io.Writer) {
 				for _, problem := range r.Problems {
@@ -41,5 +49,22 @@ indexes equal its documents. If anything is wrong, it lists that and exits 1.`,
 		},
 	}
 	addRootFlag(cmd, &root)
+	cmd.Flags().BoolVar(&o.Ashore, "ashore", false, "have the stations check the root where it lies")
+	cmd.Flags().BoolVar(&o.AllCopies, "all-copies", false, "like --ashore, and check every custodian's copy")
+	cmd.Flags().BoolVar(&o.Commits, "commits", false, "settle the root's commits again, and compare")
+	cmd.Flags().Var((*text)(&o.Since), "since", "like --commits, but start from this trusted, settled `ROOT`")
 	return cmd
+}
+
+// verified says what was checked.
+func verified(r tidewater.VerifyResult, o tidewater.VerifyOptions) string {
+	trees := count(r.Records, "record") + " in " + count(r.Segments, "segment")
+	commits := "recomputed from " + count(r.Commits, "commit")
+	switch {
+	case !o.Commits && o.Since == "":
+		return trees
+	case !o.Ashore && !o.AllCopies:
+		return commits
+	}
+	return trees + ", " + commits
 }

@@ -199,7 +199,7 @@ func (p *peer) at(root chunk.Hash) history.Version {
 
 func (p *peer) verify(v history.Version) {
 	p.sea.t.Helper()
-	if report, err := p.Verify(ctx, v); err != nil || len(report.Problems) > 0 {
+	if report, err := p.Verify(ctx, v, p.CheckTrees); err != nil || len(report.Problems) > 0 {
 		p.sea.t.Fatalf("verify: %v, %v", report.Problems, err)
 	}
 }

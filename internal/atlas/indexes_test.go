@@ -116,7 +116,7 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	older := p.settle()
 	p.commit(patch(idOf(0), `"x":1`))
 	root := p.settle()
-	if report := must(p.Verify(ctx, p.Head())); report.Records != 300 || len(report.Problems) > 0 {
+	if report := must(p.Verify(ctx, p.Head(), p.CheckTrees)); report.Records != 300 || len(report.Problems) > 0 {
 		t.Fatalf("a sound root: %+v", report)
 	}
 	other := must(p.Get(ctx, p.Head(), idOf(0)))
@@ -148,14 +148,14 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	broken["a missing chunk"] = history.NewRoot(5, lost, root.Log)
 	check(t, p.store.Put(broken["a missing chunk"].Chunk(), chunk.Chunk{}))
 	for name, forged := range broken {
-		if report, err := p.Verify(ctx, history.Settled(forged.Hash)); err != nil || len(report.Problems) == 0 {
+		if report, err := p.Verify(ctx, history.Settled(forged.Hash), p.CheckTrees); err != nil || len(report.Problems) == 0 {
 			t.Errorf("%s went unnoticed: %v", name, err)
 		}
 	}
 
 	stopped, cancel := context.WithDeadline(ctx, p.cfg.Now())
 	defer cancel()
-	if report, err := p.Verify(stopped, p.Head()); err == nil || len(report.Problems) > 0 {
+	if report, err := p.Verify(stopped, p.Head(), p.CheckTrees); err == nil || len(report.Problems) > 0 {
 		t.Errorf("running out of time gave %+v, %v", report, err)
 	}
 }

@@ -95,14 +95,7 @@ func (db *DB) MendKept(ctx context.Context) error {
 // are named, it settles the whole root, which also brings back the top tree.
 func (db *DB) Rebuild(ctx context.Context, root history.Root, segments []prolly.Subtree) error {
 	empty := db.Empty()
-	tips, err := history.Beyond(ctx, db.reader, empty, root)
-	if err != nil {
-		return err
-	}
-	if err := db.Seal(); err != nil {
-		return err
-	}
-	parts, err := db.parts(ctx, empty, tips, nil)
+	parts, err := db.between(ctx, empty, root)
 	if err != nil {
 		return err
 	}

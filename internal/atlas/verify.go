@@ -2,186 +2,140 @@ package atlas
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
+	"tidewater/internal/audit"
 	"tidewater/internal/chunk"
-	"tidewater/internal/fetch"
 	"tidewater/internal/history"
-	"tidewater/internal/index"
 	"tidewater/internal/op"
-	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
-	"tidewater/internal/wire"
 )
 
-// maxProblems bounds a report.
-const maxProblems = 100
-
-// A Report is what Verify found.
+// A Report is what verifying found. Its counts are of the settled base.
 type Report struct {
-	Records, Segments int64 // in the settled base
-	Problems          []string
+	audit.Report
+	Commits int64 // settled again
 }
 
-// Verify checks a version's hashes, that its trees are canonical, that its
-// indexes equal its documents, and that its pending commits are what their
-// authors signed. It fetches what this peer lacks, and fails only if it can't.
-func (db *DB) Verify(ctx context.Context, version history.Version) (Report, error) {
+// A Check examines the settled root under a version, and adds to a report.
+type Check func(ctx context.Context, base history.Root, report *Report) error
+
+// Verify checks that a version's pending commits are what their authors signed,
+// and makes the given checks of its base. It fails only if a check can't be made.
+func (db *DB) Verify(ctx context.Context, version history.Version, checks ...Check) (report Report, err error) {
 	if err := db.Seal(); err != nil {
-		return Report{}, err
+		return report, err
 	}
 	defer db.Hold(version.Bases...)()
-	a := &audit{db: db}
-	rand.Read(a.salt[:])
 	base, err := db.base(ctx, version)
-	if err == nil {
-		err = errors.Join(a.problem("the trees", a.trees(ctx, base)), a.problem("pending commits", a.commits(ctx, base, version)))
+	if err != nil {
+		err = db.asProblem(&report, "the root", err)
 	} else {
-		err = a.problem("the root", err)
+		err = db.asProblem(&report, "pending commits", db.checkPending(ctx, base, version))
+		for _, check := range checks {
+			err = errors.Join(err, check(ctx, base, &report))
+		}
 	}
 	if ctx.Err() != nil {
 		return Report{}, context.Cause(ctx)
 	}
-	return a.report, err
+	return report, err
 }
 
-// An audit compares the indexes with the documents without sorting anything:
-// it sums salted hashes of the entries that each range has, and of those that
-// the documents say it should have.
-type audit struct {
-	db   *DB
-	salt [16]byte
-
-	mu          sync.Mutex
-	report      Report
-	found, owed [256]tally // by range
+// isFinding tells an error that shows something to be wrong from one that only kept a check from being made.
+func (db *DB) isFinding(err error) bool {
+	return err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, chunk.ErrDiskFull) && !errors.Is(err, chunk.ErrClosed) &&
+		!errors.Is(err, ErrCollected) && (!errors.Is(err, op.ErrUnreachable) || db.reader.Alone())
 }
 
-type tally struct {
-	entries int64
-	sum     [4]uint64
-}
-
-func (t *tally) add(o tally) {
-	t.entries += o.entries
-	for i := range t.sum {
-		t.sum[i] += o.sum[i]
-	}
-}
-
-// problem notes err as a finding, unless it means that the check could not be made.
-func (a *audit) problem(where string, err error) error {
-	if err == nil {
-		return nil
-	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, chunk.ErrDiskFull) || errors.Is(err, chunk.ErrClosed) ||
-		errors.Is(err, ErrCollected) || errors.Is(err, op.ErrUnreachable) && !a.db.reader.Alone() {
+// asProblem adds err to the report if it is a finding, and returns it otherwise.
+func (db *DB) asProblem(report *Report, where string, err error) error {
+	if !db.isFinding(err) {
 		return err
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if len(a.report.Problems) < maxProblems {
-		a.report.Problems = append(a.report.Problems, fmt.Sprintf("%s: %v", where, err))
-	}
+	report.Add(fmt.Sprintf("%s: %v", where, err))
 	return nil
 }
 
-func (a *audit) commits(ctx context.Context, base history.Root, version history.Version) error {
-	parts, err := a.db.parts(ctx, base, version.Tips, nil)
+func (db *DB) checkPending(ctx context.Context, base history.Root, version history.Version) error {
+	parts, err := db.parts(ctx, base, version.Tips, nil)
 	if err != nil {
 		return err
 	}
 	return settle.Each(ctx, len(parts), func(ctx context.Context, i int) error {
-		_, _, err := a.db.shop.ReadRun(ctx, parts[i].Info, func(_ record.Dot, e record.Edit) error { return e.Validate() })
+		_, _, err := db.shop.ReadRun(ctx, parts[i].Info, func(_ record.Dot, e record.Edit) error { return e.Validate() })
 		return err
 	})
 }
 
-func (a *audit) trees(ctx context.Context, base history.Root) error {
-	db := a.db
-	if err := db.reader.Ensure(ctx, fetch.Want{From: history.Tree(base.Log)}); err != nil {
-		return err
-	}
-	if err := prolly.Check(ctx, db.reader, prolly.Subtree{Hash: base.Log}, -1); err != nil {
-		return fmt.Errorf("log: %w", err)
-	}
-	segments, err := db.shop.Segments(ctx, base)
-	if err != nil {
-		return err
-	}
-	top, err := prolly.EditTop(ctx, db.reader, new(chunk.Memory), chunk.Hash{}, segments)
-	if err != nil {
-		return err
-	} else if top != base.Top {
-		return errors.New("the top tree is not canonical")
-	}
-	log := history.NewPast(ctx, db.reader, history.Settled(base.Hash))
-	err = settle.Each(ctx, len(segments), func(ctx context.Context, i int) error {
-		where := fmt.Sprintf("segment %s of the %s", segments[i].Hash.Short(), index.Range(segments[i].Anchor[0]))
-		return a.problem(where, a.segment(ctx, segments[i], log, len(segments)))
-	})
-	if err = errors.Join(err, log.Err()); err != nil || len(a.report.Problems) > 0 {
-		return err
-	}
-	for r := range a.found {
-		if found, owed := a.found[r], a.owed[r]; found != owed {
-			err = errors.Join(err, fmt.Errorf("the %s range (%d entries) differs from what the documents give (%d)", index.Range(r), found.entries, owed.entries))
-		}
-	}
-	return err
-}
-
-func (a *audit) segment(ctx context.Context, seg prolly.Subtree, log *history.Past, total int) error {
-	var found, owed [256]tally
-	var records int64
-	var buf []byte
-	count := func(into *[256]tally, key, value []byte) error {
-		buf = append(wire.AppendBytes(append(buf[:0], a.salt[:]...), key), value...)
-		sum, t := sha256.Sum256(buf), tally{entries: 1}
-		for i := range t.sum {
-			t.sum[i] = binary.LittleEndian.Uint64(sum[8*i:])
-		}
-		into[key[0]].add(t)
-		return nil
-	}
-	owe := func(key, value []byte) error { return count(&owed, key, value) }
-	var deriver index.Deriver
-	err := a.db.reader.Scan(ctx, fetch.Want{From: []prolly.Subtree{seg}}, func(key, value []byte) error {
-		if index.Range(key[0]) != index.Documents {
-			return count(&found, key, value)
-		}
-		state := record.State(value)
-		err := state.Validate()
-		state.Dots(func(d record.Dot) {
-			if !log.Has(d) && log.Err() == nil {
-				err = fmt.Errorf("it holds commit %d of writer %s, which the log lacks", d.Seq, d.Writer)
+// CheckTrees is the Check of a root's hashes, shape and indexes on this peer, which fetches what it lacks.
+func (db *DB) CheckTrees(ctx context.Context, base history.Root, report *Report) error {
+	return db.CheckTreesBy(ctx, base, report, func(ctx context.Context, o audit.Order, found func(audit.Finding)) error {
+		reader := audit.NewReader(ctx, o, db.reader, db.reader)
+		return settle.Each(ctx, len(o.Segments), func(ctx context.Context, i int) error {
+			finding, err := reader.Read(ctx, i)
+			if db.isFinding(err) {
+				finding = audit.Finding{Segment: i, Problem: err.Error()}
+			} else if err != nil {
+				return err
 			}
+			found(finding)
+			return nil
 		})
-		if err != nil {
-			return fmt.Errorf("record %q: %w", index.ID(key), err)
-		}
-		if state.Live() {
-			records++
-		}
-		return deriver.Changes(index.ID(key), nil, state, owe)
 	})
-	if err == nil {
-		err = prolly.Check(ctx, a.db.reader.Source(seg.Anchor), seg, a.db.cfg.Bits)
+}
+
+// CheckTreesBy is CheckTrees with another crew to read the segments.
+func (db *DB) CheckTreesBy(ctx context.Context, base history.Root, report *Report, crew audit.Crew) error {
+	segments, err := audit.Segments(ctx, db.reader, base)
+	if err != nil {
+		return db.asProblem(report, "the top tree and log", err)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for r := range found {
-		a.found[r].add(found[r])
-		a.owed[r].add(owed[r])
-	}
-	a.report.Records += records
-	a.report.Segments++
-	op.Report(ctx, op.Progress{Stage: "verifying", Unit: "segments", Done: a.report.Segments, Total: int64(total)})
+	found, err := audit.Check(ctx, base, segments, crew)
+	report.Include(found)
 	return err
+}
+
+// CheckCommits returns the Check that a root is what its commits settle to. It
+// starts from a trusted root, and its cost follows the commits beyond that.
+func (db *DB) CheckCommits(trusted chunk.Hash) Check {
+	return func(ctx context.Context, base history.Root, report *Report) error {
+		defer db.Work()()
+		defer db.Hold(trusted)()
+		since, err := db.base(ctx, history.Settled(trusted))
+		if err != nil {
+			return err
+		}
+		if contains, err := base.Contains(ctx, db.reader, since); err != nil {
+			return db.asProblem(report, "the log", err)
+		} else if !contains {
+			return op.BadInput("root %s has commits that %s lacks; start from an older root", trusted.Short(), base.Hash.Short())
+		}
+		parts, err := db.between(ctx, since, base)
+		if err != nil {
+			return db.asProblem(report, "the commits", err)
+		}
+		for _, p := range parts {
+			report.Commits += int64(p.To - p.From + 1)
+		}
+		settled, err := db.shop.Apply(ctx, since, parts)
+		if err == nil && settled != base {
+			report.Add(fmt.Sprintf("the commits in the log of root %s settle to %s instead: it is made up, or was merged wrongly", base.Hash, settled.Hash))
+		}
+		return db.asProblem(report, "the commits", err)
+	}
+}
+
+// between returns the commits of root that since lacks, in an order in which they can be applied.
+func (db *DB) between(ctx context.Context, since, root history.Root) ([]history.Part, error) {
+	tips, err := history.Beyond(ctx, db.reader, since, root)
+	if err != nil {
+		return nil, err
+	}
+	if err := db.Seal(); err != nil {
+		return nil, err
+	}
+	return db.parts(ctx, since, tips, nil)
 }

@@ -102,8 +102,8 @@ func (c *Client) Merge(ctx context.Context, roots []string) (string, error) {
 	return call[string](ctx, c, "merge", roots)
 }
 
-func (c *Client) Verify(ctx context.Context, root string) (tidewater.VerifyResult, error) {
-	return call[tidewater.VerifyResult](ctx, c, "verify", root)
+func (c *Client) Verify(ctx context.Context, root string, o tidewater.VerifyOptions) (tidewater.VerifyResult, error) {
+	return call[tidewater.VerifyResult](ctx, c, "verify", verifyArgs{root, o})
 }
 
 func (c *Client) Tag(ctx context.Context, name, root string) (string, error) {

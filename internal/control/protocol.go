@@ -65,6 +65,11 @@ type none struct{}
 // pair holds the arguments of a call that takes two strings.
 type pair struct{ First, Second string }
 
+type verifyArgs struct {
+	Root    string
+	Options tidewater.VerifyOptions
+}
+
 type logArgs struct {
 	Root  string
 	Limit int

@@ -97,7 +97,9 @@ func routes(db tidewater.DB) http.Handler {
 	})
 
 	handle(mux, "merge", db.Merge)
-	handle(mux, "verify", db.Verify)
+	handle(mux, "verify", func(ctx context.Context, a verifyArgs) (tidewater.VerifyResult, error) {
+		return db.Verify(ctx, a.Root, a.Options)
+	})
 	handle(mux, "tag", func(ctx context.Context, p pair) (string, error) { return db.Tag(ctx, p.First, p.Second) })
 	handle(mux, "untag", noResult(db.Untag))
 

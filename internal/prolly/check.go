@@ -14,17 +14,15 @@ func Check(ctx context.Context, src chunk.Source, root Subtree, bits int) error 
 	switch {
 	case root.Hash.IsZero():
 		return nil
-	case bits < 0:
-		return checkShape(ctx, src, root, func([]byte) error { return nil })
-	case len(root.Anchor) > 0:
-		return checkSegment(ctx, src, root, bits)
+	case bits < 0, len(root.Anchor) > 0:
+		return checkOne(ctx, src, root, bits)
 	}
 	segments, err := Segments(ctx, src, root.Hash, nil)
 	if err != nil {
 		return err
 	}
 	for _, s := range segments {
-		if err := checkSegment(ctx, src, s, bits); err != nil {
+		if err := checkOne(ctx, src, s, bits); err != nil {
 			return err
 		}
 	}
@@ -35,39 +33,55 @@ func Check(ctx context.Context, src chunk.Source, root Subtree, bits int) error 
 	return sameRoot(root.Hash, top)
 }
 
-func checkSegment(ctx context.Context, src chunk.Source, s Subtree, bits int) error {
-	atAnchor := len(s.Anchor) > 1 // an implicit anchor is not among the keys
-	return checkShape(ctx, src, s, func(key []byte) error {
-		switch {
-		case atAnchor && !(bytes.Equal(key, s.Anchor) && IsAnchor(key, bits)):
+func checkOne(ctx context.Context, src chunk.Source, root Subtree, bits int) error {
+	c := NewChecker(root, bits)
+	if err := Walk(ctx, src, []Subtree{root}, nil, nil, func(_ Subtree, n *Node) error { return c.Visit(n) }); err != nil {
+		return err
+	}
+	return c.Finish()
+}
+
+// A Checker is Check of one segment or plain tree, for a caller that walks it
+// anyway. It builds the entries afresh, and expects the same hash.
+type Checker struct {
+	root     Subtree
+	bits     int
+	atAnchor bool
+	builder  builder
+}
+
+// NewChecker returns a Checker of a segment, or of a plain tree if bits is negative.
+func NewChecker(root Subtree, bits int) *Checker {
+	// An implicit anchor is not among the keys.
+	return &Checker{root: root, bits: bits, atAnchor: len(root.Anchor) > 1, builder: builder{sink: discard{}}}
+}
+
+// Visit takes the next node of a walk of the whole tree.
+func (c *Checker) Visit(n *Node) error {
+	if n.kind != Leaf {
+		return nil
+	}
+	for i := 0; i < n.Len() && c.bits >= 0; i++ {
+		switch key, s := n.Key(i), &c.root; {
+		case c.atAnchor && !(bytes.Equal(key, s.Anchor) && IsAnchor(key, c.bits)):
 			return malformed(s.Hash, "is a segment that doesn't start at an anchor %q", s.Anchor)
-		case !atAnchor && IsAnchor(key, bits):
+		case !c.atAnchor && IsAnchor(key, c.bits):
 			return malformed(s.Hash, "is a segment that runs past the anchor %q", key)
 		case key[0] != s.Anchor[0]:
 			return malformed(s.Hash, "is a segment with the key %q of another range", key)
 		}
-		atAnchor = false
-		return nil
-	})
+		c.atAnchor = false
+	}
+	return c.builder.splice(n, 0, n.Len()) // which doesn't hash a leaf that comes out as it was
 }
 
-// checkShape builds the entries of root afresh, and expects the same hash.
-func checkShape(ctx context.Context, src chunk.Source, root Subtree, checkKey func([]byte) error) error {
-	b := builder{sink: discard{}}
-	err := Scan(ctx, src, []Subtree{root}, nil, func(key, value []byte) error {
-		if err := checkKey(key); err != nil {
-			return err
-		}
-		return b.add(key, value)
-	})
+// Finish returns ErrMalformed unless the tree is the canonical one for its entries.
+func (c *Checker) Finish() error {
+	ref, _, err := c.builder.finish()
 	if err != nil {
 		return err
 	}
-	ref, _, err := b.finish()
-	if err != nil {
-		return err
-	}
-	return sameRoot(root.Hash, ref.Hash)
+	return sameRoot(c.root.Hash, ref.Hash)
 }
 
 func sameRoot(got, want chunk.Hash) error {

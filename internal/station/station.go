@@ -45,6 +45,7 @@ type Station struct {
 	custody     custody
 	coordinator coordinator
 	decoders    chan struct{} // bounds the blocks being decoded
+	auditors    chan struct{} // bounds the segments being verified
 	stock       stock
 	collector   collector
 	records     sync.Mutex // held to change a claim or a redemption
@@ -56,6 +57,7 @@ type Station struct {
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.decoders = make(chan struct{}, settle.Workers()/2+1)
+	s.auditors = make(chan struct{}, settle.Workers())
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -77,6 +79,8 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, exchange.ClaimMethod, s.serveClaim)
 	link.HandleCall(x.Node, claimsMethod, s.serveClaims)
 	link.HandleCall(x.Node, holdsMethod, s.serveHolds)
+	x.Node.Handle(exchange.VerifyMethod, s.serveVerify)
+	x.Node.Handle(auditMethod, s.serveAudit)
 	x.Node.Handle(stockMethod, s.serveStock)
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)

@@ -1,0 +1,79 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/audit"
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/link"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+)
+
+// auditMethod has a custodian read its share of a root that is being verified. It fetches none of it.
+var auditMethod = link.Method{Name: "audit", MaxBytes: 64 << 20}
+
+// auditRest is how many times as long as a segment took is then left to calls, if there are any.
+const auditRest = 4
+
+// An auditRequest is answered by one audited for each segment, in any order.
+type auditRequest struct {
+	Order      audit.Order
+	HashesOnly bool // another copy has been through the rest, and equal hashes mean equal bytes
+}
+
+type audited struct {
+	Finding audit.Finding `cbor:"1,keyasint"`
+	Lacking bool          `cbor:"2,keyasint,omitempty"`
+	Damage  string        `cbor:"3,keyasint,omitempty"` // to this copy
+}
+
+func (s *Station) serveAudit(ctx context.Context, stream *link.Stream) error {
+	var req auditRequest
+	if err := stream.Recv(&req); err != nil {
+		return err
+	}
+	reader := audit.NewReader(ctx, req.Order, fetch.Reader{Store: s.store}, s.shop.Reader)
+	read := reader.Read
+	if req.HashesOnly {
+		read = func(ctx context.Context, i int) (audit.Finding, error) {
+			return audit.Finding{}, prolly.Walk(ctx, s.store, req.Order.Segments[i:i+1], nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil })
+		}
+	}
+	var sending sync.Mutex
+	return settle.Each(ctx, len(req.Order.Segments), func(ctx context.Context, i int) error {
+		var answer audited
+		err := s.inAuditTurn(ctx, func() (err error) {
+			answer.Finding, err = read(ctx, i)
+			return err
+		})
+		if missing, ok := errors.AsType[*chunk.MissingError](err); ok && missing.Damaged {
+			answer.Damage = missing.Error()
+		} else if answer.Lacking = ok; !ok && err != nil {
+			return err
+		}
+		answer.Finding.Segment = i
+		sending.Lock()
+		defer sending.Unlock()
+		return stream.Send(answer)
+	})
+}
+
+// inAuditTurn runs f. However many members are verifying, together they get a fifth of a station that has calls to serve.
+func (s *Station) inAuditTurn(ctx context.Context, f func() error) error {
+	select {
+	case s.auditors <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	defer func() { <-s.auditors }()
+	began := time.Now()
+	if err := f(); err != nil {
+		return err
+	}
+	return s.giveWay(ctx, auditRest*time.Since(began))
+}

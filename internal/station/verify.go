@@ -1,0 +1,251 @@
+package station
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/audit"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+const (
+	// auditStall is how long a custodian may answer for no segment before its share goes to others.
+	auditStall = 30 * time.Second
+	// auditStandIns is how many stations after the custodians are asked for a segment that those can't read.
+	auditStandIns    = 2
+	progressInterval = 250 * time.Millisecond
+)
+
+// serveVerify leads the custodians in a check of a root.
+func (s *Station) serveVerify(ctx context.Context, stream *link.Stream) error {
+	var req exchange.VerifyRequest
+	if err := stream.Recv(&req); err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var told time.Time
+	ctx = op.WithProgress(op.WithTimeout(ctx, req.Timeout), func(p op.Progress) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(told) > progressInterval || p.Done == p.Total {
+			told = time.Now()
+			_ = stream.Send(exchange.VerifyNotice{Progress: &p}) // a cut stream ends ctx
+		}
+	})
+	s.log.Info("verifying", "root", req.Root.Hash.Short(), "for", stream.Peer().ID)
+	report, err := s.verify(ctx, req)
+	if errors.Is(err, op.ErrUnreachable) {
+		return stream.Send(exchange.VerifyNotice{Unreachable: err.Error()})
+	} else if err != nil {
+		return err
+	}
+	return stream.Send(exchange.VerifyNotice{Report: &report})
+}
+
+func (s *Station) verify(ctx context.Context, req exchange.VerifyRequest) (audit.Report, error) {
+	named, err := s.db.Resolve(ctx, req.Root.Hash.String())
+	if err != nil {
+		return audit.Report{}, err
+	}
+	c := crew{Station: s}
+	report, err := s.db.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *atlas.Report) error {
+		if root != req.Root {
+			return op.BadInput("%s is not a settled root", req.Root.Hash.Short())
+		}
+		err := s.db.CheckTreesBy(ctx, root, report, c.read)
+		if err == nil && req.AllCopies && len(report.Problems) == 0 {
+			err = c.readOtherCopies(ctx)
+		}
+		return err
+	})
+	report.Include(c.damage)
+	err = report.Despite(err)
+	return report.Report, err
+}
+
+// A crew is the stations at work on one check.
+type crew struct {
+	*Station
+
+	mu     sync.Mutex
+	first  []*chore // of the first pass, which has every segment
+	damage audit.Report
+}
+
+// A chore is one segment, to be read by any one of some stations.
+type chore struct {
+	at      int // in the order
+	segment prolly.Subtree
+	readers []member.ID // custodians first
+	failed  map[member.ID]failure
+	doneBy  member.ID
+}
+
+type failure struct {
+	times int
+	why   error
+}
+
+func (t *chore) done() bool { return t.doneBy != member.ID{} }
+
+// read implements audit.Crew.
+func (c *crew) read(ctx context.Context, o audit.Order, found func(audit.Finding)) error {
+	roster, chores := c.roster(), make([]*chore, len(o.Segments))
+	for i, seg := range o.Segments {
+		chores[i] = &chore{at: i, segment: seg, readers: roster.Custodians(seg.Anchor)}
+	}
+	if c.first == nil {
+		c.first = chores
+	}
+	return c.run(ctx, auditRequest{Order: o}, chores, found)
+}
+
+// readOtherCopies has the custodians that the first pass didn't use check their hashes.
+func (c *crew) readOtherCopies(ctx context.Context) error {
+	var chores []*chore
+	roster := c.roster()
+	for _, t := range c.first {
+		for _, id := range roster.Custodians(t.segment.Anchor) {
+			if id != t.doneBy {
+				chores = append(chores, &chore{segment: t.segment, readers: []member.ID{id}})
+			}
+		}
+	}
+	p := op.Progress{Stage: "checking the other copies", Unit: "segments", Total: int64(len(chores))}
+	return c.run(ctx, auditRequest{HashesOnly: true}, chores, func(audit.Finding) {
+		p.Done++
+		op.Report(ctx, p)
+	})
+}
+
+// run shares out the chores, and then again those that failed, until all are done. It calls found under c.mu.
+func (c *crew) run(ctx context.Context, req auditRequest, chores []*chore, found func(audit.Finding)) error {
+	left := slices.SortedFunc(slices.Values(chores), func(a, b *chore) int { return cmp.Compare(b.segment.Count, a.segment.Count) })
+	return exchange.Retry(ctx, "read every segment", func(ctx context.Context, advanced func()) (bool, error) {
+		var wg sync.WaitGroup
+		for id, share := range c.shareOut(left) {
+			wg.Go(func() {
+				err := c.readShare(ctx, id, req, share, func(f audit.Finding) { advanced(); found(f) })
+				for _, t := range share {
+					if err != nil && !t.done() {
+						t.fail(id, err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+		if left = slices.DeleteFunc(left, (*chore).done); len(left) == 0 {
+			return true, nil
+		}
+		for _, t := range left {
+			if !req.HashesOnly && len(t.failed) >= len(t.readers) {
+				rank := c.roster().Rank(t.segment.Anchor)
+				t.readers = rank[:min(len(rank), member.Copies+auditStandIns)]
+			}
+		}
+		return false, fmt.Errorf("%d left, such as %s", len(left), left[0])
+	})
+}
+
+// shareOut gives each chore, largest first, to the least loaded of the readers that have failed it least often.
+func (c *crew) shareOut(chores []*chore) map[member.ID][]*chore {
+	shares, load, down := map[member.ID][]*chore{}, map[member.ID]uint64{}, map[member.ID]int{}
+	for _, id := range c.others() {
+		if c.x.Health.Down(id) {
+			down[id] = 1
+		}
+	}
+	for _, t := range chores {
+		if len(t.readers) == 0 {
+			continue
+		}
+		id := slices.MinFunc(t.readers, func(a, b member.ID) int {
+			return cmp.Or(t.failed[a].times-t.failed[b].times, down[a]-down[b], cmp.Compare(load[a], load[b]))
+		})
+		shares[id], load[id] = append(shares[id], t), load[id]+t.segment.Count
+	}
+	return shares
+}
+
+func (t *chore) fail(id member.ID, why error) {
+	if t.failed == nil {
+		t.failed = map[member.ID]failure{}
+	}
+	t.failed[id] = failure{t.failed[id].times + 1, why}
+}
+
+func (t *chore) String() string {
+	text := audit.Name(t.segment)
+	for _, id := range t.readers {
+		if f, ok := t.failed[id]; ok {
+			text += fmt.Sprintf("; station %s: %v", id, f.why)
+		}
+	}
+	return text
+}
+
+// readShare has one station do some chores.
+func (c *crew) readShare(ctx context.Context, id member.ID, req auditRequest, share []*chore, found func(audit.Finding)) error {
+	ctx, patience := op.Wait(op.WithTimeout(ctx, auditStall))
+	defer patience.End()
+	req.Order.Segments = make([]prolly.Subtree, len(share))
+	for i, t := range share {
+		req.Order.Segments[i] = t.segment
+	}
+	stream, err := c.x.Node.Open(ctx, link.Target{ID: id}, auditMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := stream.Send(req); err != nil {
+		return err
+	}
+	for range share {
+		var answer audited
+		if err := stream.Recv(&answer); err != nil {
+			return err
+		}
+		if !answer.Finding.Answers(req.Order) || share[answer.Finding.Segment].done() {
+			return errors.New("its answer doesn't fit the order")
+		}
+		patience.Advanced()
+		c.take(id, share[answer.Finding.Segment], answer, req.HashesOnly, found)
+	}
+	return nil
+}
+
+var (
+	errLacking = errors.New("it lacks part of the segment")
+	errDamaged = errors.New("its copy is damaged")
+)
+
+// take acts on a station's answer for one chore.
+func (c *crew) take(id member.ID, t *chore, answer audited, thisCopy bool, found func(audit.Finding)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if answer.Damage != "" {
+		if problem := fmt.Sprintf("%s: on station %s, %s", audit.Name(t.segment), id, answer.Damage); !slices.Contains(c.damage.Problems, problem) {
+			c.damage.Add(problem)
+		}
+	}
+	switch {
+	case answer.Lacking:
+		t.fail(id, errLacking)
+	case answer.Damage != "" && !thisCopy:
+		t.fail(id, errDamaged)
+	default:
+		t.doneBy, answer.Finding.Segment = id, t.at
+		found(answer.Finding)
+	}
+}

@@ -1,0 +1,66 @@
+package tidewater
+
+import (
+	"context"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/op"
+)
+
+// Verify implements DB.
+func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
+	named, err := p.db.Resolve(ctx, root)
+	if err != nil {
+		return VerifyResult{}, err
+	}
+	checks, err := p.checks(ctx, named, o)
+	if err != nil {
+		return VerifyResult{}, err
+	}
+	report, err := p.db.Verify(ctx, named.Version, checks...)
+	return VerifyResult{
+		OK: err == nil && len(report.Problems) == 0, Root: named.Hash.String(),
+		Records: report.Records, Segments: report.Segments, Commits: report.Commits, Problems: report.Problems,
+	}, p.explain(ctx, err, named.Version)
+}
+
+func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions) (checks []atlas.Check, err error) {
+	if o.Ashore || o.AllCopies {
+		if named.MadeOf != nil || len(named.Version.Bases) > 1 {
+			return nil, op.BadInput("root %s rests on a merge that no station has made; sync first, or verify it on this peer", named.Hash.Short())
+		}
+		checks = append(checks, p.checkAshore(o.AllCopies))
+	}
+	if o.Since != "" {
+		since, err := p.db.Resolve(ctx, o.Since)
+		if err != nil {
+			return nil, err
+		}
+		if !since.Version.IsSettled() {
+			return nil, op.BadInput("root %s is pending; start from a settled one, as sync and merge return", since.Hash.Short())
+		}
+		checks = append(checks, p.db.CheckCommits(since.Hash))
+	} else if o.Commits {
+		checks = append(checks, p.db.CheckCommits(p.db.Empty().Hash))
+	}
+	if len(checks) == 0 {
+		checks = append(checks, p.db.CheckTrees)
+	}
+	return checks, nil
+}
+
+// checkAshore returns the check that has the stations read a root.
+func (p *Peer) checkAshore(allCopies bool) atlas.Check {
+	return func(ctx context.Context, base history.Root, report *atlas.Report) error {
+		station, err := p.partner(ctx, link.Target{})
+		if err != nil {
+			return err
+		}
+		found, err := p.x.Verify(ctx, station.ID, exchange.VerifyRequest{Root: base, AllCopies: allCopies, Timeout: op.Timeout(ctx)})
+		report.Include(found)
+		return err
+	}
+}

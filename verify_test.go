@@ -1,0 +1,202 @@
+package tidewater
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/link"
+	"tidewater/internal/prolly"
+)
+
+var ashore = VerifyOptions{Ashore: true}
+
+// A forger makes roots that no commits give, and plants them on stations.
+type forger struct {
+	*fleet
+	root     history.Root
+	segments []prolly.Subtree
+}
+
+func newForger(f *fleet) forger {
+	first := f.stations[0]
+	must(first.Verify(patient, "", VerifyOptions{})) // it now holds everything
+	root := first.workingStation().Head()
+	return forger{f, root, must(prolly.Segments(patient, first.store, root.Top, nil))}
+}
+
+// Put implements chunk.Sink.
+func (f forger) Put(c, _ chunk.Chunk) (err error) {
+	for _, s := range f.stations {
+		err = errors.Join(err, s.store.Put(c, chunk.Chunk{}))
+	}
+	return err
+}
+
+// pick returns a segment of a range with a few entries, and those.
+func (f forger) pick(r index.Range) (seg prolly.Subtree, keys, values [][]byte) {
+	seg = f.segments[slices.IndexFunc(f.segments, func(s prolly.Subtree) bool {
+		return s.Anchor[0] == byte(r) && len(s.Anchor) > 1 && s.Count > 3
+	})]
+	check(f.t, prolly.Scan(patient, f.stations[0].store, []prolly.Subtree{seg}, nil, func(key, value []byte) error {
+		keys, values = append(keys, key), append(values, value)
+		return nil
+	}))
+	return seg, keys, values
+}
+
+// edit returns seg with one entry set or removed.
+func (f forger) edit(seg prolly.Subtree, key, value []byte) prolly.Subtree {
+	return must(prolly.BuildSegment(patient, f.stations[0].store, f, seg.Span, []prolly.Subtree{seg}, prolly.Changes([]prolly.Change{{Key: key, Value: value}})))
+}
+
+// with returns the name of the root that has seg in it.
+func (f forger) with(seg prolly.Subtree) string {
+	return f.name(must(prolly.EditTop(patient, f.stations[0].store, f, f.root.Top, []prolly.Subtree{seg})), f.root.Log)
+}
+
+func (f forger) name(top, log chunk.Hash) string {
+	root := history.NewRoot(f.root.Bits, top, log)
+	check(f.t, f.Put(root.Chunk(), chunk.Chunk{}))
+	for _, s := range f.stations {
+		var b chunk.Batch
+		history.Names{Store: s.store}.AddRoot(&b, root.Hash)
+		check(f.t, s.store.Apply(&b))
+	}
+	return root.Hash.String()
+}
+
+// faults checks that a result is a failure, whose last problem says all of some things.
+func faults(t *testing.T, what string, r VerifyResult, says ...string) {
+	t.Helper()
+	if r.OK || slices.ContainsFunc(says, func(s string) bool { return !strings.Contains(r.Problems[len(r.Problems)-1], s) }) {
+		t.Errorf("%s: want a problem with %q, got %q", what, says, r.Problems)
+	}
+}
+
+func TestVerifyAshoreNamesTheWrongSegment(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 4)
+	f.load(300)
+	f.awaitAllCopies()
+	reader := f.join("reader")
+	head := reader.sync().Root
+	var last Progress
+	received := reader.received(func() {
+		r := must(reader.Verify(WithProgress(patient, func(p Progress) { last = p }), "", VerifyOptions{AllCopies: true}))
+		if !r.OK || r.Root != head || r.Records != 300 || last.Done != 2*r.Segments {
+			t.Errorf("a sound root: %+v after %+v", r, last)
+		}
+	})
+	if received > 300*noiseBytes/4 {
+		t.Errorf("%d bytes came, which is enough for records", received)
+	}
+	for i, s := range f.stations {
+		if !slices.ContainsFunc(s.node.Usage(), func(u link.Usage) bool { return u.Method == "audit" && u.Calls+u.Running > 0 }) {
+			t.Errorf("station %d had no share", i)
+		}
+	}
+
+	forge := newForger(f)
+	cell, cellKeys, _ := forge.pick(index.Cell)
+	species, speciesKeys, speciesValues := forge.pick(index.Species)
+	times, timeKeys, timeValues := forge.pick(index.Time)
+	extra := append(bytes.Clone(speciesKeys[1]), '+')
+	for prolly.IsAnchor(extra, 4) {
+		extra = append(extra, '+')
+	}
+	halves := []chunk.Chunk{prolly.EncodeLeaf(timeKeys[:1], timeValues[:1]), prolly.EncodeLeaf(timeKeys[1:], timeValues[1:])}
+	parent := prolly.EncodeInner(1, []prolly.Ref{{Key: timeKeys[0], Hash: halves[0].Hash, Count: 1}, {Key: timeKeys[1], Hash: halves[1].Hash, Count: times.Count - 1}})
+	for _, c := range append(halves, parent) {
+		check(t, forge.Put(c, chunk.Chunk{}))
+	}
+	for name, c := range map[string]struct {
+		segment prolly.Subtree
+		says    string
+	}{
+		"a missing entry":      {forge.edit(cell, cellKeys[2], nil), "and the documents give"},
+		"an extra entry":       {forge.edit(species, extra, speciesValues[1]), "and the documents give"},
+		"a stale value":        {forge.edit(times, timeKeys[2], timeValues[1]), "not the same ones"},
+		"a false conflict":     {forge.edit(prolly.Subtree{Span: prolly.RangeSpan('x')}, []byte("x1"), timeValues[1]), "the documents give 0"},
+		"a non-canonical node": {prolly.Subtree{Anchor: times.Anchor, Hash: parent.Hash, Count: times.Count, Kind: prolly.Inner}, "not canonical"},
+	} {
+		faults(t, name, must(reader.Verify(patient, forge.with(c.segment), ashore)), c.segment.Hash.Short(), c.says)
+	}
+}
+
+func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 4)
+	f.load(200)
+	f.awaitAllCopies()
+	leader, other := f.stations[0], f.stations[1]
+	segments := must(prolly.Segments(patient, leader.store, leader.workingStation().Head().Top, nil))
+	leaf := segments[slices.IndexFunc(segments, func(s prolly.Subtree) bool {
+		return s.Kind == prolly.Leaf && slices.Contains(leader.book.Roster().Custodians(s.Anchor), other.self.ID())
+	})]
+	// What a faulty builder might ship: a frame that is intact, of the wrong bytes.
+	wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
+	wrong.Hash[0]++
+	forge := forger{fleet: f, root: leader.workingStation().Head()}
+	check(t, other.store.PutFrame(wrong))
+	faults(t, "a wrong hash", must(leader.Verify(WithTimeout(patient, 2*time.Second), forge.with(prolly.Subtree{Anchor: leaf.Anchor, Hash: wrong.Hash, Count: 1, Kind: prolly.Leaf}), ashore)), "incomplete", wrong.Hash.Short(), "damaged")
+
+	other.corrupt(map[chunk.Hash]bool{leaf.Hash: true})
+	faults(t, "a damaged copy", must(leader.Verify(patient, "", VerifyOptions{AllCopies: true})), leaf.Hash.Short(), other.self.ID().String(), "damaged")
+
+	f.drop(other)
+	f.drop(f.stations[1])
+	if r := must(leader.Verify(patient, "", ashore)); !r.OK || r.Records != 200 {
+		t.Errorf("with two stations down: %+v", r)
+	}
+	if _, err := leader.Verify(hasty, "", VerifyOptions{AllCopies: true}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("all copies, with two stations down: %v", err)
+	}
+	nowhere := prolly.Subtree{Anchor: leaf.Anchor, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
+	if _, err := leader.Verify(WithTimeout(patient, 2*time.Second), forge.with(nowhere), ashore); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), nowhere.Hash.Short()) {
+		t.Errorf("a segment that no station has: %v", err)
+	}
+}
+
+func TestVerifyCommitsNoticesAMadeUpRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(1000)
+	station, boat := f.stations[0], f.join("boat")
+	older := station.workingStation().Head()
+	boat.sync()
+	boat.commit(patch(1, `"count":1`))
+	boat.commit(remove(2), put(2000))
+	newer := boat.sync().Root
+	forge := newForger(f)
+	madeUp := forge.name(older.Top, forge.root.Log) // its log has the boat's commits, and its trees don't
+
+	reader := f.join("reader")
+	since := VerifyOptions{Since: older.Hash.String()}
+	received := reader.received(func() {
+		if r := must(reader.Verify(patient, newer, since)); !r.OK || r.Commits != 2 {
+			t.Errorf("a true root, from an older one: %+v", r)
+		}
+	})
+	if received > 1000*noiseBytes {
+		t.Errorf("two small commits cost %d bytes, which is enough for all records", received)
+	}
+	if r := must(reader.Verify(patient, newer, VerifyOptions{Commits: true})); !r.OK || r.Commits != 3 {
+		t.Errorf("a true root: %+v", r)
+	}
+	if r := must(reader.Verify(patient, madeUp, ashore)); !r.OK {
+		t.Fatalf("the made-up root is meant to be sound: %q", r.Problems)
+	}
+	faults(t, "from nothing", must(reader.Verify(patient, madeUp, VerifyOptions{Commits: true})), "settle to "+newer)
+	faults(t, "from an older root", must(reader.Verify(patient, madeUp, since)), "settle to "+newer)
+	faults(t, "from a root with the same log", must(reader.Verify(patient, madeUp, VerifyOptions{Since: newer})), "settle to "+newer)
+	if _, err := reader.Verify(patient, older.Hash.String(), VerifyOptions{Since: newer}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("from a newer root: %v", err)
+	}
+}
