@@ -72,7 +72,7 @@ func (n *Node) Nearest(ctx context.Context, avoid func(member.ID) bool) (member.
 }
 
 // candidates lists the station last used, then the rest in this member's own
-// rendezvous order, which spreads boats evenly. Aliases come just after the
+// order of the stations, which spreads boats evenly. Aliases come just after the
 // first wave: they are known to work, but a whole fleet may have joined at one.
 func (n *Node) candidates(avoid func(member.ID) bool) []member.ID {
 	roster, self := n.book.Roster(), n.self.ID()

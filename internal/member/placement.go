@@ -1,9 +1,11 @@
 package member
 
 import (
-	"cmp"
 	"encoding/binary"
+	"iter"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,8 +19,9 @@ const (
 
 // placement is the active stations, oldest first, in the form that ranking needs.
 type placement struct {
-	seats []seat
-	sites int
+	seats  []seat
+	sites  int
+	groups func() [][]int // formed on first use, as most rosters are only merged
 }
 
 type seat struct {
@@ -38,82 +41,66 @@ func newPlacement(stations []Entry) placement {
 		}
 		p.seats[i] = seat{e.ID, binary.LittleEndian.Uint64(e.ID[:]), site}
 	}
+	p.groups = sync.OnceValue(func() [][]int { return formGroups(p.seats, p.sites) })
 	return p
 }
 
-// A bid is a seat's place in the order for one key: lower is earlier.
-type bid struct {
-	score uint64
-	seat  int
-}
-
-// score scrambles the key's hash and the seat's seed with SplitMix64's finaliser.
-func (s *seat) score(keyHash uint64) uint64 {
-	x := keyHash ^ s.seed
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// custodians appends the seats that keep a key: each is the best bidder of the
-// sites not yet used, or of all the rest once every site is.
-func (p placement) custodians(chosen []int, keyHash uint64) []int {
-	for len(chosen) < min(Copies, len(p.seats)) {
-		best := bid{seat: -1}
-		for i := range p.seats {
-			score := p.seats[i].score(keyHash)
-			if (best.seat < 0 || score < best.score) && p.mayJoin(chosen, i) {
-				best = bid{score, i}
-			}
+// appendGroup appends those of a group's seats that aren't listed yet. Each key
+// has them in an order of its own, so that they share the building and serving,
+// and so do the other two when one is down.
+func appendGroup(listed, group []int, keyHash uint64) []int {
+	turn := scramble(keyHash)
+	for k := range group {
+		if turn>>32&1 == 1 {
+			k = len(group) - 1 - k
 		}
-		chosen = append(chosen, best.seat)
-	}
-	return chosen
-}
-
-func (p placement) mayJoin(chosen []int, i int) bool {
-	for _, c := range chosen {
-		if c == i || len(chosen) < p.sites && p.seats[c].site == p.seats[i].site {
-			return false
+		if i := group[(k+int(uint16(turn)))%len(group)]; !slices.Contains(listed, i) {
+			listed = append(listed, i)
 		}
 	}
-	return true
+	return listed
 }
 
-// Custodians returns the first three of Rank, much faster.
+// Custodians returns the first three of Order.
 func (r *Roster) Custodians(key []byte) []ID {
+	groups, keyHash := r.placement.groups(), xxh3.Hash(key)
+	group, _ := pickGroup(keyHash, len(groups))
 	ids := make([]ID, 0, Copies)
-	for _, i := range r.placement.custodians(make([]int, 0, Copies), xxh3.Hash(key)) {
+	for _, i := range appendGroup(make([]int, 0, Copies), groups[group], keyHash) {
 		ids = append(ids, r.placement.seats[i].id)
 	}
 	return ids
 }
 
-// Rank returns all active stations in the key's rendezvous order, the first
-// three in different sites where there are any. The caller owns the result.
+// Order yields all active stations in a key's order. First are its custodians,
+// in different sites where there are any. Then come their stand-ins: the group
+// that kept the key when the fleet was smaller, and so may still hold it, and
+// the rest from a place that the key picks.
+func (r *Roster) Order(key []byte) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		seats, groups, keyHash := r.placement.seats, r.placement.groups(), xxh3.Hash(key)
+		group, former := pickGroup(keyHash, len(groups))
+		first := appendGroup(make([]int, 0, 2*Copies), groups[group], keyHash)
+		if former >= 0 {
+			first = appendGroup(first, groups[former], keyHash)
+		}
+		for _, i := range first {
+			if !yield(seats[i].id) {
+				return
+			}
+		}
+		start, _ := bits.Mul64(keyHash, uint64(len(seats)))
+		for k := range seats {
+			if i := (int(start) + k) % len(seats); !slices.Contains(first, i) && !yield(seats[i].id) {
+				return
+			}
+		}
+	}
+}
+
+// Rank returns all of Order. The caller owns the result.
 func (r *Roster) Rank(key []byte) []ID {
-	p, keyHash := r.placement, xxh3.Hash(key)
-	first := p.custodians(make([]int, 0, Copies), keyHash)
-	rest := make([]bid, 0, len(p.seats))
-	for i := range p.seats {
-		if !slices.Contains(first, i) {
-			rest = append(rest, bid{p.seats[i].score(keyHash), i})
-		}
-	}
-	slices.SortFunc(rest, func(a, b bid) int {
-		if a.score != b.score {
-			return cmp.Compare(a.score, b.score)
-		}
-		return a.seat - b.seat
-	})
-	ids := make([]ID, 0, len(p.seats))
-	for _, i := range first {
-		ids = append(ids, p.seats[i].id)
-	}
-	for _, b := range rest {
-		ids = append(ids, p.seats[b.seat].id)
-	}
-	return ids
+	return slices.AppendSeq(make([]ID, 0, len(r.active)), r.Order(key))
 }
 
 // Witnesses returns up to five stations, oldest first. With three sites or

@@ -2,6 +2,8 @@ package member
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -34,7 +36,7 @@ func perSite(r *Roster, ids []ID) map[string]int {
 }
 
 func TestRankListsEveryStationOnceAndSpreadsCustodians(t *testing.T) {
-	for _, sizes := range [][]int{{}, {1}, {2}, {9}, {8, 1}, {8, 1, 1}, {3, 3, 3, 3}} {
+	for _, sizes := range [][]int{{}, {1}, {2}, {9}, {8, 1}, {8, 1, 1}, {3, 3, 3, 3}, {1, 1}, {60, 60, 1}} {
 		r := shore(sizes...)
 		for i := range 100 {
 			rank, custodians := r.Rank(segmentKey(i)), r.Custodians(segmentKey(i))
@@ -78,16 +80,56 @@ func TestPlacementIsBalanced(t *testing.T) {
 	}
 }
 
-func TestANewStationMovesOnlyItsOwnShare(t *testing.T) {
-	before, after := shore(5, 5, 5, 5), shore(5, 5, 5, 6)
-	newcomer := after.active[20].ID
-	for i := range 1000 {
-		old := before.Custodians(segmentKey(i))
-		for _, id := range after.Custodians(segmentKey(i)) {
-			if id != newcomer && !slices.Contains(old, id) {
-				t.Fatalf("key %d moved between old stations", i)
+func TestGroupsAreFewAndEvenAtAnySize(t *testing.T) {
+	for n := Copies; n < 400; n += 1 + n/16 {
+		for _, sizes := range [][]int{{n}, {n / 2, (n + 1) / 2}, {n / 4, (n + 1) / 4, (n + 2) / 4, (n + 3) / 4}} {
+			groups, load := shore(sizes...).placement.groups(), make([]int, n)
+			for _, i := range slices.Concat(groups...) {
+				load[i]++
+			}
+			mean := float64(Copies*len(groups)) / float64(n)
+			if float64(slices.Max(load)) > 1.4*mean || slices.Min(load) == 0 || len(groups) > max(120, 2*n) {
+				t.Errorf("sites %v: %d groups, and a station is in %d to %d", sizes, len(groups), slices.Min(load), slices.Max(load))
 			}
 		}
+	}
+}
+
+// A change can't cost less than one station's share.
+func TestAChangeMovesAFewShares(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		sizes []int
+		limit float64
+	}{{[]int{7}, 2}, {[]int{5, 5, 5, 5}, 3}, {[]int{50, 50, 50, 50, 51}, 8}} {
+		r := shore(c.sizes...)
+		oldest, gone := r.active[0], without(r, r.active[0])
+		for change, after := range []*Roster{withNewcomer(r, oldest.Site, dice), gone, withNewcomer(gone, oldest.Site, dice)} {
+			if shares := moved(r, after, 10_000); shares > c.limit {
+				t.Errorf("sites %v: change %d moved %.1f shares", c.sizes, change, shares)
+			}
+		}
+	}
+}
+
+// Readers ask the first five, so they find a key before its new group has fetched it.
+func TestAKeyIsStillFoundWhenTheFleetGrows(t *testing.T) {
+	before, after := shore(50, 50, 50), shore(50, 50, 51)
+	for i := range 5000 {
+		old := before.Custodians(segmentKey(i))
+		if !slices.ContainsFunc(after.Rank(segmentKey(i))[:Copies+2], func(id ID) bool { return slices.Contains(old, id) }) {
+			t.Fatalf("key %d is on none of the first five", i)
+		}
+	}
+}
+
+func TestAnyCustodianMayComeFirstOrSecond(t *testing.T) {
+	r, orders := shore(3), map[[Copies]ID]int{}
+	for i := range 6000 {
+		orders[[Copies]ID(r.Custodians(segmentKey(i)))]++
+	}
+	if counts := slices.Collect(maps.Values(orders)); len(counts) != 6 || slices.Min(counts) < 900 {
+		t.Errorf("the orders came up %v times", counts)
 	}
 }
 

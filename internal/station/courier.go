@@ -200,7 +200,7 @@ func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i
 // under key, so that it is on the first three that are up.
 func (s *Station) copyHolders(key []byte, down []member.ID) (ids []member.ID) {
 	up := 0
-	for _, id := range s.roster().Rank(key) {
+	for id := range s.roster().Order(key) {
 		if id != s.self && (s.x.Health.Down(id) || slices.Contains(down, id)) {
 			continue
 		}
