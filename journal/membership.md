@@ -36,6 +36,7 @@ As a flag in the entry, a restored disk would have undone it just by serving.
 Verifying at every open would have added 56 ms to each command on a boat.
 
 ## Placement
+These figures, and `Rank` and `Custodians` above, are from before [groups](placement.md), which kept the rule for sites.
 `go test -v -run Balanced ./internal/member`: 12,000 keys, three copies, 250 stations.
 
 | Stations in each site | Fullest station, against the mean |

@@ -1,31 +1,64 @@
-# Custodians by free rendezvous, for now
+# Custodians in a few groups of three
 
-A segment's custodians can be any three stations, or one of a fixed set of groups of three. The loser, `03fb00c`, has fixed
-groups, formed in order of joining; both builds were made on `bba20b9`.
+A large commit touches nearly every segment, so one segment with no custodian up stops it as surely as hundreds. What counts
+is the chance that *any* set of three custodians is all down, and that grows with the number of distinct sets. Free
+rendezvous hashing, which we had until `8dc221c`, gives nearly every segment its own: with 25 of 250 stations down, some segment
+was always out. It also had every station ship to every other.
 
-Each table alternates two builds three times on one virtual machine of 8 cores, with seeds 1 to 3. Times are those of
-each run, and the other figures are medians. Machines differ, so compare only neighbouring rows. Every answer was checked.
+## The rule
+There are 120 **groups**, or 1.25 for each station if that is more. An anchor picks its group by jump hash, and the order of
+the three by its own hash, so all of them build. Each pair of a group and a station has a hashed score. Pairs are accepted best
+first while the group has room and no station of that site, and the station has no more than its even share; then again with
+one more for each station, until all groups are full. So groups follow from the set of active stations and their sites alone.
+The order of joining, clocks and history don't matter, and nothing is agreed or written down.
 
-    portcall --binary BUILD --records 2000000 --stations 9 --boats 3 --small 6 --earlier 300 --profile P --seed N
+## Measured
+`go test -run xx -bench Placement -benchtime 1x ./internal/member`: 48,000 segments of exponential size. Each cell is free
+rendezvous (that benchmark's file on `8dc221c`) → groups (`a8e34f6`). Outages are 10,000 draws of stations, regardless of site.
 
-| Profile | Design | Worst large call, s | Median small call, s | Worst small call, s | Station CPU, s | Disk written, MB | Sent, MB | Down a call, MB |
-|---|---|---|---|---|---|---|---|---|
-| survey | free | 24.1, 25.7, 21.4 | 3.1, 2.9, 2.8 | 3.6, 3.7, 4.1 | 55 | 1,711 | 1,380 | 12.1 |
-| survey | groups | 20.6, 26.7, 24.5 | 2.5, 2.9, 2.9 | 3.7, 4.0, 3.5 | 46 | 1,730 | 1,398 | 12.2 |
+| Stations by site | Distinct sets | Some segment is out, with 2% down | 5% | 10% | 20% |
+|---|---|---|---|---|---|
+| 16 | 560 → 107 | never | never | never | 100% → 19% |
+| 9, 8, 8 | 576 → 109 | never | never | 25% → 4.9% | 68% → 37% |
+| 34, 33, 33 | 26,956 → 125 | never | 62% → 0.7% | 95% → 8.7% | 100% → 60% |
+| 250 | 47,547 → 312 | 18% → 0.1% | 99% → 3.3% | 100% → 24% | 100% → 92% |
+| 5 of 50 | 47,047 → 312 | 17% → 0.2% | 99% → 3.1% | 100% → 24% | 100% → 91% |
 
-Speed is the same within the noise. What differs is the chance that some segment has no custodian up. Calculated for 249
-stations and 49,000 segments, with failures independent of sites. With d down, three given stations are all down with chance
-p = C(d,3) / C(249,3), and the table has 1 - (1-p)^49,000 against 1 - (1-p)^83:
+Loads are against the mean. What is copied after a change is in shares of one station, and is the mean of ten changes.
 
-| Stations down at once | Free: some segment is out | Segments out, on average | Groups: some segment is out | Segments out, if any are |
-|---|---|---|---|---|
-| 2 | never | 0 | never | |
-| 5 | 18% | 0.2 | 0.03% | 590 |
-| 12 | 99% | 4 | 0.7% | 590 |
-| 25 | always | 44 | 7% | 590 |
+| Stations by site | Fullest station | Busiest builder | Copied for a join | a retirement | a replacement |
+|---|---|---|---|---|---|
+| 7 | 1.02 → 1.01 | 1.02 → 1.04 | 0.9 → 1.0 | 1.0 → 1.1 | 1.5 → 1.5 |
+| 16 | 1.02 → 1.04 | 1.03 → 1.06 | 0.9 → 1.3 | 1.0 → 1.5 | 1.8 → 2.0 |
+| 9, 8, 8 | 1.09 → 1.08 | 1.05 → 1.09 | 0.9 → 2.3 | 1.0 → 2.5 | 1.8 → 2.2 |
+| 34, 33, 33 | 1.13 → 1.15 | 1.23 → 1.28 | 1.0 → 3.2 | 1.0 → 4.8 | 1.9 → 4.1 |
+| 250 | 1.18 → 1.19 | 1.27 → 1.39 | 1.0 → 3.4 | 1.0 → 4.1 | 2.0 → 3.6 |
+| 5 of 50 | 1.16 → 1.19 | 1.27 → 1.33 | 1.0 → 3.9 | 1.0 → 3.6 | 2.0 → 3.9 |
+| 100, 60, 40, 30, 20 | 1.53 → 1.47 | 1.27 → 1.60 | 1.1 → 4.8 | 1.1 → 4.6 | 2.3 → 4.2 |
+| 150, 75, 25 | 3.55 → 3.67 | 1.27 → 3.77 | 1.3 → 5.1 | 1.4 → 4.5 | 2.6 → 4.5 |
 
-A scattered commit touches nearly every segment, so one missing segment stops it as surely as 590. **By this measure groups
-are much better**, and we did not choose them, because the form that we built is not fit to use. It ignores sites. When a
-station leaves, every later group changes, and nearly all data moves; with free placement only that station's share does.
-Groups would have to be written in the roster and repaired one member at a time, and the roster has no way yet to agree on
-such a thing. Losing a whole site takes no segment out either way, if there are three. This is open, and matters from about 100 stations.
+With 250 stations (`-bench Roster`), `Custodians` takes 0.16 µs, against 1.8, and `Rank` 8 µs, against 23. Forming the groups
+takes 2.2 ms, once for each roster that is used.
+
+**The price.** A change copies up to five shares where one would do: 1.6% of the data at 250 stations. A lost station's share is
+refilled from about eight others, not from all. An outage, when there is one, takes a whole group's segments. Sites of very
+different sizes now overload the small ones with building as well as with storage. And **a tenth of 250 down still stops large
+calls one time in four**; even disjoint groups would, one time in fourteen (calculated).
+
+## What lost
+The first row was built (`03fb00c`, on `bba20b9`), and a burst on 9 stations took the same time as with free rendezvous. The
+next rows are from a throwaway simulation of 250 stations with segments of one size, in which the chosen rule's fullest station
+is 1.17 and a join copies 3.9 shares. The last two were only reasoned.
+
+| Option | Sets | Trouble |
+|---|---|---|
+| Disjoint groups, in order of joining | 83 | It ignores sites, and when one station leaves nearly all data moves |
+| 320 groups at any size | 320 | A join copies only 2.0, but 16 stations have 247 sets and 100 have 320, and it needs another rule beyond 320 |
+| One group for each station | 250 | Everyone should be in three, but sites force some into a fourth: 1.38 |
+| Filling to the rounded-up share at once | 312 | Some stations get a sixth of the mean; and when the share steps down, at 48 stations, a join copies 7.8 |
+| 64 groups, divided in 64ths among stations | 270 | Every share shifts at each change: a join copies 15 |
+| Neighbours on a ring | 250 | Even and stable without sites. We found no stable order in which any three neighbours are in different sites |
+| Replaying joins and retirements, each with the least movement | | A late statement or a changed site rewrites history, and everything after it moves |
+
+We guessed that groups would have to be written in the roster and repaired by agreement. They needn't, if a change may cost
+a few shares.
