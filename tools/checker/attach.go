@@ -42,14 +42,9 @@ func attach(ctx context.Context, flags *flag.FlagSet, args []string) (*traffic.T
 	if o.binary, err = fleet.Locate(ctx, o.binary, os.TempDir()); err != nil {
 		return nil, nil, err
 	}
-	w, err := history.Create(*path)
+	w, err := createHistory(*path, *clock)
 	if err != nil {
 		return nil, nil, err
-	}
-	if *clock != "" {
-		if w.Now, err = steadyClock(*clock); err != nil {
-			return nil, nil, err
-		}
 	}
 	t := o.traffic(w)
 	t.Forgetful = *forgetful
@@ -57,6 +52,15 @@ func attach(ctx context.Context, flags *flag.FlagSet, args []string) (*traffic.T
 		t.Add(p)
 	}
 	return t, peers, nil
+}
+
+// createHistory starts a history, whose clock ignores jumps if a file is named for it.
+func createHistory(path, clock string) (*history.Writer, error) {
+	w, err := history.Create(path)
+	if err == nil && clock != "" {
+		w.Now, err = steadyClock(clock)
+	}
+	return w, err
 }
 
 func driveCommand(ctx context.Context, args []string) error {

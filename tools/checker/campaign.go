@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,7 @@ func (c *campaign) run(ctx context.Context, seed int, args []string) {
 	var stderr bytes.Buffer
 	cmd := self(ctx, args)
 	cmd.Stderr = &stderr
+	start := time.Now()
 	stdout, err := cmd.Output()
 	var t judge.Totals
 	if unreadable := json.Unmarshal(stdout, &t); err == nil {
@@ -76,7 +78,7 @@ func (c *campaign) run(ctx context.Context, seed int, args []string) {
 	if err != nil {
 		c.failed, result = append(c.failed, seed), "FAILED"
 	}
-	fmt.Printf("seed %d %s: %d faults, %d commits merged\n%s", seed, result, sum(t.Faults), t.Merged, stderr.Bytes())
+	fmt.Printf("seed %d %s: %d faults, %d commits merged, %.0f s\n%s", seed, result, sum(t.Faults), t.Merged, time.Since(start).Seconds(), stderr.Bytes())
 }
 
 func (c *campaign) add(t judge.Totals) {
@@ -94,6 +96,8 @@ func (c *campaign) add(t judge.Totals) {
 	c.totals.Unread += t.Unread
 	c.totals.Unsure += t.Unsure
 	c.totals.Collected += t.Collected
+	c.totals.Forged += t.Forged
+	c.totals.PeakMiB = max(c.totals.PeakMiB, t.PeakMiB)
 }
 
 func (c *campaign) print() {
@@ -101,6 +105,7 @@ func (c *campaign) print() {
 	fmt.Printf("\n%d seeds, of which %d failed\n", c.runs, len(c.failed))
 	fmt.Printf("%d faults injected: %v\n", sum(t.Faults), t.Faults)
 	fmt.Printf("%d commits merged, %d of them with an unknown outcome\n", t.Merged, t.InDoubt)
+	fmt.Printf("%d forged commits sent; the most memory that a peer used among honest members was %d MiB\n", t.Forged, t.PeakMiB)
 	fmt.Printf("%d calls answered: %v\n", sum(t.Calls), t.Calls)
 	fmt.Printf("%d calls were told that their root had been collected\n", t.Collected)
 	fmt.Printf("%d records and %d conflicts checked; %d answers and %d records could not be\n", t.Records, t.ConflictLines, t.Unread, t.Unsure)

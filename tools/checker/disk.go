@@ -80,9 +80,10 @@ func (d disk) losePower() error {
 // resetVolatile gives the run's peers an empty volatile storage of their own, where they keep
 // the notes that let a writer continue. They share it, as peers on one machine do.
 func resetVolatile() error {
-	dir := fmt.Sprint("/dev/shm/tidewater-", os.Getuid())
-	return errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=700"))
+	return errors.Join(os.MkdirAll(volatile(), 0o700), unix.Mount("tmpfs", volatile(), "tmpfs", 0, "mode=700"))
 }
+
+func volatile() string { return fmt.Sprint("/dev/shm/tidewater-", os.Getuid()) }
 
 // flush makes the checker's own changes durable, lest a later loss of power undo half of them.
 func (d disk) flush() error {

@@ -3,10 +3,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -55,26 +56,59 @@ func faults() []fault {
 	}
 }
 
-func (r *rig) allowed(name string, needsRoot bool) bool {
-	return !(needsRoot && r.plain) && (r.only == "" || slices.Contains(strings.Split(r.only, ","), name))
+// extras are faults of which a mixed round may have one, on top of those above.
+func extras() []fault {
+	return []fault{
+		{"hostile", false, false, func(b *blow) { b.misbehave() }},
+		{"two-faced", false, false, func(b *blow) { b.misbehave("--two-faced") }},
+		{"rewind", false, true, (*blow).rewind},
+		{"lost-index", false, false, (*blow).lostIndex},
+	}
 }
 
-// play runs the rounds. Every third is a scenario, and the rest are mixed faults.
+func (r *rig) allowed(name string, needsRoot bool) bool {
+	in := func(list string) bool { return slices.Contains(strings.Split(list, ","), name) }
+	return !(needsRoot && r.plain) && (r.only == "" || in(r.only)) && !in(r.without)
+}
+
+func (r *rig) allowedFaults(all []fault) []fault {
+	return slices.DeleteFunc(all, func(f fault) bool { return !r.allowed(f.name, f.needsRoot) })
+}
+
+func (r *rig) allowedScenarios(all []scenario) []scenario {
+	return slices.DeleteFunc(all, func(s scenario) bool { return !r.allowed(s.name, s.needsRoot) })
+}
+
+// play runs the rounds, then the seed's trials, and then the visits.
 func (r *rig) play() {
-	mixed := slices.DeleteFunc(faults(), func(f fault) bool { return !r.allowed(f.name, f.needsRoot) })
-	scripted := slices.DeleteFunc(scenarios(), func(s scenario) bool { return !r.allowed(s.name, s.needsRoot) })
+	r.playRounds()
+	var rest []scenario
+	for i, all := 0, r.allowedScenarios(trials()); i < r.trials && len(all) > 0; i++ {
+		rest = append(rest, all[(int(r.seed)+i)%len(all)])
+	}
+	for _, s := range append(rest, r.allowedScenarios(visits())...) {
+		if r.noteDeaths(); r.ctx.Err() == nil {
+			s.play(r.newBlow(s.name, nil))
+			r.history.Note(history.Healed, "%s", s.name)
+		}
+	}
+}
+
+// playRounds makes every third round a scenario, and the rest mixed faults.
+func (r *rig) playRounds() {
+	mixed, extra, scripted := r.allowedFaults(faults()), r.allowedFaults(extras()), r.allowedScenarios(scenarios())
 	r.rng.Shuffle(len(scripted), func(a, b int) { scripted[a], scripted[b] = scripted[b], scripted[a] })
 	for round, played := 0, 0; round < r.rounds; round++ {
 		if r.sleep(between(r.rng, 300, 1500)); r.ctx.Err() != nil {
 			return
 		}
 		r.noteDeaths()
-		if len(scripted) > 0 && (round%3 == 2 || len(mixed) == 0) {
+		if len(scripted) > 0 && (round%3 == 2 || len(mixed)+len(extra) == 0) {
 			s := scripted[played%len(scripted)]
 			s.play(r.newBlow(s.name, nil))
 			played++
-		} else if len(mixed) > 0 {
-			r.mix(mixed)
+		} else {
+			r.mix(mixed, extra)
 		}
 	}
 }
@@ -87,9 +121,9 @@ func between(rng *rand.Rand, lowMillis, highMillis int) time.Duration {
 	return time.Duration(lowMillis+rng.IntN(highMillis-lowMillis)) * time.Millisecond
 }
 
-// mix runs up to four faults at once. What is acknowledged is on two stations, so only one
+// mix runs up to four faults at once, and half the time an extra one. What is acknowledged is on two stations, so only one
 // may lose data until all has its copies again.
-func (r *rig) mix(choices []fault) {
+func (r *rig) mix(choices, extra []fault) {
 	victims := shuffled(r.rng, r.machines)
 	if r.rng.IntN(2) == 0 {
 		i := slices.Index(victims, r.coordinator())
@@ -97,12 +131,10 @@ func (r *rig) mix(choices []fault) {
 	}
 	var blows []func()
 	lossy := false
-	for _, victim := range victims[:1+r.rng.IntN(4)] {
-		f := choices[r.rng.IntN(len(choices))]
-		b := r.newBlow(f.name, victim)
-		if f.loses && victim.client.Station {
+	add := func(f fault, b *blow) {
+		if f.loses && b.victim.client.Station {
 			if lossy {
-				continue
+				return
 			}
 			r.mend()
 			lossy = true
@@ -111,8 +143,17 @@ func (r *rig) mix(choices []fault) {
 		blows = append(blows, func() {
 			r.sleep(between(b.dice, 0, 800))
 			f.strike(b)
-			r.history.Note(history.Healed, "%s %s", f.name, victim.name)
+			r.history.Note(history.Healed, "%s %s", f.name, b.victim.name)
 		})
+	}
+	count := min(1+r.rng.IntN(4), 4*len(choices))
+	for _, victim := range victims[:count] {
+		f := choices[r.rng.IntN(len(choices))]
+		add(f, r.newBlow(f.name, victim))
+	}
+	if len(extra) > 0 && (count == 0 || r.spare.IntN(2) == 0) {
+		f := extra[r.spare.IntN(len(extra))]
+		add(f, &blow{r, f.name, rand.New(rand.NewPCG(r.spare.Uint64(), 0)), victims[count]})
 	}
 	r.fragile = r.fragile || lossy
 	for i := 0; r.clocks && i < 3; i++ {
@@ -249,76 +290,6 @@ func (b *blow) fullDisk() {
 	}
 }
 
-// side draws some machines, the victim among them: its whole site, or any.
-func (b *blow) side() (inside map[netip.Addr]bool, names []string) {
-	inside = map[netip.Addr]bool{}
-	bySite := b.dice.IntN(3) == 0 && b.victim.client.Station
-	for _, m := range b.machines {
-		in := b.dice.IntN(5) < 2
-		if bySite && m.client.Station {
-			in = m.server.Site == b.victim.server.Site
-		}
-		if in || m == b.victim {
-			inside[m.addr], names = true, append(names, m.name)
-		}
-	}
-	return inside, names
-}
-
-// drop loses the packets that pass the test, for a while.
-func (b *blow) drop(test func(from, to netip.Addr) bool) {
-	defer b.network.impose(func(from, to netip.Addr) time.Duration {
-		if test(from, to) {
-			return lost
-		}
-		return 0
-	})()
-	b.last()
-	b.last()
-}
-
-func (b *blow) partition() {
-	inside, names := b.side()
-	b.note("%v from the rest", names)
-	b.drop(func(from, to netip.Addr) bool { return inside[from] != inside[to] })
-}
-
-func (b *blow) oneWay() {
-	inside, names := b.side()
-	b.note("%v hear the rest, but aren't heard", names)
-	b.drop(func(from, to netip.Addr) bool { return inside[from] && !inside[to] })
-}
-
-// cutOff parts the victim from some others, while third parties still reach both.
-func (b *blow) cutOff() {
-	inside, names := b.side()
-	b.note("%s reaches only %v", b.victim.name, names)
-	b.drop(func(from, to netip.Addr) bool {
-		return from == b.victim.addr && !inside[to] || to == b.victim.addr && !inside[from]
-	})
-}
-
-func (b *blow) loss() {
-	inside, names := b.side()
-	percent := 2 + b.dice.IntN(30)
-	b.note("of %d%% at %v", percent, names)
-	b.drop(func(from, to netip.Addr) bool { return (inside[from] || inside[to]) && rand.IntN(100) < percent })
-}
-
-// stall holds the victim's packets, and delivers them all at once, long out of date.
-func (b *blow) stall() {
-	length := between(b.dice, 1000, 6000)
-	b.note("%s for %v", b.victim.name, length)
-	end := time.Now().Add(length)
-	defer b.network.impose(func(from, to netip.Addr) time.Duration {
-		if from == b.victim.addr || to == b.victim.addr {
-			return max(0, time.Until(end))
-		}
-		return 0
-	})()
-	b.sleep(length)
-}
-
 // oldDisk restores a backup, which it first takes if there is none.
 func (b *blow) oldDisk() {
 	m := b.victim
@@ -336,6 +307,13 @@ func (b *blow) oldDisk() {
 func (b *blow) emptyDisk() {
 	b.note("%s", b.victim.name)
 	b.damage(func() error { return os.RemoveAll(b.victim.disk.store()) })
+}
+
+// lostIndex deletes the store's index, which loses nothing.
+func (b *blow) lostIndex() {
+	b.inTheAct(b.crash)
+	b.must(errors.Join(os.RemoveAll(filepath.Join(b.victim.disk.store(), "index")), b.victim.disk.flush()))
+	b.start(b.victim)
 }
 
 // flippedBits first hands the victim's commits over, as nothing protects an only copy.

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater/tools/checker/history"
@@ -25,13 +26,14 @@ const usage = `usage: checker COMMAND [FLAGS]
   mutants   show that deliberately broken builds are caught
   drive     record traffic on peers that something else runs and breaks
   finish    record the end of such a run, once the fleet has healed
+  misbehave take a stopped peer's place, as a hostile member
   check     check history files`
 
 func main() {
 	fleet.Main("checker", func(ctx context.Context) error {
 		commands := map[string]func(context.Context, []string) error{
 			"run": runCommand, "campaign": campaignCommand, "mutants": mutantsCommand,
-			"drive": driveCommand, "finish": finishCommand, "check": checkCommand,
+			"drive": driveCommand, "finish": finishCommand, "misbehave": misbehaveCommand, "check": checkCommand,
 		}
 		if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 			return errors.New(usage)
@@ -57,6 +59,15 @@ func check(slack time.Duration, paths ...string) (judge.Verdict, error) {
 		return judge.Verdict{}, err
 	}
 	return judge.Check(h, slack), nil
+}
+
+// checkRun checks the histories in a run's folder: its own, and those of its hostile members.
+func checkRun(dir string) (judge.Verdict, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "hostile-*.ndjson"))
+	if err != nil {
+		return judge.Verdict{}, err
+	}
+	return check(0, append(paths, filepath.Join(dir, "history.ndjson"))...)
 }
 
 // report prints the first violations of each promise on stderr, and the totals on stdout.

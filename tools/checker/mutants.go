@@ -91,7 +91,7 @@ func (m mutant) hunt(ctx context.Context, dir string) error {
 	for _, seed := range []string{"1", "2", "3"} {
 		run := filepath.Join(dir, seed)
 		out, _ := self(ctx, []string{"run", "--binary", binary, "--seed", seed, "--dir", run, "--keep", "--rounds=6", "--only", m.faults}).CombinedOutput()
-		verdict, err := check(0, filepath.Join(run, "history.ndjson"))
+		verdict, err := checkRun(run)
 		if err != nil {
 			return fmt.Errorf("%s: %w: %s", m.name, err, out)
 		}

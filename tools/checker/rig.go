@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,13 +28,16 @@ import (
 // Its methods don't return errors. The first one cancels the run, and record reports it.
 type rig struct {
 	options
-	ctx     context.Context
-	abort   context.CancelCauseFunc
-	rng     *rand.Rand
+	ctx   context.Context
+	abort context.CancelCauseFunc
+	rng   *rand.Rand
+	// spare draws the extra faults, so that adding one leaves a seed's other faults as they were.
+	spare   *rand.Rand
 	history *history.Writer
 	traffic *traffic.Traffic
 	network network
 	subnet  [2]byte
+	empty   string // the atlas's first root
 
 	// Only the goroutine that runs the rounds changes these.
 	machines []*machine // the first holds the atlas key, and is never lost
@@ -45,18 +49,20 @@ type rig struct {
 
 // A machine is a peer with its own address and, given root, its own network and file system.
 type machine struct {
-	name, id string
-	addr     netip.Addr
-	server   *fleet.Peer
-	client   *traffic.Peer
-	disk     disk
-	port     *netem.Machine
-	losses   int
-	backup   string
+	name, id, token string
+	addr            netip.Addr
+	server          *fleet.Peer
+	client          *traffic.Peer
+	disk            disk
+	port            *netem.Machine
+	losses, turned  int
+	peak            int // MiB
+	backup          string
 }
 
 func newRig(ctx context.Context, o options, w *history.Writer) *rig {
 	r := &rig{options: o, rng: rand.New(rand.NewPCG(o.seed, 1)), history: w, traffic: o.traffic(w)}
+	r.spare = rand.New(rand.NewPCG(o.seed, 2))
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	r.traffic.Forgetful = o.seed%4 == 0
 	// Runs side by side on loopback must not meet.
@@ -100,6 +106,7 @@ func (r *rig) found() {
 	_, err := founder.server.Do(r.ctx, "init", fmt.Sprint("--segment-bits=", 4+r.seed%3))
 	r.must(err)
 	r.launch(founder)
+	r.empty = r.traffic.Survey(founder.client, "the atlas is new")
 	for i := 1; i < r.stations+r.boats && r.ctx.Err() == nil; i++ {
 		if i < r.stations {
 			r.enrol(fleet.Station, fmt.Sprint("site", i%3))
@@ -141,14 +148,19 @@ func (r *rig) newMachine(role, site string) *machine {
 
 // enrol adds a new member.
 func (r *rig) enrol(role, site string) *machine {
-	m, founder := r.newMachine(role, site), r.machines[0].server
-	invite, err := founder.Do(r.ctx, "invite", "--role", role)
+	m := r.newMachine(role, site)
+	r.join(m)
+	return m
+}
+
+func (r *rig) join(m *machine) {
+	founder := r.machines[0].server
+	invite, err := founder.Do(r.ctx, "invite", "--role", m.server.Role)
 	r.must(err)
 	joined, err := m.server.Do(r.ctx, "join", invite.Token, "--peer", founder.Addr())
 	r.must(err)
-	m.id = joined.Peer
+	m.id, m.token = joined.Peer, invite.Token
 	r.launch(m)
-	return m
 }
 
 func (r *rig) launch(m *machine) {
@@ -181,8 +193,21 @@ func (r *rig) crash(m *machine) {
 func (r *rig) noteDeath(m *machine) (died bool) {
 	if died = r.ctx.Err() == nil && !m.server.Running(); died {
 		r.history.Note(history.Trouble, "%s died by itself:\n%s", m.name, m.server.LastWords())
+	} else {
+		r.noteMemory(m)
 	}
 	return died
+}
+
+// noteMemory records the most memory that a peer's process has used, whenever that has grown.
+func (r *rig) noteMemory(m *machine) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.server.PID)) // a death is noted next time
+	_, peak, _ := strings.Cut(string(status), "VmHWM:")
+	var kib int
+	if fmt.Sscan(peak, &kib); kib>>10 > m.peak {
+		m.peak = kib >> 10
+		r.history.Note(history.Memory, "%s %d", m.name, m.peak)
+	}
 }
 
 // noteDeaths records the peers that died between faults, and starts them again.
@@ -199,6 +224,10 @@ func (r *rig) discard(m *machine) {
 	r.traffic.Remove(m.client)
 	m.server.Kill() // if this fails, it still dies with the checker
 	r.machines = slices.DeleteFunc(r.machines, func(other *machine) bool { return other == m })
+	r.dismantle(m)
+}
+
+func (r *rig) dismantle(m *machine) {
 	if m.port != nil {
 		m.port.Close()
 	}

@@ -19,14 +19,14 @@ import (
 )
 
 type options struct {
-	binary, dir     string
-	seed            uint64
-	stations, boats int
-	rounds, large   int
-	pace            time.Duration
-	only            string
-	plain, keep     bool
-	clocks          bool
+	binary, dir           string
+	seed                  uint64
+	stations, boats       int
+	rounds, trials, large int
+	pace                  time.Duration
+	only, without         string
+	plain, keep           bool
+	clocks                bool
 }
 
 func (o *options) trafficFlags(flags *flag.FlagSet) {
@@ -51,6 +51,8 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&o.stations, "stations", 6, "stations, at least 5, in three sites")
 	flags.IntVar(&o.boats, "boats", 4, "boats, at least 2")
 	flags.IntVar(&o.rounds, "rounds", 12, "rounds of faults")
+	flags.IntVar(&o.trials, "trials", 1, "long scenarios, after the rounds")
+	flags.StringVar(&o.without, "without", "", "leave these faults out, separated by commas")
 	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
@@ -101,13 +103,12 @@ func newFolder(dir string) (string, error) {
 }
 
 func recordAndCheck(ctx context.Context, o options) error {
-	path := filepath.Join(o.dir, "history.ndjson")
-	w, err := history.Create(path)
+	w, err := history.Create(filepath.Join(o.dir, "history.ndjson"))
 	if err != nil {
 		return err
 	}
 	recording := errors.Join(newRig(ctx, o, w).record(), w.Close())
-	verdict, err := check(0, path)
+	verdict, err := checkRun(o.dir)
 	if err != nil {
 		return errors.Join(recording, err)
 	}

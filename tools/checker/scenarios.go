@@ -4,10 +4,8 @@ package main
 
 import (
 	"errors"
-	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"tidewater/tools/checker/traffic"
 	"tidewater/tools/internal/fleet"
@@ -102,13 +100,19 @@ func (b *blow) outage(resume func(), stations []*machine, why string) {
 		}
 	}
 	resume()
-	b.portCalls(why)
+	b.eachBoat(b.traffic.FreshPortCall, why)
 }
 
-func (b *blow) portCalls(why string) {
+func (b *blow) portCalls(why string, except ...*machine) {
+	b.eachBoat(b.traffic.PortCall, why, except...)
+}
+
+func (b *blow) eachBoat(call func(*traffic.Peer, string), why string, except ...*machine) {
 	var wg sync.WaitGroup
 	for _, m := range b.draw(fleet.Boat) {
-		wg.Go(func() { b.traffic.PortCall(m.client, why) })
+		if !slices.Contains(except, m) {
+			wg.Go(func() { call(m.client, why) })
+		}
 	}
 	wg.Wait()
 }
@@ -117,17 +121,10 @@ func (b *blow) portCalls(why string) {
 // other lacks. Most other partitions heal before the smaller side gives up on the witnesses.
 func (b *blow) split() {
 	resume, station, boats := b.calm(), b.coordinatorFirst()[0], b.draw(fleet.Boat)
-	inside := map[netip.Addr]bool{boats[0].addr: true}
-	for _, m := range b.draw(fleet.Station) {
-		inside[m.addr] = m.server.Site == station.server.Site
-	}
+	inside := b.site(station)
+	inside[boats[0].addr] = true
 	b.note("%s and %s from the rest", station.server.Site, boats[0].name)
-	defer b.network.impose(func(from, to netip.Addr) time.Duration {
-		if inside[from] != inside[to] {
-			return lost
-		}
-		return 0
-	})()
+	defer b.part(inside)()
 	resume()
 	for range 2 {
 		b.traffic.PortCall(boats[1].client, "only one site is out of reach")

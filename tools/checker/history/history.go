@@ -31,7 +31,7 @@ const (
 	Hung    = -2 // still running long after its timeout
 )
 
-// A Call is one run of the command line.
+// A Call is one run of the command line, or a commit that a hostile member sent by itself.
 type Call struct {
 	// Disk names the peer's folder. A folder that loses data gets a new name.
 	Disk string `json:"disk"`
@@ -41,6 +41,16 @@ type Call struct {
 	Other string `json:"other,omitempty"`
 	// Must says why the call has to succeed, if it does.
 	Must string `json:"must,omitempty"`
+	// MustNot says why it has to fail, if it does.
+	MustNot string `json:"must_not,omitempty"`
+	// MustBeFresh is true of a sync while the shore is neither split nor mostly down.
+	MustBeFresh bool `json:"must_be_fresh,omitempty"`
+	// Unmoved is true of a status if nothing since the last may have moved the head.
+	Unmoved bool `json:"unmoved,omitempty"`
+	// Forged says what is wrong with a hostile member's commit, if anything.
+	Forged string `json:"forged,omitempty"`
+	// Settled is true if a station told a hostile member that this commit is.
+	Settled bool `json:"settled,omitempty"`
 	// Revoked is true if every member knows that this one is revoked.
 	Revoked bool `json:"revoked,omitempty"`
 	// OtherRevoked says the same of the far end of a swap.
@@ -78,8 +88,18 @@ type Report struct {
 	Settled, Fresh, OK             bool
 	Records, Pending               int
 	AllCopies                      bool `json:"all_copies"`
-	Commits                        []struct{ Message, Root string }
+	Commits, Changes               []struct{ Message, Root string }
+	Peers                          []Station
 }
+
+// A Station is one that status lists.
+type Station struct {
+	Addr    string
+	Witness bool
+}
+
+// HasWitness reports whether a status lists a witness at that address.
+func (r Report) HasWitness(addr string) bool { return slices.Contains(r.Peers, Station{addr, true}) }
 
 var namedRoot = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
 
@@ -102,6 +122,7 @@ func (c *Call) String() string {
 const (
 	Fault   = "fault"
 	Healed  = "healed"
+	Memory  = "memory"  // a peer's name, and the most MiB that its process has had resident
 	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
 )
 

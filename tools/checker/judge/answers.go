@@ -27,6 +27,8 @@ func (j *judge) checkAnswers() {
 			j.checkConflicts(c)
 		case "diff":
 			j.checkDiff(c)
+		case "log", "history":
+			j.checkListing(c)
 		}
 	}
 	j.compareAnswers()
@@ -94,13 +96,15 @@ func describe(versions []version) string {
 	return "[" + strings.Join(parts, ", ") + "]"
 }
 
+func counts(c *history.Call) bool { return slices.Contains(c.Args, "--count") }
+
 func (j *judge) checkQuery(c *history.Call) {
 	root := j.reports[c].Root
 	if asked, ok := c.Flag("root"); ok && asked != root {
 		j.fail(Snapshot, "a query used another root than the one asked for", c)
 	}
 	s, f, printed := j.at(root), parseFilter(c), map[string]bool{}
-	if s == nil {
+	if s == nil || counts(c) {
 		return
 	}
 	for _, line := range c.Stdout {
@@ -151,9 +155,15 @@ func (j *judge) compareAnswers() {
 		if c.Args[0] != "query" || c.Exit != 0 {
 			continue
 		}
-		filters := slices.DeleteFunc(slices.Clone(c.Args), func(a string) bool { return a == "--scan" || strings.HasPrefix(a, "--root=") })
+		filters := slices.DeleteFunc(slices.Clone(c.Args), func(a string) bool {
+			return a == "--scan" || a == "--stream" || a == "--count" || strings.HasPrefix(a, "--root=")
+		})
 		key := j.reports[c].Root + strings.Join(filters, " ")
-		if other := first[key]; other == nil {
+		if other := first[key]; counts(c) {
+			if other != nil {
+				j.checkCount(c, other)
+			}
+		} else if other == nil {
 			first[key] = c
 		} else if !slices.Equal(slices.Sorted(slices.Values(c.Stdout)), slices.Sorted(slices.Values(other.Stdout))) {
 			j.fail(IndexIsScan, fmt.Sprintf("one filter at one root has two answers, of %d and %d records", len(other.Stdout), len(c.Stdout)), other, c)

@@ -37,6 +37,9 @@ const (
 	Converges   Promise = 16
 	Recovers    Promise = 17
 	ShutOut     Promise = 26
+	Refuses     Promise = 27
+	Bounded     Promise = 31
+	Listed      Promise = 41
 )
 
 // A Violation is a broken promise, with the calls that show it.
@@ -58,6 +61,9 @@ type Totals struct {
 	Unread, Unsure int
 	// Collected counts the calls that were told that their root had been collected.
 	Collected int
+	// Forged counts the commits that had to be refused. PeakMiB is the most memory that a
+	// peer used before any member was hostile.
+	Forged, PeakMiB int
 }
 
 // A Verdict is the result of a check.
@@ -105,6 +111,7 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j.checkCommits()
 	j.checkRoots()
 	j.checkHeads()
+	j.checkUnmoved()
 	j.checkSyncs()
 	j.checkRevoked()
 	j.checkEnd()
@@ -125,6 +132,8 @@ func (j *judge) readNotes(notes []history.Note) {
 		case history.Fault:
 			kind, _, _ := strings.Cut(n.Text, " ")
 			j.Faults[kind]++
+		case history.Memory:
+			j.checkMemory(n)
 		case history.Trouble:
 			j.fail(Recovers, n.Time.Format("15:04:05.000 ")+n.Text)
 		}
@@ -143,7 +152,11 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Statuses, "a command crashed", c)
 	case c.Exit != 0 && c.Must != "":
 		j.fail(Available, "a call failed, although "+c.Must, c)
-	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0:
+	case c.Exit == 0 && c.MustNot != "":
+		j.fail(Refuses, "a call succeeded, although "+c.MustNot, c)
+	case c.Exit == 0 && c.MustBeFresh && !j.reports[c].Fresh:
+		j.fail(Fresh, "a root isn't called fresh, although "+c.Must, c)
+	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0 && !slices.Contains(c.Args, "--stream"):
 		j.fail(Snapshot, "a failed query printed records", c)
 	case c.Exit == 2 && command != "get" && (reads || command == "sync"):
 		j.fail(Statuses, "good input was called bad", c)
@@ -163,8 +176,13 @@ func (j *judge) readCommit(call *history.Call) {
 		return
 	}
 	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}}
-	for _, line := range call.Stdin {
-		c.add(line)
+	for i, line := range call.Stdin {
+		if c.add(line); c.malformed && c.badLine == 0 {
+			c.badLine = i + 1
+		}
+	}
+	if call.Forged != "" {
+		j.Forged++
 	}
 	for id, e := range c.edits {
 		if name, ok := strings.CutPrefix(id, history.MarkerPrefix); ok {
@@ -183,7 +201,7 @@ func (j *judge) readCommit(call *history.Call) {
 func (j *judge) readMarkers() {
 	for _, c := range j.calls {
 		root := j.reports[c].Root
-		if c.Args[0] != "query" || root == "" || j.holds[root] != nil {
+		if c.Args[0] != "query" || root == "" || j.holds[root] != nil || counts(c) {
 			continue
 		}
 		if f := parseFilter(c); len(f.tests) > 0 || !f.spans(history.MarkerPrefix) || !f.spans(history.MarkerPrefix+"\x7f") {

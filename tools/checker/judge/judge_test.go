@@ -79,6 +79,13 @@ func honest() *story {
 	s.query("old", "a", "--id-to=z", cod0, eel0)
 	s.add("conflicts", "one", "conflicts --root="+root("S2"), nil, clash, revived)
 	s.add("diff", "one", "diff "+root("c")+" "+root("S2"), nil, `{"id":"~m/b","before":null,"after":{"occurrenceID":"~m/b"}}`)
+	s.query("count", "S2", "--species=cod --count", "1")
+	s.add("log", "one", "log --json --root="+root("S2"), nil, `{"commits":[{"message":"c"},{"message":"b"},{"message":"a"}]}`)
+	s.add("history", "one", "history y --json --root="+root("b"), nil, `{"changes":[{"message":"b"},{"message":"a"}]}`)
+	s.commit("two", "e", "", `{"op":"put","doc":{"occurrenceID":"x"}}`, `{"op":"put","doc":{"occurrenceID":"x","_n":1}}`)
+	s.call["commit e"].Exit, s.call["commit e"].Stderr = 2, "line 2: a reserved name"
+	s.add("at anchor", "one", "status --json", nil, settled("S2")...)
+	s.add("still at anchor", "one", "status --json", nil, settled("S2")...).Unmoved = true
 	s.add("end of one", "one", "status --json", nil, settled("S2")...).Final = true
 	s.add("end of two", "two", "status --json", nil, settled("S2")...).Final = true
 	return s
@@ -135,8 +142,21 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a member syncs with a revoked one": {ShutOut, func(s *story) { s.call["second sync"].OtherRevoked = true }},
 		"a good sync is called bad":         {Statuses, exits("second sync", 2)},
 		"a revoked boat is called a typo":   {Statuses, func(s *story) { s.call["second sync"].Exit, s.call["second sync"].OtherRevoked = 2, true }},
-		"peers end apart":                   {Converges, prints("end of one", settled("twin")...)},
-		"a peer doesn't survive a restart":  {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+		"a forged commit lands":             {Refuses, func(s *story) { s.call["commit c"].Forged = "a wrong signature" }},
+		"a reader writes":                   {Refuses, func(s *story) { s.call["commit a"].MustNot = "it is a reader" }},
+		"a commit said to be settled isn't": {HandedOver, func(s *story) { s.call["commit d"].Settled = true }},
+		"a whole shore isn't fresh": {Fresh, func(s *story) {
+			s.call["second sync"].MustBeFresh, s.call["second sync"].Stdout = true, []string{`{"root":"` + root("S2") + `","settled":true}`}
+		}},
+		"a reserved name is accepted":      {Atomic, exits("commit e", 0)},
+		"an error names the wrong line":    {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
+		"a count is wrong":                 {Snapshot, prints("count", "2")},
+		"a head moves by itself":           {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
+		"the log lacks a commit":           {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
+		"an edit is listed twice":          {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
+		"a peer outgrows its memory":       {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},
+		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
 		s := honest()
 		lie.tell(s)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"tidewater/tools/checker/history"
 )
@@ -37,6 +38,8 @@ type commit struct {
 	needs []string
 	// malformed is true if the input is bad whatever the past.
 	malformed bool
+	// badLine is the first line that makes it so, from 1.
+	badLine int
 }
 
 // An edit is all that one commit does to one record. Values are JSON text.
@@ -61,6 +64,17 @@ func (f fields) id() (id string) {
 	return id
 }
 
+// allowed reports whether a record is within the contract's limits.
+func (f fields) allowed() bool {
+	size := len("{")
+	for name, value := range f {
+		if size += len(name) + len(value) + len(`"":,`); strings.HasPrefix(name, "_") {
+			return false
+		}
+	}
+	return size <= 1<<20 && len(f.id()) >= 1 && len(f.id()) <= 1024
+}
+
 // add folds one line of input into the commit.
 func (c *commit) add(line string) {
 	var in struct {
@@ -77,6 +91,7 @@ func (c *commit) add(line string) {
 	}
 	switch in.Op {
 	case "put":
+		c.malformed = c.malformed || !in.Doc.allowed()
 		c.edits[in.Doc.id()] = &edit{c, true, in.Doc.text()}
 		c.edits[in.Doc.id()].values[deleted] = "false"
 	case "patch":

@@ -29,7 +29,9 @@ func (j *judge) checkCommits() {
 		switch s := j.held(c.call); {
 		case sure && bad && c.call.Exit == 0:
 			j.fail(Atomic, "bad input was committed", c.call)
-		case sure && !bad && c.call.Exit == 2:
+		case c.malformed && c.call.Exit == 2 && !namesLine(c):
+			j.fail(Atomic, fmt.Sprint("the error doesn't name the bad line, ", c.badLine), c.call)
+		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "":
 			j.fail(Atomic, "a good commit was refused as bad input", c.call)
 		case s != nil && c.past != nil && s.Cmp(with(c.past, c)) != 0:
 			want := with(c.past, c)
@@ -39,6 +41,14 @@ func (j *judge) checkCommits() {
 			j.fail(Atomic, "import miscounted its records", c.call)
 		}
 	}
+}
+
+var namedLine = regexp.MustCompile(`\bline (\d+)`)
+
+// namesLine allows any line, if the commit also edits records that may not exist.
+func namesLine(c *commit) bool {
+	named := namedLine.FindStringSubmatch(c.call.Stderr)
+	return named != nil && (len(c.needs) > 0 || named[1] == fmt.Sprint(c.badLine))
 }
 
 func (j *judge) badInput(c *commit) (bad, sure bool) {
@@ -90,6 +100,8 @@ func (j *judge) checkMembers(call *history.Call, s set) {
 		switch {
 		case !has(s, c):
 			continue
+		case c.call.Forged != "" || c.call.MustNot != "":
+			j.fail(Refuses, "a root holds a commit that nobody may accept: "+c.call.Forged+c.call.MustNot, c.call, call)
 		case c.call.Exit == 2 || c.malformed:
 			j.fail(Atomic, "a root holds a refused commit", c.call, call)
 		case j.before(call, c.call):
@@ -232,6 +244,9 @@ func (j *judge) checkEnd() {
 		if s != nil && survived[c.Disk] {
 			saved = append(saved, claim{c, s})
 		}
+		if c.Settled {
+			handed = append(handed, claim{c, with(new(big.Int), j.sent[c])})
+		}
 		if j.delivered(c, survived) {
 			handed = append(handed, claim{c, j.heldBefore(local[c.Disk], c)})
 		}
@@ -242,7 +257,7 @@ func (j *judge) checkEnd() {
 	for _, c := range j.commits {
 		if has(final, c) {
 			j.Merged++
-			if c.call.Exit != 0 {
+			if c.call.Exit != 0 && j.reports[c.call].Root == "" { // a hostile member knows its roots
 				j.InDoubt++
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,6 +111,9 @@ func (c *client) edit() {
 	if c.chance(3) {
 		edits = append(edits, oneOf(c.dice, `{"op":"put","doc":`, remove("never/put"), c.patch("never/put")))
 	}
+	if c.chance(1) {
+		edits = append(edits, put(oneOf(c.dice, `{"occurrenceID":"h/000","_x":1}`, `{"occurrenceID":""}`, `{"x":1}`, c.doc("h/"+strings.Repeat("x", 1023), 0))))
+	}
 	c.t.call(c.peer, c.newCommit(parent, edits), Brief)
 }
 
@@ -197,7 +201,7 @@ func (c *client) queryOld() {
 	}
 }
 
-// queryTwice often repeats a query as a scan of the same root.
+// queryTwice often repeats a query as a scan of the same root, and sometimes as a count or a stream.
 func (c *client) queryTwice(args []string) {
 	call := c.try(args...)
 	if _, named := call.Flag("root"); call.Exit == 0 && c.chance(30) {
@@ -205,6 +209,9 @@ func (c *client) queryTwice(args []string) {
 			args = queryAt(call.Report().Root, args[1:])
 		}
 		c.try(append(args, "--scan")...)
+		if c.chance(50) {
+			c.try(append(args, oneOf(c.dice, "--count", "--stream"))...)
+		}
 	}
 }
 
@@ -290,10 +297,19 @@ func (t *Traffic) Repeat(p *Peer, command string) (stop func()) {
 }
 
 // PortCall commits, syncs and queries the new root, all of which must succeed.
-func (t *Traffic) PortCall(p *Peer, why string) {
+func (t *Traffic) PortCall(p *Peer, why string) { t.portCall(p, why, false) }
+
+// FreshPortCall is a PortCall whose root must also be fresh.
+func (t *Traffic) FreshPortCall(p *Peer, why string) { t.portCall(p, why, true) }
+
+func (t *Traffic) mustSync(p *Peer, why string, fresh bool) *history.Call {
+	return t.call(p, &history.Call{Args: []string{"sync", "--json"}, Must: why, MustBeFresh: fresh}, Patient)
+}
+
+func (t *Traffic) portCall(p *Peer, why string, fresh bool) {
 	d := t.client(p).spareDice()
 	t.Put(p, why)
-	if sync := t.Must(p, why, "sync", "--json"); sync.Exit == 0 {
+	if sync := t.mustSync(p, why, fresh); sync.Exit == 0 {
 		t.Must(p, why, append([]string{"query"}, d.filter()...)...)
 	}
 }
@@ -322,9 +338,7 @@ func (t *Traffic) WorkOffline(p *Peer) {
 // Unload syncs a peer between two steps of its client. If that succeeds, the peer has
 // nothing pending, and is left closed so that it stays so.
 func (t *Traffic) Unload(p *Peer) bool {
-	c := t.client(p)
-	c.busy.Lock()
-	defer c.busy.Unlock()
+	defer t.Alone(p)()
 	if t.Try(p, 3*Brief, "sync", "--json").Exit != 0 {
 		return false
 	}

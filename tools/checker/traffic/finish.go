@@ -104,13 +104,13 @@ func (r root) survived() bool { return r.peer.isOpen() && r.peer.Disk() == r.dis
 func (t *Traffic) Finish() {
 	peers := t.peers()
 	each(peers, func(p *Peer) {
-		t.Must(p, healed, "sync", "--json")
+		t.mustSync(p, healed, true)
 		t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: healed, Final: true}, Patient)
 	})
 	t.Repair()
 	t.AwaitCopies()
 	d := dice{rand.New(rand.NewPCG(t.Seed, 0))}
-	final := t.Must(peers[0], healed, append([]string{"query"}, markerFilter()...)...).Report().Root
+	final := t.Survey(peers[0], healed)
 	if final == "" {
 		return
 	}
@@ -118,6 +118,7 @@ func (t *Traffic) Finish() {
 		t.Must(p, healed, "verify", "--json")
 		t.Must(p, healed, "conflicts", "--root="+final)
 		t.Must(p, healed, "query", "--scan")
+		t.Must(p, healed, "history", d.hotID(), "--json", "--root="+final)
 		for range 4 {
 			t.Must(p, healed, queryAt(final, d.filter())...)
 		}

@@ -1,0 +1,172 @@
+package traffic
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewater/tools/checker/history"
+)
+
+// This file has the calls that trials and visits are made of.
+
+// Alone waits for a peer's client, and keeps it idle until release. Don't Hold meanwhile.
+func (t *Traffic) Alone(p *Peer) (release func()) {
+	c := t.client(p)
+	c.busy.Lock()
+	return c.busy.Unlock
+}
+
+// MustNot makes a call that has to fail, for the reason given.
+func (t *Traffic) MustNot(p *Peer, why string, args ...string) {
+	t.call(p, &history.Call{Args: args, MustNot: why}, Brief)
+}
+
+// Survey reads the markers of a peer's head, and returns that root.
+func (t *Traffic) Survey(p *Peer, why string) string {
+	return t.Must(p, why, append([]string{"query"}, markerFilter()...)...).Report().Root
+}
+
+// old is the reason why a call at an older root must succeed, or none if that may be collected.
+func (t *Traffic) old(why string) (string, time.Duration) {
+	if t.Forgetful {
+		return "", Brief
+	}
+	return why, Patient
+}
+
+func (t *Traffic) atOld(p *Peer, why string, args ...string) *history.Call {
+	why, timeout := t.old(why)
+	return t.call(p, &history.Call{Args: args, Must: why}, timeout)
+}
+
+// Clash puts a record of its own on the head, to a new value each time, beside a hot one.
+func (t *Traffic) Clash(p *Peer) *history.Call {
+	c := t.client(p)
+	d, parent := c.spareDice(), ""
+	if t.Forgetful {
+		parent = t.Try(p, Patient, "status", "--json").Report().Root
+	}
+	return t.call(p, c.newCommit(parent, []string{put(d.doc("h/clash", 6)), put(d.doc(d.hotID(), 0))}), Patient)
+}
+
+// Merge merges two roots, and reads what that gives.
+func (t *Traffic) Merge(p *Peer, why, a, b string) {
+	if root := t.atOld(p, why, "merge", a, b, "--json").Report().Root; root != "" {
+		t.atOld(p, why, queryAt(root, markerFilter())...)
+		t.atOld(p, why, queryAt(root, hotFilter())...)
+		t.atOld(p, why, "conflicts", "--root="+root)
+	}
+}
+
+// Witness has a boat settle its commits in a fresh root, which the keeper then fetches whole.
+func (t *Traffic) Witness(boat, keeper *Peer) bool {
+	const why = "most witnesses are in reach"
+	for range 5 {
+		if t.Try(boat, 10*Brief, "sync", "--json", "--peer="+keeper.Addr).Report().Fresh {
+			t.Survey(boat, why)
+			t.Must(keeper, why, "sync", "--json")
+			t.Try(keeper, Brief, "verify", "--json") // segments with no copy on this side are safe on the other
+			return true
+		}
+		time.Sleep(time.Second)
+	}
+	return false
+}
+
+// The pile is one record with so many values side by side that they come to over 64 MiB.
+const (
+	PileHeight = 68
+	pileID     = "g/pile"
+	pileValue  = 1<<20 - 1<<10
+)
+
+// Pile commits large values for the pile, each on parent, and so concurrent with the others.
+// One more is too large for a record.
+func (t *Traffic) Pile(p *Peer, parent string, count int) {
+	c := t.client(p)
+	for i := range count + 1 {
+		size := pileValue
+		if i == count {
+			size = 1 << 20
+		}
+		value := strings.Repeat(c.spareDice().noise(48<<10), 16)[:size]
+		call := c.newCommit(parent, []string{put(fmt.Sprintf(`{"occurrenceID":%q,"scientificName":"Mola mola","extra":%q}`, pileID, value))})
+		if i < count {
+			call.Must = "a put needs nothing but its parent"
+		}
+		t.call(p, call, Patient)
+	}
+}
+
+// Level reads the pile once it has all settled, and replaces it by one small value.
+func (t *Traffic) Level(p *Peer, why string) {
+	root := t.Must(p, why, "sync", "--json").Report().Root
+	if root == "" {
+		return
+	}
+	t.atOld(p, why, queryAt(root, markerFilter())...)
+	t.atOld(p, why, "get", pileID, "--root="+root)
+	t.atOld(p, why, "conflicts", "--root="+root)
+	c := t.client(p)
+	call := c.newCommit(root, []string{put(c.spareDice().doc(pileID, 0))})
+	call.Must, _ = t.old(why)
+	t.call(p, call, Patient)
+	t.Must(p, why, "sync", "--json")
+}
+
+// WriteInVain makes a commit that must be refused.
+func (t *Traffic) WriteInVain(p *Peer, why string) {
+	call := t.client(p).newCommit("", nil)
+	call.MustNot = why
+	t.call(p, call, Brief)
+}
+
+// Read queries a peer's head for its markers, and then with some filters. All must succeed.
+func (t *Traffic) Read(p *Peer, why string, filters int) {
+	t.Survey(p, why)
+	for d := t.client(p).spareDice(); filters > 0; filters-- {
+		t.Must(p, why, append([]string{"query"}, d.filter()...)...)
+	}
+}
+
+// LieAtAnchor commits on a boat that syncs only when told to, and has others read that root.
+// The boat then reads, merges, keeps and releases, none of which may move its head.
+func (t *Traffic) LieAtAnchor(p, boat, station *Peer) {
+	const why = "the boat that holds the root is up"
+	root := t.Put(p, why).Report().Root
+	if root == "" {
+		return
+	}
+	t.Must(p, why, "status", "--json")
+	t.Must(station, why, queryAt(root, markerFilter())...)
+	t.Must(boat, why, queryAt(root, hotFilter())...)
+	t.Put(boat, why)
+	if other := t.Must(boat, why, "sync", "--json").Report().Root; other != "" {
+		t.atOld(p, why, "merge", root, other, "--json")
+	}
+	t.KeepHot(p)
+	t.Must(p, why, "release")
+	t.Must(p, why, "gc")
+	t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: why, Unmoved: true}, Patient)
+}
+
+// Collect has every station collect now.
+func (t *Traffic) Collect() {
+	each(t.peers(), func(p *Peer) {
+		if p.Station {
+			t.Try(p, Patient, "gc", "--json")
+		}
+	})
+}
+
+// LateTag is the name of a tag that may reach the stations after they have collected its root.
+const LateTag = "made-at-sea"
+
+// ClaimLate brings that tag ashore. Unless the sync warns of it, the root must be whole.
+func (t *Traffic) ClaimLate(p *Peer, root string) {
+	sync := t.Must(p, healed, "sync", "--json")
+	if told := strings.Contains(sync.Stderr+strings.Join(sync.Stdout, ""), LateTag); !told {
+		t.Must(p, "this peer tagged the root, and sync didn't say that the tag came too late", queryAt(root, nil)...)
+	}
+}
