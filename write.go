@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -70,11 +69,15 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 // Resolve implements DB.
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
 	head := p.db.Head()
-	state, err := p.db.Get(ctx, head, r.ID)
+	found := false
+	err := p.db.EachConflict(ctx, head, r.ID, func(field string, _ record.Value) error {
+		found = found || field == r.Field
+		return nil
+	})
 	if err != nil {
 		return CommitResult{}, err
 	}
-	if !slices.ContainsFunc(state.Conflicts(), func(c record.Conflict) bool { return c.Field == r.Field }) {
+	if !found {
 		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
 	}
 	edit := map[string]any{"op": "patch", "id": r.ID}

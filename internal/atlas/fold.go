@@ -176,6 +176,11 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case e.Op == record.Patch && outgrows(state, e.Edit):
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
+		case e.Op == record.Patch && state.Crowded():
+			if err := f.holdShares(ctx, e.key); err != nil {
+				return err
+			}
+			f.keep(e.lineEdit)
 		default:
 			f.keep(e.lineEdit)
 		}
@@ -199,11 +204,20 @@ func (f *folder) states(ctx context.Context, edits []unsureEdit) (states []recor
 	return states, err
 }
 
-// outgrows reports whether a patch would take a record past the size limit.
+// holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.
+func (f *folder) holdShares(ctx context.Context, key []byte) error {
+	v, err := f.view()
+	if err != nil {
+		return err
+	}
+	return v.withCrowd(ctx, key, func(*settle.Crowd) error { return nil })
+}
+
+// outgrows reports whether a patch would take a record past the size limit, or further past it.
 func outgrows(state record.State, patch record.Edit) bool {
 	if len(state)+len(patch.Fields) < record.MaxSize/8 {
 		return false
 	}
 	patched, err := record.Apply(nil, state, patch, record.Dot{Seq: 1}, func(record.Dot) bool { return true })
-	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > record.MaxSize
+	return err == nil && len(patched.AppendJSON(nil, patch.ID)) > max(record.MaxSize, len(state.AppendJSON(nil, patch.ID)))
 }

@@ -139,8 +139,10 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 		} else if err != nil {
 			return nil, err
 		}
-		var dots []record.Dot
-		state.Dots(func(d record.Dot) { dots = append(dots, d) })
+		dots, err := db.dots(ctx, todo[0], id, state)
+		if err != nil {
+			return nil, err
+		}
 		for _, dot := range dots {
 			if seen[dot] {
 				continue

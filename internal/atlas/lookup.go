@@ -208,9 +208,27 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 // fetches those that the store lacks.
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
 	return v.eachEdited(nil, func(batch []edited) error {
-		places, err := v.db.find(ctx, v.base, keysNeedingBase(batch), func(int, []byte) {})
+		keys := keysNeedingBase(batch)
+		var crowded prolly.Keys
+		places, err := v.db.find(ctx, v.base, keys, func(i int, state []byte) {
+			if record.State(state).Crowded() {
+				crowded = append(crowded, keys[i])
+			}
+		})
 		if err != nil || len(places) == 0 {
 			return err
+		}
+		for _, key := range crowded {
+			err := v.db.shop.EachStoredShare(ctx, v.base, index.ID(key), func(place []byte, _ record.Share) error {
+				places = append(places, bytes.Clone(place))
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if len(crowded) > 0 {
+			places = settle.SortKeys(places)
 		}
 		return f(places)
 	})

@@ -77,7 +77,8 @@ func (v *view) close() {
 // An edited is a document with pending edits.
 type edited struct {
 	key  []byte
-	rows [][]byte
+	rows [][]byte     // nil if they are too many to hold
+	sets []*sheet.Set // where they came from
 	// needsBase is false if what the document shows doesn't depend on its state
 	// in the base, which is why a put can be made and read offline.
 	needsBase bool
@@ -112,11 +113,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 			groups.Seek(span)
 		}
 		for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
-			key, rows, err := groups.TakeEdits()
-			if err != nil {
-				return err
-			}
-			e, n, err := v.edited(key, rows)
+			e, n, err := v.edited(groups, sets)
 			if err != nil {
 				return err
 			} else if n == 0 {
@@ -160,23 +157,34 @@ func (v *view) openRows(only prolly.Keys) (*sheet.Set, error) {
 	return lot.Rows, nil
 }
 
-// edited copies a document's rows, and returns their size: 0 if none belongs to this version.
-func (v *view) edited(key []byte, rows [][]byte) (e edited, size int, err error) {
+// edited takes the next document's rows, and returns their size: 0 if none belongs to this version.
+func (v *view) edited(groups *settle.Groups, sets []*sheet.Set) (e edited, size int, err error) {
+	var key []byte
+	var rows [][]byte
 	var few [2]settle.Step
-	steps, err := v.batch.Steps(few[:0], index.ID(key), rows)
-	if err != nil || len(steps) == 0 {
-		return e, 0, err
+	some, replaced, onlyDeleted, pieces := false, false, true, 0
+	for more := true; more; pieces++ {
+		key, rows, more = groups.TakeEdits()
+		steps, err := v.batch.Steps(few[:0], index.ID(key), rows)
+		if err != nil {
+			return e, 0, err
+		}
+		for _, s := range steps {
+			some, replaced = true, replaced || s.Edit.Op == record.Put && v.holding[s.Part]
+			onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
+		}
 	}
-	replaced, onlyDeleted := false, true
-	for _, s := range steps {
-		replaced = replaced || s.Edit.Op == record.Put && v.holding[s.Part]
-		onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
+	if !some {
+		return e, 0, nil
 	}
 	if onlyDeleted && len(v.tombstones) > 0 {
 		next := append(slices.Clip(key), 0)
 		onlyDeleted = !slices.ContainsFunc(v.tombstones, func(sel prolly.Selector) bool { return sel.Overlaps(key, next) })
 	}
-	e = edited{key: bytes.Clone(key), needsBase: !replaced && !onlyDeleted}
+	e = edited{key: bytes.Clone(key), sets: sets, needsBase: !replaced && !onlyDeleted}
+	if pieces > 1 {
+		return e, lookupBytes, nil
+	}
 	for _, row := range rows {
 		e.rows, size = append(e.rows, bytes.Clone(row)), size+len(row)
 	}
@@ -209,7 +217,7 @@ func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte,
 			if e.needsBase {
 				prior, priors = priors[0], priors[1:]
 			}
-			state, err := update(index.ID(e.key), prior, e.rows)
+			state, err := v.apply(ctx, update, e, prior)
 			if err == nil {
 				err = f(e.key, state)
 			}
@@ -223,6 +231,21 @@ func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte,
 		return err
 	}
 	return v.batch.Err()
+}
+
+// apply returns a document's state after its pending edits.
+func (v *view) apply(ctx context.Context, update settle.Updater, e edited, prior record.State) (record.State, error) {
+	if e.rows != nil {
+		if state, err := update(index.ID(e.key), prior, e.rows); !errors.Is(err, record.ErrCrowded) {
+			return state, err
+		}
+	}
+	crowd, err := v.db.shop.Gather(ctx, v.batch, v.base, e.key, prior, e.sets)
+	if err != nil {
+		return nil, err
+	}
+	defer crowd.Close()
+	return crowd.State()
 }
 
 // states returns the states of the documents with the given keys, which must ascend.

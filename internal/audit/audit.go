@@ -119,7 +119,7 @@ func Check(ctx context.Context, root history.Root, segments []prolly.Subtree, cr
 
 // derivedRanges lists them in key order.
 func derivedRanges() []index.Range {
-	return []index.Range{index.Cell, index.Species, index.Time, index.Conflicts}
+	return []index.Range{index.Cell, index.Species, index.Time, index.Shares, index.Conflicts}
 }
 
 // pass returns the sum of the tallies for each of the order's spans: nil if a segment could not be tallied.

@@ -14,6 +14,8 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/wire"
 )
 
 // An Order asks for some segments of a root to be read.
@@ -42,12 +44,14 @@ func (f Finding) Answers(o Order) bool {
 type Reader struct {
 	order Order
 	from  fetch.Reader
+	rest  fetch.Reader
 	log   *history.Past
 }
 
-// NewReader returns a Reader that takes segments from one place, and the root's log from another.
-func NewReader(ctx context.Context, o Order, segments, log fetch.Reader) *Reader {
-	return &Reader{o, segments, history.NewPast(ctx, log, history.Settled(o.Root.Hash))}
+// NewReader returns a Reader that takes segments from one place, and the rest of the root from another:
+// its log, and the shares of crowded records.
+func NewReader(ctx context.Context, o Order, segments, rest fetch.Reader) *Reader {
+	return &Reader{o, segments, rest, history.NewPast(ctx, rest, history.Settled(o.Root.Hash))}
 }
 
 // errRecord marks a document that no commits of the root could have made.
@@ -61,6 +65,9 @@ func (r *Reader) Read(ctx context.Context, i int) (Finding, error) {
 		return Finding{}, err
 	}
 	t := teller{log: r.log, spans: r.order.Spans, printer: printer, tallies: make([]Tally, len(r.order.Spans))}
+	t.shares = func(id []byte, f func([]byte, record.Share) error) error {
+		return settle.Shop{Reader: r.rest}.EachStoredShare(ctx, r.order.Root, id, f)
+	}
 	entry := t.found
 	if len(seg.Anchor) > 0 && index.Range(seg.Anchor[0]) == index.Documents {
 		entry = t.document
@@ -86,6 +93,7 @@ func (r *Reader) Read(ctx context.Context, i int) (Finding, error) {
 // A teller tallies the entries of one segment.
 type teller struct {
 	log     *history.Past
+	shares  func(id []byte, f func(key []byte, s record.Share) error) error
 	spans   prolly.Spans
 	printer *printer
 	deriver index.Deriver
@@ -120,12 +128,20 @@ func (t *teller) owed(key, value []byte) error {
 
 func (t *teller) document(key, value []byte) error {
 	state := record.State(value)
-	err := state.Validate()
-	state.Dots(func(d record.Dot) {
+	var err error
+	logged := func(d record.Dot) {
 		if !t.log.Has(d) {
 			err = fmt.Errorf("it holds commit %d of writer %s, which the log lacks", d.Seq, d.Writer)
 		}
-	})
+	}
+	if !state.Crowded() {
+		err = state.Validate()
+		state.Dots(logged)
+	} else if sumErr := t.summary(index.ID(key), state, logged); errors.Is(sumErr, wire.ErrMalformed) {
+		err = sumErr
+	} else if sumErr != nil {
+		return sumErr
+	}
 	if err != nil {
 		return fmt.Errorf("%w %q: %w", errRecord, index.ID(key), err)
 	}
@@ -133,4 +149,18 @@ func (t *teller) document(key, value []byte) error {
 		t.records++
 	}
 	return t.deriver.Changes(index.ID(key), nil, state, t.owed)
+}
+
+// summary holds a crowded record's summary against its shares, which are then owed.
+func (t *teller) summary(id []byte, state record.State, dot func(record.Dot)) error {
+	var z record.Summarizer
+	err := t.shares(id, func(key []byte, s record.Share) error {
+		dot(s.Dot)
+		z.Add(s)
+		return cmp.Or(s.Validate(), t.owed(key, s.AppendValue(nil)))
+	})
+	if err == nil && !bytes.Equal(z.State(), state) {
+		err = fmt.Errorf("%w: its summary is not that of its shares", wire.ErrMalformed)
+	}
+	return err
 }

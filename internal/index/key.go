@@ -10,6 +10,10 @@ package index
 import (
 	"bytes"
 	"fmt"
+
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/wire"
 )
 
 // A Range is a part of the tree, named by the first byte of its keys.
@@ -22,6 +26,7 @@ const (
 	Cell      Range = 'c'
 	Time      Range = 't'
 	Conflicts Range = 'x'
+	Shares    Range = 'v' // of crowded records, whose documents are only summaries
 )
 
 func (r Range) String() string {
@@ -36,6 +41,8 @@ func (r Range) String() string {
 		return "time"
 	case Conflicts:
 		return "conflicts"
+	case Shares:
+		return "shares"
 	}
 	return fmt.Sprintf("range %#02x", byte(r))
 }
@@ -155,7 +162,13 @@ func appendName(dst, name []byte) []byte {
 // DocKey appends the key of a record in the documents range.
 func DocKey(dst, id []byte) []byte { return append(append(dst, byte(Documents)), id...) }
 
-// ID returns the id that ends a key of any range, or nil if it is no such key.
+// SharesOf returns where a crowded record's shares lie. Each one's key is Lo and then the share's own.
+func SharesOf(id []byte) prolly.Span {
+	lo := wire.AppendBytes([]byte{byte(Shares)}, id)
+	return prolly.Span{Lo: lo, Hi: append(bytes.Clone(lo), bytes.Repeat([]byte{0xff}, record.ShareKeySize+1)...)}
+}
+
+// ID returns the id that ends a key of any range but Shares, or nil if it is no such key.
 // The result aliases key.
 func ID(key []byte) []byte {
 	if len(key) == 0 {

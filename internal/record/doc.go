@@ -3,8 +3,9 @@
 // An [Edit] is a put, patch or delete in canonical bytes; a [Parser] makes one
 // from JSON. A [State] is a record as stored: every value that no later commit
 // has replaced, each with the [Dot] of the commit that wrote it. [Apply] and
-// [Merge] are the only ways to a State, and they agree to the byte whenever
-// they have seen the same commits.
+// [Merge] are the two ways to a State, and they agree to the byte whenever
+// they have seen the same commits. A record that outgrows memory is worked on a
+// [Share] at a time, and a [Summarizer] then gives its State.
 //
 // Values are JSON text exactly as given, less insignificant whitespace, and
 // compare as bytes. Field names and ids are compared with their escapes decoded.

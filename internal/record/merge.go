@@ -10,7 +10,7 @@ import (
 // whether that root's log covers a dot.
 //
 // The result is appended to dst[:0], which must not overlap old or e. Only a
-// malformed old state is an error.
+// malformed old state is an error, or a summary: that is ErrCrowded.
 func Apply(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
 	if len(old) > 0 && (e.Op != Put || !old.within(past)) {
 		return applyOver(dst, old, e, dot, past)
@@ -29,14 +29,14 @@ func Apply(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, 
 func (s State) within(covers func(Dot) bool) bool {
 	some, all := false, true
 	s.Dots(func(d Dot) { some, all = true, all && covers(d) })
-	return some && all
+	return some && all && !s.Crowded()
 }
 
 func applyOver(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
 	var space tableSpace
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
-		return nil, errMalformedState()
+		return nil, old.whyUndecoded()
 	}
 	t, self := t.withSource(dot)
 	var buf [fewDots]bool
@@ -101,13 +101,15 @@ func writeFields(dst, old []cell, fields []byte, self int, replaced []bool) []ce
 // commit and no longer holds it. Either state may be nil, and so may the result.
 //
 // The result is appended to dst[:0], which must not overlap a or b. Only a
-// malformed state is an error.
+// malformed state is an error, or a summary: that is ErrCrowded.
 func Merge(dst []byte, a, b State, aHas, bHas func(Dot) bool) (State, error) {
 	var aSpace, bSpace, space tableSpace
 	ta, aOK := decodeTable(aSpace.table(), a)
 	tb, bOK := decodeTable(bSpace.table(), b)
-	if !aOK || !bOK {
-		return nil, errMalformedState()
+	if !aOK {
+		return nil, a.whyUndecoded()
+	} else if !bOK {
+		return nil, b.whyUndecoded()
 	}
 	t := space.table()
 	var aBuf, bBuf [fewDots]fate

@@ -155,7 +155,7 @@ func (s State) Shows(e Edit) bool {
 	}
 }
 
-// Dots calls f with each distinct dot, in ascending order.
+// Dots calls f with each distinct dot, in ascending order. A summary has only the greatest.
 func (s State) Dots(f func(Dot)) {
 	var buf [fewDots]source
 	_, history, _ := s.split()
@@ -178,6 +178,7 @@ type Value struct {
 }
 
 // Conflicts lists the record's conflicts: DeletedField first, then in stored order.
+// Those of a summary are found from its shares instead.
 func (s State) Conflicts() []Conflict {
 	if !s.HasConflict() {
 		return nil
@@ -211,6 +212,7 @@ func (s State) Values() []Conflict {
 }
 
 // Validate checks that s is in the one form that Apply and Merge give its content.
+// A summary can only be checked against its shares.
 func (s State) Validate() error {
 	var space tableSpace
 	t, ok := decodeTable(space.table(), s)

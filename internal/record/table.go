@@ -79,6 +79,9 @@ func decodeTable(t table, s State) (_ table, ok bool) {
 	t.sources = readSources(t.sources, &r, flags)
 	var owners, hidden []byte
 	if r.Len() > 0 {
+		if len(t.sources) > 0 && t.sources[0].mark == markSummary {
+			return t, false
+		}
 		size, n := uvarint(history[len(history)-r.Len():])
 		if rest := history[len(history)-r.Len()+n:]; n > 0 && size <= uint64(len(rest)) {
 			owners, hidden = rest[:size], rest[size:]

@@ -22,11 +22,14 @@ import (
 type Rule interface {
 	// NewUpdater returns an Updater for one goroutine.
 	NewUpdater() Updater
+	// ApplyToCrowd does an Updater's work for a document that it gave up on, or that has too many rows.
+	ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *sheet.Iter) (*Crowd, error)
 	// Err must return nil before anything that the updaters computed is used.
 	Err() error
 }
 
 // An Updater returns a document's new state, which is valid until its next call.
+// It gives up with record.ErrCrowded if that is, or would be, too large or too slow.
 type Updater func(id []byte, old record.State, rows [][]byte) (record.State, error)
 
 // A Batch is the Rule that applies commits. It ignores the rows of any other commit.
@@ -131,27 +134,33 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	return steps, nil
 }
 
+// inPast reports whether the parent of a part's commit held d.
+func (b *Batch) inPast(part int, commit, d record.Dot) bool {
+	if d.Writer == commit.Writer {
+		return d.Seq < commit.Seq
+	}
+	return b.pasts[part].Has(d)
+}
+
 // NewUpdater implements Rule.
 func (b *Batch) NewUpdater() Updater {
 	var steps []Step
 	var bufs [2]record.State
 	var step *Step
-	past := func(d record.Dot) bool {
-		if d.Writer == step.Dot.Writer {
-			return d.Seq < step.Dot.Seq
-		}
-		return b.pasts[step.Part].Has(d)
-	}
+	past := func(d record.Dot) bool { return b.inPast(step.Part, step.Dot, d) }
 	return func(id []byte, state record.State, rows [][]byte) (_ record.State, err error) {
 		if steps, err = b.Steps(steps[:0], id, rows); err != nil {
 			return nil, err
 		}
+		work := 0 // each step copies the state, which a long series of them may grow
 		for i := range steps {
 			step = &steps[i]
 			if state, err = record.Apply(bufs[i%2], state, step.Edit, step.Dot, past); err != nil {
 				return nil, fmt.Errorf("record %q: %w", id, err)
 			}
-			bufs[i%2] = state
+			if bufs[i%2], work = state, work+len(state); len(state) > record.MaxState || work > maxEditBytes {
+				return nil, record.ErrCrowded
+			}
 		}
 		return state, nil
 	}
@@ -191,19 +200,20 @@ func (g *Groups) Take() (key []byte, rows [][]byte) {
 // maxEditBytes bounds the memory for one document's edits in one batch. They
 // compress so well that a small upload could otherwise exhaust every builder.
 const (
-	maxEditBytes = 256 << 20
+	maxEditBytes = 16 << 20
 	rowOverhead  = 128 // for a row's slice and its Step
 )
 
-// TakeEdits is Take for edits that may be another member's.
-func (g *Groups) TakeEdits() (key []byte, rows [][]byte, err error) { return g.take(maxEditBytes) }
+// TakeEdits is Take for edits that may be another member's. If they are too
+// many it takes only some, and more is true: the next call goes on with the rest.
+func (g *Groups) TakeEdits() (key []byte, rows [][]byte, more bool) { return g.take(maxEditBytes) }
 
-func (g *Groups) take(most int) (key []byte, rows [][]byte, err error) {
+func (g *Groups) take(most int) (key []byte, rows [][]byte, more bool) {
 	g.arena, g.rows = g.arena[:0], g.rows[:0]
 	for size := 0; g.more && bytes.Equal(g.it.Key(), g.key); g.more = g.it.Next() {
 		row := g.it.Value()
-		if size += len(row) + rowOverhead; size > most {
-			return nil, nil, fmt.Errorf("record %q has more than %d MiB of edits to be applied at once", index.ID(g.key), most>>20)
+		if size += len(row) + rowOverhead; size > most && len(g.rows) > 0 {
+			return g.key, g.rows, true
 		}
 		if len(row) > cap(g.arena)-len(g.arena) {
 			g.arena = make([]byte, 0, max(len(row), min(2*cap(g.arena), 1<<20))) // earlier rows keep the old one
@@ -211,7 +221,20 @@ func (g *Groups) take(most int) (key []byte, rows [][]byte, err error) {
 		g.arena = append(g.arena, row...)
 		g.rows = append(g.rows, g.arena[len(g.arena)-len(row):])
 	}
-	return g.key, g.rows, nil
+	return g.key, g.rows, false
+}
+
+// update consumes the group that Peek announced, and returns its document's new state, or record.ErrCrowded.
+func (g *Groups) update(update Updater, old record.State) (key []byte, state record.State, err error) {
+	key, rows, more := g.TakeEdits()
+	if !more {
+		state, err = update(index.ID(key), old, rows)
+		return key, state, err
+	}
+	for more {
+		_, _, more = g.TakeEdits()
+	}
+	return key, nil, record.ErrCrowded
 }
 
 // Seek moves on to a later span.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"sync"
 
-	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
@@ -18,6 +18,7 @@ import (
 
 // A Job is one peer's share of a stage.
 type Job struct {
+	Base  history.Root  // that the tasks start from; needed for documents only
 	Tasks []prolly.Task // in key order
 	Rows  []*sheet.Set  // at least all those in the tasks' spans
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
@@ -71,8 +72,11 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out 
 	var mu sync.Mutex
 	var sum Outcome
 	segments, err := job.run(ctx, "settling documents", func(groups *Groups) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, update: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter(), touched: make([]bool, len(grid))}
+		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter(), touched: make([]bool, len(grid))}
 		e.emit = e.change
+		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
+			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.emit)
+		}
 		return e, func() error {
 			for cell, touched := range e.touched {
 				if touched {
@@ -153,39 +157,32 @@ func (p *progress) finish(i int) int64 {
 	return int64(p.done)
 }
 
-// maxStateBytes keeps a leaf within what a store can read back. Each edit is far
-// smaller, but patches and concurrent values add up. Dropping some of them would
-// make roots depend on order, so the commit that goes too far has to wait.
-const maxStateBytes = chunk.MaxSize - 4<<20
-
 // documentEdits updates documents as a segment is built, and derives as it goes.
 type documentEdits struct {
 	*Groups
-	update  Updater
-	bits    int
-	grid    Grid
-	deriver index.Deriver
-	emit    func(key, value []byte) error
-	out     *sheet.Writer
-	touched []bool
-	outcome Outcome
+	updater  Updater
+	resettle func(key []byte, old record.State) (record.State, map[record.Writer]bool, error)
+	bits     int
+	grid     Grid
+	deriver  index.Deriver
+	emit     func(key, value []byte) error
+	out      *sheet.Writer
+	touched  []bool
+	outcome  Outcome
 }
 
 func (e *documentEdits) Apply(old []byte) ([]byte, error) {
-	key, rows, err := e.TakeEdits()
-	if err != nil {
-		return nil, err
+	key, state, err := e.update(e.updater, old)
+	var writers map[record.Writer]bool
+	if errors.Is(err, record.ErrCrowded) {
+		state, writers, err = e.resettle(key, old)
 	}
-	id := index.ID(key)
-	state, err := e.update(id, old, rows)
 	if err != nil || bytes.Equal(state, old) {
 		return old, err
 	}
-	if len(state) > maxStateBytes {
-		return nil, fmt.Errorf("record %q would grow beyond %d MiB; put it anew to make room", id, maxStateBytes>>20)
-	}
+	id := index.ID(key)
 	if state.HasConflict() {
-		e.noteConflict(id, state)
+		e.noteConflict(id, state, writers)
 	}
 	return state, e.deriver.Changes(id, old, state, e.emit)
 }
@@ -202,7 +199,13 @@ func (e *documentEdits) change(key, value []byte) error {
 	return e.out.Add(key, value)
 }
 
-func (e *documentEdits) noteConflict(id []byte, state record.State) {
+// noteConflict counts a conflict for its parties. In a crowded record, those are all its writers.
+func (e *documentEdits) noteConflict(id []byte, state record.State, writers map[record.Writer]bool) {
+	if state.Crowded() {
+		for w := range writers {
+			e.outcome.noteConflicts(Conflicts{Writer: w, Count: 1, IDs: []string{string(id)}})
+		}
+	}
 	var parties []record.Writer
 	for _, c := range state.Conflicts() {
 		for _, v := range c.Values {

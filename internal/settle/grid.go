@@ -28,7 +28,7 @@ func (s Shop) Segments(ctx context.Context, root history.Root) ([]prolly.Subtree
 func (s Shop) Grid(ctx context.Context, root history.Root) (Grid, error) {
 	segments, err := s.Segments(ctx, root)
 	grid := Grid{{}}
-	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts} {
+	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts, index.Shares} {
 		span := prolly.RangeSpan(byte(r))
 		grid = append(grid, span.Lo, span.Hi)
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
+	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
 
@@ -62,8 +64,10 @@ func (s Shop) entriesIn(ctx context.Context, parts []history.Part, spans prolly.
 	var deriver index.Deriver
 	groups, update := NewGroups(it), batch.NewUpdater()
 	for _, ok := groups.Peek(); ok && ctx.Err() == nil; _, ok = groups.Peek() {
-		key, rows := groups.Take()
-		state, err := update(index.ID(key), nil, rows)
+		key, state, err := groups.update(update, nil)
+		if errors.Is(err, record.ErrCrowded) {
+			state, _, err = s.resettle(ctx, batch, history.Root{}, key, nil, []*sheet.Set{lot.Rows}, add)
+		}
 		if err == nil && state != nil {
 			err = cmp.Or(add(key, state), deriver.Changes(index.ID(key), nil, state, add))
 		}

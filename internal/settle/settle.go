@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -84,6 +85,9 @@ func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error
 		}
 		var buf [1024]byte
 		merged, err := record.Merge(buf[:0], inA, inB, oursHas, theirsHas)
+		if errors.Is(err, record.ErrCrowded) || len(merged) > record.MaxState {
+			merged, err = append([]byte{unmerged}, inB...), nil
+		}
 		if err != nil || bytes.Equal(merged, inA) {
 			return err
 		}
@@ -97,7 +101,7 @@ func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error
 	if err = cmp.Or(ours.Err(), theirs.Err(), err); err != nil {
 		return history.Root{}, err
 	}
-	return s.alone(ctx, a, rows, SortKeys(anchors), replaceRule{}, tips)
+	return s.alone(ctx, a, rows, SortKeys(anchors), mergeRule{shop: s, other: b, ours: ours, theirs: theirs}, tips)
 }
 
 // DiffDocuments calls f, concurrently, for each document whose stored state in a
@@ -191,7 +195,7 @@ func (s Shop) localJob(ctx context.Context, base history.Root, added, removed []
 	build := func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
 		return prolly.BuildSegment(ctx, s.Source(t), s.Reader.Store, t.Span, t.Old, e)
 	}
-	return Job{Tasks: tasks, Rows: []*sheet.Set{rows}, Consume: true, Build: build}, nil
+	return Job{Base: base, Tasks: tasks, Rows: []*sheet.Set{rows}, Consume: true, Build: build}, nil
 }
 
 // Source returns where the nodes of a task's old segments come from.
@@ -240,15 +244,6 @@ func (r rowSelector) Overlaps(lo, hi []byte) bool {
 	defer it.Close()
 	return it.Next() || it.Err() != nil // whoever reads the rows will meet the error
 }
-
-// replaceRule gives each document the state in its one row.
-type replaceRule struct{}
-
-func (replaceRule) NewUpdater() Updater {
-	return func(_ []byte, _ record.State, rows [][]byte) (record.State, error) { return rows[0], nil }
-}
-
-func (replaceRule) Err() error { return nil }
 
 // SortKeys sorts keys in place, and drops repeats.
 func SortKeys(keys [][]byte) [][]byte {

@@ -2,9 +2,7 @@ package settle
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -155,26 +153,7 @@ func TestTheEditsOfOneRecordTakeBoundedMemory(t *testing.T) {
 	defer it.Close()
 	groups := NewGroups(it)
 	groups.Peek()
-	if _, taken, err := groups.TakeEdits(); err == nil {
+	if _, taken, more := groups.TakeEdits(); !more || len(taken) > maxEditBytes>>20 {
 		t.Errorf("it took %d MiB", len(taken))
-	}
-}
-
-// A station stores a leaf by its compressed size, and can't read back one that was too large before.
-func TestARecordCannotOutgrowALeaf(t *testing.T) {
-	rows := sheet.NewSpace(t.TempDir(), 16<<20).NewSet()
-	defer rows.Close()
-	w := rows.NewWriter()
-	if err := errors.Join(w.Add([]byte("dx"), []byte{1}), w.Close()); err != nil {
-		t.Fatal(err)
-	}
-	it := rows.Read(nil, nil)
-	defer it.Close()
-	e := documentEdits{Groups: NewGroups(it), update: func([]byte, record.State, [][]byte) (record.State, error) {
-		return make(record.State, chunk.MaxSize-record.MaxSize), nil
-	}}
-	e.Peek()
-	if _, err := e.Apply(nil); err == nil || !strings.Contains(err.Error(), "would grow beyond") {
-		t.Errorf("it gave %v", err)
 	}
 }

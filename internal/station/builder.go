@@ -125,7 +125,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	began := time.Now()
 	pulled := s.shop.Space.NewSet()
 	defer pulled.Close()
-	job := settle.Job{Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
+	job := settle.Job{Base: req.Base, Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
 	var grid settle.Grid
 
 	g, gatherCtx := errgroup.WithContext(ctx)

@@ -1,0 +1,73 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// The state of a crowded record is only a summary. What needs all of its values reads its shares.
+
+// withCrowd passes f the shares of the document at key.
+func (v *view) withCrowd(ctx context.Context, key []byte, f func(*settle.Crowd) error) error {
+	var crowd *settle.Crowd
+	prior := func(needed bool) (record.State, error) {
+		if !needed {
+			return nil, nil
+		}
+		states, err := v.db.baseStates(ctx, v.base, prolly.Keys{key})
+		return states[0], err
+	}
+	err := v.eachEdited(prolly.Keys{key}, func(batch []edited) error {
+		state, err := prior(batch[0].needsBase)
+		if err == nil {
+			crowd, err = v.db.shop.Gather(ctx, v.batch, v.base, key, state, batch[0].sets)
+		}
+		return cmp.Or(err, v.batch.Err())
+	})
+	if err == nil && crowd == nil {
+		var state record.State
+		if state, err = prior(true); err == nil {
+			crowd, err = v.db.shop.CrowdOf(ctx, v.base, index.ID(key), state)
+		}
+	}
+	if crowd != nil {
+		defer crowd.Close()
+	}
+	if err != nil {
+		return err
+	}
+	return f(crowd)
+}
+
+func (db *DB) withCrowd(ctx context.Context, version history.Version, id string, f func(*settle.Crowd) error) error {
+	v, err := db.view(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	return v.withCrowd(ctx, index.DocKey(nil, []byte(id)), f)
+}
+
+// EachConflict passes f the values that are in conflict in one record, crowded
+// or not, in the order of settle.Crowd.EachConflict.
+func (db *DB) EachConflict(ctx context.Context, version history.Version, id string, f func(field string, v record.Value) error) error {
+	return db.withCrowd(ctx, version, id, func(c *settle.Crowd) error { return c.EachConflict(f) })
+}
+
+// dots returns all the dots of a record whose state at version is given.
+func (db *DB) dots(ctx context.Context, version history.Version, id string, state record.State) (dots []record.Dot, err error) {
+	if !state.Crowded() {
+		state.Dots(func(d record.Dot) { dots = append(dots, d) })
+		return dots, nil
+	}
+	err = db.withCrowd(ctx, version, id, func(c *settle.Crowd) error {
+		return c.Each(func(s record.Share) error { dots = append(dots, s.Dot); return nil })
+	})
+	return dots, err
+}
