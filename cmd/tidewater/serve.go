@@ -121,6 +121,9 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		return err
 	}
 	id, role := s.peer.Member()
+	if role == "station" {
+		spareProcessors()
+	}
 	s.ready = []string{bound, "peer=" + id, "role=" + role}
 	if f.metrics != "" {
 		if err := s.serveHTTP("metrics", f.metrics, metricsHandler(s.peer)); err != nil {

@@ -196,7 +196,7 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 		"segments that can't be": func(_ context.Context, s *link.Stream) error {
 			var req struct{ Tasks []prolly.Task }
 			err := s.Recv(&req)
-			outcome := settle.Outcome{Cells: []uint32{math.MaxUint32}, Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
+			outcome := settle.Outcome{Cells: slices.Repeat([]byte{0xff}, 1<<16), Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
 			for _, task := range req.Tasks {
 				outcome.Segments = append(outcome.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
 			}

@@ -11,9 +11,7 @@ import (
 
 const (
 	// A connection that has been quiet for staleAfter may have died unseen.
-	// One that has missed a parkedPing, or had none, is as likely dead as not.
-	staleAfter    = 3 * time.Second
-	forsakenAfter = parkedPing + 5*time.Second
+	staleAfter = 3 * time.Second
 
 	// Nearest starts with firstWave stations, adds as many every waveInterval
 	// and one for each failure, and never tries more than widestRace at once.
@@ -26,23 +24,23 @@ const (
 func (c *conn) answerTime() time.Duration { return c.rtt + c.rtt/4 + 50*time.Millisecond }
 
 // doubt checks a boat's quiet connection while the caller goes on to use it. It
-// pings, and races a new dial if the answer is late. Should the dial win, adopt
-// replaces the connection, and its unanswered requests are sent again.
+// pings, and dials too, but hangs up if the answer comes in time. Should the dial
+// win, adopt replaces the connection, and its unanswered requests are sent again.
 func (n *Node) doubt(c *conn) {
-	quiet := c.line.quiet()
-	if n.self.Role() == member.Station || c.addr == "" || quiet < staleAfter {
+	if n.self.Role() == member.Station || c.addr == "" || c.line.quiet() < staleAfter {
 		return
 	}
-	wait := c.answerTime() - c.watch.waited()
-	if quiet > forsakenAfter {
-		wait = 0
-	}
 	c.watch.probe()
-	time.AfterFunc(wait, func() {
-		if c.ctx.Err() == nil && c.line.quiet() >= staleAfter {
-			n.dial(n.ctx, Target{c.peer.ID, c.addr}, false) // if this fails too, the watch ends c
+	ctx, cancel := context.WithCancel(n.ctx)
+	time.AfterFunc(c.answerTime(), func() {
+		if c.line.quiet() < staleAfter {
+			cancel()
 		}
 	})
+	go func() {
+		defer cancel()
+		n.dial(ctx, Target{c.peer.ID, c.addr}, false) // if this fails too, the watch ends c
+	}()
 }
 
 // overdue reports whether c has been quiet and has not answered in time.

@@ -79,3 +79,12 @@ func (s Spans) Overlaps(lo, hi []byte) bool {
 	i := sort.Search(len(s), func(i int) bool { return below(lo, s[i].Hi) })
 	return i < len(s) && below(s[i].Lo, hi)
 }
+
+// Append adds a span that lies after the others, and joins it to a neighbour that it touches.
+func (s Spans) Append(span Span) Spans {
+	if n := len(s); n > 0 && bytes.Equal(s[n-1].Hi, span.Lo) {
+		s[n-1].Hi = span.Hi
+		return s
+	}
+	return append(s, span)
+}

@@ -30,7 +30,7 @@ type Job struct {
 // Outcome is what the document stage tells the index stage.
 type Outcome struct {
 	Segments       []prolly.Subtree
-	Cells          []uint32 // of the grid, in which indexes change; ascending
+	Cells          Cells    // of the grid, in which indexes change
 	Added, Removed [][]byte // index anchors; ascending
 	Conflicts      []Conflicts
 }
@@ -48,7 +48,7 @@ type Conflicts struct {
 // Add folds another share of the same stage into o.
 func (o *Outcome) Add(other Outcome) {
 	o.Segments = append(o.Segments, other.Segments...)
-	o.Cells = slices.Compact(slices.Sorted(slices.Values(append(o.Cells, other.Cells...))))
+	o.Cells = o.Cells.Union(other.Cells)
 	o.Added = SortKeys(append(o.Added, other.Added...))
 	o.Removed = SortKeys(append(o.Removed, other.Removed...))
 	for _, c := range other.Conflicts {
@@ -67,22 +67,17 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 }
 
 // Documents builds document segments, and adds the changes that follow for the
-// other ranges to out, where an empty value removes its key.
+// other ranges to out, where an empty value removes its key. Without a grid, it reports no cells.
 func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out *sheet.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
 	segments, err := job.run(ctx, "settling documents", func(groups *Groups) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter(), touched: make([]bool, len(grid))}
-		e.emit = e.change
+		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter()}
+		e.emit, e.outcome.Cells = e.change, grid.newCells()
 		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
 			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.emit)
 		}
 		return e, func() error {
-			for cell, touched := range e.touched {
-				if touched {
-					e.outcome.Cells = append(e.outcome.Cells, uint32(cell))
-				}
-			}
 			mu.Lock()
 			sum.Add(e.outcome)
 			mu.Unlock()
@@ -167,7 +162,6 @@ type documentEdits struct {
 	deriver  index.Deriver
 	emit     func(key, value []byte) error
 	out      *sheet.Writer
-	touched  []bool
 	outcome  Outcome
 }
 
@@ -188,7 +182,9 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 }
 
 func (e *documentEdits) change(key, value []byte) error {
-	e.touched[e.grid.Cell(key)] = true
+	if e.grid != nil {
+		e.outcome.Cells.set(e.grid.Cell(key))
+	}
 	if prolly.IsAnchor(key, e.bits) {
 		list := &e.outcome.Added
 		if value == nil {

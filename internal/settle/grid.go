@@ -54,26 +54,64 @@ func (g Grid) span(cell int) prolly.Span {
 	return prolly.Span{Lo: g[cell], Hi: g[cell+1]}
 }
 
-// Spans returns the keys of the given cells, which must ascend. It leaves out numbers that are no cell.
-func (g Grid) Spans(cells []uint32) (spans prolly.Spans) {
-	for _, c := range cells {
-		if int(c) < len(g) {
-			spans = append(spans, g.span(int(c)))
+// Cells is a set of a grid's cells, one bit each. A round at 200 million records
+// has each of 250 builders report on 50,000.
+type Cells []byte
+
+func (g Grid) newCells() Cells { return make(Cells, (len(g)+7)/8) }
+
+func (c Cells) set(cell int) { c[cell/8] |= 1 << (cell % 8) }
+
+// Union returns the cells in either, and may change c.
+func (c Cells) Union(o Cells) Cells {
+	c = append(c, make(Cells, max(len(o)-len(c), 0))...)
+	for i, b := range o {
+		c[i] |= b
+	}
+	return c
+}
+
+// Meets reports whether some cell is in both.
+func (c Cells) Meets(o Cells) bool {
+	for i := range min(len(c), len(o)) {
+		if c[i]&o[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Cells returns the cells that the spans reach into.
+func (g Grid) Cells(spans prolly.Spans) Cells {
+	cells := g.newCells()
+	for _, span := range spans {
+		for c := g.Cell(span.Lo); c < len(g) && (len(span.Hi) == 0 || bytes.Compare(g[c], span.Hi) < 0); c++ {
+			cells.set(c)
+		}
+	}
+	return cells
+}
+
+// Spans returns the keys of the given cells, and is never nil.
+func (g Grid) Spans(cells Cells) prolly.Spans {
+	spans := prolly.Spans{}
+	for c := range min(len(g), 8*len(cells)) {
+		if cells[c/8]&(1<<(c%8)) != 0 {
+			spans = spans.Append(g.span(c))
 		}
 	}
 	return spans
 }
 
-// Cover returns spans that hold every key of rows: in each cell, from the first
-// key on. They hold under any other root too, only less tightly.
+// Cover returns spans that hold every key of rows: the cells that have any. They
+// hold under any other root too, only less tightly.
 func (g Grid) Cover(rows *sheet.Set) (prolly.Spans, error) {
-	var cover prolly.Spans
+	cover := prolly.Spans{}
 	it := rows.Read(nil, nil)
 	defer it.Close()
 	for it.Next() {
-		span := prolly.Span{Lo: bytes.Clone(it.Key()), Hi: g.span(g.Cell(it.Key())).Hi}
-		cover = append(cover, span)
-		if span.Hi == nil {
+		span := g.span(g.Cell(it.Key()))
+		if cover = cover.Append(span); span.Hi == nil {
 			break
 		}
 		it.Seek(span.Hi, nil)

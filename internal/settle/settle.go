@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
@@ -31,7 +32,7 @@ import (
 const maxWorkers = 16
 
 // Workers is how many goroutines a stage keeps busy.
-func Workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+func Workers() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxWorkers) }
 
 // A Shop is where one peer settles: its chunks, and its room for sorting.
 type Shop struct {
@@ -264,7 +265,10 @@ func each(ctx context.Context, n int, worker func(ctx context.Context, next func
 		return drawn - 1, drawn <= n && workCtx.Err() == nil
 	}
 	for range min(n, Workers()) {
-		g.Go(func() error { return worker(workCtx, next) })
+		g.Go(func() error {
+			op.GiveWay(ctx)
+			return worker(workCtx, next)
+		})
 	}
 	if err := g.Wait(); err != nil {
 		return err

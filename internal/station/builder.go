@@ -30,7 +30,7 @@ const (
 	// buildPatience is how long a builder waits for old nodes before the round is given up.
 	buildPatience = 4 * time.Second
 	// maxPulls bounds the streams of rows that one builder has open.
-	maxPulls = 64
+	maxPulls = 256
 )
 
 type buildRequest struct {
@@ -67,11 +67,7 @@ func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.
 // spansOf returns the keys of the tasks, with neighbours joined.
 func spansOf(tasks []prolly.Task) (spans prolly.Spans) {
 	for _, t := range tasks {
-		if n := len(spans); n > 0 && bytes.Equal(spans[n-1].Hi, t.Span.Lo) {
-			spans[n-1].Hi = t.Span.Hi
-		} else {
-			spans = append(spans, t.Span)
-		}
+		spans = spans.Append(t.Span)
 	}
 	return spans
 }
@@ -82,7 +78,9 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	ctx = op.WithTimeout(ctx, buildPatience)
+	if ctx = op.WithTimeout(ctx, buildPatience); req.Bulk {
+		ctx = op.AsBulk(ctx)
+	}
 	y := &yard{s: s, down: req.Down, unshipped: req.Unshipped, couriers: s.newCouriers(shipMethod(req.Bulk))}
 	derived := s.shop.Space.NewSet()
 	defer derived.Close()
@@ -97,7 +95,7 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 		}
 		return err
 	}
-	if req.Bulk && derived.Rows() > 0 || derived.Bytes() > 4*inlineBytes {
+	if !req.inlines(derived) {
 		var withdraw func()
 		report.Set, withdraw = s.share(derived)
 		defer withdraw()
@@ -131,12 +129,9 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	g, gatherCtx := errgroup.WithContext(ctx)
 	g.SetLimit(maxPulls)
 	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks) })
-	if len(req.Parts) > 0 {
+	if len(req.Parts) > 0 && req.Bulk {
 		g.Go(func() (err error) {
-			if err := s.shop.Reader.Refresh(gatherCtx, history.Tree(req.Base.Top), nil, fetch.Top, coordinator); err != nil {
-				return err
-			}
-			grid, err = s.shop.Grid(gatherCtx, req.Base)
+			grid, err = s.gridOf(gatherCtx, req.Base, coordinator)
 			return err
 		})
 	}
@@ -168,7 +163,30 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 		segments, err := s.shop.Indexes(ctx, job)
 		return settle.Outcome{Segments: segments}, err
 	}
-	return s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Parts), grid, derived)
+	outcome, err := s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Parts), grid, derived)
+	if err != nil || grid != nil || req.inlines(derived) {
+		return outcome, err
+	}
+	// A few small patches have changed large records, so the coordinator won't see the rows after all.
+	if grid, err = s.gridOf(ctx, req.Base, coordinator); err != nil {
+		return outcome, err
+	}
+	cover, err := grid.Cover(derived)
+	outcome.Cells = grid.Cells(cover)
+	return outcome, err
+}
+
+// inlines reports whether derived rows go back with the report.
+func (req buildRequest) inlines(derived *sheet.Set) bool {
+	return derived.Rows() == 0 || !req.Bulk && derived.Bytes() <= 4*inlineBytes
+}
+
+// gridOf returns the grid of a round's base, which may be too new to have reached this station.
+func (s *Station) gridOf(ctx context.Context, base history.Root, coordinator member.ID) (settle.Grid, error) {
+	if err := s.shop.Reader.Refresh(ctx, history.Tree(base.Top), nil, fetch.Top, s.topSources(coordinator)...); err != nil {
+		return nil, err
+	}
+	return s.shop.Grid(ctx, base)
 }
 
 // holdOld fetches the parts of old segments that the tasks need and this station lacks.

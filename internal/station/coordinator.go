@@ -53,6 +53,7 @@ type settleNotice struct {
 	Waiting     string        `cbor:",omitempty"` // empty while the request is getting somewhere
 	Root        *history.Root `cbor:",omitempty"`
 	Fresh       bool          `cbor:",omitempty"`
+	Spreading   bool          `cbor:",omitempty"` // the root is new, and its nodes are on their way
 	Conflicts   int64         `cbor:",omitempty"`
 	ConflictIDs []string      `cbor:",omitempty"`
 }
@@ -95,6 +96,7 @@ type coordinator struct {
 	expected map[member.ID]expected // uploads that are about to end, by boat
 	tip      history.Root
 	frames   []chunk.Frame // written for tip since the last vote
+	spread   time.Time     // when the last vote with any frames began
 	side     *sideJob      // under way
 	ahead    *sideJob      // done, and waiting for the main lane
 	merging  bool          // the side lane is bringing in another coordinator's commits

@@ -145,6 +145,9 @@ func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
 
 // check validates a run's edits and adds them to the lot, as its blocks reach the store.
 func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
+	if in.bulk {
+		ctx = op.AsBulk(ctx)
+	}
 	w := in.s.shop.NewLotWriter(in.lot)
 	w.Start(h)
 	defer func() { err = cmp.Or(err, w.Close()) }()
@@ -163,11 +166,8 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 		if err != nil {
 			return err
 		}
-		in.s.decoders <- struct{}{}
-		err = settle.ReadBlock(replay, block, add)
-		<-in.s.decoders
-		if err != nil {
-			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), err))
+		if err := in.s.crew.Do(ctx, func() error { return settle.ReadBlock(replay, block, add) }); err != nil {
+			return cmp.Or(writeErr, context.Cause(ctx), context.Cause(in.s.ctx), op.BadInput("run %s: %w", h.Short(), err))
 		}
 		in.moved.Store(true)
 		checked++

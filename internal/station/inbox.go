@@ -250,6 +250,9 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 	for {
 		coordinator := s.Coordinator()
 		answer, err := s.askCoordinator(ctx, coordinator, req, copied, note)
+		if err == nil && answer.Spreading {
+			s.awaitFrames(ctx, *answer.Root)
+		}
 		if err == nil {
 			err = s.learn(ctx, *answer.Root, coordinator)
 		}

@@ -18,9 +18,9 @@ const (
 	// freshPatience is how long a request is held back for a root that witnesses
 	// will call fresh, when they can be reached but aren't satisfied yet.
 	freshPatience = 10 * time.Second
-	// broadcastBytes is how much the coordinator sends in all to push a root to
-	// stations that aren't waiting for it. Beyond that they pull it after a ping.
-	broadcastBytes = 8 << 20
+	// askerBytes is how much the coordinator sends in all to bring a root straight to
+	// the stations that are waiting for it. Beyond that they get it by their feeds.
+	askerBytes = 3 << 20
 )
 
 func (c *coordinator) publishLoop(ctx context.Context) { c.loop(ctx, c.publishStep) }
@@ -30,7 +30,9 @@ func (c *coordinator) publishLoop(ctx context.Context) { c.loop(ctx, c.publishSt
 func (c *coordinator) publishStep(ctx context.Context) {
 	c.mu.Lock()
 	tip, frames, requests := c.tip, c.frames, c.requests
-	c.frames = nil
+	if c.frames = nil; len(frames) > 0 {
+		c.spread = time.Now()
+	}
 	c.mu.Unlock()
 	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(tip.Hash))
 	requests = slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return !c.satisfied(ctx, tip, past, r) })
@@ -54,7 +56,9 @@ func (c *coordinator) publishStep(ctx context.Context) {
 		case !result.safe:
 			r.waiting = "no second station has taken the root"
 		case result.fresh || !result.hopeful || now.After(r.staleAt):
-			r.answered <- r.answer(tip, result.fresh)
+			answer := r.answer(tip, result.fresh)
+			answer.Spreading = now.Sub(c.spread) < feedPatience
+			r.answered <- answer
 			c.drop(r)
 		}
 	}
@@ -106,8 +110,8 @@ type tally struct {
 	hopeful bool // a majority answered, so another vote may find a root fresh
 }
 
-// putToVote sends a root to the witnesses, to the stations that wait for it,
-// and if it is cheap, to all. It returns as soon as the outcome is clear.
+// putToVote sends a root to the witnesses and, if that is cheap, to the
+// stations that wait for it. It returns as soon as the outcome is clear.
 func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) tally {
 	req := voteRequest{Root: root, Frames: frames, Witnesses: s.roster().Witnesses()}
 	to := s.audience(req, askers)
@@ -162,12 +166,17 @@ func (s *Station) audience(req voteRequest, askers []member.ID) []member.ID {
 	for _, f := range req.Frames {
 		size += len(f.Body) + 2*len(f.Hash)
 	}
-	to := slices.Concat(req.Witnesses, askers, []member.ID{s.self})
-	up := slices.DeleteFunc(s.others(), s.x.Health.Down)
-	if size > 0 && size*len(up) <= broadcastBytes {
-		to = append(to, up...)
-	} else if len(up) > 0 {
-		to = append(to, up[0]) // a second copy, even if no other witness is up
+	to := append(slices.Clone(req.Witnesses), s.self)
+	slices.SortFunc(askers, member.ID.Compare)
+	if askers = slices.Compact(askers); size > 0 && size*len(askers) <= askerBytes {
+		to = append(to, askers...)
+	}
+	isUp := func(id member.ID) bool { return id != s.self && !s.x.Health.Down(id) }
+	if !slices.ContainsFunc(req.Witnesses, isUp) {
+		others := s.others()
+		if i := slices.IndexFunc(others, isUp); i >= 0 {
+			to = append(to, others[i]) // for a second copy
+		}
 	}
 	slices.SortFunc(to, member.ID.Compare)
 	return slices.Compact(to)

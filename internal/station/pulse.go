@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -89,11 +90,8 @@ func (s *Station) Coordinator() member.ID {
 
 func (s *Station) pulseLoop(ctx context.Context) {
 	for {
-		var news <-chan struct{}
 		coordinator, targets := s.Coordinator(), s.others()
-		if coordinator == s.self {
-			news = s.heads.changed.listen()
-		} else if len(targets) > smallFleet {
+		if coordinator != s.self && len(targets) > smallFleet {
 			ids := s.succession()
 			targets = append(ids[:slices.Index(ids, coordinator)+1], targets[rand.N(len(targets))])
 		}
@@ -108,7 +106,7 @@ func (s *Station) pulseLoop(ctx context.Context) {
 				})
 			}
 		}
-		if op.Sleep(ctx, pulseInterval/10) != nil || !await(ctx, pulseInterval, news, rosterChanged) {
+		if op.Sleep(ctx, pulseInterval/10) != nil || !await(ctx, pulseInterval, rosterChanged, nil) {
 			return
 		}
 	}
@@ -145,6 +143,13 @@ func (s *Station) ping(ctx context.Context, id member.ID) (ping, error) {
 	return answer, err
 }
 
+// noteFailure counts an error against a station, unless it was that station's answer or this one's doing.
+func (s *Station) noteFailure(ctx context.Context, id member.ID, err error) {
+	if _, answered := errors.AsType[*link.RemoteError](err); err != nil && !answered && ctx.Err() == nil {
+		s.x.Health.Failed(id)
+	}
+}
+
 func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping, error) {
 	s.heed(from.ID, p)
 	return s.ownPing(), nil
@@ -173,6 +178,9 @@ func (s *Station) heed(from member.ID, p ping) {
 	if release := s.pulse.claim(&s.pulse.hearing, from); release != nil {
 		s.spawn(func(ctx context.Context) {
 			defer release()
+			if !s.feed.source().IsZero() && len(p.Heads) > 0 {
+				s.awaitFrames(ctx, p.Heads[0]) // or every station would fetch it from the coordinator
+			}
 			if err := s.hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {
 				s.log.Warn("can't take in a new root", "from", from, "error", err)
 			}

@@ -45,7 +45,7 @@ var (
 type round struct {
 	s      *Station
 	base   history.Root
-	grid   settle.Grid
+	grid   settle.Grid // of base, once rows that are not inline need it
 	parts  []history.Part
 	offers []*offer
 	bulk   bool
@@ -65,13 +65,10 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer
 	if err != nil || len(parts) == 0 {
 		return settled{root: base}, err
 	}
-	r := &round{s: s, base: base, parts: parts, offers: offers, events: make(chan event)}
+	r := &round{s: s, base: base, parts: parts, offers: offers, events: make(chan event, 1024)}
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
 	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Parts: parts}}
 	r.indexes = stage{round: r, builders: 1}
-	if r.grid, err = s.shop.Grid(ctx, base); err != nil {
-		return settled{}, err
-	}
 
 	began := time.Now()
 	if err := r.buildDocuments(ctx); err != nil {
@@ -94,6 +91,13 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer
 	return result, err
 }
 
+func (r *round) loadGrid(ctx context.Context) (err error) {
+	if r.grid == nil {
+		r.grid, err = r.s.shop.Grid(ctx, r.base)
+	}
+	return err
+}
+
 func (r *round) edits() (n uint64) {
 	for _, p := range r.parts {
 		n += p.Edits
@@ -107,9 +111,13 @@ func (r *round) buildDocuments(ctx context.Context) error {
 	var in inputs
 	for _, o := range r.offers {
 		anchors, in.inline = append(anchors, o.Anchors...), append(in.inline, o.Inline...)
-		if !o.small() {
-			in.held = append(in.held, input{o.Source, o.Cover})
+		if o.small() {
+			continue
 		}
+		if err := r.loadGrid(ctx); err != nil {
+			return err
+		}
+		in.held = append(in.held, input{o.Source, r.grid.Cells(o.Cover)})
 	}
 	r.documents.inputs = func() inputs { return in }
 	if err := r.documents.plan(ctx, settle.NewBatch(ctx, r.s.shop.Reader, r.parts).Anchors(anchors), nil); err != nil {
@@ -133,7 +141,7 @@ func (r *round) derived() (in inputs) {
 			continue
 		}
 		if in.inline = append(in.inline, sh.report.Inline...); sh.report.Set != 0 {
-			in.held = append(in.held, input{source{sh.builder, sh.report.Set}, r.grid.Spans(sh.report.Outcome.Cells)})
+			in.held = append(in.held, input{source{sh.builder, sh.report.Set}, sh.report.Outcome.Cells})
 		}
 	}
 	return in
@@ -168,16 +176,25 @@ func (r *round) buildIndexes(ctx context.Context, outcome settle.Outcome) error 
 	return nil
 }
 
-// await takes in the next thing that a builder says, or its failure.
+// await takes in what builders have said, or waits for the next. Its callers then
+// go through every task, which costs too much to do for each of hundreds of reports.
 func (r *round) await(ctx context.Context) error {
-	var e event
 	select {
-	case e = <-r.events:
+	case e := <-r.events:
+		err := r.heed(e)
+		for err == nil && len(r.events) > 0 {
+			err = r.heed(<-r.events)
+		}
+		return err
 	case <-time.After(silencePatience + time.Duration(r.edits()/slowestEdits)*time.Second):
 		return r.doWithoutSilent()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// heed takes in one thing that a builder says, or its failure.
+func (r *round) heed(e event) error {
 	sh, report := e.share, e.report
 	switch {
 	case sh.failed && !e.secured:

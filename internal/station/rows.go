@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -74,53 +75,67 @@ func (s *Station) shared(id uint64) (*sheet.Set, error) {
 	return set.(*sheet.Set), nil
 }
 
-// packRows passes emit the rows in the given spans, as blocks that are valid during the call.
-func packRows(set *sheet.Set, spans prolly.Spans, codec byte, emit func(block []byte) error) error {
-	if len(spans) == 0 {
-		return nil
-	}
-	var raw, block []byte
-	flush := func() error {
-		if block = append(block[:0], codec); codec == rowsZstd {
-			e := rowEncoders.Get().(*zstd.Encoder)
-			block = e.EncodeAll(raw, block)
-			rowEncoders.Put(e)
+// A packer reads the rows in some spans of a set, a block at a time. It must be closed.
+type packer struct {
+	*sheet.Iter
+	spans      prolly.Spans // after the one being read
+	raw, block []byte
+}
+
+func newPacker(set *sheet.Set, spans prolly.Spans) *packer {
+	return &packer{Iter: set.Read(nil, []byte{}), spans: spans}
+}
+
+// next returns a block that is valid until the next call, or nil after the last.
+func (p *packer) next(codec byte) ([]byte, error) {
+	for p.raw = p.raw[:0]; len(p.raw) < rowBlockBytes && p.Err() == nil; {
+		if p.Next() {
+			p.raw = wire.AppendBytes(wire.AppendBytes(p.raw, p.Key()), p.Value())
+		} else if len(p.spans) == 0 {
+			break
 		} else {
-			block = slices.Grow(block, s2.MaxEncodedLen(len(raw)))
-			block = block[:1+len(s2.Encode(block[1:cap(block)], raw))]
-		}
-		raw = raw[:0]
-		return emit(block)
-	}
-	it := set.Read(spans[0].Lo, spans[0].Hi)
-	defer it.Close()
-	for _, span := range spans {
-		for it.Seek(span.Lo, span.Hi); it.Next(); {
-			if raw = wire.AppendBytes(wire.AppendBytes(raw, it.Key()), it.Value()); len(raw) >= rowBlockBytes {
-				if err := flush(); err != nil {
-					return err
-				}
-			}
-		}
-		if err := it.Err(); err != nil {
-			return err
+			p.Seek(p.spans[0].Lo, p.spans[0].Hi)
+			p.spans = p.spans[1:]
 		}
 	}
-	if len(raw) == 0 {
-		return nil
+	if len(p.raw) == 0 || p.Err() != nil {
+		return nil, p.Err()
 	}
-	return flush()
+	if p.block = append(p.block[:0], codec); codec == rowsZstd {
+		e := rowEncoders.Get().(*zstd.Encoder)
+		defer rowEncoders.Put(e)
+		p.block = e.EncodeAll(p.raw, p.block)
+	} else {
+		p.block = slices.Grow(p.block, s2.MaxEncodedLen(len(p.raw)))
+		p.block = p.block[:1+len(s2.Encode(p.block[1:cap(p.block)], p.raw))]
+	}
+	return p.block, nil
 }
 
 var everything = prolly.Spans{{}}
 
 // inlineRows returns the blocks of the rows in the given spans.
 func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
-	err = packRows(set, spans, rowsZstd, func(block []byte) error {
-		blocks = append(blocks, append([]byte(nil), block...))
-		return nil
-	})
-	return blocks, err
+	p := newPacker(set, spans)
+	defer p.Close()
+	for {
+		block, err := p.next(rowsZstd)
+		if block == nil {
+			return blocks, err
+		}
+		blocks = append(blocks, slices.Clone(block))
+	}
+}
+
+// keysOf returns the keys of a set that is small enough to travel inline.
+func keysOf(set *sheet.Set) (prolly.Keys, error) {
+	keys := make(prolly.Keys, 0, set.Rows())
+	it := set.Read(nil, nil)
+	defer it.Close()
+	for it.Next() {
+		keys = append(keys, slices.Clone(it.Key()))
+	}
+	return keys, it.Err()
 }
 
 // A rowReader adds the rows of blocks to a set.
@@ -174,7 +189,7 @@ type rowsRequest struct {
 	Spans prolly.Spans
 }
 
-func (s *Station) serveRows(_ context.Context, stream *link.Stream) error {
+func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	var req rowsRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
@@ -183,11 +198,26 @@ func (s *Station) serveRows(_ context.Context, stream *link.Stream) error {
 	if err != nil {
 		return err
 	}
-	codec := byte(rowsZstd)
+	p, codec := newPacker(set, req.Spans), byte(rowsZstd)
+	defer p.Close()
 	if s.isNearby(stream.Peer().ID) {
 		codec = rowsS2
 	}
-	return packRows(set, req.Spans, codec, func(block []byte) error { return stream.Send(block) })
+	for ctx = op.AsBulk(ctx); ; {
+		var block []byte
+		began := time.Now()
+		if err := s.crew.Do(ctx, func() (err error) { block, err = p.next(codec); return err }); block == nil {
+			return err
+		}
+		packed := time.Now()
+		if err := stream.Send(block); err != nil {
+			return err
+		}
+		// Spare whichever kept this block waiting longer: the processors, or the link.
+		if codec = rowsS2; time.Since(packed) > packed.Sub(began) {
+			codec = rowsZstd
+		}
+	}
 }
 
 // pull adds a source's rows in the given spans to into.
@@ -205,11 +235,11 @@ func (s *Station) pull(ctx context.Context, from source, spans prolly.Spans, int
 	for {
 		var block []byte
 		if err := stream.Recv(&block); err == io.EOF {
-			return nil
+			return s.crew.Do(ctx, r.w.Close) // which sorts, and may spill
 		} else if err != nil {
 			return err
 		}
-		if err := r.add(block); err != nil {
+		if err := s.crew.Do(ctx, func() error { return r.add(block) }); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package station
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ type inputs struct {
 // An input is rows that a station holds, and where they lie.
 type input struct {
 	source source
-	spans  prolly.Spans
+	cells  settle.Cells
 }
 
 // A share is the tasks that one builder was given at one time.
@@ -119,32 +120,28 @@ func (st *stage) plan(ctx context.Context, added, removed [][]byte) error {
 	if err != nil {
 		return err
 	}
-	touched, err := st.grid.Cover(inline)
+	keys, err := keysOf(inline)
 	if err != nil {
 		return err
 	}
+	var cells settle.Cells
 	for _, held := range in.held {
-		touched = append(touched, held.spans...)
+		cells = cells.Union(held.cells)
 	}
-	st.tasks, err = prolly.Plan(ctx, st.s.shop.Reader, st.base.Top, added, removed, union(touched))
+	if len(in.held) > 0 {
+		if err := st.loadGrid(ctx); err != nil {
+			return err
+		}
+	}
+	st.tasks, err = prolly.Plan(ctx, st.s.shop.Reader, st.base.Top, added, removed, either{keys, st.grid.Spans(cells)})
 	st.built = make([]prolly.Subtree, len(st.tasks))
 	return err
 }
 
-// union returns the keys in any of the spans, in order. It is never nil.
-func union(spans prolly.Spans) prolly.Spans {
-	slices.SortFunc(spans, func(a, b prolly.Span) int { return bytes.Compare(a.Lo, b.Lo) })
-	joined := prolly.Spans{}
-	for _, span := range spans {
-		n := len(joined)
-		if n == 0 || len(joined[n-1].Hi) > 0 && bytes.Compare(joined[n-1].Hi, span.Lo) < 0 {
-			joined = append(joined, span)
-		} else if last := &joined[n-1]; len(last.Hi) > 0 && (len(span.Hi) == 0 || bytes.Compare(span.Hi, last.Hi) > 0) {
-			last.Hi = span.Hi
-		}
-	}
-	return joined
-}
+// either selects what one of two selectors does.
+type either [2]prolly.Selector
+
+func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
 
 // down lists the stations that this round does without.
 func (r *round) down() []member.ID {
@@ -168,6 +165,10 @@ func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID
 		order := slices.DeleteFunc(slices.Clone(roster.Custodians(anchor)), unfit)
 		if len(order) < wanted {
 			order = slices.DeleteFunc(roster.Rank(anchor), unfit)
+		}
+		if !st.bulk && st.builders == 1 && len(order) <= member.Copies {
+			// The work is slight, so what counts is how soon the answer is back.
+			slices.SortStableFunc(order, func(a, b member.ID) int { return cmp.Compare(st.s.distance(a), st.s.distance(b)) })
 		}
 		if count+len(order) < st.needed() {
 			return nil, op.Unreachable("too few stations are up to build and keep segments")
@@ -203,16 +204,26 @@ func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
 			req.Tasks = append(req.Tasks, st.tasks[t])
 		}
 		spans := spansOf(req.Tasks)
-		for _, held := range in.held {
-			if slices.ContainsFunc(spans, func(span prolly.Span) bool { return held.spans.Overlaps(span.Lo, span.Hi) }) {
-				req.Sources = append(req.Sources, held.source)
-			}
-		}
+		req.Sources = st.sourcesIn(in.held, spans)
 		if req.Inline, err = inlineRows(inline, spans); err == nil {
 			st.s.spawn(func(context.Context) { st.follow(ctx, fresh[i], req) })
 		}
 		return err
 	})
+}
+
+// sourcesIn returns those of the inputs that may have rows in the spans.
+func (st *stage) sourcesIn(held []input, spans prolly.Spans) (sources []source) {
+	if len(held) == 0 {
+		return nil
+	}
+	cells := st.grid.Cells(spans)
+	for _, in := range held {
+		if in.cells.Meets(cells) {
+			sources = append(sources, in.source)
+		}
+	}
+	return sources
 }
 
 // An event is a builder's report, its word that its segments are secured, or its failure.
@@ -245,9 +256,7 @@ func (st *stage) follow(roundCtx context.Context, sh *share, req buildRequest) {
 	if err == nil {
 		return
 	}
-	if _, answered := errors.AsType[*link.RemoteError](err); !answered && ctx.Err() == nil {
-		st.s.x.Health.Failed(sh.builder)
-	}
+	st.s.noteFailure(ctx, sh.builder, err)
 	tell(event{err: err})
 }
 

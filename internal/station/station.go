@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/settle"
 )
 
@@ -39,12 +40,13 @@ type Station struct {
 
 	heads       heads
 	pulse       pulse
+	feed        feed
 	witness     witness
 	inbox       inbox
 	sets        sets
 	custody     custody
 	coordinator coordinator
-	decoders    chan struct{} // bounds the blocks being decoded
+	crew        *op.Crew      // set by Start
 	auditors    chan struct{} // bounds the segments being verified
 	stock       stock
 	collector   collector
@@ -56,7 +58,6 @@ type Station struct {
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
-	s.decoders = make(chan struct{}, settle.Workers()/2+1)
 	s.auditors = make(chan struct{}, settle.Workers())
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
@@ -73,6 +74,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.crew = op.NewCrew(s.ctx, settle.Workers())
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
@@ -87,6 +89,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
 	link.HandleCall(x.Node, expectMethod, s.coordinator.serveExpect)
 	x.Node.Handle(settleMethod, s.coordinator.serveSettle)
+	x.Node.Handle(feedMethod, s.serveFeed)
 	x.Node.Handle(buildMethod, s.serveBuild)
 	x.Node.Handle(rowsMethod, s.serveRows)
 	for _, bulk := range []bool{false, true} {
@@ -98,7 +101,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.catchUpOnce(s.ctx)
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
+		s.pulseLoop, s.feedLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
 		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)

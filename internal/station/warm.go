@@ -41,6 +41,15 @@ func (s *Station) serveWarm(_ context.Context, _ member.Member, padding []byte) 
 
 func (s *Station) isNearby(id member.ID) bool { return s.x.Node.RTT(id) < nearby }
 
+// distance is the round trip to a station, in steps that jitter doesn't change. Without a connection it is far.
+func (s *Station) distance(id member.ID) time.Duration {
+	rtt := s.x.Node.RTT(id)
+	if rtt == 0 && id != s.self {
+		return pingTimeout
+	}
+	return rtt.Truncate(20 * time.Millisecond)
+}
+
 func (s *Station) warmLoop(ctx context.Context) {
 	var warmed sync.Map // station → the life in which it was
 	for {

@@ -142,10 +142,7 @@ func (s *Station) hearFrom(ctx context.Context, asked, witnesses []member.ID, en
 }
 
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (vote, error) {
-	for _, f := range req.Frames {
-		_ = s.store.PutFrame(f) // learn fetches whatever this leaves out
-	}
-	if err := s.learn(ctx, req.Root, from.ID); err != nil {
+	if err := s.takeRoot(ctx, from.ID, req); err != nil {
 		return vote{}, err
 	}
 	var v vote

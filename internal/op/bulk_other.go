@@ -1,0 +1,7 @@
+//go:build !linux
+
+package op
+
+const canLowerPriority = false
+
+func lowerPriority() {}

@@ -1,0 +1,243 @@
+package station
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// Every station keeps the top tree and the log, and a round may rewrite all of
+// the first: megabytes, which the coordinator can't send to hundreds. It sends them
+// to the witnesses, with the vote. Every other station follows a feed from a
+// witness or from another follower, and passes on what comes as it comes.
+//
+// A feed only saves time. What a station misses it hears of by a ping, and fetches.
+var feedMethod = link.Method{Name: "feed", MaxBytes: 1 << 10, Idle: link.Forever}
+
+const (
+	// followersEach makes the tree of feeds three deep at 290 stations.
+	followersEach = 8
+	// bulletinBytes is the unit in which frames are passed on.
+	bulletinBytes = 128 << 10
+	// A follower that is maxBulletins behind is dropped.
+	maxBulletins = 256
+	// feedPatience is how long a root that is on its way is waited for, before it is fetched.
+	feedPatience = 3 * time.Second
+)
+
+// A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
+type bulletin struct {
+	Frames []chunk.Frame `cbor:"1,keyasint,omitempty"`
+	Root   *history.Root `cbor:"2,keyasint,omitempty"`
+}
+
+type feed struct {
+	arrived bell // of frames, by the feed or with a vote
+
+	mu        sync.Mutex
+	followers map[chan bulletin]bool
+	feeder    member.ID // zero while this station follows nobody
+}
+
+// pass gives a bulletin to every follower, and waits for none.
+func (f *feed) pass(b bulletin) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for follower := range f.followers {
+		select {
+		case follower <- b:
+		default:
+			close(follower)
+			delete(f.followers, follower)
+		}
+	}
+}
+
+func (f *feed) passFrames(frames []chunk.Frame) {
+	first, size := 0, 0
+	for i, frame := range frames {
+		if size += len(frame.Body); size >= bulletinBytes || i == len(frames)-1 {
+			f.pass(bulletin{Frames: frames[first : i+1]})
+			first, size = i+1, 0
+		}
+	}
+}
+
+func (f *feed) follow() (bulletins chan bulletin, leave func()) {
+	bulletins = make(chan bulletin, maxBulletins)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.followers == nil {
+		f.followers = map[chan bulletin]bool{}
+	}
+	f.followers[bulletins] = true
+	return bulletins, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.followers, bulletins)
+	}
+}
+
+func (f *feed) source() member.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.feeder
+}
+
+func (f *feed) setSource(id member.ID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.feeder = id
+}
+
+// putFrames stores what the coordinator wrote for a root. Learning the root fetches whatever this leaves out.
+func (s *Station) putFrames(frames []chunk.Frame) {
+	for _, f := range frames {
+		_ = s.store.PutFrame(f)
+	}
+	s.feed.arrived.ring()
+}
+
+// takeRoot learns the root of a vote. A station that follows nobody starts it down the feeds.
+func (s *Station) takeRoot(ctx context.Context, coordinator member.ID, req voteRequest) error {
+	feeds := s.feed.source().IsZero() && len(req.Frames) > 0
+	if feeds {
+		s.feed.passFrames(req.Frames)
+	}
+	s.putFrames(req.Frames)
+	err := s.learn(ctx, req.Root, coordinator)
+	if feeds && err == nil {
+		s.feed.pass(bulletin{Root: &req.Root})
+	}
+	return err
+}
+
+// awaitFrames gives a root that is on its way some time to arrive. Its own chunk comes last.
+func (s *Station) awaitFrames(ctx context.Context, root history.Root) {
+	for deadline := time.Now().Add(feedPatience); time.Now().Before(deadline); {
+		arrived := s.feed.arrived.listen()
+		if s.store.Has(root.Hash) || !await(ctx, time.Until(deadline), arrived, nil) {
+			return
+		}
+	}
+}
+
+// topSources lists whom to ask for the top tree of a coordinator's root, sparing that one if possible.
+func (s *Station) topSources(coordinator member.ID) [][32]byte {
+	if feeder := s.feed.source(); !feeder.IsZero() {
+		return [][32]byte{feeder, coordinator}
+	}
+	return [][32]byte{coordinator}
+}
+
+// feeder returns whom this station should follow: its nearest ancestor that is
+// up, in a tree laid over the order of succession. A witness follows nobody.
+// A feeder always comes earlier in that order, so feeds form no circle.
+func (s *Station) feeder() (_ member.ID, ok bool) {
+	line, witnesses := s.succession(), len(s.roster().Witnesses())
+	at := slices.Index(line, s.self)
+	for at >= witnesses && witnesses > 1 {
+		// The first in line has enough to do as the coordinator.
+		if at = 1 + (at-witnesses)/followersEach; !s.x.Health.Down(line[at]) {
+			return line[at], true
+		}
+	}
+	coordinator := s.Coordinator()
+	return coordinator, coordinator != s.self && !s.isWitness()
+}
+
+func (s *Station) serveFeed(ctx context.Context, stream *link.Stream) error {
+	bulletins, leave := s.feed.follow()
+	defer leave()
+	head := s.Head()
+	for b, ok := (bulletin{Root: &head}), true; ok; {
+		if err := stream.Send(b); err != nil {
+			return err
+		}
+		select {
+		case b, ok = <-bulletins:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return op.Unreachable("the follower has fallen behind")
+}
+
+func (s *Station) feedLoop(ctx context.Context) {
+	for {
+		if feeder, ok := s.feeder(); ok {
+			s.noteFailure(ctx, feeder, s.followFeed(ctx, feeder))
+		}
+		if op.Sleep(ctx, pulseInterval/4) != nil {
+			return
+		}
+	}
+}
+
+// followFeed follows one station for as long as it is the right one.
+func (s *Station) followFeed(ctx context.Context, feeder member.ID) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() {
+		defer cancel()
+		for right := feeder; right == feeder && op.Sleep(ctx, pulseInterval) == nil; {
+			if id, ok := s.feeder(); ok {
+				right = id
+			} else {
+				return
+			}
+		}
+	})
+	// A station that is slower than the rounds learns only the latest root.
+	latest := make(chan history.Root, 1)
+	defer close(latest)
+	tasks.Go(func() {
+		for root := range latest {
+			if s.hear(s.ctx, []history.Root{root}, feeder) == nil {
+				s.feed.pass(bulletin{Root: &root})
+			}
+		}
+	})
+	err := s.readFeed(ctx, feeder, latest)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s *Station) readFeed(ctx context.Context, feeder member.ID, latest chan history.Root) error {
+	stream, err := s.x.Node.Open(ctx, link.Target{ID: feeder}, feedMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := stream.CloseSend(); err != nil {
+		return err
+	}
+	defer s.feed.setSource(member.ID{})
+	for {
+		var b bulletin
+		if err := stream.Recv(&b); err != nil {
+			return err
+		}
+		s.feed.setSource(feeder)
+		s.feed.passFrames(b.Frames)
+		s.putFrames(b.Frames)
+		if b.Root != nil {
+			select {
+			case <-latest:
+			default:
+			}
+			latest <- *b.Root
+		}
+	}
+}
