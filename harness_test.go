@@ -115,9 +115,19 @@ func (p *testPeer) adopt(peer *Peer, err error) {
 }
 
 func (p *testPeer) serve(o ServeOptions) *testPeer {
-	p.gate = &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0")), conns: map[*gatedConn]bool{}}
+	p.gate = &gate{Listener: listen(), conns: map[*gatedConn]bool{}}
 	check(p.t, p.Serve(p.gate, o))
 	return p
+}
+
+// listen picks a port below those that the system gives to outgoing
+// connections, one of which could otherwise take it while its peer restarts.
+func listen() (l net.Listener) {
+	err := errors.ErrUnsupported
+	for tries := 0; err != nil && tries < 100; tries++ {
+		l, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20000+rand.N(12000)))
+	}
+	return must(l, err)
 }
 
 func (p *testPeer) addr() string { return p.gate.Addr().String() }
