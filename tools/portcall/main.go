@@ -73,6 +73,9 @@ func run(ctx context.Context, args []string) (err error) {
 }
 
 func (b *bench) runCalls(ctx context.Context) error {
+	if b.Herd > 0 {
+		return b.runHerd(ctx)
+	}
 	if b.Sustain > 0 {
 		return b.sustain(ctx)
 	}

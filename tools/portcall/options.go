@@ -39,6 +39,7 @@ type options struct {
 	Contested   bool   `json:"contested"`
 	Moves       bool   `json:"moves"`
 	Small       int    `json:"small"`
+	Herd        int    `json:"herd"`
 
 	Sustain   time.Duration `json:"sustain_ns"`
 	Every     time.Duration `json:"every_ns"`
@@ -46,12 +47,13 @@ type options struct {
 	Slice     time.Duration `json:"slice_ns"`
 	Retention time.Duration `json:"retention_ns"`
 
-	Down       float64  `json:"down_mbit"`
-	Up         float64  `json:"up_mbit"`
-	Loss       float64  `json:"loss_percent"`
-	RTT        interval `json:"rtt"`
-	StationRTT interval `json:"station_rtt"`
-	Procs      int      `json:"procs"`
+	Down        float64  `json:"down_mbit"`
+	Up          float64  `json:"up_mbit"`
+	Loss        float64  `json:"loss_percent"`
+	RTT         interval `json:"rtt"`
+	StationRTT  interval `json:"station_rtt"`
+	StationRate float64  `json:"station_mbit"`
+	Procs       int      `json:"procs"`
 
 	Outage   time.Duration `json:"outage_ns"`
 	OutageAt time.Duration `json:"outage_at_ns"`
@@ -103,6 +105,7 @@ func parseOptions(args []string) (*options, error) {
 	fs.BoolVar(&o.Contested, "contested", false, "unkind: all boats correct the same records")
 	fs.BoolVar(&o.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
 	fs.IntVar(&o.Small, "small", 0, "small calls (1,000 edits, 2,000 results, 150 ms) spread over each burst")
+	fs.IntVar(&o.Herd, "herd", 0, "instead of waves, have this many boats only sync and query at once: first the same query, then different ones")
 
 	fs.DurationVar(&o.Sustain, "sustain", 0, "instead of waves, have new boats call at a steady rate for this long")
 	fs.DurationVar(&o.Every, "every", 30*time.Second, "with --sustain: the time from one call to the next")
@@ -115,6 +118,7 @@ func parseOptions(args []string) (*options, error) {
 	fs.Float64Var(&o.Loss, "loss", 0.5, "`percent` of a boat's packets lost, each way")
 	fs.Var(&o.RTT, "rtt", "boats' round trips: one `duration`, or a range to spread them evenly over")
 	fs.Var(&o.StationRTT, "station-rtt", "round trips between stations, likewise; 0 for none")
+	fs.Float64Var(&o.StationRate, "station-rate", 0, "Mbit/s to and from each station (default: no limit)")
 
 	fs.DurationVar(&o.Outage, "outage", 0, "cut each large call's link for this long")
 	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")

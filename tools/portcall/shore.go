@@ -53,7 +53,7 @@ func (b *bench) openShore(ctx context.Context) error {
 		dir = filepath.Dir(b.scratch)
 	}
 	for i := range b.Stations {
-		if err := b.add(&b.shore, dir, fleet.Station, i, netem.Link{}); err != nil {
+		if err := b.add(&b.shore, dir, fleet.Station, i, b.stationLink()); err != nil {
 			return err
 		}
 	}
@@ -77,6 +77,13 @@ func (b *bench) openShore(ctx context.Context) error {
 	}
 	b.report.EarlierWaves = len(b.history.Waves) - min(b.Earlier, 1)
 	return b.moveApart(ctx)
+}
+
+func (b *bench) stationLink() netem.Link {
+	if b.StationRate == 0 {
+		return netem.Link{}
+	}
+	return netem.Link{Down: b.StationRate, Up: b.StationRate, RTT: time.Millisecond, Queue: 100} // a queue of 100 ms
 }
 
 // moveApart restarts the stations at their distances. A connection that lived
