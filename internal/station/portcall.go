@@ -144,6 +144,11 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
+	if len(c.hello.Runs) == 0 && s.holdsAll(ctx, head, c.hello.Bases) {
+		if answer, ok := s.shareFreshRoot(ctx, &c.moved); ok {
+			return exchange.Result{Root: *answer.Root, Fresh: answer.Fresh}, nil
+		}
+	}
 	v, err := in.judge(ctx, head, held)
 	if err != nil {
 		return result, err

@@ -43,6 +43,7 @@ type Station struct {
 	feed        feed
 	witness     witness
 	inbox       inbox
+	askers      askers
 	sets        sets
 	custody     custody
 	coordinator coordinator
