@@ -2,8 +2,8 @@
 // both ends of the requests that any member may make. docs/protocol.md has the messages.
 //
 // A station asks a segment's custodians directly. A boat asks one station,
-// which gathers for it and caches what passes through: that costs a hop ashore,
-// and saves the boat a handshake and a slow start for each custodian.
+// which gathers for it: that costs a hop ashore, and saves the boat a handshake
+// and a slow start for each custodian. parcel.go says how queries differ.
 package exchange
 
 import (
@@ -37,6 +37,9 @@ type Exchange struct {
 	Log    *slog.Logger
 
 	library Library
+	shelf   shelf
+	packers packers
+	traffic traffic
 
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
@@ -44,7 +47,7 @@ type Exchange struct {
 
 // New returns an exchange that can ask, but answers nothing until Serve.
 func New(self *member.Identity, book *member.Book, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
-	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log}
+	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers()}
 }
 
 // Serve starts answering other members.
@@ -52,6 +55,10 @@ func (x *Exchange) Serve(library Library) {
 	x.library = library
 	x.Node.Handle(walkMethod, x.serveWalk)
 	x.Node.Handle(bulkWalkMethod, x.serveWalk)
+	if x.isStation() {
+		x.Node.Handle(deliverMethod, x.serveDeliver)
+		x.Node.Handle(parcelMethod, x.serveParcel)
+	}
 	x.Node.Handle(recipesMethod, x.serveRecipes)
 	x.Node.Handle(pagesMethod, x.servePages)
 	link.HandleCall(x.Node, seekMethod, x.serveSeek)

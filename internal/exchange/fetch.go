@@ -37,6 +37,7 @@ type job struct {
 	got      func(chunk.Chunk)
 	advanced func()
 	stall    time.Duration
+	plain    bool // parcels have gone wrong
 
 	mu    sync.Mutex
 	cause error // why a source last failed
@@ -56,7 +57,11 @@ func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 			todo = j.fromCustodians(ctx, todo)
 		} else {
 			done, err = x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
-				todo = j.from(ctx, to, todo, station)
+				if station {
+					todo = j.fromStation(ctx, to, todo)
+				} else {
+					todo = j.from(ctx, to, todo, false)
+				}
 				return len(todo) == 0 || j.fatal != nil, j.cause
 			})
 		}

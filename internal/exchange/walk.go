@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -159,8 +160,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		receive = batchReceiver(in)
 	}
 
-	var keepers errgroup.Group
-	keepers.SetLimit(4) // compressing for the store is the slowest step
+	k := j.newKeeper()
 	left, err := traverse(from, j.sel, depth, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
 		frame, c, held, err := receive(sub.Hash)
 		if !held || err != nil {
@@ -168,13 +168,9 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		}
 		j.advanced()
 		stalled.Reset(j.stall)
-		if frame.Body != nil {
-			return c, true, j.keep(frame, c)
-		}
-		keepers.Go(func() error { return j.keep(chunk.Pack(c, chunk.Chunk{}), c) })
-		return c, true, nil
+		return c, true, k.keep(frame, c)
 	})
-	if keepErr := keepers.Wait(); keepErr != nil {
+	if keepErr := k.wait(); keepErr != nil {
 		return from, keepErr
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -185,13 +181,40 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	return left, err
 }
 
-func (j *job) keep(frame chunk.Frame, c chunk.Chunk) error {
-	if err := j.x.Store.PutFrame(frame); err != nil {
+// A keeper stores the nodes of one answer.
+type keeper struct {
+	j       *job
+	packing errgroup.Group
+}
+
+func (j *job) newKeeper() *keeper {
+	k := &keeper{j: j}
+	k.packing.SetLimit(4)
+	return k
+}
+
+// keep stores c, as frame unless that is empty. Compressing is the slowest step, so it gets the other cores.
+func (k *keeper) keep(frame chunk.Frame, c chunk.Chunk) error {
+	switch {
+	case frame.Body != nil:
+	case runtime.GOMAXPROCS(0) == 1:
+		frame = chunk.Pack(c, chunk.Chunk{})
+	default:
+		k.packing.Go(func() error { return k.put(chunk.Pack(c, chunk.Chunk{}), c) })
+		return nil
+	}
+	return k.put(frame, c)
+}
+
+func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
+	if err := k.j.x.Store.PutFrame(frame); err != nil {
 		return storeError{err}
 	}
-	j.got(c)
+	k.j.got(c)
 	return nil
 }
+
+func (k *keeper) wait() error { return k.packing.Wait() }
 
 func methodFor(from []prolly.Subtree) link.Method {
 	if entriesIn(from) >= bulkEntries {

@@ -1,0 +1,199 @@
+package exchange
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/nodebatch"
+	"tidewater/internal/prolly"
+)
+
+// Columns take half the link that stored frames do, and most of a core to fill
+// it. So parcels queue for the cores. One that has waited long may instead go as
+// it is stored, in a lane that moves only as fast as its readers' links: between
+// them, the two lanes keep both the cores and the link busy.
+
+const (
+	pulseInterval = 500 * time.Millisecond
+	// storedAfter is the wait for a core after which a parcel may go as stored.
+	storedAfter = time.Second
+	storedLanes = 16
+	// storedPieceBytes is about what a batch of maxBatchBytes comes to.
+	storedPieceBytes = 64 << 10
+	// A small query's parcels don't queue, up to this many entries each.
+	smallParcel = 8192
+)
+
+// packers bounds the parcels that are being packed. Each channel has an element for each.
+type packers struct{ columns, stored chan struct{} }
+
+func newPackers() packers {
+	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, storedLanes)}
+}
+
+// packHeld starts to pack a parcel, or returns nil if the store lacks any of it.
+func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.Selector) *parcel {
+	entries, whole, _ := fetch.Whole(ctx, x.Store, []prolly.Subtree{req.Label.Segment}, sel, math.MaxUint64)
+	if !whole {
+		return nil // whatever failed, a plain walk will meet it again and report it
+	}
+	return x.shelf.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
+		k := packing{x.Store, req.Label.Segment, sel, p}
+		defer pulseUntilDone(p)()
+		if req.Small && entries <= smallParcel {
+			return k.inColumns(ctx)
+		}
+		return k.inTurn(ctx, x.packers)
+	})
+}
+
+func pulseUntilDone(p *parcel) (done func()) {
+	ticker, stop := time.NewTicker(pulseInterval), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				p.pulse()
+			case <-stop:
+				return
+			}
+		}
+	}()
+	return func() { close(stop) }
+}
+
+// A packing fills one parcel from the store.
+type packing struct {
+	store   *chunk.Store
+	segment prolly.Subtree
+	sel     prolly.Selector
+	*parcel
+}
+
+func (k packing) inTurn(ctx context.Context, lanes packers) error {
+	var stored chan struct{}
+	for late := time.After(storedAfter); ; {
+		select {
+		case lanes.columns <- struct{}{}:
+			defer func() { <-lanes.columns }()
+			return k.inColumns(ctx)
+		case <-late:
+			stored = lanes.stored
+		case stored <- struct{}{}:
+			if k.storedIsNearlyAsSmall(ctx) {
+				defer func() { <-lanes.stored }()
+				return k.asStored(ctx)
+			}
+			<-stored
+			stored = nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// walk passes read each node in turn. It must return the node, unless that is a leaf.
+func (k packing) walk(ctx context.Context, read func(prolly.Subtree) (chunk.Chunk, error)) error {
+	_, err := traverse([]prolly.Subtree{k.segment}, k.sel, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
+		if ctx.Err() != nil {
+			return chunk.Chunk{}, false, context.Cause(ctx)
+		}
+		c, err := read(s)
+		return c, true, err
+	})
+	return err
+}
+
+func (k packing) inColumns(ctx context.Context) error {
+	var encoder nodebatch.Encoder
+	var nodes [][]byte
+	size, limit := 0, firstBatchBytes
+	flush := func() error {
+		if len(nodes) == 0 {
+			return nil
+		}
+		piece := append([]byte{pieceColumns}, encoder.Encode(nodes)...)
+		nodes, size, limit = nodes[:0], 0, min(2*limit, maxBatchBytes)
+		return k.add(piece)
+	}
+	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+		c, err := chunk.GetOne(ctx, k.store, s.Hash)
+		if err != nil {
+			return c, err
+		}
+		if nodes, size = append(nodes, c.Data), size+len(c.Data)+len(c.Hash); size >= limit {
+			err = flush()
+		}
+		return c, err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (k packing) asStored(ctx context.Context) error {
+	piece := bytes.NewBuffer([]byte{pieceStored})
+	flush := func() error {
+		if piece.Len() == 1 {
+			return nil
+		}
+		err := k.add(bytes.Clone(piece.Bytes()))
+		if piece.Truncate(1); err != nil {
+			return err
+		}
+		return k.await(ctx, func() bool { return k.sent >= len(k.pieces)-1 })
+	}
+	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+		body, c, err := k.storedForm(s)
+		if err != nil {
+			return c, err
+		}
+		if _ = sendFrame(piece, body); piece.Len() >= storedPieceBytes { // a buffer takes everything
+			err = flush()
+		}
+		return c, err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// storedForm returns a node's self-contained frame. It leaves a leaf that is stored whole unread.
+func (k packing) storedForm(s prolly.Subtree) ([]byte, chunk.Chunk, error) {
+	if s.Kind == prolly.Leaf {
+		if frames, err := k.store.Stored(s.Hash); err == nil && len(frames) == 1 && frames[0].Hash == s.Hash {
+			return frames[0].Body, chunk.Chunk{}, nil
+		}
+	}
+	frame, c, err := k.store.Frame(s.Hash)
+	return frame.Body, c, err
+}
+
+var errSampled = errors.New("the sample is large enough")
+
+// storedIsNearlyAsSmall compares the two forms on the parcel's first leaves. Small
+// and repetitive records take many times more as stored, which no boat should pay for.
+func (k packing) storedIsNearlyAsSmall(ctx context.Context) bool {
+	const mostRatio = 2
+	var leaves [][]byte
+	size, stored := 0, 0
+	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+		frame, c, err := k.store.Frame(s.Hash)
+		if err == nil && s.Kind == prolly.Leaf {
+			leaves, size, stored = append(leaves, c.Data), size+len(c.Data)+len(c.Hash), stored+len(frame.Body)
+		}
+		if size >= firstBatchBytes {
+			return c, errSampled
+		}
+		return c, err
+	})
+	return err == errSampled && stored <= mostRatio*len(new(nodebatch.Encoder).Encode(leaves))
+}
