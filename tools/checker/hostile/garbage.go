@@ -18,9 +18,9 @@ import (
 // A station is believed when it says something well-formed that no hash can check, such as
 // that it has saved a copy. So only answers that hashes cover are made to look true.
 const (
-	hashed   = "walk walk.bulk recipes recipes.pages"
+	hashed   = "walk walk.bulk recipes recipes.pages parcel deliver"
 	unhashed = "estimate runs locate roster join sync swap seek count warm warm.bulk relay relay.bulk " +
-		"settle in-hand expect build rows ship ship.bulk vote stock holds claim claims redeem"
+		"settle in-hand expect build rows ship ship.bulk vote stock holds claim claims redeem verify audit feed"
 )
 
 func method(name string) link.Method {

@@ -114,7 +114,8 @@ func (t *Traffic) Finish() {
 	if final == "" {
 		return
 	}
-	for _, p := range []*Peer{peers[0], peers[len(peers)-1]} {
+	first, last := peers[0], peers[len(peers)-1]
+	for _, p := range []*Peer{first, last} {
 		t.Must(p, healed, "verify", "--json")
 		t.Must(p, healed, "conflicts", "--root="+final)
 		t.Must(p, healed, "query", "--scan")
@@ -123,8 +124,16 @@ func (t *Traffic) Finish() {
 			t.Must(p, healed, queryAt(final, d.filter())...)
 		}
 	}
+	t.verifyAfar(first, last, final)
 	t.readTagged()
-	t.readRest(peers[0], final)
+	t.readRest(first, final)
+}
+
+// verifyAfar has the custodians check a root where it lies, and a peer recompute it from its commits.
+func (t *Traffic) verifyAfar(first, last *Peer, root string) {
+	t.Must(last, healed, "verify", "--json", "--ashore", "--root="+root)
+	t.Must(first, healed, "verify", "--json", "--all-copies", "--root="+root)
+	t.Must(last, healed, "verify", "--json", "--commits", "--root="+root)
 }
 
 // readRest reads the markers of the roots still unread, and of the commits whose roots
