@@ -19,6 +19,7 @@ import (
 	"tidewater"
 	"tidewater/internal/api"
 	"tidewater/internal/control"
+	"tidewater/internal/op"
 )
 
 type serveFlags struct {
@@ -122,7 +123,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 	}
 	id, role := s.peer.Member()
 	if role == "station" {
-		spareProcessors()
+		op.SpareProcessors()
 	}
 	s.ready = []string{bound, "peer=" + id, "role=" + role}
 	if f.metrics != "" {

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
-	"tidewater/internal/settle"
 )
 
 const (
@@ -162,7 +161,7 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		encode = editblock.EncodeFast
 	}
 	g, workCtx := errgroup.WithContext(ctx)
-	g.SetLimit(min(settle.Workers(), maxEncoders))
+	g.SetLimit(min(op.Workers(), maxEncoders))
 	var drafts []*draft
 	var block []record.Edit
 	var arena []byte

@@ -65,7 +65,7 @@ func (f *folder) fold(ctx context.Context) error {
 	})
 	f.amends = f.in.amends.NewWriter()
 	checks, checkCtx := errgroup.WithContext(ctx)
-	checks.SetLimit(min(settle.Workers(), maxCheckers))
+	checks.SetLimit(min(op.Workers(), maxCheckers))
 	err := f.eachBatch(checkCtx, func(batch []unsureEdit) {
 		checks.Go(func() error { return f.check(checkCtx, batch) })
 	})

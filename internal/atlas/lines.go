@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
-	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 	"tidewater/internal/wire"
 )
@@ -151,7 +150,7 @@ func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc, sortFie
 	}
 	workers := 0
 	err := cutLines(r, func(before uint64, text []byte) error {
-		if workers < settle.Workers() {
+		if workers < op.Workers() {
 			workers++
 			g.Go(worker)
 		}

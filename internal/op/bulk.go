@@ -2,8 +2,24 @@ package op
 
 import (
 	"context"
+	"os"
 	"runtime"
 )
+
+// maxWorkers bounds the memory of one piece of work on a large machine.
+const maxWorkers = 16
+
+// Workers is how many goroutines a piece of work keeps busy.
+func Workers() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxWorkers) }
+
+// SpareProcessors gives the runtime more processors than a round's builders and a
+// crew can hold, so that they may give way. It is for a program's main function to
+// call. A limit that the operator or a container has set stays.
+func SpareProcessors() {
+	if now := runtime.GOMAXPROCS(0); canLowerPriority && os.Getenv("GOMAXPROCS") == "" && now == runtime.NumCPU() {
+		runtime.GOMAXPROCS(max(now, 2*Workers()+1))
+	}
+}
 
 type bulkKey struct{}
 
@@ -13,8 +29,11 @@ func AsBulk(ctx context.Context) context.Context { return context.WithValue(ctx,
 // GiveWay makes the calling goroutine yield the processor to all others for the
 // rest of its life, if ctx is that of bulk work. Go has no priorities, so the
 // goroutine gets a thread of its own, which ends with it.
+//
+// A thread that the system keeps waiting still holds one of the runtime's
+// processors. Unless there are some to spare, nothing gives way.
 func GiveWay(ctx context.Context) {
-	if canLowerPriority && ctx.Value(bulkKey{}) != nil {
+	if canLowerPriority && ctx.Value(bulkKey{}) != nil && runtime.GOMAXPROCS(0) > 2*Workers() {
 		runtime.LockOSThread()
 		lowerPriority()
 	}
@@ -28,10 +47,10 @@ type Crew struct {
 	jobs chan func()
 }
 
-// NewCrew returns a crew of n threads, which last as long as ctx.
-func NewCrew(ctx context.Context, n int) *Crew {
+// NewCrew returns a crew whose threads last as long as ctx.
+func NewCrew(ctx context.Context) *Crew {
 	c := &Crew{ctx: ctx, jobs: make(chan func())}
-	for range n {
+	for range Workers() {
 		go c.work()
 	}
 	return c

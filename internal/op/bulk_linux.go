@@ -4,8 +4,9 @@ import "golang.org/x/sys/unix"
 
 const (
 	canLowerPriority = true
-	// bulkNiceness leaves a bulk thread a thirtieth of the weight of another.
-	bulkNiceness = 15
+	// bulkNiceness leaves a bulk thread a ninth of the weight of another. With
+	// less, other programs on the machine could starve it, and whoever waits for its locks.
+	bulkNiceness = 10
 )
 
 // lowerPriority applies to the calling thread alone. Where it fails, the work is merely less polite.

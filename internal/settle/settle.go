@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -27,12 +26,6 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
-
-// maxWorkers bounds the memory of one stage on a large machine.
-const maxWorkers = 16
-
-// Workers is how many goroutines a stage keeps busy.
-func Workers() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxWorkers) }
 
 // A Shop is where one peer settles: its chunks, and its room for sorting.
 type Shop struct {
@@ -264,7 +257,7 @@ func each(ctx context.Context, n int, worker func(ctx context.Context, next func
 		drawn++
 		return drawn - 1, drawn <= n && workCtx.Err() == nil
 	}
-	for range min(n, Workers()) {
+	for range min(n, op.Workers()) {
 		g.Go(func() error {
 			op.GiveWay(ctx)
 			return worker(workCtx, next)

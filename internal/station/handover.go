@@ -52,7 +52,7 @@ type takenRun struct {
 // take reads the pieces of the listed runs, and checks those that aren't settled.
 func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(settle.Workers())
+	g.SetLimit(op.Workers())
 	isSettled := map[chunk.Hash]bool{}
 	for _, h := range settled {
 		isSettled[h] = true

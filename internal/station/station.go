@@ -59,7 +59,7 @@ type Station struct {
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
-	s.auditors = make(chan struct{}, settle.Workers())
+	s.auditors = make(chan struct{}, op.Workers())
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.crew = op.NewCrew(s.ctx, settle.Workers())
+	s.crew = op.NewCrew(s.ctx)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
