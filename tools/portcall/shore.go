@@ -122,13 +122,8 @@ func (b *bench) load(ctx context.Context) error {
 	if _, err := os.Stat(b.shore.Fleet[0].Dir); err == nil {
 		return fmt.Errorf("%s holds a fleet whose load didn't finish: delete it, or give another --dir", b.dir)
 	}
-	log.Printf("starting %d stations", b.Stations)
-	if err := b.shore.Found(ctx, b.SegmentBits); err != nil {
-		return err
-	}
 	start := time.Now()
-	err := b.shore.Load(ctx, b.world, func(n int64) { log.Printf("loaded %d of %d records", n, b.Records) })
-	if err != nil {
+	if err := b.found(ctx); err != nil {
 		return err
 	}
 	if _, err := b.shore.AwaitReplicated(ctx, b.timeout); err != nil {
@@ -145,6 +140,19 @@ func (b *bench) load(ctx context.Context) error {
 	}
 	b.history.Layout = b.layout
 	return b.history.save()
+}
+
+// found starts the stations, with the base records.
+func (b *bench) found(ctx context.Context) error {
+	if b.Profile == survey.Scattered {
+		log.Printf("importing %d records on one station, and then starting %d more", b.Records, b.Stations-1)
+		return b.shore.FoundOn(ctx, b.SegmentBits, b.world, b.timeout)
+	}
+	log.Printf("starting %d stations", b.Stations)
+	if err := b.shore.Found(ctx, b.SegmentBits); err != nil {
+		return err
+	}
+	return b.shore.Load(ctx, b.world, func(n int64) { log.Printf("loaded %d of %d records", n, b.Records) })
 }
 
 // reuse starts the stations of a loaded folder, and replays its history into the ledger.

@@ -45,13 +45,63 @@ func (f Fleet) Stations() Fleet {
 // Found creates an atlas on the first peer, a station, enrols the others and serves them
 // all. A segmentBits of 0 is the binary's default.
 func (f Fleet) Found(ctx context.Context, segmentBits int) error {
-	founder, args := f[0], []string{"init"}
+	if err := f[0].init(ctx, segmentBits); err != nil {
+		return err
+	}
+	return f.gather(ctx)
+}
+
+// FoundOn is Found for an atlas that starts with a world's base records. The founder imports
+// them alone, and hands them out once the others have joined. Unlike Load, that leaves no old
+// trees behind, which are each as large as the atlas if the records come in no order.
+func (f Fleet) FoundOn(ctx context.Context, segmentBits int, w *survey.World, patience time.Duration) error {
+	founder := f[0]
+	if err := founder.init(ctx, segmentBits); err != nil {
+		return err
+	}
+	if err := founder.Import(ctx, w, 0, w.Records); err != nil {
+		return err
+	}
+	if err := f.gather(ctx); err != nil {
+		return err
+	}
+	if _, err := f.AwaitReplicated(ctx, patience); err != nil {
+		return err
+	}
+	// Only a short retention lets the founder drop what it wrote so lately.
+	retention := founder.Retention
+	if err := founder.restartWith(ctx, time.Second); err != nil {
+		return err
+	}
+	if _, err := f.AwaitReplicated(ctx, patience); err != nil {
+		return err
+	}
+	if _, err := founder.Output(ctx, "gc"); err != nil {
+		return err
+	}
+	return founder.restartWith(ctx, retention)
+}
+
+func (p *Peer) init(ctx context.Context, segmentBits int) error {
+	args := []string{"init"}
 	if segmentBits > 0 {
 		args = append(args, "--segment-bits", strconv.Itoa(segmentBits))
 	}
-	if _, err := founder.Do(ctx, args...); err != nil {
+	_, err := p.Do(ctx, args...)
+	return err
+}
+
+func (p *Peer) restartWith(ctx context.Context, retention time.Duration) error {
+	if err := p.Stop(); err != nil {
 		return err
 	}
+	p.Retention = retention
+	return p.Serve(ctx)
+}
+
+// gather serves the founder, and enrols the others.
+func (f Fleet) gather(ctx context.Context) error {
+	founder := f[0]
 	if err := founder.Serve(ctx); err != nil {
 		return err
 	}
