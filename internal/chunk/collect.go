@@ -73,14 +73,13 @@ func (s *Store) setPinned(pinned map[key]bool) {
 	s.gate.Lock()
 	defer s.gate.Unlock()
 	s.pinned = pinned
-	s.epoch.Add(1) // no proof is used while Collect drops chunks, and none outlives it
 }
 
 // A collection is one run of Collect.
 type collection struct {
 	store    *Store
 	cutoff   int64    // chunks put before this may be dropped
-	start    position // the table lists every chunk before this
+	start    position // the lists have every chunk before this
 	rebuilds int      // of the index, before this began
 	marks    marks
 	used     map[uint32]int64 // bytes of the chunks that stay, by pack
@@ -100,7 +99,7 @@ func (s *Store) saveIndex() (at position, err error) {
 	return at, err
 }
 
-// eachPage calls f with the table's rows in key order, outside the gate.
+// eachPage calls f with the lists' rows in key order, outside the gate.
 func (s *Store) eachPage(ctx context.Context, f func([]row) error) (err error) {
 	for rows := []row(nil); err == nil; err = f(rows) {
 		if rows, err = s.pageAfter(ctx, rows); err != nil || len(rows) == 0 {
@@ -115,7 +114,7 @@ func (s *Store) pageAfter(ctx context.Context, last []row) (rows []row, err erro
 		return nil, context.Cause(ctx)
 	}
 	err = s.shared(func() (err error) {
-		rows, err = s.index.page(last)
+		rows, err = s.index.lists.page(last)
 		return err
 	})
 	return rows, err

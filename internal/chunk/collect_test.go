@@ -95,7 +95,7 @@ func TestMarksTellSharedPrefixesApart(t *testing.T) {
 // Writers rewrite their own chunk, often back to an earlier one, while Collect keeps only the latest.
 func TestCollectBesideReadsAndWrites(t *testing.T) {
 	disk := vfs.NewMem()
-	s := mustOpen(t, disk, limits{packSize: 16 << 10, backlog: 400, cacheSize: 1 << 20, cached: 512})
+	s := mustOpen(t, disk, limits{packSize: 16 << 10, backlog: 400, cacheSize: 1 << 20, pages: 1})
 	var publishing sync.RWMutex // makes a Put and its head one step, as a grace would
 	var heads [4]Chunk
 	var collections atomic.Int64

@@ -65,7 +65,7 @@ func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (mo
 		if dropped != nil && dropped(k, here) {
 			return nil
 		}
-		if e, err := s.index.locate(k); err != nil || e.location != here {
+		if e, err := s.index.get(k); err != nil || e.location != here {
 			return err
 		}
 		if err := s.checkpointIfDue(); err != nil {
@@ -96,7 +96,6 @@ func (s *Store) removePack(p *pack) error {
 			return err
 		}
 		s.shelf.set(p.id, nil)
-		s.epoch.Add(1)
 		return nil
 	})
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-var crashLimits = limits{packSize: 12 << 10, backlog: 1 << 20, replay: 1 << 20, cacheSize: 1 << 20, cached: 512}
+var crashLimits = limits{packSize: 12 << 10, backlog: 1 << 20, replay: 1 << 20, cacheSize: 1 << 20, pages: 1}
 
 // A history is a series of commits, with restarts and a Collect among them.
 // Commit n puts garbage, a base and a delta on that base, and then moves the head to n.
@@ -258,7 +258,7 @@ func TestFullDiskComesAndGoes(t *testing.T) {
 		}
 		return nil
 	})
-	r, s := seeded(1), mustOpen(t, disk, limits{packSize: 1 << 20, backlog: 4, cacheSize: 1 << 20, cached: 512})
+	r, s := seeded(1), mustOpen(t, disk, limits{packSize: 1 << 20, backlog: 4, cacheSize: 1 << 20, pages: 1})
 	var stored []Chunk
 	for range 40 {
 		room.Store(r.Int64N(40))

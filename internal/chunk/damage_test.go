@@ -183,22 +183,25 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 }
 
 func TestIndexDamagedWhileOpen(t *testing.T) {
-	disk, r := vfs.NewMem(), seeded(1)
-	s := mustOpen(t, disk, roomy)
-	var chunks []Chunk
-	for i := range 600 {
-		chunks = append(chunks, New(noise(r, 8)))
-		check(t, s.Put(chunks[i], Chunk{}))
-	}
-	check(t, s.Close())
-	s = mustOpen(t, disk, roomy)
-	check(t, setMeta(s, "unsynced", "yes"))
-	alter(t, disk, filesIn(t, disk, testDir+"/index", ".sst")[0], func(data []byte) { data[100] ^= 1 })
-	for _, c := range chunks {
-		mustGet(t, s, c)
-	}
-	if s.rebuilds != 1 || allMeta(t, s)["unsynced"] != "yes" {
-		t.Errorf("%d rebuilds, leaving %v", s.rebuilds, allMeta(t, s))
+	for _, suffix := range []string{".list", ".sst"} {
+		disk, r := vfs.NewMem(), seeded(1)
+		s := mustOpen(t, disk, roomy)
+		var chunks []Chunk
+		for i := range 600 {
+			chunks = append(chunks, New(noise(r, 8)))
+			check(t, s.Put(chunks[i], Chunk{}))
+			check(t, setMeta(s, chunks[i].Hash.String(), "set"))
+		}
+		check(t, s.Close())
+		s = mustOpen(t, disk, roomy)
+		check(t, setMeta(s, "unsynced", "yes"))
+		alter(t, disk, filesIn(t, disk, testDir+"/index", suffix)[0], func(data []byte) { data[100] ^= 1 })
+		for _, c := range chunks {
+			mustGet(t, s, c)
+		}
+		if meta := allMeta(t, s); s.rebuilds != 1 || meta["unsynced"] != "yes" || len(meta) != 1+len(chunks) {
+			t.Errorf("damage to a %s file gave %d rebuilds, leaving %d keys", suffix, s.rebuilds, len(meta))
+		}
 	}
 }
 

@@ -101,17 +101,6 @@ func FuzzUnpack(f *testing.F) {
 	})
 }
 
-func FuzzEntry(f *testing.F) {
-	f.Add(entry{location{1, 2, 3}, true, 4, key{5}}.append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if e, err := decodeEntry(b); err == nil {
-			if again, err := decodeEntry(e.append(nil)); err != nil || again != e {
-				t.Fatalf("%+v became %+v, %v", e, again, err)
-			}
-		}
-	})
-}
-
 // Whatever a pack holds, under good checksums or bad, the store reads it without panic, and serves nothing wrong.
 func FuzzPack(f *testing.F) {
 	var b Batch

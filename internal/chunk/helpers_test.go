@@ -16,10 +16,10 @@ import (
 const testDir = "/peer/store"
 
 // tiny makes a few dozen chunks exercise rolls and checkpoints.
-var tiny = limits{packSize: 4 << 10, backlog: 40, replay: 1 << 10, cacheSize: 1 << 20, cached: 512}
+var tiny = limits{packSize: 4 << 10, backlog: 40, replay: 1 << 10, cacheSize: 1 << 20, pages: 1}
 
 // roomy keeps a test's records in one pack and, until Close, out of the table.
-var roomy = limits{packSize: 64 << 20, backlog: 1 << 20, replay: 0, cacheSize: 1 << 20, cached: 512}
+var roomy = limits{packSize: 64 << 20, backlog: 1 << 20, replay: 0, cacheSize: 1 << 20, pages: 1}
 
 func tryOpen(disk vfs.FS, l limits) (*Store, error) {
 	return open(testDir, Options{FS: disk, Log: slog.New(slog.DiscardHandler)}, l)

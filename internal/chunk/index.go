@@ -5,14 +5,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-
-	"tidewater/internal/wire"
 )
 
 // A key is as much of a hash as the index keeps. Reads check the whole hash.
@@ -40,43 +37,13 @@ type entry struct {
 
 func (e entry) isDelta() bool { return e.base != key{} }
 
-func (e entry) append(dst []byte) []byte {
-	size := uint64(e.size) << 1
-	if e.damaged {
-		size |= 1
-	}
-	for _, v := range [...]uint64{uint64(e.pack), uint64(e.offset), size, uint64(e.putAt)} {
-		dst = binary.AppendUvarint(dst, v)
-	}
-	if e.isDelta() {
-		dst = append(dst, e.base[:]...)
-	}
-	return dst
-}
-
-func decodeEntry(b []byte) (entry, error) {
-	r := wire.NewReader(b)
-	pack, offset, size := r.Uvarint(), r.Uvarint(), r.Uvarint()
-	e := entry{location: location{uint32(pack), uint32(offset), uint32(size >> 1)}, damaged: size&1 == 1, putAt: int64(r.Uvarint())}
-	if r.Len() > 0 {
-		r.Fill(e.base[:])
-	}
-	if r.Close() != nil || size>>1 > headerSize+maxPayload {
-		return entry{}, fmt.Errorf("%w: an entry is malformed", errIndex)
-	}
-	return e, nil
-}
-
 // The first byte of a key in the table.
 const (
-	chunkPrefix   = 'c'
 	metaPrefix    = 'm'
 	checkpointKey = 'z'
 )
 
-func isChunkKey(k []byte) bool { return len(k) == 1+len(key{}) && k[0] == chunkPrefix }
-
-// A layer holds changes that the table does not have yet.
+// A layer holds changes that are not on disk yet.
 type layer struct {
 	chunks    map[key]entry
 	meta      map[string][]byte // nil for a deleted key
@@ -86,20 +53,18 @@ type layer struct {
 func newLayer() layer { return layer{chunks: map[key]entry{}, meta: map[string][]byte{}} }
 
 // The index finds chunks and holds the current metadata. Changes gather in
-// memory, and reach the table only once the records behind them are durable.
+// memory, and reach the disk only once the records behind them are durable.
 type index struct {
-	table  *table
-	filter atomic.Pointer[filter] // nil, or has every key in the table
-	cache  *cache                 // changed only under mu, so that it never has an outdated entry
-	asked  atomic.Int64           // chunks looked up in the table
+	table *table // has the metadata, and names the lists
+	lists lists  // have the chunks
 
 	chunksBehind, metaBehind atomic.Int64 // see backlog
 
 	metaMu sync.RWMutex // guards the layers' metadata; taken before mu
 	mu     busyMutex    // guards their chunks
 	recent layer
-	frozen layer         // older than recent, and on its way to the table
-	saves  atomic.Uint64 // counts changes to the table, each before mu lets anyone rely on it
+	frozen layer         // older than recent, and on its way to the disk
+	saves  atomic.Uint64 // counts changes to the lists, each before mu lets anyone rely on it
 }
 
 // unsaved returns k's entry if it is in memory.
@@ -126,28 +91,6 @@ func (x *index) isRecent(k key) bool {
 	return ok
 }
 
-// locate is get for callers that have no use for putAt.
-func (x *index) locate(k key) (entry, error) {
-	if e, ok := x.cache.get(k); ok {
-		return e, nil
-	}
-	saves := x.saves.Load()
-	e, err := x.get(k)
-	if err == nil && e.pack != 0 {
-		x.remember(k, e, saves)
-	}
-	return e, err
-}
-
-// remember caches an entry that was read after so many saves, unless it may have changed since.
-func (x *index) remember(k key, e entry, saves uint64) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.unchanged(k, saves) {
-		x.cache.set(k, e)
-	}
-}
-
 // refresh returns the current entry of a row that was read after so many saves.
 func (x *index) refresh(r row, saves uint64) (entry, error) {
 	x.mu.Lock()
@@ -159,25 +102,17 @@ func (x *index) refresh(r row, saves uint64) (entry, error) {
 	return x.get(r.key)
 }
 
-// unchanged reports whether k's entry is surely what the table had after so many saves. The caller holds mu.
+// unchanged reports whether k's entry is surely what the lists had after so many saves. The caller holds mu.
 func (x *index) unchanged(k key, saves uint64) bool {
 	_, changed := x.inLayers(k)
 	return !changed && x.saves.Load() == saves
 }
 
-func (x *index) get(k key) (e entry, err error) {
+func (x *index) get(k key) (entry, error) {
 	if e, ok := x.unsaved(k); ok {
 		return e, nil
 	}
-	if f := x.filter.Load(); f != nil && !f.mayHave(k) {
-		return entry{}, nil
-	}
-	x.asked.Add(1)
-	err = x.table.get(append([]byte{chunkPrefix}, k[:]...), func(value []byte) (err error) {
-		e, err = decodeEntry(value)
-		return err
-	})
-	return e, err
+	return x.lists.get(k)
 }
 
 func (x *index) set(k key, e entry) {
@@ -185,33 +120,12 @@ func (x *index) set(k key, e entry) {
 	defer x.mu.Unlock()
 	x.recent.chunks[k] = e
 	x.chunksBehind.Store(int64(len(x.recent.chunks) + len(x.frozen.chunks)))
-	x.cache.set(k, e)
 }
 
 // A row is a chunk's key with its entry.
 type row struct {
 	key key
 	entry
-}
-
-// page returns the table's next rows after those in last, or its first if last
-// is empty. It does not see changes still in memory.
-func (x *index) page(last []row) ([]row, error) {
-	const pageRows = 1024
-	from := []byte{chunkPrefix}
-	if len(last) > 0 {
-		from = append(append(from, last[len(last)-1].key[:]...), 0)
-	}
-	rows := make([]row, 0, pageRows)
-	err := x.table.scan(from, func(k, value []byte) (bool, error) {
-		if !isChunkKey(k) {
-			return false, nil
-		}
-		e, err := decodeEntry(value)
-		rows = append(rows, row{key(k[1:]), e})
-		return len(rows) < pageRows, err
-	})
-	return rows, err
 }
 
 // meta returns nil if name is not set.
@@ -303,32 +217,22 @@ func (x *index) freeze() {
 	})
 }
 
-// save moves the frozen changes to the table, in one step with the checkpoint that they reach.
+// save moves the frozen changes to the disk, in one step with the checkpoint that they reach.
 func (x *index) save(checkpoint []byte) error {
 	rows := make([]row, 0, len(x.frozen.chunks))
-	f := x.filter.Load()
 	for k, e := range x.frozen.chunks {
-		if f != nil && !f.mayHave(k) {
-			f.add(k)
-		}
 		rows = append(rows, row{k, e})
 	}
 	slices.SortFunc(rows, func(a, b row) int { return a.key.compare(b.key) })
-	err := x.table.ingest(func(put func(k, value []byte)) {
-		var k, value []byte
-		for _, r := range rows {
-			k = append(append(k[:0], chunkPrefix), r.key[:]...)
-			if r.pack == 0 {
-				put(k, nil)
-			} else {
-				value = r.append(value[:0])
-				put(k, value)
+	err := x.lists.add(rows, func(lists []byte) error {
+		return x.table.ingest(func(put func(k, value []byte)) {
+			var k []byte
+			for _, name := range slices.Sorted(maps.Keys(x.frozen.meta)) {
+				k = append(append(k[:0], metaPrefix), name...)
+				put(k, x.frozen.meta[name])
 			}
-		}
-		for _, name := range slices.Sorted(maps.Keys(x.frozen.meta)) {
-			put(append(append(k[:0], metaPrefix), name...), x.frozen.meta[name])
-		}
-		put([]byte{checkpointKey}, checkpoint)
+			put([]byte{checkpointKey}, append(checkpoint, lists...))
+		})
 	})
 	if err == nil {
 		x.changeLayers(func() {
@@ -341,7 +245,7 @@ func (x *index) save(checkpoint []byte) error {
 
 // discard empties the index. Nothing else may be using it.
 func (x *index) discard() error {
-	x.forget()
+	x.forget(nil)
 	if err := x.table.destroy(); err != nil {
 		return errors.Join(errIndex, err)
 	}
@@ -350,13 +254,13 @@ func (x *index) discard() error {
 
 // abandon makes every use of the index fail, until it is discarded. Nothing else may be using it.
 func (x *index) abandon(cause error) {
-	x.forget()
+	x.forget(errors.Join(errIndex, cause))
 	x.table.close()
 	x.table.lost = cause
 }
 
-func (x *index) forget() {
-	x.changeLayers(func() { x.recent, x.frozen, x.cache = newLayer(), layer{}, newCache(x.cache.capacity()) })
-	x.filter.Store(nil)
+func (x *index) forget(cause error) {
+	x.changeLayers(func() { x.recent, x.frozen = newLayer(), layer{} })
+	x.lists.replace(nil, cause)
 	x.saves.Add(1)
 }

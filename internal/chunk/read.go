@@ -28,7 +28,7 @@ var (
 // chain appends to rows the entries needed to read k: its own first, and a whole frame's last.
 func (s *Store) chain(rows []row, k key) ([]row, error) {
 	for {
-		e, err := s.index.locate(k)
+		e, err := s.index.get(k)
 		switch absent := s.shelf.get(e.pack) == nil; {
 		case err != nil:
 			return nil, err
@@ -234,7 +234,6 @@ func (s *Store) markDamaged(r row) error {
 	}
 	e.damaged = true
 	s.index.set(r.key, e)
-	s.epoch.Add(1)
 	s.mustSave.Store(true)
 	s.reportDamage(s.shelf.get(r.pack).path, int64(r.offset))
 	return nil

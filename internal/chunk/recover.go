@@ -31,16 +31,18 @@ func (s *Store) fingerprint(at position) (uint32, error) {
 	return checksum(p.salt, b), err
 }
 
-// loadCheckpoint returns the zero position if the table is empty.
+// loadCheckpoint also finds the lists. It returns the zero position if the table is empty.
 func (s *Store) loadCheckpoint() (at position, err error) {
 	err = s.index.table.get([]byte{checkpointKey}, func(value []byte) error {
 		r := wire.NewReader(value)
 		at = position{pack: uint32(r.Uvarint()), offset: int64(r.Uvarint()), ordinal: r.Uvarint()}
 		sum, err := s.fingerprint(at)
-		if err == nil && (r.Uvarint() != uint64(sum) || r.Close() != nil) {
-			err = errors.New("it was made from other packs")
+		if err != nil {
+			return err
+		} else if r.Uvarint() != uint64(sum) {
+			return errors.New("it was made from other packs")
 		}
-		return err
+		return s.index.lists.load(&r)
 	})
 	return at, err
 }
@@ -86,7 +88,7 @@ func (s *Store) checkpointIfDue() error {
 	due := func() bool {
 		return s.index.backlog() >= s.limits.backlog || s.shelf.newest.Load() > s.savedIn.Load()+maxPacksBehind
 	}
-	if !due() && !s.index.cold() {
+	if !due() {
 		return nil
 	}
 	if !s.saving.TryLock() {
@@ -96,12 +98,10 @@ func (s *Store) checkpointIfDue() error {
 		s.saving.Lock()
 	}
 	defer s.saving.Unlock()
-	if due() {
-		if err := s.checkpoint(); err != nil {
-			return err
-		}
+	if !due() {
+		return nil
 	}
-	return s.index.refilter()
+	return s.checkpoint()
 }
 
 // recover brings the index up to date with the packs, and finds where to append.

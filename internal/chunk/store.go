@@ -24,18 +24,15 @@ type limits struct {
 	packSize  int64 // a pack is finished once it is this large
 	backlog   int   // index changes in memory that call for a checkpoint
 	replay    int64 // bytes that Close may leave for Open to replay
-	cacheSize int64 // of index blocks
-	cached    int   // entries that the index's cache may hold, at 48 bytes each; a power of two
-	// uncompacted is how many checkpoints gather before they are merged. Each spans all keys, so a
-	// merge rewrites a whole level, but until then it slows Open and lookups that miss the cache.
-	uncompacted int
+	cacheSize int64 // of the table's blocks
+	pages     int64 // of lists that may stay in memory, at 3.5 KiB each
 }
 
 func (o Options) limits() limits {
 	if o.Small {
-		return limits{packSize: 16 << 20, backlog: 14_000, replay: 256 << 10, cacheSize: 2 << 20, cached: 1 << 14, uncompacted: 2}
+		return limits{packSize: 16 << 20, backlog: 14_000, replay: 256 << 10, cacheSize: 2 << 20, pages: 256}
 	}
-	return limits{packSize: 64 << 20, backlog: 56_000, replay: 256 << 10, cacheSize: 8 << 20, cached: 1 << 20, uncompacted: 6}
+	return limits{packSize: 64 << 20, backlog: 56_000, replay: 256 << 10, cacheSize: 8 << 20, pages: 12 << 10}
 }
 
 // A Store keeps chunks and named metadata in a folder. It is a Source and a
@@ -56,8 +53,6 @@ type Store struct {
 	closed   bool
 	rebuilds int
 	pinned   map[key]bool // during Collect, the bases that new puts rely on; written under out.mu
-
-	epoch atomic.Uint32 // of proofs; advanced after any change that can break a chain
 
 	shelf *shelf
 	out   *appender // its mu also orders changes to the index as their records are ordered
@@ -107,8 +102,9 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.out = &appender{shelf: s.shelf, packSize: l.packSize}
-	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, uncompacted: l.uncompacted, log: s.log}
-	s.index = &index{recent: newLayer(), cache: newCache(l.cached), table: t}
+	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
+	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
+	s.index.lists.spare.Store(l.pages)
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}
@@ -137,6 +133,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) release() error {
+	s.index.lists.replace(nil, ErrClosed)
 	s.index.table.close()
 	s.out.closeFile()
 	for _, p := range s.shelf.all() {

@@ -205,7 +205,7 @@ func TestScanMeta(t *testing.T) {
 func TestShortCommandsLeaveFewFiles(t *testing.T) {
 	r, disk := seeded(1), vfs.NewMem()
 	for i := range 150 {
-		s, err := tryOpen(disk, limits{packSize: 1 << 20, backlog: 1000, replay: 500, cacheSize: 1 << 20, cached: 512})
+		s, err := tryOpen(disk, limits{packSize: 1 << 20, backlog: 1000, replay: 500, cacheSize: 1 << 20, pages: 1})
 		check(t, err)
 		check(t, errors.Join(s.Put(New(noise(r, 100)), Chunk{}), setMeta(s, "head", fmt.Sprint(i)), s.Close()))
 	}

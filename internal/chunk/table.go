@@ -20,19 +20,18 @@ import (
 // errIndex marks a failure that rebuilding the index will cure.
 var errIndex = errors.New("the index is damaged")
 
-// A table is the part of the index that is on disk: a Pebble database.
+// A table is a Pebble database, with the metadata and the checkpoint.
 //
 // It does not exist until the first ingest, and is opened read-only until the
 // next, so a short command makes Pebble write nothing. After any failure in
 // writing it goes back to read-only, which stops Pebble from retrying.
 type table struct {
-	disk        vfs.FS
-	dir         string
-	cacheSize   int64
-	uncompacted int // see limits
-	log         *slog.Logger
-	written     atomic.Int64
-	resting     sync.WaitGroup
+	disk      vfs.FS
+	dir       string
+	cacheSize int64
+	log       *slog.Logger
+	written   atomic.Int64
+	resting   sync.WaitGroup
 
 	mu      sync.RWMutex // shared to use db, exclusive to replace it
 	db      *pebble.DB   // nil if there is none
@@ -71,14 +70,13 @@ func (t *table) reopen(readOnly bool) (err error) {
 func (t *table) pebbleOptions(g *guard, readOnly bool) *pebble.Options {
 	o := &pebble.Options{
 		FS: g, Logger: g, ReadOnly: readOnly, DisableWAL: true,
-		EventListener:      &pebble.EventListener{BackgroundError: g.fail, DataCorruption: g.corrupted},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          t.cacheSize,
-		MemTableSize:       256 << 10, // never written to
-		MaxOpenFiles:       256,
-		DisableTableStats:  true,
-		// Pebble compacts at half this many overlapping files.
-		L0CompactionThreshold: 2 * t.uncompacted, L0StopWritesThreshold: 64,
+		EventListener:         &pebble.EventListener{BackgroundError: g.fail, DataCorruption: g.corrupted},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		CacheSize:             t.cacheSize,
+		MemTableSize:          256 << 10, // never written to
+		MaxOpenFiles:          256,
+		DisableTableStats:     true,
+		L0StopWritesThreshold: 64,
 	}
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

@@ -71,7 +71,7 @@ func (s *Store) renew(k key) (held bool, err error) {
 		return false, err
 	}
 	defer s.out.mu.Unlock()
-	e, err := s.index.locate(k) // it may have been moved or marked meanwhile
+	e, err := s.index.get(k) // it may have been moved or marked meanwhile
 	if err != nil || e.damaged {
 		return false, err
 	}
@@ -90,39 +90,16 @@ func (s *Store) store(f Frame) error {
 	if f.Base.IsZero() {
 		return s.append(f, nil)
 	}
-	k, epoch := keyOf(f.Hash), s.epoch.Load()
 	var scratch [maxDeltas + 1]row
-	var bases []row
-	frames, err := s.provenBase(f, epoch)
-	if err == nil && frames == 0 {
-		bases, err = s.chain(scratch[:0], keyOf(f.Base))
-		frames = len(bases)
-	}
+	bases, err := s.chain(scratch[:0], keyOf(f.Base))
 	if err != nil {
 		return err
 	}
 	// The chunk can be among its own bases only if someone has just put it.
-	if frames >= maxChain || slices.ContainsFunc(bases, func(r row) bool { return r.key == k }) {
+	if len(bases) >= maxChain || slices.ContainsFunc(bases, func(r row) bool { return r.key == keyOf(f.Hash) }) {
 		return s.storeWhole(f)
 	}
-	if err := s.append(f, bases); err != nil {
-		return err
-	}
-	s.index.cache.prove(k, newProof(epoch, frames+1))
-	return nil
-}
-
-// provenBase returns the length of the chain of f's base, or 0 if that chain
-// must be looked up: to check it, to pin it, or because f's chunk may be in it.
-func (s *Store) provenBase(f Frame, epoch uint32) (frames int, err error) {
-	frames = s.index.cache.proof(keyOf(f.Base)).frames(epoch)
-	if frames == 0 || s.pinned != nil {
-		return 0, nil
-	}
-	if e, err := s.index.locate(keyOf(f.Hash)); err != nil || e.pack != 0 {
-		return 0, err
-	}
-	return frames, nil
+	return s.append(f, bases)
 }
 
 // storeWhole stores the chunk that a delta describes, self-contained.

@@ -1,0 +1,277 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A list is an immutable file of rows in key order, followed by a summary.
+//
+// Keys are random, so the summary needs under three bytes a row to say which
+// row, if any, may have a key: a key's leading bits choose a bucket, and the
+// next sixteen are its tag. A lookup thus reads one row or none, and takes no lock.
+type list struct {
+	listHead
+	disk  vfs.FS
+	path  string
+	spare *atomic.Int64 // how many more pages the store's lists may keep in memory
+
+	opening sync.Mutex
+	opened  atomic.Pointer[openList]
+}
+
+// A listHead is what the table records of a list.
+type listHead struct {
+	id   uint32 // random; names the file and seeds its checksums
+	rows int
+	bits int // of a key that choose its bucket
+}
+
+type openList struct {
+	file   vfs.File
+	tags   []byte // two bytes for each row
+	starts []byte // four for each bucket, and for the end: its first row
+	pages  []atomic.Pointer[page]
+}
+
+const (
+	listName = "%08x.list"
+	rowSize  = 56
+	pageRows = 64
+)
+
+type page [pageRows * rowSize]byte
+
+// bucketBits gives buckets of about eight rows.
+func bucketBits(rows int) int { return bits.Len(uint(rows / 12)) }
+
+func (h listHead) place(k key) (bucket int, tag uint16) {
+	v := prefixOf(k) >> (48 - h.bits)
+	return int(v >> 16), uint16(v)
+}
+
+func (h listHead) summarySize() int { return 2*h.rows + 4*(1<<h.bits+1) + 4 }
+
+func (h listHead) appendRow(dst []byte, i int, r *row) []byte {
+	le, start, size := binary.LittleEndian, len(dst), r.size<<1
+	if r.damaged {
+		size |= 1
+	}
+	dst = append(append(dst, r.key[:]...), r.base[:]...)
+	dst = le.AppendUint64(le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, r.pack), r.offset), size), uint64(r.putAt))
+	return le.AppendUint32(dst, checksum(h.id^uint32(i), dst[start:]))
+}
+
+func (h listHead) decodeRow(b []byte, i int, r *row) error {
+	le := binary.LittleEndian
+	size := le.Uint32(b[40:])
+	if le.Uint32(b[rowSize-4:]) != checksum(h.id^uint32(i), b[:rowSize-4]) || size>>1 > headerSize+maxPayload {
+		return fmt.Errorf("%w: row %d of "+listName+" does not match its checksum", errIndex, i, h.id)
+	}
+	r.key, r.base = key(b), key(b[16:])
+	r.location = location{le.Uint32(b[32:]), le.Uint32(b[36:]), size >> 1}
+	r.damaged, r.putAt = size&1 == 1, int64(le.Uint64(b[44:]))
+	return nil
+}
+
+// open reads the summary, the first time that it is needed.
+func (l *list) open() (*openList, error) {
+	if o := l.opened.Load(); o != nil {
+		return o, nil
+	}
+	l.opening.Lock()
+	defer l.opening.Unlock()
+	if o := l.opened.Load(); o != nil {
+		return o, nil
+	}
+	f, err := l.disk.Open(l.path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errIndex, err)
+	}
+	b := make([]byte, l.summarySize())
+	end := len(b) - 4
+	if err = l.readAt(f, b, l.rows); err == nil && binary.LittleEndian.Uint32(b[end:]) != checksum(l.id, b[:end]) {
+		err = fmt.Errorf("%w: the summary of %s does not match its checksum", errIndex, l.path)
+	}
+	if err != nil {
+		_ = f.Close() // only read from
+		return nil, err
+	}
+	o := &openList{file: f, tags: b[:2*l.rows], starts: b[2*l.rows : end], pages: make([]atomic.Pointer[page], l.rows/pageRows+1)}
+	l.opened.Store(o)
+	return o, nil
+}
+
+func (l *list) readAt(f vfs.File, b []byte, row int) error {
+	if err := readFull(f, b, int64(row)*rowSize); err != nil {
+		return fmt.Errorf("%w: reading %s: %w", errIndex, l.path, err)
+	}
+	return nil
+}
+
+// close must not run beside a read.
+func (l *list) close() {
+	o := l.opened.Swap(nil)
+	if o == nil {
+		return
+	}
+	_ = o.file.Close() // only read from
+	for i := range o.pages {
+		if o.pages[i].Load() != nil {
+			l.spare.Add(1)
+		}
+	}
+}
+
+func (o *openList) start(bucket int) int { return int(binary.LittleEndian.Uint32(o.starts[4*bucket:])) }
+
+// find fills r with k's row, if the list has one.
+func (l *list) find(k key, r *row) (found bool, err error) {
+	o, err := l.open()
+	if err != nil {
+		return false, err
+	}
+	bucket, tag := l.place(k)
+	for i, end := o.start(bucket), o.start(bucket+1); i < end; i++ {
+		if binary.LittleEndian.Uint16(o.tags[2*i:]) != tag {
+			continue
+		}
+		if err := l.row(o, i, r); err != nil || r.key == k {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// row reads row i, and keeps its page if there is room. No page is ever put
+// out: with random keys one is as useful as another, and lists don't live long.
+func (l *list) row(o *openList, i int, r *row) error {
+	slot, first := &o.pages[i/pageRows], i/pageRows*pageRows
+	p := slot.Load()
+	if p == nil && l.spare.Load() <= 0 {
+		buf := borrow()
+		defer buf.release()
+		if err := l.readAt(o.file, buf.sized(rowSize), i); err != nil {
+			return err
+		}
+		return l.decodeRow(buf.b[:rowSize], i, r)
+	}
+	if p == nil {
+		p = new(page)
+		if err := l.readAt(o.file, p[:min(pageRows, l.rows-first)*rowSize], first); err != nil {
+			return err
+		}
+		if slot.CompareAndSwap(nil, p) {
+			l.spare.Add(-1)
+		}
+	}
+	return l.decodeRow(p[(i-first)*rowSize:], i, r)
+}
+
+// from returns a cursor over the rows from the start of k's bucket, which reads so many at a time.
+func (l *list) from(k key, batch int) cursor {
+	next, buf, rows := -1, make([]byte, min(batch, l.rows)*rowSize), make([]row, min(batch, l.rows))
+	return cursor{more: func() ([]row, error) {
+		o, err := l.open()
+		if err != nil {
+			return nil, err
+		}
+		if bucket, _ := l.place(k); next < 0 {
+			next = o.start(bucket)
+		}
+		n := min(len(rows), l.rows-next)
+		if n > 0 {
+			err = l.readAt(o.file, buf[:n*rowSize], next)
+		}
+		for i := 0; i < n && err == nil; i++ {
+			err = l.decodeRow(buf[i*rowSize:], next+i, &rows[i])
+		}
+		next += n
+		return rows[:n], err
+	}}
+}
+
+// write creates the file, of the rows that fill passes to add in key order.
+// It returns the bytes written. The list's rows must be zero.
+func (l *list) write(fill func(add func(*row) error) error) (written int64, err error) {
+	f, err := l.disk.Create(l.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, writeError(l.path, err)
+	}
+	defer f.Close() // whatever matters is reported by the fsync
+	le := binary.LittleEndian
+	var buf, tags, starts []byte
+	flush := func() error {
+		n, err := f.Write(buf)
+		buf, written = buf[:0], written+int64(n)
+		return writeError(l.path, err)
+	}
+	reach := func(bucket int) {
+		for len(starts) <= 4*bucket {
+			starts = le.AppendUint32(starts, uint32(l.rows))
+		}
+	}
+	err = fill(func(r *row) error {
+		bucket, tag := l.place(r.key)
+		reach(bucket)
+		buf, tags = l.appendRow(buf, l.rows, r), le.AppendUint16(tags, tag)
+		if l.rows++; len(buf) >= writeSize {
+			return flush()
+		}
+		return nil
+	})
+	if err != nil {
+		return written, err
+	}
+	reach(1 << l.bits)
+	buf = le.AppendUint32(append(append(buf, tags...), starts...), checksum(checksum(l.id, tags), starts))
+	if err := flush(); err != nil {
+		return written, err
+	}
+	return written, writeError(l.path, f.SyncData())
+}
+
+// A cursor reads rows in key order.
+type cursor struct {
+	rows []row                 // in hand
+	more func() ([]row, error) // the next, or none at the end; nil after that
+}
+
+// mergeRows calls f with each key's row in the last cursor that has it, in
+// order, until f returns false or an error.
+func mergeRows(cursors []cursor, f func(*row) (bool, error)) (err error) {
+	for more := true; more && err == nil; {
+		var least *cursor
+		for i := range cursors {
+			c := &cursors[i]
+			if len(c.rows) == 0 && c.more != nil {
+				if c.rows, err = c.more(); err != nil {
+					return err
+				} else if len(c.rows) == 0 {
+					c.more = nil
+				}
+			}
+			if len(c.rows) == 0 {
+				continue
+			}
+			if least == nil {
+				least = c
+			} else if order := c.rows[0].key.compare(least.rows[0].key); order < 0 {
+				least = c
+			} else if order == 0 {
+				least.rows, least = least.rows[1:], c
+			}
+		}
+		if least == nil {
+			return nil
+		}
+		more, err = f(&least.rows[0])
+		least.rows = least.rows[1:]
+	}
+	return err
+}
