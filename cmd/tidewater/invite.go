@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/op"
 )
 
 func (a *app) inviteCommand() *cobra.Command {
 	var role string
+	var n int
 	cmd := &cobra.Command{
 		Use:   "invite --role station|boat|reader",
 		Short: "Make a token for one new member",
@@ -18,14 +21,24 @@ atlas key. The token is a secret: whoever has it can join.`,
 		Example: "  tidewater invite --role boat",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			token, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) { return db.Invite(ctx, role) })
+			if n < 1 {
+				return op.BadInput("--count must be at least 1")
+			}
+			tokens, err := ask(a, func(ctx context.Context, db tidewater.DB) (tokens []string, err error) {
+				tokens = make([]string, n)
+				for i := 0; i < n && err == nil; i++ {
+					tokens[i], err = db.Invite(ctx, role)
+				}
+				return tokens, err
+			})
 			if err != nil {
 				return err
 			}
-			return a.reportLine(object{"token": token, "role": role}, "%s", token)
+			return a.reportLine(object{"token": tokens[0], "tokens": tokens, "role": role}, "%s", strings.Join(tokens, "\n"))
 		},
 	}
 	addChoiceFlag(cmd, &role, "role", "a station holds data, a boat writes, a reader only reads", "station", "boat", "reader")
+	cmd.Flags().IntVar(&n, "count", 1, "make `N` tokens, one a line")
 	cmd.MarkFlagRequired("role")
 	return cmd
 }
