@@ -10,7 +10,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"os/exec"
 	"time"
 
 	"tidewater/tools/internal/fleet"
@@ -72,7 +71,7 @@ func (b *bench) putToSea(ctx context.Context, t *boat) error {
 	if _, err := t.Do(ctx, "sync"); err != nil {
 		return err
 	}
-	t.Before.IdleMemory = measure(t.Peer).memory
+	t.Before.IdleMemory = t.Peer.Usage().Memory
 	err := timed(&t.Before.KeepSeconds, func() (err error) {
 		t.Before.KeptRecords, err = t.Keep(ctx, t.script.Keep)
 		return err
@@ -85,10 +84,10 @@ func (b *bench) putToSea(ctx context.Context, t *boat) error {
 // work commits the boat's edits, offline, and gets it ready to call.
 func (b *bench) work(ctx context.Context, t *boat) (err error) {
 	text := t.script.Text(0, t.script.Lines())
-	if t.U, err = zstdSize(ctx, bytes.NewReader(text)); err != nil {
+	if t.U, err = survey.ZstdSize(ctx, bytes.NewReader(text)); err != nil {
 		return err
 	}
-	start := measure(t.Peer)
+	start := t.Peer.Usage()
 	err = timed(&t.Before.CommitSeconds, func() error {
 		if b.OneRecord && !t.Small {
 			return commitEachLine(ctx, t.Dir, text)
@@ -104,7 +103,7 @@ func (b *bench) work(ctx context.Context, t *boat) (err error) {
 			return err
 		}
 	}
-	t.Before.Offline = measure(t.Peer).since(start)
+	t.Before.Offline = t.Peer.Usage().Since(start)
 	if !b.Restart {
 		return nil
 	}
@@ -121,9 +120,9 @@ func (b *bench) makeCall(ctx context.Context, t *boat) error {
 		return err
 	}
 	defer answer.Close()
-	resetPeak(t.Peer)
-	usage, traffic := measure(t.Peer), t.machine.Traffic()
-	defer func() { t.Usage, t.Link = measure(t.Peer).since(usage), t.machine.Traffic().Since(traffic) }()
+	t.Peer.ResetPeak()
+	usage, traffic := t.Peer.Usage(), t.machine.Traffic()
+	defer func() { t.call.Usage, t.Link = t.Peer.Usage().Since(usage), t.machine.Traffic().Since(traffic) }()
 
 	t.began = time.Now()
 	t.machine.Cut(false)
@@ -174,7 +173,7 @@ func (b *bench) check(ctx context.Context, wave *oracle.Wave, t *boat, boats []*
 	if _, err := answer.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	if t.D, err = zstdSize(ctx, answer); err != nil {
+	if t.D, err = survey.ZstdSize(ctx, answer); err != nil {
 		return err
 	}
 	t.Floor = transferTime(t.U, b.Up).Seconds() + transferTime(t.D, b.Down).Seconds()
@@ -182,29 +181,11 @@ func (b *bench) check(ctx context.Context, wave *oracle.Wave, t *boat, boats []*
 		changed, out := io.Pipe()
 		defer changed.Close()
 		go func() { out.CloseWithError(wave.WriteChangedByOthers(out, held, t.index)) }()
-		t.ChangedByOthers, err = zstdSize(ctx, changed)
+		t.ChangedByOthers, err = survey.ZstdSize(ctx, changed)
 	}
 	return errors.Join(err, os.Remove(t.answerPath()))
 }
 
 func transferTime(bytes int64, mbit float64) time.Duration {
 	return time.Duration(float64(bytes) * 8 / (mbit * 1e6) * float64(time.Second))
-}
-
-// zstdSize runs the real zstd, as the targets are stated in its sizes.
-func zstdSize(ctx context.Context, r io.Reader) (int64, error) {
-	var size byteCounter
-	cmd := exec.CommandContext(ctx, "zstd", "-3", "-q", "-c")
-	cmd.Stdin, cmd.Stdout = r, &size
-	if err := cmd.Run(); err != nil {
-		return 0, fmt.Errorf("zstd: %w", err)
-	}
-	return int64(size), nil
-}
-
-type byteCounter int64
-
-func (c *byteCounter) Write(b []byte) (int, error) {
-	*c += byteCounter(len(b))
-	return len(b), nil
 }

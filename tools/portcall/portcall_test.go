@@ -79,8 +79,8 @@ func TestPeriodsTakeInTheLeadAndTheTail(t *testing.T) {
 		Options: &options{Sustain: 2 * time.Minute, Slice: time.Minute},
 		Calls:   []*call{{Seconds: 5}, {DueSeconds: 60, Seconds: 7}, {DueSeconds: 90, Error: "wrong"}},
 		Samples: []sample{
-			{Seconds: -70, Unsettled: 3, DiskBytes: 9, usage: usage{Written: 1, PeakMemory: 8}},
-			{Seconds: 59, DiskBytes: 7, usage: usage{Written: 2, PeakMemory: 4}},
+			{Seconds: -70, Unsettled: 3, DiskBytes: 9, Usage: fleet.Usage{Written: 1, PeakMemory: 8}},
+			{Seconds: 59, DiskBytes: 7, Usage: fleet.Usage{Written: 2, PeakMemory: 4}},
 			{Seconds: 200, Unsettled: 1, DiskBytes: 5},
 		},
 	}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"tidewater/tools/internal/fleet"
 	"tidewater/tools/internal/netem"
 	"tidewater/tools/internal/survey"
 )
@@ -31,7 +32,7 @@ type report struct {
 type loadReport struct {
 	Seconds   float64 `json:"seconds"`
 	DiskBytes int64   `json:"disk_bytes"`
-	usage
+	fleet.Usage
 }
 
 type waveReport struct {
@@ -46,7 +47,7 @@ type waveReport struct {
 type stationReport struct {
 	Name      string `json:"name"`
 	SentBytes int64  `json:"sent_bytes"`
-	usage
+	fleet.Usage
 }
 
 // A call is the figures of one port call.
@@ -75,7 +76,7 @@ type call struct {
 	SyncLink        netem.Traffic `json:"sync_link"`
 	SyncSent        int64         `json:"sync_sent_bytes"`   // by the boat's own count
 	ChangedByOthers int64         `json:"changed_by_others"` // zstd -3 size, in an area still kept
-	Usage           usage         `json:"usage"`
+	Usage           fleet.Usage   `json:"usage"`
 
 	Root      string `json:"root"`
 	Fresh     bool   `json:"fresh"`
@@ -88,7 +89,7 @@ type call struct {
 		KeepSeconds   float64       `json:"keep_seconds"`
 		Link          netem.Traffic `json:"link"`
 		CommitSeconds float64       `json:"commit_seconds"`
-		Offline       usage         `json:"offline_usage"`
+		Offline       fleet.Usage   `json:"offline_usage"`
 	} `json:"before_the_clock"`
 }
 
@@ -119,7 +120,7 @@ func spreadOf(calls []*call, of func(*call) float64) spread {
 }
 
 type shoreSummary struct {
-	usage
+	fleet.Usage
 	BusiestCPU       float64 `json:"busiest_cpu_seconds"` // one station's, in one wave
 	SentBytes        int64   `json:"sent_bytes"`
 	WrittenPerEdit   float64 `json:"disk_written_per_edit"`
@@ -141,7 +142,7 @@ func (r *report) summarise() {
 	s := &r.Shore
 	for _, w := range r.Waves {
 		for _, station := range w.Stations {
-			s.add(station.usage)
+			s.Add(station.Usage)
 			s.BusiestCPU = max(s.BusiestCPU, station.CPU)
 			s.SentBytes += station.SentBytes
 		}

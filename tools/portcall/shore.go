@@ -136,7 +136,7 @@ func (b *bench) load(ctx context.Context) error {
 			return err
 		}
 		b.report.Load.DiskBytes += status.DiskBytes
-		b.report.Load.add(measure(p))
+		b.report.Load.Add(p.Usage())
 	}
 	b.history.Layout = b.layout
 	return b.history.save()

@@ -13,6 +13,8 @@ import (
 
 	"tidewater/tools/internal/oracle"
 	"tidewater/tools/internal/survey"
+
+	"tidewater/tools/internal/fleet"
 )
 
 // rttSteps is how many round trips, from one end of --rtt to the other, successive boats cycle through.
@@ -56,7 +58,7 @@ func (b *bench) sustain(ctx context.Context) error {
 	unwatched := watch.stop()
 	result.QuietSeconds, result.Stations = time.Since(meter.start).Seconds(), meter.read()
 	for i := range result.Stations {
-		result.Stations[i].add(usage{PeakMemory: watch.peaks[i]})
+		result.Stations[i].Add(fleet.Usage{PeakMemory: watch.peaks[i]})
 	}
 	b.report.Waves, b.report.Samples = []waveReport{result}, watch.samples
 	if err := errors.Join(errs, unsettled, unwatched, context.Cause(ctx)); err != nil {

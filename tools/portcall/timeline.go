@@ -21,18 +21,18 @@ const (
 
 // A sample is the stations at one moment of a sustained run.
 type sample struct {
-	Seconds   float64 `json:"seconds"`        // since the first call was due
-	Unsettled int64   `json:"unsettled_runs"` // at the station that has most
-	Behind    int     `json:"behind"`         // stations that don't hold all that they should
-	DiskBytes int64   `json:"disk_bytes"`     // of all together
-	usage             // of all together since the sample before, with the highest peak
+	Seconds     float64 `json:"seconds"`        // since the first call was due
+	Unsettled   int64   `json:"unsettled_runs"` // at the station that has most
+	Behind      int     `json:"behind"`         // stations that don't hold all that they should
+	DiskBytes   int64   `json:"disk_bytes"`     // of all together
+	fleet.Usage         // of all together since the sample before, with the highest peak
 }
 
 // A watch samples the stations until it is stopped. Only then may its fields be read.
 type watch struct {
 	shore   *group
 	start   time.Time
-	last    []usage
+	last    []fleet.Usage
 	peaks   []int64 // each station's; the kernel's own start again at every sample
 	samples []sample
 	stop    func() error // returns the first error of any sample
@@ -41,7 +41,7 @@ type watch struct {
 func startWatch(ctx context.Context, shore *group, start time.Time) *watch {
 	w := &watch{shore: shore, start: start, peaks: make([]int64, len(shore.Fleet))}
 	for _, p := range shore.Fleet {
-		w.last = append(w.last, measure(p))
+		w.last = append(w.last, p.Usage())
 	}
 	during, over := context.WithCancel(ctx)
 	done := make(chan error)
@@ -71,9 +71,9 @@ func (w *watch) sample(ctx context.Context) error {
 	}
 	s := sample{Seconds: time.Since(w.start).Seconds()}
 	for i, p := range w.shore.Fleet {
-		now := measure(p)
-		resetPeak(p)
-		s.add(now.since(w.last[i]))
+		now := p.Usage()
+		p.ResetPeak()
+		s.Add(now.Since(w.last[i]))
 		w.last[i], w.peaks[i] = now, max(w.peaks[i], now.PeakMemory)
 		s.Unsettled = max(s.Unsettled, states[i].Unsettled)
 		s.DiskBytes += states[i].DiskBytes
@@ -96,7 +96,7 @@ type period struct {
 	MeanUnsettled float64 `json:"mean_unsettled_runs"`
 	MostUnsettled int64   `json:"most_unsettled_runs"`
 	DiskBytes     int64   `json:"disk_bytes"` // at its end
-	usage
+	fleet.Usage
 	samples int
 }
 
@@ -107,7 +107,7 @@ func (r *report) periods() []period {
 	at := func(seconds float64) int { return min(max(int(seconds/o.Slice.Seconds()), 0), len(periods)-1) }
 	for _, s := range r.Samples {
 		p := &periods[at(s.Seconds)]
-		p.add(s.usage)
+		p.Add(s.Usage)
 		p.samples++
 		p.MeanUnsettled += (float64(s.Unsettled) - p.MeanUnsettled) / float64(p.samples)
 		p.MostUnsettled, p.DiskBytes = max(p.MostUnsettled, s.Unsettled), s.DiskBytes

@@ -34,6 +34,7 @@ type Peer struct {
 	Listen    string `json:"listen"`
 	Advertise string `json:"advertise,omitempty"`
 	API       string `json:"api,omitempty"`
+	Metrics   string `json:"metrics,omitempty"`
 	Site      string `json:"site,omitempty"`
 	Manual    bool   `json:"manual,omitempty"` // serve with --sync manual
 	// Retention, if set, is how long the trees of old roots are kept.
@@ -155,6 +156,9 @@ type Report struct {
 	Records int64  `json:"records"`
 	Settled bool   `json:"settled"`
 
+	Tokens  []string        `json:"tokens"`  // from invite
+	Commits json.RawMessage `json:"commits"` // from log, a list; from sync, a count
+
 	// From sync.
 	Fresh         bool  `json:"fresh"`
 	SentBytes     int64 `json:"sent_bytes"`
@@ -162,11 +166,14 @@ type Report struct {
 	Conflicts     int64 `json:"conflicts"`
 
 	// From status.
-	Pending     int64  `json:"pending"`
-	Coordinator string `json:"coordinator"`
-	Replicated  bool   `json:"replicated"`
-	Unsettled   int64  `json:"unsettled"` // runs handed over to this station
-	DiskBytes   int64  `json:"disk_bytes"`
+	Pending     int64      `json:"pending"`
+	Coordinator string     `json:"coordinator"`
+	Replicated  bool       `json:"replicated"`
+	Unsettled   int64      `json:"unsettled"` // runs handed over to this station
+	DiskBytes   int64      `json:"disk_bytes"`
+	Segments    int64      `json:"segments"`
+	Peers       []struct{} `json:"peers"` // the stations on the roster
+	Waiting     []string   `json:"waiting"`
 }
 
 // Do runs a command with --json.

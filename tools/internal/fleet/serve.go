@@ -64,7 +64,7 @@ func (p *Peer) Serve(ctx context.Context) error {
 
 func (p *Peer) serveArgs() []string {
 	args := []string{"serve", "--dir", p.Dir, "--listen", p.Listen}
-	for _, flag := range [][2]string{{"--advertise", p.Advertise}, {"--api", p.API}, {"--site", p.Site}} {
+	for _, flag := range [][2]string{{"--advertise", p.Advertise}, {"--api", p.API}, {"--metrics", p.Metrics}, {"--site", p.Site}} {
 		if flag[1] != "" {
 			args = append(args, flag[:]...)
 		}

@@ -57,6 +57,18 @@ func (m *Machine) Do(f func() error) error {
 // Close disconnects the machine. It doesn't end its processes.
 func (m *Machine) Close() error { return errors.Join(m.Port.Close(), m.namespace.Close()) }
 
+// Within returns the like of Machine.Do for a namespace that `ip netns add` made.
+func Within(name string) func(f func() error) error {
+	return func(f func() error) error {
+		namespace, err := os.Open("/run/netns/" + name)
+		if err != nil {
+			return err
+		}
+		defer namespace.Close()
+		return (&Machine{namespace: namespace}).Do(f)
+	}
+}
+
 const threadNamespace = "/proc/thread-self/ns/net"
 
 // elsewhere runs f on this thread, in the namespace that enter moves it to.

@@ -23,6 +23,8 @@ type Plan struct {
 	// Moves makes every correction change the name, place and date of a record, alike for
 	// all, so that whole ranges of each index empty and others fill.
 	Moves bool
+	// Plot, if not nil, has the records to correct. If they are too few, more edits are new records.
+	Plot *Plot `json:"-"`
 	// Avoid, if not nil, names base records that must not be corrected, such as those that
 	// another voyage has deleted or moved away.
 	Avoid func(serial int64) bool `json:"-"`
@@ -54,6 +56,7 @@ const (
 	surveySpread    = 2
 	scatteredSpread = 4
 	idRanges        = 8
+	stride          = math.MaxUint32/idRanges + 1 // between those, in an id's first 32 bits
 )
 
 // Voyage makes the edits of p. It fails if the world has too few records to correct.
@@ -91,6 +94,9 @@ func (w *World) chooseTargets(p *Plan, r *rng, n int) (keep []Filter, targets []
 		return nil, nil, nil
 	}
 	byID := w.Profile == Scattered && !p.Moves
+	if p.Plot != nil {
+		return p.Plot.Keep, draw(r, slices.Clone(p.Plot.Serials), min(n, len(p.Plot.Serials)), byID), nil
+	}
 	size := int64(n) * surveySpread
 	if byID {
 		size = int64(n) * scatteredSpread
@@ -115,6 +121,11 @@ func (w *World) chooseTargets(p *Plan, r *rng, n int) (keep []Filter, targets []
 	if p.Moves {
 		return keep, targets[:n], nil // whole cruises
 	}
+	return keep, draw(r, targets, n, byID), nil
+}
+
+// draw picks n of the targets.
+func draw(r *rng, targets []int64, n int, byID bool) []int64 {
 	for i := range n {
 		j := i + int(r.below(int64(len(targets)-i)))
 		targets[i], targets[j] = targets[j], targets[i]
@@ -122,7 +133,7 @@ func (w *World) chooseTargets(p *Plan, r *rng, n int) (keep []Filter, targets []
 	if targets = targets[:n]; !byID {
 		slices.Sort(targets) // a survey goes through old cruises in order
 	}
-	return keep, targets, nil
+	return targets
 }
 
 // keepBox returns an area of about size records, and their serial numbers.
@@ -138,7 +149,6 @@ func (w *World) keepBox(where uint64, size int64) (keep []Filter, held []int64, 
 // keepIDs returns evenly spaced ranges of random ids with about size records in all, and
 // their serial numbers. Such records lie all over every index.
 func (w *World) keepIDs(where uint64, size int64) (keep []Filter, held []int64) {
-	const stride = math.MaxUint32/idRanges + 1 // of an id's first 32 bits
 	width := uint64(stride)
 	if size < w.Records {
 		hi, lo := bits.Mul64(stride, uint64(size))
@@ -146,12 +156,17 @@ func (w *World) keepIDs(where uint64, size int64) (keep []Filter, held []int64) 
 		width++
 	}
 	width = min(width, stride-1)
-	offset := where % (stride - width)
+	return w.idStripes(0, where%(stride-width), width)
+}
+
+// idStripes returns the ids that lie from offset to offset+width in each stride, and the
+// serial numbers, from first on, that have them.
+func (w *World) idStripes(first int64, offset, width uint64) (keep []Filter, held []int64) {
 	for i := range uint64(idRanges) {
 		from := i*stride + offset
 		keep = append(keep, Filter{IDFrom: string(appendHex(nil, from, 8)), IDTo: string(appendHex(nil, from+width, 8))})
 	}
-	for serial := range w.Records {
+	for serial := first; serial < w.Records; serial++ {
 		if id := w.rand(streamID, uint64(serial)); id.next()>>32%stride-offset < width {
 			held = append(held, serial)
 		}
@@ -168,6 +183,9 @@ func (w *World) newRecords(p *Plan, keep []Filter) func() Record {
 		b := keep[0].Box
 		width := (int64(b.East) - int64(b.West) + 360*degree) % (360 * degree)
 		home.lon, home.lat = wrapLon(int64(b.West)+width/2), (b.South+b.North)/2
+	}
+	if p.Plot != nil && len(p.Plot.Serials) > 0 {
+		home = w.cruise(p.Plot.Serials[0] / cruiseRecords)
 	}
 	const pace = 300 // a voyage of 200,000 edits lasts about two weeks
 	start := voyageAt + int64(mix(p.Voyage)%(30*day))
