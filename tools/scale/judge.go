@@ -1,0 +1,187 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"tidewater/tools/checker/history"
+	promises "tidewater/tools/checker/judge"
+)
+
+// clockSlack is how far the machines' clocks may disagree.
+const clockSlack = 250 * time.Millisecond
+
+// A verdict says what was checked, and what was wrong.
+type verdict struct {
+	Violations []string `json:"violations"`
+	// Answers were compared with the model, with Records in all. Unchecked ones lack a tally,
+	// or the markers of their root.
+	Answers   int   `json:"answers"`
+	Records   int64 `json:"records"`
+	Unchecked int   `json:"unchecked"`
+	// FreshRoots were checked to hold every commit whose fresh sync had ended.
+	FreshRoots int              `json:"fresh_roots"`
+	Probes     *promises.Totals `json:"probes,omitempty"`
+	Ends       []ending         `json:"ends,omitempty"`
+}
+
+// An ending is the end phase of a take.
+type ending struct {
+	Take          string  `json:"take"`
+	Root          string  `json:"root"`
+	Peers         int     `json:"peers_at_root"`
+	Verified      int64   `json:"verified_records"`
+	VerifySeconds float64 `json:"verify_s"`
+	Acknowledged  int     `json:"acknowledged_commits"`
+	Logged        int     `json:"logged_commits"`
+}
+
+type judge struct {
+	*record
+	verdict
+	model *model
+	holds map[string]rootRow
+}
+
+func (j *judge) fail(format string, args ...any) {
+	j.Violations = append(j.Violations, fmt.Sprintf(format, args...))
+}
+
+// judge checks the record, and shares no code with the product.
+func (r *record) judge() (*verdict, error) {
+	w, err := r.layout.Data.worlds()
+	if err != nil {
+		return nil, err
+	}
+	j := &judge{record: r, holds: map[string]rootRow{}}
+	if j.model, err = newModel(w.catalogue(r.waves), r.calls); err != nil {
+		return nil, err
+	}
+	for _, row := range r.roots {
+		if other, read := j.holds[row.Root]; read && !bytes.Equal(other.Holds, row.Holds) {
+			j.fail("two peers read different markers at %s", row.Root)
+		}
+		j.holds[row.Root] = row
+	}
+	for _, c := range r.calls {
+		j.checkCall(c)
+	}
+	for _, step := range r.steps {
+		if _, over := r.barriers[step+"/end"]; over && step == takeOf(step)+"/verify" {
+			j.checkEnd(takeOf(step))
+		}
+	}
+	err = j.checkProbes()
+	return &j.verdict, err
+}
+
+func (j *judge) checkCall(c *call) {
+	root, read := j.holds[c.Root]
+	if c.Answered && (!read || c.Answer == nil) {
+		j.Unchecked++
+	}
+	if !read {
+		return
+	}
+	if c.Commit != "" && !root.has(c.Voyage) {
+		j.fail("%s on %s: sync returned %s, which lacks the boat's own voyage %d", c.Step, c.Boat, c.Root, c.Voyage)
+	}
+	if c.Answer != nil {
+		j.Answers, j.Records = j.Answers+1, j.Records+c.Answer.Records
+		if want := j.model.answer(c.Filter, root); *c.Answer != want {
+			j.fail("%s on %s: the answer to %q at %s has the tally %v, not %v", c.Step, c.Boat, c.Filter.Args(), c.Root, *c.Answer, want)
+		}
+	}
+	if !c.Fresh {
+		return
+	}
+	j.FreshRoots++
+	for _, earlier := range j.calls {
+		if earlier.Commit != "" && earlier.Fresh && !root.has(earlier.Voyage) && earlier.Synced.Add(clockSlack).Before(c.Began) {
+			j.fail("%s on %s: %s was called fresh, but lacks voyage %d, which %s had synced", c.Step, c.Boat, c.Root, earlier.Voyage, earlier.Boat)
+			return
+		}
+	}
+}
+
+func (j *judge) checkEnd(take string) {
+	e, at, audits := ending{Take: take}, map[string]int{}, map[string]audit{}
+	for _, row := range j.ends {
+		if row.Take == take && row.Settled {
+			if at[row.Root]++; at[row.Root] > e.Peers {
+				e.Root, e.Peers = row.Root, at[row.Root]
+			}
+		}
+	}
+	if peers := len(j.layout.Stations) + len(j.layout.Harbours)*j.layout.Boats; e.Peers != peers {
+		j.fail("take %s: %d of %d peers ended at %s; there were %d settled roots", take, e.Peers, peers, e.Root, len(at))
+	}
+	for _, a := range j.audits {
+		if a.Take == take && a.Root == e.Root {
+			audits[a.Check] = a
+		}
+	}
+	for _, check := range []string{auditVerify, auditLog, auditOthers} {
+		if audits[check].Check == "" {
+			j.fail("take %s: the check %q of the last root did not pass", take, check)
+		}
+	}
+	root, read := j.holds[e.Root]
+	e.Verified, e.VerifySeconds, e.Logged = audits[auditVerify].Records, audits[auditVerify].Seconds, len(audits[auditLog].Commits)
+	if want := j.model.records(root) + audits[auditOthers].Records; read && e.Verified > 0 && e.Verified != want {
+		j.fail("take %s: verify counted %d records, but there must be %d", take, e.Verified, want)
+	}
+	logged := map[string]bool{}
+	for _, commit := range audits[auditLog].Commits {
+		logged[commit] = true
+	}
+	for _, c := range j.calls {
+		if c.Commit == "" || j.barriers[c.Step+"/begin"].At.After(j.barriers[take+"/verify/begin"].At) {
+			continue
+		}
+		if e.Acknowledged++; read && !root.has(c.Voyage) || e.Logged > 0 && !logged[short(c.Commit)] {
+			j.fail("take %s: the last root or its log lacks %s, voyage %d of %s", take, c.Commit, c.Voyage, c.Boat)
+		}
+	}
+	j.Ends = append(j.Ends, e)
+}
+
+// checkProbes hands the probes' histories to the promise checker's judge.
+func (j *judge) checkProbes() error {
+	if len(j.histories) == 0 {
+		return nil
+	}
+	dir, err := os.MkdirTemp("", "scale")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	var paths []string
+	for i, h := range j.histories {
+		paths = append(paths, filepath.Join(dir, strconv.Itoa(i)))
+		if err := os.WriteFile(paths[i], []byte(h.text), 0o644); err != nil {
+			return err
+		}
+	}
+	h, err := history.Load(paths...)
+	if err != nil {
+		return err
+	}
+	// The records of earlier takes are still there, but those takes' roots were not the last.
+	last := j.barriers[j.histories[len(j.histories)-1].take+"/faults/begin"].At
+	for _, c := range h.Calls {
+		c.Final = c.Final && c.Start.After(last)
+	}
+	v := promises.Check(h, clockSlack)
+	for _, violation := range v.Violations {
+		j.fail("promise %d: %s", violation.Promise, violation.Text)
+	}
+	j.Probes = &v.Totals
+	return nil
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tidewater/tools/internal/fleet"
+)
+
+// A reading is a machine's counters.
+type reading struct {
+	pids           []int
+	peers          []fleet.Usage
+	busy, total    float64 // CPU seconds of the machine
+	sent, received int64
+	metrics        map[string]float64
+	logged         int64
+}
+
+func (m *machine) read(ctx context.Context) (r reading) {
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := fs.Stat(); err == nil {
+			c := stat.CPUTotal
+			r.busy = c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+			r.total = r.busy + c.Idle + c.Iowait
+		}
+	}
+	for _, p := range m.peers {
+		up, down := p.link.traffic()
+		r.pids, r.peers, r.sent, r.received = append(r.pids, p.PID), append(r.peers, p.Usage()), r.sent+up, r.received+down
+	}
+	if m.Station {
+		r.metrics = scrape(ctx, m.peers[0].Metrics)
+		r.sent, r.received = int64(r.metrics["sent_bytes_total"]), int64(r.metrics["received_bytes_total"])
+		if info, err := os.Stat(m.peers[0].LogPath()); err == nil {
+			r.logged = info.Size()
+		}
+	}
+	return r
+}
+
+func (m *machine) startMeter(ctx context.Context) reading {
+	for _, p := range m.peers {
+		p.ResetPeak()
+	}
+	return m.read(ctx)
+}
+
+// The metrics whose rise a station's row keeps: where its time went, and what failed.
+var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_fetched|rebuilds|store_read_bytes).*`)
+
+func (m *machine) readMeter(ctx context.Context, s step, before reading) usageRow {
+	now := m.read(ctx)
+	row := usageRow{
+		Step: s.name, Machine: m.Index, Station: m.Station, Peers: len(m.peers),
+		Busy: (now.busy - before.busy) / max(now.total-before.total, 0.01), Sent: now.sent - before.sent, Received: now.received - before.received,
+	}
+	for i, p := range m.peers {
+		if now.pids[i] != before.pids[i] {
+			before.peers[i] = fleet.Usage{}
+		}
+		row.Add(now.peers[i].Since(before.peers[i]))
+		row.Resident = max(row.Resident, now.peers[i].Memory)
+		if m.did(p.Name()+".joined") && !p.Running() {
+			m.post(failureTopic, s.name+" "+p.Name(), failure{s.name, m.Index, p.Name() + " died: " + p.LastWords()})
+			p.serve(ctx) // if this fails too, the next step says so
+		}
+	}
+	if m.Station {
+		row.Disk, row.Segments = int64(now.metrics["disk_bytes"]), int64(now.metrics["custody_segments"])
+		row.Counters, row.Warnings = map[string]float64{}, warnings(m.peers[0].LogPath(), before.logged)
+		for name, value := range now.metrics {
+			if rise := math.Round(100*(value-before.metrics[name])) / 100; rise > 0 && keptMetric.MatchString(name) {
+				row.Counters[strings.NewReplacer("_total", "", `{method="`, " ", `{stage="`, " ", `"}`, "").Replace(name)] = rise
+			}
+		}
+	}
+	return row
+}
+
+// scrape returns a station's own metrics, or none if it doesn't answer.
+func scrape(ctx context.Context, addr string) map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/metrics", nil)
+	if err != nil {
+		return nil
+	}
+	request.Close = true
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		if line, ours := strings.CutPrefix(strings.TrimSpace(line), "tidewater_"); ours {
+			name, value, _ := strings.Cut(line, " ")
+			metrics[name], _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	return metrics
+}
+
+var warning = regexp.MustCompile(`level=(?:WARN|ERROR) msg="([^"]*)"`)
+
+// warnings counts each kind in a log, from an offset on.
+func warnings(path string, offset int64) map[string]int {
+	text, _ := os.ReadFile(path) // no log, no warnings
+	counts := map[string]int{}
+	for _, match := range warning.FindAllSubmatch(text[min(offset, int64(len(text))):], -1) {
+		counts[string(match[1])]++
+	}
+	return counts
+}

@@ -1,0 +1,209 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+func reportCommand(_ context.Context, args []string) error {
+	fs := flag.NewFlagSet("report [FLAGS] JOURNAL", flag.ExitOnError)
+	path := fs.String("summary", "", "also write the figures to this `file`")
+	quick := fs.Bool("quick", false, "don't judge, which makes every record again")
+	detail := fs.String("detail", "", "print every figure of the steps that match this `pattern`")
+	fs.Parse(args)
+	detailed, err := regexp.Compile(cmp.Or(*detail, "^$"))
+	if err != nil {
+		return err
+	}
+	r, err := readRecord(fs.Arg(0))
+	if err != nil {
+		return err
+	}
+	s := r.summarize()
+	s.print(os.Stdout, detailed)
+	if !*quick {
+		if s.Verdict, err = r.judge(); err != nil {
+			return err
+		}
+		s.Verdict.print(os.Stdout)
+	}
+	if *path != "" {
+		text, _ := json.Marshal(s)
+		err = os.WriteFile(*path, text, 0o644)
+	}
+	return errors.Join(err, s.outcome())
+}
+
+// outcome is an error unless all work was done and every answer was right. Missed targets are only printed.
+func (s *summary) outcome() error {
+	var failures, wrong int
+	for _, step := range s.Steps {
+		failures += len(step.Failures) + step.Absent
+	}
+	if s.Verdict != nil {
+		failures, wrong = failures+s.Verdict.Unchecked, len(s.Verdict.Violations)
+	}
+	if failures+wrong > 0 {
+		return fmt.Errorf("%d violations; %d failures, absences and unchecked answers", wrong, failures)
+	}
+	return nil
+}
+
+func (s *summary) print(w io.Writer, detailed *regexp.Regexp) {
+	fmt.Fprintf(w, "%d records on %d machines: %d stations and %d boats. Pairs are the mean and the most.\n\n", s.Records, s.Machines, s.Stations, s.Boats)
+	const row = "%-24s %8s %6s %6s | %13s %15s %15s %7s %4s | %11s %7s %4s\n"
+	fmt.Fprintf(w, row, "step", "began", "s", "failed", "station CPU s", "written MB", "sent MB", "busy %", "MiB", "boat CPU s", "busy %", "MiB")
+	for _, step := range s.Steps {
+		pair := func(s spread, digits int) string { return fmt.Sprintf("%.*f/%.*f", digits, s.Mean, digits, s.Max) }
+		st, b := step.Stations, step.Boats
+		fmt.Fprintf(w, row, step.Name, step.Start.Format("15:04:05"), fmt.Sprintf("%.1f", step.Seconds), fmt.Sprint(len(step.Failures)+step.Absent),
+			pair(st["cpu_s"], 1), pair(st["written_mb"], 0), pair(st["sent_mb"], 1), pair(st["busy_percent"], 0), fmt.Sprintf("%.0f", st["peak_mib"].Max),
+			pair(b["cpu_s"], 1), pair(b["busy_percent"], 0), fmt.Sprintf("%.0f", b["peak_mib"].Max))
+	}
+	for _, step := range s.Steps {
+		var text strings.Builder
+		step.printCalls(&text)
+		s.printTargets(&text, &step)
+		step.printTrouble(&text)
+		if detailed.MatchString(step.Name) {
+			step.printDetail(&text)
+		}
+		if text.Len() > 0 {
+			fmt.Fprintf(w, "\n%s\n%s", step.Name, text.String())
+		}
+	}
+}
+
+func (s *stepSummary) printCalls(w io.Writer) {
+	for _, kind := range slices.Sorted(maps.Keys(s.Calls)) {
+		f := s.Calls[kind]
+		t := f["seconds"]
+		fmt.Fprintf(w, "  %d %s: p50 %.1f s, p99 %.1f, most %.1f; %.0f not fresh. Medians: sync %.1f s", t.N, kind, t.P50, t.P99, t.Max, f["not_fresh"].sum(), f["sync_s"].P50)
+		if f["results"].N > 0 {
+			fmt.Fprintf(w, ", query %.1f s, F %.1f s, %.0f results, %.1f MB up, %.1f down", f["query_s"].P50, f["floor_s"].P50, f["results"].P50, f["up_mb"].P50, f["down_mb"].P50)
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+func (s *summary) printTargets(w io.Writer, step *stepSummary) {
+	target := func(what string, value, limit float64) {
+		fmt.Fprintf(w, "  %s: %.2f (at most %g: %s)\n", what, value, limit, map[bool]string{true: "met", false: "MISSED"}[value <= limit])
+	}
+	stations, boats := step.Stations, step.Boats
+	if step.Seconds == 0 || stations["cpu_s"].N == 0 {
+		return
+	}
+	switch _, name, _ := strings.Cut(step.Name, "/"); name {
+	case "load":
+		fmt.Fprintf(w, "  %.0f records a second\n", float64(s.Records)/step.Seconds)
+	case "copies":
+		fmt.Fprintf(w, "  %.0f MB on a mean station, in %.0f segments\n", stations["disk_mb"].Mean, stations["segments"].Mean)
+		target("the fullest over the mean", stations["disk_mb"].Max/stations["disk_mb"].Mean, 1.5)
+	case "idle":
+		for i, f := range []map[string]spread{stations, boats} {
+			fmt.Fprintf(w, "  a %s, mean/most: %.2f/%.2f%% of a core, %.0f/%.0f B/s sent, %.0f/%.0f MiB\n", []string{"station", "boat"}[i],
+				100*f["cpu_s"].Mean/step.Seconds, 100*f["cpu_s"].Max/step.Seconds, megabyte*f["sent_mb"].Mean/step.Seconds, megabyte*f["sent_mb"].Max/step.Seconds,
+				f["resident_mib"].Mean, f["resident_mib"].Max)
+		}
+	case "lone":
+		c := s.loneCost(step)
+		fmt.Fprintf(w, "  cost: %.1f s of station CPU above idle, %.0f MB written, %.1f MB down for 200,000 results\n", c.cpu, c.written, c.query)
+	case "calls":
+		for _, kind := range []string{kindSurvey, kindScattered, kindSmall} {
+			f := step.Calls[kind]
+			if f == nil {
+				continue
+			} else if kind == kindSmall {
+				target("small, p99 s", f["seconds"].P99, 3)
+				continue
+			}
+			target(kind+", p99 of time - 1.5 F", f["over_1.5_floor_s"].P99, 10)
+			target(kind+", most up over 1.5 U + 1 MB", f["up_of_bound"].Max, 1)
+			target(kind+", most down over 2 D + 1 MB", f["down_of_bound"].Max, 1)
+		}
+	case "herd-same", "herd-different":
+		target("p99 s", step.Calls[kindHerd]["seconds"].P99, 20)
+		target("most that a station sent over the mean", stations["sent_mb"].Max/stations["sent_mb"].Mean, 3)
+	case "agree":
+		fmt.Fprintf(w, "  on a station's disk: mean %.0f MB, most %.0f\n", stations["disk_mb"].Mean, stations["disk_mb"].Max)
+	}
+}
+
+// A cost is what one call takes.
+type cost struct{ cpu, written, query float64 }
+
+func (s *summary) loneCost(lone *stepSummary) cost {
+	f := lone.Calls[kindSurvey]
+	c := cost{lone.Stations["cpu_s"].sum(), lone.Stations["written_mb"].sum(), f["query_down_mb"].Max * 200_000 / max(f["results"].Max, 1)}
+	if idle := s.step("idle"); idle != nil {
+		c.cpu -= idle.Stations["cpu_s"].sum() * lone.Seconds / idle.Seconds
+	}
+	return c
+}
+
+// step returns the last finished take of a step, or nil.
+func (s *summary) step(name string) *stepSummary {
+	for i, step := range slices.Backward(s.Steps) {
+		if strings.HasSuffix(step.Name, "/"+name) && step.Seconds > 0 {
+			return &s.Steps[i]
+		}
+	}
+	return nil
+}
+
+func (s *stepSummary) printTrouble(w io.Writer) {
+	if s.Absent > 0 {
+		fmt.Fprintf(w, "  %d machines were absent at its end\n", s.Absent)
+	}
+	for i, texts := range [][]string{s.Failures, s.Retried} {
+		for _, text := range first(texts, 2) {
+			fmt.Fprintf(w, "  one of %d %s: %.400s\n", len(texts), []string{"FAILED", "retried"}[i], strings.ReplaceAll(text, "\n", "; "))
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(s.Warnings)) {
+		fmt.Fprintf(w, "  stations warned %d times: %s\n", s.Warnings[text], text)
+	}
+}
+
+func (s *stepSummary) printDetail(w io.Writer) {
+	groups := map[string]map[string]spread{"station": s.Stations, "boat": s.Boats}
+	maps.Copy(groups, s.Calls)
+	for _, group := range slices.Sorted(maps.Keys(groups)) {
+		for _, name := range slices.Sorted(maps.Keys(groups[group])) {
+			f := groups[group][name]
+			fmt.Fprintf(w, "    %-34s p50 %.2f  p99 %.2f  most %.2f\n", group+" "+name, f.P50, f.P99, f.Max)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Counters)) {
+		fmt.Fprintf(w, "    %-34s %g\n", name, s.Counters[name])
+	}
+}
+
+func (v *verdict) print(w io.Writer) {
+	fmt.Fprintf(w, "\nChecked %d answers with %d records, and %d fresh roots; %d answers could not be checked.\n", v.Answers, v.Records, v.FreshRoots, v.Unchecked)
+	if p := v.Probes; p != nil {
+		fmt.Fprintf(w, "Probes: %d commits merged, %d records and %d conflict lines checked, %d answers unread, %d records unsure; calls %v\n",
+			p.Merged, p.Records, p.ConflictLines, p.Unread, p.Unsure, p.Calls)
+	}
+	for _, e := range v.Ends {
+		fmt.Fprintf(w, "Take %s: %d peers at %s; verify counted %d records in %.0f s; %d commits acknowledged, %d in the log\n",
+			e.Take, e.Peers, short(e.Root), e.Verified, e.VerifySeconds, e.Acknowledged, e.Logged)
+	}
+	fmt.Fprintf(w, "%d violations\n", len(v.Violations))
+	for _, text := range first(v.Violations, 10) {
+		fmt.Fprintf(w, "  %s\n", text)
+	}
+}
