@@ -93,7 +93,7 @@ func (b *bench) musterHerd(ctx context.Context, afloat *group, number int) ([]*b
 
 // herdCall is the part on the clock. It keeps only a digest of the answer.
 func herdCall(ctx context.Context, t *boat, root string) (uint64, error) {
-	usage, traffic, start := measure(t.Peer), t.machine.Traffic(), time.Now()
+	usage, traffic, start := t.Peer.Usage(), t.machine.Traffic(), time.Now()
 	synced, err := t.Do(ctx, "sync")
 	if err != nil {
 		return 0, err
@@ -103,7 +103,7 @@ func herdCall(ctx context.Context, t *boat, root string) (uint64, error) {
 	}
 	digest := xxh3.New()
 	err = t.Query(ctx, root, t.query, digest)
-	t.Seconds, t.Usage, t.Link = time.Since(start).Seconds(), measure(t.Peer).since(usage), t.machine.Traffic().Since(traffic)
+	t.Seconds, t.call.Usage, t.Link = time.Since(start).Seconds(), t.Peer.Usage().Since(usage), t.machine.Traffic().Since(traffic)
 	return digest.Sum64(), err
 }
 
@@ -141,18 +141,18 @@ func commandsCPU() float64 {
 
 func printHerd(name string, boats []*boat, stations []stationReport, commands float64) {
 	var times []float64
-	var afloat, ashore usage
+	var afloat, ashore fleet.Usage
 	var syncing float64
 	var down, sent, busiest int64
 	for _, t := range boats {
 		times, syncing, down = append(times, t.Seconds), max(syncing, t.SyncSeconds), down+t.Link.Down.SentBytes
-		afloat.add(t.Usage)
+		afloat.Add(t.call.Usage)
 	}
 	var each []int64
 	for _, s := range stations {
 		each = append(each, s.SentBytes/1e6)
 		sent, busiest = sent+s.SentBytes, max(busiest, s.SentBytes)
-		ashore.add(s.usage)
+		ashore.Add(s.Usage)
 	}
 	log.Printf("MB sent by each station: %d", each)
 	slices.Sort(times)
