@@ -59,6 +59,7 @@ type DB struct {
 	shop     settle.Shop
 	shelf    history.Shelf
 	names    history.Names
+	kin      history.Kin
 	overlays cache[chunk.Hash] // each sealed pending run's edits, by id
 	locators cache[chunk.Hash] // where kept records are, by id
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
@@ -84,7 +85,7 @@ type DB struct {
 // state is what a peer must not forget. Commits in the journal come on top of it.
 type state struct {
 	Head    history.Version
-	Carried []history.Tip // aboard, but not readable over the head's base
+	Carried []history.Tip // aboard, but not readable over the head's base; a forked writer may have several
 	Own     own
 	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold
 }
@@ -110,6 +111,7 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	}
 	db.shop = settle.Shop{Reader: db.reader, Space: cfg.Space, Bits: cfg.Bits}
 	db.shelf, db.names = history.Shelf{Store: cfg.Store}, history.Names{Store: cfg.Store}
+	db.kin = history.NewKin(db.reader, cfg.Store, library{db})
 
 	var found bool
 	var err error
@@ -199,20 +201,29 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 	if err := db.Seal(); err != nil {
 		return history.Root{}, err
 	}
-	v, err := history.Join(ctx, db.reader, versions...)
+	var tips []history.Tip
+	for _, v := range versions {
+		tips = append(tips, v.Tips...)
+	}
+	v := history.Union(versions...)
+	bases, err := db.kin.MaximalRoots(ctx, v.Bases)
 	if err != nil {
 		return history.Root{}, err
+	}
+	v.Bases = nil
+	for _, b := range bases {
+		v.Bases = append(v.Bases, b.Hash)
 	}
 	defer db.Hold(v.Bases...)()
 	base, err := db.base(ctx, v)
 	if err != nil {
 		return history.Root{}, err
 	}
-	parts, err := db.parts(ctx, base, v.Tips, nil)
+	plan, err := db.planTips(ctx, base, tips)
 	if err != nil {
 		return history.Root{}, err
 	}
-	root, err := db.shop.Apply(ctx, base, parts)
+	root, err := db.shop.Apply(ctx, base, plan)
 	if err != nil {
 		return history.Root{}, err
 	}
@@ -235,7 +246,7 @@ func (db *DB) base(ctx context.Context, v history.Version) (history.Root, error)
 	for i, h := range v.Bases {
 		next, err := history.LoadRoot(ctx, db.reader, h)
 		if err == nil && i > 0 {
-			next, err = db.shop.Merge(ctx, base, next)
+			next, err = db.mergeRoots(ctx, base, next)
 		}
 		if err != nil {
 			return base, err

@@ -1,6 +1,8 @@
 package atlas
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,8 +22,8 @@ type Holdings struct {
 	Carried []history.Tip
 }
 
-// Tips returns each writer's last commit, pending or carried.
-func (h Holdings) Tips() []history.Tip { return h.Head.With(h.Carried...).Tips }
+// Tips returns the last commits, pending or carried.
+func (h Holdings) Tips() []history.Tip { return history.DistinctTips(h.Head.Tips, h.Carried) }
 
 // Holdings returns what this peer has pending and carries.
 func (db *DB) Holdings() Holdings {
@@ -41,22 +43,46 @@ func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
 	if err != nil {
 		return h, nil, err
 	}
-	parts, err := db.aboard(ctx, h, nil)
+	_, parts, err := db.aboard(ctx, h, nil)
 	return h, parts, err
 }
 
-// aboard returns the commits of h. Those before a carried commit may be
-// lacking: they were settled in the base of the boat that it came from.
-func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) ([]history.Part, error) {
+// aboard returns the pending commits of h, and all its commits, with each run once.
+func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
 	base, err := history.LoadRoot(ctx, db.reader, h.Head.Bases[0])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	parts, err := db.cover(ctx, base, h.Head.Tips, open)
-	if err != nil || len(h.Carried) == 0 {
+	if pending, err = db.cover(ctx, base, h.Head.Tips, open); err != nil || len(h.Carried) == 0 {
+		return pending, pending, err
+	}
+	all, ledger := slices.Clone(pending), history.NewLedger(ctx, db.reader, base)
+	for _, tip := range h.Carried {
+		parts, err := db.carriedParts(ctx, ledger, tip, open)
+		if err != nil {
+			return nil, nil, err
+		}
+		all = append(all, parts...)
+	}
+	slices.SortFunc(all, func(a, b history.Part) int {
+		return cmp.Or(bytes.Compare(a.Writer[:], b.Writer[:]), cmp.Compare(a.First, b.First), a.Hash.Compare(b.Hash), cmp.Compare(b.To, a.To))
+	})
+	return pending, slices.CompactFunc(all, func(a, b history.Part) bool { return a.Hash == b.Hash }), nil
+}
+
+// carriedParts returns the commits aboard that lead to tip. Unless they follow on
+// from the base, they start after those that were settled when it was written.
+func (db *DB) carriedParts(ctx context.Context, base *history.Ledger, tip history.Tip, open *openRun) ([]history.Part, error) {
+	if parts, ok, err := db.line(ctx, base, tip, open); ok || err != nil {
 		return parts, err
 	}
-	parts, _, err = db.coverLocally(ctx, base, h.Tips(), open)
+	runs, err := db.runsWith(tip.Writer, 1, open)
+	parts := history.Tail(runs, 0, tip)
+	for i, p := range slices.Backward(parts) {
+		if p.Parent.Seq(p.Writer) == 0 {
+			return parts[i:], err
+		}
+	}
 	return parts, err
 }
 
@@ -66,15 +92,14 @@ type Backlog struct{ Pending, PendingEdits, Carried int64 }
 // Backlog counts the commits in h.
 func (db *DB) Backlog(ctx context.Context, h Holdings) (b Backlog, err error) {
 	_, open := db.snapshot()
-	parts, err := db.aboard(ctx, h, open)
-	for _, p := range parts {
-		inHead := min(max(h.Head.Seq(p.Writer), p.From-1), p.To)
-		b.Pending += int64(inHead - (p.From - 1))
-		b.Carried += int64(p.To - inHead)
-		if inHead == p.To {
-			b.PendingEdits += int64(p.Edits)
-		}
+	pending, all, err := db.aboard(ctx, h, open)
+	for _, p := range pending {
+		b.Pending, b.PendingEdits = b.Pending+int64(p.To-p.From+1), b.PendingEdits+int64(p.Edits)
 	}
+	for _, p := range all {
+		b.Carried += int64(p.To - p.From + 1)
+	}
+	b.Carried -= b.Pending
 	return b, err
 }
 
@@ -103,9 +128,9 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 	}
 	node := func(_ prolly.Subtree, n *prolly.Node) error { return once(n.Chunk()) }
 	parcel := Parcel{Tips: ours.Tips()}
-	held := history.Version{Tips: theirs.Tips()}
+	held := db.alongOurs(theirs.Tips(), parcel.Tips)
 	for _, p := range parts {
-		if held.Seq(p.Writer) >= p.To {
+		if slices.ContainsFunc(held[p.Writer], func(t history.Tip) bool { return t.Seq >= p.To && !db.partWays(t, p.EndTip(), nil) }) {
 			continue
 		}
 		parcel.Runs = append(parcel.Runs, p.Info)
@@ -142,6 +167,25 @@ func (db *DB) Pack(ctx context.Context, theirs Holdings, send func(chunk.Chunk) 
 		return parcel, nil // the other boat can still carry what it can't read
 	}
 	return parcel, err
+}
+
+// alongOurs returns, by writer, those of another peer's tips that may be on one branch with one of ours.
+func (db *DB) alongOurs(theirs, ours []history.Tip) map[record.Writer][]history.Tip {
+	own, along := byWriter(ours), map[record.Writer][]history.Tip{}
+	for _, t := range theirs {
+		if slices.ContainsFunc(own[t.Writer], func(o history.Tip) bool { return !db.partWays(t, o, nil) }) {
+			along[t.Writer] = append(along[t.Writer], t)
+		}
+	}
+	return along
+}
+
+func byWriter(tips []history.Tip) map[record.Writer][]history.Tip {
+	groups := map[record.Writer][]history.Tip{}
+	for _, t := range tips {
+		groups[t.Writer] = append(groups[t.Writer], t)
+	}
+	return groups
 }
 
 // EachRunChunk passes f a run's chunk, and then its blocks.
@@ -198,27 +242,52 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 
-	checked := map[chunk.Hash]error{}
+	checked, ledger := map[chunk.Hash]error{}, history.NewLedger(ctx, db.reader, base)
 	for _, tip := range slices.Concat(next.Carried, parcel.Tips) {
-		parts, _, err := db.coverLocally(ctx, base, []history.Tip{tip}, db.open)
+		chain, err := ledger.Chain(tip.Writer)
+		if err != nil {
+			return err
+		}
+		if settled, _ := chain.Holds(tip); settled || db.inHead(next.Head, tip) {
+			continue
+		}
+		parts, err := db.carriedParts(ctx, ledger, tip, db.open)
 		if err != nil {
 			return err
 		}
 		// A tip without its run is settled already, or could never be handed over.
-		if len(parts) == 0 || next.Head.Seq(tip.Writer) >= tip.Seq {
+		if len(parts) == 0 {
 			continue
 		}
-		if !slices.Contains(next.Carried, tip) && (db.checkTip(ctx, parts[len(parts)-1], tip) != nil || db.checkBases(ctx, parts, checked) != nil) {
+		last := parts[len(parts)-1]
+		if !slices.Contains(next.Carried, tip) && (db.shop.CheckEnd(ctx, last) != nil || db.checkBases(ctx, parts, checked) != nil) {
 			continue
 		}
-		if head, ok := db.readableWith(ctx, next.Head, parts[len(parts)-1].Parent.With(tip), checked); ok {
+		if head, ok := db.readableWith(ctx, next.Head, last.Parent.With(tip), checked); ok && head.Tip(tip.Writer) == tip {
 			next.Head = head
 		} else {
 			next.Carried = append(slices.Clip(next.Carried), tip)
 		}
 	}
-	next.Carried = slices.DeleteFunc(history.Version{Tips: next.Carried}.With().Tips, func(t history.Tip) bool { return next.Head.Seq(t.Writer) >= t.Seq })
+	next.Carried = db.outermost(next.Head, next.Carried)
 	return db.save(new(chunk.Batch), next)
+}
+
+// inHead reports whether tip is one of a head's pending commits. The caller holds writeMu.
+func (db *DB) inHead(head history.Version, tip history.Tip) bool {
+	leads, _ := db.leadsTo(tip, head.Tip(tip.Writer), db.open)
+	return leads
+}
+
+// outermost returns the carried tips without those that the head or another of them implies. The caller holds writeMu.
+func (db *DB) outermost(head history.Version, carried []history.Tip) []history.Tip {
+	groups := byWriter(carried)
+	return slices.DeleteFunc(history.DistinctTips(carried), func(t history.Tip) bool {
+		return db.inHead(head, t) || slices.ContainsFunc(groups[t.Writer], func(later history.Tip) bool {
+			leads, _ := db.leadsTo(t, later, db.open)
+			return leads && later != t
+		})
+	})
 }
 
 // readableWith returns head joined with another peer's version, if that can be
@@ -237,20 +306,14 @@ func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, ch
 			continue
 		}
 		parts, err := db.cover(ctx, base, []history.Tip{tip}, db.open)
-		if err != nil || len(parts) > 0 && db.checkTip(ctx, parts[len(parts)-1], tip) != nil || db.checkBases(ctx, parts, checked) != nil {
+		if err != nil || len(parts) > 0 && db.shop.CheckEnd(ctx, parts[len(parts)-1]) != nil || db.checkBases(ctx, parts, checked) != nil {
 			return head, false
 		}
 	}
-	return joined, db.fetchPriors(ctx, joined) == nil
-}
-
-// checkTip fails unless a part ends in tip. Finding the part has compared only the start of its hash.
-func (db *DB) checkTip(ctx context.Context, p history.Part, tip history.Tip) error {
-	last, err := db.shop.TipOf(ctx, p)
-	if err == nil && last != tip {
-		err = op.BadInput("writer %s made no commit %s", tip.Writer, tip.Hash.Short())
+	if _, err := db.join(ctx, head, theirs); err != nil {
+		return head, false
 	}
-	return err
+	return joined, db.fetchPriors(ctx, joined) == nil
 }
 
 // SetAside takes other peers' writers out of the head, and carries their commits instead.
@@ -263,7 +326,7 @@ func (db *DB) SetAside(writers []record.Writer) error {
 	next := db.state
 	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) }
 	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), aside)
-	next.Carried = slices.DeleteFunc(Holdings{Head: db.state.Head, Carried: next.Carried}.Tips(), func(t history.Tip) bool { return next.Head.Seq(t.Writer) >= t.Seq })
+	next.Carried = db.outermost(next.Head, Holdings{Head: db.state.Head, Carried: next.Carried}.Tips())
 	return db.save(new(chunk.Batch), next)
 }
 

@@ -106,7 +106,7 @@ func (p *peer) forge(root history.Root, key, value []byte) history.Root {
 	tasks := must(prolly.Plan(ctx, p.store, root.Top, nil, nil, prolly.Keys{key}))
 	edits := prolly.Changes([]prolly.Change{{Key: key, Value: value}})
 	built := must(prolly.BuildSegment(ctx, p.store, p.store, tasks[0].Span, tasks[0].Old, edits))
-	return must(p.shop.Assemble(ctx, p.store, root, tasks, []prolly.Subtree{built}, nil))
+	return must(p.shop.Assemble(ctx, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
 }
 
 func TestVerifyFindsWhatIsBroken(t *testing.T) {
@@ -121,7 +121,7 @@ func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	}
 	other := must(p.Get(ctx, p.Head(), idOf(0)))
 	broken := map[string]history.Root{
-		"a log that lacks a commit": must(p.shop.Assemble(ctx, p.store, history.NewRoot(5, root.Top, older.Log), nil, nil, nil)),
+		"a log that lacks a commit": must(p.shop.Assemble(ctx, p.store, history.NewRoot(5, root.Top, older.Log), nil, nil, older.Log)),
 		"a false conflict":          p.forge(root, []byte("x"+idOf(0)), other),
 		"an unknown range":          p.forge(root, []byte("q"), other),
 		"a malformed state":         p.forge(root, []byte("d"+idOf(0)), []byte{0xff}),

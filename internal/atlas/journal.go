@@ -111,14 +111,41 @@ func (db *DB) replayJournal(ctx context.Context) error {
 func (db *DB) startRun(ctx context.Context, parent history.Version) (history.Run, error) {
 	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
 	last := db.state.Own
-	past := history.NewPast(ctx, db.reader, parent)
 	// The note is claimed even for a writer that ends here, so that notes don't pile up.
-	if last.Tip.Seq > 0 && db.continuity.claim(last.Tip) && past.Seq(last.Tip.Writer) == last.Tip.Seq {
+	continues := last.Tip.Seq > 0 && db.continuity.claim(last.Tip)
+	for _, v := range []history.Version{parent, db.state.Head} {
+		if continues {
+			var err error
+			if continues, err = db.endsIn(ctx, v, last.Tip); err != nil {
+				return run, err
+			}
+		}
+	}
+	if continues {
 		run.Nonce, run.First, run.Prev = last.Nonce, last.Tip.Seq+1, last.Tip.Hash
 	} else {
 		run.Nonce = history.NewNonce(db.cfg.Now())
 	}
-	return run, past.Err()
+	return run, nil
+}
+
+// endsIn reports whether tip is the one last commit of its writer in v.
+func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (bool, error) {
+	last := v.Tip(tip.Writer)
+	for _, h := range v.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return false, err
+		}
+		chain, err := history.NewLedger(ctx, db.reader, base).Chain(tip.Writer)
+		if err != nil || chain.Forked() {
+			return false, err
+		}
+		if chain.Trunk.Seq >= last.Seq {
+			last = chain.Trunk
+		}
+	}
+	return last == tip, nil
 }
 
 // commitSmall appends a commit to the journal. The caller holds writeMu.
@@ -167,7 +194,8 @@ func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce hist
 		return next, nil
 	}
 	var err error
-	next.Head, err = history.Join(ctx, db.reader, next.Head, parent.With(tip))
+	next.Head, err = db.join(ctx, next.Head, parent)
+	next.Head = next.Head.With(tip)
 	return next, err
 }
 

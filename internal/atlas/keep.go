@@ -96,8 +96,9 @@ var ErrDiverged = errors.New("does not hold this peer's settled root")
 
 // Advance makes root the head's base, unless the head has it already. Whatever
 // is kept is fetched first, so a peer never gives up a root that it can read
-// for one that it can't. Commits that root lacks stay pending.
-func (db *DB) Advance(ctx context.Context, root history.Root) error {
+// for one that it can't. Commits that root lacks stay pending. held is any that
+// a station has said that root holds, which saves finding out.
+func (db *DB) Advance(ctx context.Context, root history.Root, held ...history.Tip) error {
 	if !root.Valid() || root.Bits != db.cfg.Bits {
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
@@ -120,13 +121,19 @@ func (db *DB) Advance(ctx context.Context, root history.Root) error {
 	if len(bases) > 1 {
 		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
 	}
+	db.writeMu.Lock()
+	err = db.checkBranches(ctx, root, held)
+	db.writeMu.Unlock()
+	if err != nil {
+		return err
+	}
 	if err := db.refreshKept(ctx, old, root); err != nil {
 		return err
 	}
 
 	db.writeMu.Lock()
 	defer db.writeMu.Unlock()
-	next, err := db.advanced(ctx, root)
+	next, err := db.advanced(ctx, root, held)
 	if err != nil {
 		return err
 	}
@@ -146,14 +153,10 @@ func (db *DB) Advance(ctx context.Context, root history.Root) error {
 }
 
 // advanced returns the state with root as its base. The caller holds writeMu.
-func (db *DB) advanced(ctx context.Context, root history.Root) (state, error) {
+func (db *DB) advanced(ctx context.Context, root history.Root, held []history.Tip) (state, error) {
 	next := db.state
-	for _, tip := range next.Head.Tips {
-		if settled, err := root.Tip(ctx, db.reader, tip.Writer); err != nil {
-			return next, err
-		} else if settled.Seq == tip.Seq && settled.Hash != tip.Hash {
-			return next, fmt.Errorf("root %s holds another commit %d of writer %s than this peer does", root.Hash.Short(), tip.Seq, tip.Writer)
-		}
+	if err := db.checkBranches(ctx, root, held); err != nil {
+		return next, err
 	}
 	old, err := history.LoadRoot(ctx, db.reader, next.Head.Bases[0])
 	if err != nil {
@@ -163,11 +166,7 @@ func (db *DB) advanced(ctx context.Context, root history.Root) (state, error) {
 	if next.Head, err = history.Join(ctx, db.reader, next.Head, history.Settled(root.Hash)); err != nil {
 		return next, err
 	}
-	carried, err := history.Join(ctx, db.reader, history.Version{Bases: []chunk.Hash{root.Hash}, Tips: next.Carried})
-	if err != nil {
-		return next, err
-	}
-	next.Carried = carried.Tips
+	next.Carried, _ = db.kin.AtHand().Lacks(ctx, root, without(next.Carried, held)) // if in doubt, they are carried on
 	if db.cfg.Ashore {
 		return next, nil
 	}

@@ -24,7 +24,7 @@ type Logged struct {
 	parent history.Version
 }
 
-func newestFirst(a, b Logged) int { return b.Dot.Compare(a.Dot) }
+func newestFirst(a, b Logged) int { return cmp.Or(b.Dot.Compare(a.Dot), b.Hash.Compare(a.Hash)) }
 
 // readLogged returns the commits of a run, and passes each of its edits to f.
 func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.Dot, record.Edit) error) ([]Logged, error) {
@@ -45,25 +45,13 @@ func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.D
 // Log returns the latest commits of a version by their writers' clocks, newest
 // first: all of them, if limit is 0.
 func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Logged, error) {
-	all := history.Version{Tips: version.Tips}
-	for _, h := range version.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
-		if err != nil {
-			return nil, err
-		}
-		tips, err := history.Beyond(ctx, db.reader, db.Empty(), base)
-		if err != nil {
-			return nil, err
-		}
-		all = all.With(tips...)
-	}
-	want := make([]history.Stretch, len(all.Tips))
-	for i, t := range all.Tips {
-		want[i] = history.Stretch{Writer: t.Writer, From: 1, To: t.Seq}
-	}
-	runs, err := db.FindRuns(ctx, want)
+	parts, err := db.allParts(ctx, version)
 	if err != nil {
 		return nil, err
+	}
+	runs, last := history.RunsOf(parts), map[chunk.Hash]uint64{}
+	for _, p := range parts {
+		last[p.Hash] = max(last[p.Hash], p.To)
 	}
 	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Last, a.Last)) })
 	if err := db.fetchLogged(ctx, runs, limit); err != nil {
@@ -78,13 +66,39 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 		if err != nil {
 			return nil, err
 		}
-		log = append(log, slices.DeleteFunc(commits, func(c Logged) bool { return c.Dot.Seq > all.Seq(c.Dot.Writer) })...)
+		log = append(log, slices.DeleteFunc(commits, func(c Logged) bool { return c.Dot.Seq > last[info.Hash] })...)
 		if limit > 0 {
 			log = distinct(log)
 			log = log[:min(len(log), limit)]
 		}
 	}
 	return distinct(log), nil
+}
+
+// allParts describes all the commits of a version.
+func (db *DB) allParts(ctx context.Context, version history.Version) (parts []history.Part, err error) {
+	tips := version.Tips
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return nil, err
+		}
+		ends, err := base.Ends(ctx, db.reader)
+		if err != nil {
+			return nil, err
+		}
+		tips = history.DistinctTips(tips, ends)
+	}
+	want := make([]history.Stretch, len(tips))
+	for i, t := range tips {
+		want[i] = history.StretchTo(0, t)
+	}
+	runs, err := db.FindRuns(ctx, want)
+	byWriter := history.ByWriter(runs)
+	for _, t := range tips {
+		parts = append(parts, history.Tail(byWriter[t.Writer], 0, t)...)
+	}
+	return parts, err
 }
 
 // logFetches is how many runs a log fetches at once.
@@ -131,7 +145,7 @@ type Change struct {
 // name those before; so the trail ends early at a parent that was collected.
 func (db *DB) History(ctx context.Context, version history.Version, id string) ([]Change, error) {
 	var changes []Change
-	seen := map[record.Dot]bool{}
+	seen := map[history.Stretch]bool{}
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
 		state, err := db.Get(ctx, todo[0], id)
 		if errors.Is(err, ErrCollected) && len(changes) > 0 {
@@ -144,23 +158,38 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 			return nil, err
 		}
 		for _, dot := range dots {
-			if seen[dot] {
+			commit, err := db.commitOf(ctx, todo[0], dot)
+			if err != nil {
+				return nil, err
+			} else if seen[commit] {
 				continue
 			}
-			change, err := db.change(ctx, dot, []byte(id))
+			change, err := db.change(ctx, commit, dot.Time, []byte(id))
 			if err != nil {
 				return nil, err
 			}
-			seen[dot], changes, todo = true, append(changes, change), append(todo, change.parent)
+			seen[commit], changes, todo = true, append(changes, change), append(todo, change.parent)
 		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return changes, nil
+	return slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }), nil
 }
 
-// change returns what the commit of dot did to a record.
-func (db *DB) change(ctx context.Context, dot record.Dot, id []byte) (Change, error) {
-	runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}})
+// commitOf returns the commit that made a dot of a version: with its hash, if its writer has forked there.
+func (db *DB) commitOf(ctx context.Context, version history.Version, dot record.Dot) (history.Stretch, error) {
+	base, err := db.base(ctx, version)
+	if err != nil {
+		return history.Stretch{}, err
+	}
+	chain, err := history.NewLedger(ctx, db.reader, base).Chain(dot.Writer)
+	twig, _ := chain.Commit(dot)
+	return history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq, End: twig.Hash}, err
+}
+
+// change returns what a commit of the given time did to a record.
+func (db *DB) change(ctx context.Context, commit history.Stretch, time int64, id []byte) (Change, error) {
+	dot := record.Dot{Time: time, Writer: commit.Writer, Seq: commit.To}
+	runs, err := db.FindRuns(ctx, []history.Stretch{commit})
 	if err != nil {
 		return Change{}, err
 	}
@@ -175,8 +204,10 @@ func (db *DB) change(ctx context.Context, dot record.Dot, id []byte) (Change, er
 		if err != nil {
 			return Change{}, err
 		}
-		if change.Edit.Op != 0 {
-			change.Logged = commits[dot.Seq-commits[0].Dot.Seq]
+		if change.Edit.Op == 0 {
+			continue
+		}
+		if change.Logged = commits[dot.Seq-commits[0].Dot.Seq]; commit.End.IsZero() || commit.End == change.Hash {
 			return change, nil
 		}
 	}

@@ -95,14 +95,14 @@ func (db *DB) MendKept(ctx context.Context) error {
 // are named, it settles the whole root, which also brings back the top tree.
 func (db *DB) Rebuild(ctx context.Context, root history.Root, segments []prolly.Subtree) error {
 	empty := db.Empty()
-	parts, err := db.between(ctx, empty, root)
+	plan, err := db.between(ctx, empty, root)
 	if err != nil {
 		return err
 	}
 	if len(segments) > 0 {
-		return db.shop.Salvage(ctx, parts, segments)
+		return db.shop.Salvage(ctx, plan, segments)
 	}
-	rebuilt, err := db.shop.Apply(ctx, empty, parts)
+	rebuilt, err := db.shop.Apply(ctx, empty, plan)
 	if err == nil && rebuilt != root {
 		err = fmt.Errorf("the commits of root %s settle to %s", root.Hash.Short(), rebuilt.Hash.Short())
 	}

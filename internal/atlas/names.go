@@ -71,7 +71,14 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 		if err != nil {
 			return err
 		}
-		named = history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), MadeOf: &madeOf}
+		log, err := history.LogOf(ctx, db.reader, madeOf)
+		if err != nil {
+			return err
+		}
+		// No other version stands for a root that joins two branches of a writer.
+		if named = (history.Named{Hash: root.Hash, Version: history.Settled(root.Hash)}); log == root.Log {
+			named.MadeOf = &madeOf
+		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false
 	var b chunk.Batch

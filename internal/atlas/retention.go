@@ -105,7 +105,7 @@ func (db *DB) InUse(ctx context.Context) ([]chunk.Hash, error) {
 		return nil, err
 	}
 	s, open := db.snapshot()
-	parts, err := db.aboard(ctx, Holdings{Head: s.Head, Carried: s.Carried}, open)
+	_, parts, err := db.aboard(ctx, Holdings{Head: s.Head, Carried: s.Carried}, open)
 	for _, p := range parts {
 		roots = append(roots, p.Parent.Bases...)
 	}

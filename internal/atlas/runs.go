@@ -2,7 +2,6 @@ package atlas
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
@@ -21,20 +20,13 @@ func (db *DB) parts(ctx context.Context, base history.Root, tips []history.Tip, 
 	}
 	ready, waiting, err := history.Order(ctx, db.reader, base, parts)
 	if err == nil && len(waiting) > 0 {
-		err = fmt.Errorf("commit %d of writer %s builds on commits that this root does not hold", waiting[0].From, waiting[0].Writer)
+		err = errLacksPast(waiting[0])
 	}
 	return ready, err
 }
 
-// Cover returns the commits up to tips that base lacks, each writer's in order.
-// It fetches and shelves any run that this peer doesn't hold.
-func (db *DB) Cover(ctx context.Context, base history.Root, tips []history.Tip) ([]history.Part, error) {
-	if err := db.Seal(); err != nil {
-		return nil, err
-	}
-	return db.cover(ctx, base, tips, nil)
-}
-
+// cover returns the commits up to tips whose numbers base has not reached, each
+// writer's in order. It fetches and shelves any run that this peer doesn't hold.
 func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) ([]history.Part, error) {
 	parts, lacking, err := db.coverLocally(ctx, base, tips, open)
 	if err != nil || len(lacking) == 0 {
@@ -66,19 +58,25 @@ func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []histor
 		if held.Seq >= tip.Seq {
 			continue
 		}
-		runs, err := db.runsFrom(tip.Writer, held.Seq+1)
+		runs, err := db.runsWith(tip.Writer, held.Seq+1, open)
 		if err != nil {
 			return nil, nil, err
 		}
-		if open != nil {
-			runs = append(slices.Clip(runs), open.info)
-		}
 		own := history.Tail(runs, held.Seq, tip)
 		if parts = append(parts, own...); len(own) == 0 || own[0].From > held.Seq+1 {
-			lacking = append(lacking, history.Stretch{Writer: tip.Writer, From: held.Seq + 1, To: tip.Seq})
+			lacking = append(lacking, history.StretchTo(held.Seq, tip))
 		}
 	}
 	return parts, lacking, nil
+}
+
+// runsWith is runsFrom with the journal's run, if there is one.
+func (db *DB) runsWith(w record.Writer, from uint64, open *openRun) ([]history.Info, error) {
+	runs, err := db.runsFrom(w, from)
+	if open != nil {
+		runs = append(slices.Clip(runs), open.info)
+	}
+	return runs, err
 }
 
 // runsFrom returns the shelved runs of w that hold commit from or a later one.
@@ -163,6 +161,11 @@ func (db *DB) FindRuns(ctx context.Context, want []history.Stretch) ([]history.I
 	if err != nil {
 		return nil, err
 	}
+	return db.withRemoteRuns(ctx, want, held)
+}
+
+// withRemoteRuns adds to held what other peers have of the stretches that it leaves uncovered.
+func (db *DB) withRemoteRuns(ctx context.Context, want []history.Stretch, held []history.Info) ([]history.Info, error) {
 	lacking := history.Uncovered(want, held)
 	if len(lacking) == 0 {
 		return held, nil

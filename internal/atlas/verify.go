@@ -108,34 +108,22 @@ func (db *DB) CheckCommits(trusted chunk.Hash) Check {
 		if err != nil {
 			return err
 		}
-		if contains, err := base.Contains(ctx, db.reader, since); err != nil {
+		if contains, err := db.kin.Contains(ctx, base, since); err != nil {
 			return db.asProblem(report, "the log", err)
 		} else if !contains {
 			return op.BadInput("root %s has commits that %s lacks; start from an older root", trusted.Short(), base.Hash.Short())
 		}
-		parts, err := db.between(ctx, since, base)
+		plan, err := db.between(ctx, since, base)
 		if err != nil {
 			return db.asProblem(report, "the commits", err)
 		}
-		for _, p := range parts {
+		for _, p := range plan.Parts {
 			report.Commits += int64(p.To - p.From + 1)
 		}
-		settled, err := db.shop.Apply(ctx, since, parts)
+		settled, err := db.shop.Apply(ctx, since, plan)
 		if err == nil && settled != base {
 			report.Add(fmt.Sprintf("the commits in the log of root %s settle to %s instead: it is made up, or was merged wrongly", base.Hash, settled.Hash))
 		}
 		return db.asProblem(report, "the commits", err)
 	}
-}
-
-// between returns the commits of root that since lacks, in an order in which they can be applied.
-func (db *DB) between(ctx context.Context, since, root history.Root) ([]history.Part, error) {
-	tips, err := history.Beyond(ctx, db.reader, since, root)
-	if err != nil {
-		return nil, err
-	}
-	if err := db.Seal(); err != nil {
-		return nil, err
-	}
-	return db.parts(ctx, since, tips, nil)
 }

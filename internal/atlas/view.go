@@ -44,7 +44,7 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil || len(v.parts) == 0 {
 		return v, err
 	}
-	v.batch = settle.NewBatch(ctx, db.reader, v.parts)
+	v.batch = settle.NewBatch(ctx, db.reader, v.base, history.Plan{Parts: v.parts})
 	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {
 		return nil, err
 	}

@@ -56,9 +56,6 @@ func TestForgedCommitsAreRefused(t *testing.T) {
 	if replayed := must(r.call(f.stations[0], r.empty, first)); replayed.Root != root || len(replayed.Refused) > 0 {
 		t.Errorf("a replay gave %+v", replayed)
 	}
-	if twin := must(r.call(at, r.empty, r.twin(first, "forged"))); twin.Root != root || len(twin.Refused) != 1 {
-		t.Errorf("a second commit with one number gave %+v", twin)
-	}
 	boat.put("honest")
 	boat.holds(boat.sync(at).Root, "honest", "true")
 	f.audit()
@@ -69,47 +66,6 @@ func names(prefix string, n int) (ids []string) {
 		ids = append(ids, fmt.Sprint(prefix, i))
 	}
 	return ids
-}
-
-func TestOnlyOneOfTwoChainsInARoundIsApplied(t *testing.T) {
-	f := newFleet(t, 2)
-	r := f.rogue("boat")
-	a := r.start(r.empty, names("a", 100)...) // enough for some to be anchors
-	must(r.call(f.stations[1], r.empty, a, r.twin(a, names("b", 100)...)))
-	f.audit()
-}
-
-func TestAForkAcrossASplitIsReconciled(t *testing.T) {
-	f := newFleet(t, 4)
-	r, boats := f.rogue("boat"), []*peer{f.join("boat"), f.join("boat")}
-	// Each side gets the longer chain of one writer, so neither root can simply be extended.
-	v, w := r.start(r.empty, "v"), r.start(r.empty, "w")
-	v2, w2 := r.twin(v, "v2"), r.twin(w, "w2")
-	chains := [][]signed{{v, r.follow(v, "x"), w}, {v2, w2, r.follow(w2, "y")}}
-	for i, side := range [][]*peer{f.stations[:2], f.stations[2:]} {
-		for _, s := range f.stations {
-			if !slices.Contains(side, s) {
-				s.reopen()
-			}
-		}
-		if i > 0 {
-			side[0].serve()
-			side[1].serve()
-		}
-		must(r.call(side[0], r.empty, chains[i]...))
-		boats[i].put(fmt.Sprint("honest", i))
-		must(boats[i].Sync(patient, tidewater.SyncOptions{Peer: side[0].addr}))
-	}
-	f.stations[0].serve()
-	f.stations[1].serve()
-	for i, boat := range boats {
-		eventually(t, "a root was fresh again", func() bool {
-			return must(boat.Sync(patient, tidewater.SyncOptions{Peer: f.stations[2*i].addr})).Fresh
-		})
-		if ids := must(boat.ids(patient, "")); !slices.Contains(ids, "honest0") || !slices.Contains(ids, "honest1") {
-			t.Fatalf("boat %d has only %q", i, ids)
-		}
-	}
 }
 
 func TestACommitThatWaitsForEverHoldsUpNobody(t *testing.T) {

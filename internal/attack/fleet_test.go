@@ -158,8 +158,12 @@ func (f *fleet) audit() {
 		Network: auditor.Exchange, Authorize: func(*history.Run) error { return nil },
 	}))
 	defer db.Close()
-	tips := must(history.Beyond(patient, db.Shop().Reader, db.Empty(), root))
-	if again := must(db.Merge(patient, auditor.empty.With(tips...))); again != root {
+	tips := must(root.Ends(patient, db.Shop().Reader))
+	versions := []history.Version{auditor.empty}
+	for _, tip := range tips {
+		versions = append(versions, auditor.empty.With(tip))
+	}
+	if again := must(db.Merge(patient, versions...)); again != root {
 		f.t.Fatalf("the stations settled root %s, but its commits make %s", root.Hash.Short(), again.Hash.Short())
 	}
 }

@@ -54,6 +54,19 @@ func TestASwapCannotPoisonABoat(t *testing.T) {
 			tip.Hash[31]++
 			r.swap(boat, []history.Tip{tip}, []signed{s})
 		},
+		"a commit after one that nobody made": func(r *rogue, boat *peer) {
+			a := r.start(r.empty, "rogue")
+			must(r.call(r.f.stations[0], r.empty, a))
+			boat.sync(r.f.stations[0])
+			s := r.commit(history.Run{Nonce: a.nonce, First: 2, Prev: chunk.Sum(nil), Parent: r.empty}, "rogue")
+			r.swap(boat, tipsOf(s), []signed{s})
+		},
+		"a base that misnames a settled commit": func(r *rogue, boat *peer) {
+			a := r.start(r.empty, "rogue")
+			must(r.call(r.f.stations[0], r.empty, a, r.follow(a, "rogue")))
+			boat.sync(r.f.stations[0])
+			give(r, boat, history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(history.Tip{Writer: a.Writer, Seq: 1, Hash: chunk.Sum(nil)})))
+		},
 		"a longer chain than the one ashore": func(r *rogue, boat *peer) {
 			a := r.start(r.empty, "rogue")
 			must(r.call(r.f.stations[0], r.empty, r.twin(a, "twin")))

@@ -53,14 +53,16 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 	defer b.DB.Work()()
 	var sum Report
 	for {
-		before := b.DB.Head().Bases
+		before := b.DB.Head()
 		report, err := b.call(ctx, first, resuming)
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another coordinator's root meanwhile; the next root will hold both.
-		if !errors.Is(err, atlas.ErrDiverged) || slices.Equal(before, b.DB.Head().Bases) {
+		// Or a commit that was made during the call is on a branch that the root lacks.
+		moved := errors.Is(err, atlas.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
+		if grown := errors.Is(err, atlas.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {
 			return report, err
 		}
 		sum = report
@@ -180,6 +182,7 @@ func (c *call) finish(ctx context.Context, report Report) error {
 		return refusal
 	}
 	left := report.LeftOut()
+	var held []history.Tip
 	for _, p := range c.parts {
 		tip, err := root.Tip(ctx, c.DB.Shop().Reader, p.Writer)
 		if err != nil {
@@ -188,8 +191,11 @@ func (c *call) finish(ctx context.Context, report Report) error {
 		if tip.Seq < p.To && !left[p.Writer] {
 			return fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
 		}
+		if !left[p.Writer] {
+			held = append(held, p.EndTip())
+		}
 	}
-	return c.DB.Advance(ctx, root)
+	return c.DB.Advance(ctx, root, held...)
 }
 
 // stuckNotices is how many times in a row, a second apart, a station may say

@@ -81,7 +81,7 @@ func TestGoldenHashes(t *testing.T) {
 		"last commit":  {hashes[2].String(), "9873675fb5aec861ff5fa0a8dc8efa5bd5b1e149ca6f30524016a9358025af3b"},
 		"run":          {chunk.Sum(c.Data[:len(c.Data)-ed25519.SignatureSize]).String(), "4bc6bfe70ca9025d794bdef5f6798d82e5ed66f7358e53079023134f18478dd4"},
 		"version":      {both.Digest().String(), "329801b1d4cbabe5af129f82052e59e7d850ad25143fe5be96205adb8962b9d0"},
-		"union":        {must(Name(ctx, &store, both, []Part{{NewInfo(c.Hash, r, hashes), 1, 1}})).String(), "b4b31cfb96fd7a7c521b37ad6c0026773d0a93e278a096353a447401825d4027"},
+		"union":        {must(Name(ctx, &store, both, []Part{{Info: NewInfo(c.Hash, r, hashes), From: 1, To: 1}})).String(), "b4b31cfb96fd7a7c521b37ad6c0026773d0a93e278a096353a447401825d4027"},
 		"log":          {must(emptyRoot.AdvanceLog(ctx, &store, &store, []Tip{first})).String(), "b90f77483d1fd5d8fae4be4075bc3b3140a8b9fc6fe2082b4d75152b4f4ca556"},
 	} {
 		if pair[0] != pair[1] {
@@ -153,7 +153,7 @@ func TestOrderPutsParentsFirstAndHoldsBackOrphans(t *testing.T) {
 		stretch(2, 1, 1, 0, empty.With(tip(1, 2))),
 		stretch(1, 1, 3, 0, empty),
 	} {
-		parts = append(parts, Part{info, info.First, info.Last})
+		parts = append(parts, info.Whole())
 	}
 	ready, waiting, err := Order(ctx, &store, emptyRoot, parts)
 	var order []byte
@@ -179,7 +179,7 @@ func BenchmarkName(b *testing.B) {
 		v, parts := Settled(base.Hash), []Part(nil)
 		for _, t := range writers[:n] {
 			t.Seq++
-			v, parts = v.With(t), append(parts, Part{Info{Writer: t.Writer, Parent: Settled(base.Hash)}, t.Seq, t.Seq})
+			v, parts = v.With(t), append(parts, Part{Info: Info{Writer: t.Writer, Parent: Settled(base.Hash)}, From: t.Seq, To: t.Seq})
 		}
 		b.Run(fmt.Sprint(n, " tips"), func(b *testing.B) {
 			for b.Loop() {

@@ -54,6 +54,12 @@ func (i Info) WellFormed() bool {
 // LastTip returns the run's last commit.
 func (i Info) LastTip() Tip { return Tip{Writer: i.Writer, Seq: i.Last, Hash: i.Tip} }
 
+// PrevTip returns the commit before the run's first.
+func (i Info) PrevTip() Tip { return Tip{Writer: i.Writer, Seq: i.First - 1, Hash: i.Prev} }
+
+// Whole returns all of the run as a part.
+func (i Info) Whole() Part { return Part{Info: i, From: i.First, To: i.Last} }
+
 // Agrees reports whether t, a commit of the same writer, can be on the same
 // chain as the run. Only commits in the run or just before it can disagree.
 func (i Info) Agrees(t Tip) bool {
@@ -83,6 +89,12 @@ func (i Info) MayHold(prefix []byte) bool {
 type Stretch struct {
 	Writer   record.Writer
 	From, To uint64
+	End      chunk.Hash `cbor:",omitzero"` // of commit To; zero if any branch will do
+}
+
+// StretchTo returns the commits after number held that lead to tip.
+func StretchTo(held uint64, tip Tip) Stretch {
+	return Stretch{Writer: tip.Writer, From: held + 1, To: tip.Seq, End: tip.Hash}
 }
 
 // A Part is the commits From to To of one run. Parts are needed because a root
@@ -91,6 +103,33 @@ type Stretch struct {
 type Part struct {
 	Info
 	From, To uint64
+	End      chunk.Hash `cbor:",omitzero"` // of commit To, unless that is the run's last
+}
+
+// EndTip returns the part's last commit.
+func (p Part) EndTip() Tip {
+	if p.To == p.Last {
+		return p.LastTip()
+	}
+	return Tip{Writer: p.Writer, Seq: p.To, Hash: p.End}
+}
+
+// EndsOf returns the last commit of each part.
+func EndsOf(parts []Part) []Tip {
+	tips := make([]Tip, len(parts))
+	for i, p := range parts {
+		tips[i] = p.EndTip()
+	}
+	return tips
+}
+
+// RunsOf returns the runs of the parts, each once.
+func RunsOf(parts []Part) []Info {
+	runs := make([]Info, len(parts))
+	for i, p := range parts {
+		runs[i] = p.Info
+	}
+	return Distinct(runs)
 }
 
 // Cover returns parts of the given runs that make up the commits of tip's
@@ -112,14 +151,18 @@ func Tail(runs []Info, held uint64, tip Tip) (parts []Part) {
 		if i < 0 {
 			break
 		}
-		parts = append(parts, Part{Info: runs[i], From: max(runs[i].First, held+1), To: tip.Seq})
+		part := Part{Info: runs[i], From: max(runs[i].First, held+1), To: tip.Seq}
+		if part.To < part.Last {
+			part.End = tip.Hash
+		}
+		parts = append(parts, part)
 		tip.Seq, tip.Hash = runs[i].First-1, runs[i].Prev
 	}
 	slices.Reverse(parts)
 	return parts
 }
 
-// Beyond returns the tips of other that base does not hold.
+// Beyond returns the tips of other whose numbers base has not reached.
 func Beyond(ctx context.Context, src chunk.Source, base, other Root) (tips []Tip, err error) {
 	err = DiffLogs(ctx, src, base, other, func(ours, theirs Tip) error {
 		if ours.Seq < theirs.Seq {
@@ -208,13 +251,23 @@ func ScanNotes[T any](s *chunk.Store, prefix string, f func(key string, note T) 
 	})
 }
 
-// Uncovered returns the stretches that have a commit in none of the runs.
-func Uncovered(want []Stretch, runs []Info) []Stretch {
+// ByWriter returns each writer's runs, by their first numbers.
+func ByWriter(runs []Info) map[record.Writer][]Info {
 	byWriter := map[record.Writer][]Info{}
 	for _, r := range slices.SortedFunc(slices.Values(runs), func(a, b Info) int { return cmp.Compare(a.First, b.First) }) {
 		byWriter[r.Writer] = append(byWriter[r.Writer], r)
 	}
+	return byWriter
+}
+
+// Uncovered returns the stretches that have a commit in none of the runs.
+func Uncovered(want []Stretch, runs []Info) []Stretch {
+	byWriter := ByWriter(runs)
 	return slices.DeleteFunc(slices.Clone(want), func(s Stretch) bool {
+		if !s.End.IsZero() {
+			_, covered := Cover(byWriter[s.Writer], s.From-1, Tip{Writer: s.Writer, Seq: s.To, Hash: s.End})
+			return covered
+		}
 		for _, r := range byWriter[s.Writer] {
 			if r.First <= s.From {
 				s.From = max(s.From, r.Last+1)

@@ -52,7 +52,8 @@ func soleMaximal(ctx context.Context, src chunk.Source, v Version, parts []Part)
 }
 
 // LogOf returns the hash of the log of all v's commits. It stores nothing, and
-// reads only where that log differs from the first base's.
+// reads only where that log differs from the first base's. If the bases show a
+// fork, their logs don't say what that will be, and v's digest stands in for it.
 func LogOf(ctx context.Context, src chunk.Source, v Version) (chunk.Hash, error) {
 	first, err := LoadRoot(ctx, src, v.Bases[0])
 	if err != nil {
@@ -67,6 +68,9 @@ func LogOf(ctx context.Context, src chunk.Source, v Version) (chunk.Hash, error)
 		other, err := LoadRoot(ctx, src, h)
 		if err != nil {
 			return chunk.Hash{}, err
+		}
+		if forks, err := showsFork(ctx, src, first, other); forks || err != nil {
+			return v.Digest(), err
 		}
 		beyond, err := Beyond(ctx, src, first, other)
 		if err != nil {

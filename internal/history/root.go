@@ -7,6 +7,7 @@
 package history
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -111,7 +112,7 @@ func decodeTip(key, value []byte) (Tip, error) {
 	return t, nil
 }
 
-// Tip returns the last commit of w that r holds.
+// Tip returns the last commit of w that r holds: if w has forked, of its longest branch.
 func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, error) {
 	if r.Log.IsZero() {
 		return Tip{Writer: w}, nil
@@ -123,18 +124,26 @@ func (r Root) Tip(ctx context.Context, src chunk.Source, w record.Writer) (Tip, 
 	return decodeTip(w[:], value)
 }
 
-// CheckLog reads all of r's log, and fails unless it is one that AdvanceLog could have made.
+// CheckLog reads all of r's log, and fails unless it has the form of one.
 func (r Root) CheckLog(ctx context.Context, src chunk.Source) error {
 	if err := prolly.Check(ctx, src, prolly.Subtree{Hash: r.Log}, -1); err != nil {
 		return err
 	}
-	return DiffLogs(ctx, src, Root{}, r, func(_, _ Tip) error { return nil })
+	return DiffChains(ctx, src, Root{}, r, func(_, _ Chain) error { return nil })
 }
 
 // DiffLogs calls f for each writer whose tips in a and b differ. It costs the
 // size of the difference.
 func DiffLogs(ctx context.Context, src chunk.Source, a, b Root, f func(inA, inB Tip) error) error {
+	return diffEntries(ctx, src, a, b, f, func(_, _, _ []byte) error { return nil })
+}
+
+// diffEntries is DiffLogs, and then passes annexed the entries of the annex that differ.
+func diffEntries(ctx context.Context, src chunk.Source, a, b Root, f func(inA, inB Tip) error, annexed func(key, av, bv []byte) error) error {
 	return prolly.Diff(ctx, src, Tree(a.Log), Tree(b.Log), nil, func(key, av, bv []byte) error {
+		if inAnnex(key) {
+			return annexed(key, av, bv)
+		}
 		inA, errA := decodeTip(key, av)
 		inB, errB := decodeTip(key, bv)
 		if err := errors.Join(errA, errB); err != nil {
@@ -146,10 +155,10 @@ func DiffLogs(ctx context.Context, src chunk.Source, a, b Root, f func(inA, inB 
 
 var errStop = errors.New("stop")
 
-// Contains reports whether r holds every commit that other holds.
+// Contains reports whether r holds every commit that other holds, as far as their logs can tell.
 func (r Root) Contains(ctx context.Context, src chunk.Source, other Root) (bool, error) {
-	err := DiffLogs(ctx, src, r, other, func(ours, theirs Tip) error {
-		if ours.Seq < theirs.Seq {
+	err := DiffChains(ctx, src, r, other, func(ours, theirs Chain) error {
+		if !ours.mayHold(theirs) {
 			return errStop
 		}
 		return nil
@@ -162,11 +171,15 @@ func (r Root) Contains(ctx context.Context, src chunk.Source, other Root) (bool,
 
 // AdvanceLog returns the log of r with the given tips, which must be later than r's own.
 func (r Root) AdvanceLog(ctx context.Context, src chunk.Source, sink chunk.Sink, tips []Tip) (chunk.Hash, error) {
-	tips = latest(tips)
-	changes := make([]prolly.Change, len(tips))
+	return r.editLog(ctx, src, sink, latest(tips), nil)
+}
+
+// editLog sets the entries of some writers, and makes changes to the annex.
+func (r Root) editLog(ctx context.Context, src chunk.Source, sink chunk.Sink, tips []Tip, changes []prolly.Change) (chunk.Hash, error) {
 	for i := range tips {
-		changes[i] = prolly.Change{Key: tips[i].Writer[:], Value: tips[i].logValue()}
+		changes = append(changes, prolly.Change{Key: tips[i].Writer[:], Value: tips[i].logValue()})
 	}
+	slices.SortFunc(changes, func(a, b prolly.Change) int { return bytes.Compare(a.Key, b.Key) })
 	log, err := prolly.Edit(ctx, src, sink, r.Log, prolly.Changes(changes))
 	return log.Hash, err
 }

@@ -20,7 +20,7 @@ import (
 const (
 	MaxCommits = 4096
 	MaxMessage = 4096
-	maxSeq     = 1 << 48
+	maxSeq     = record.MaxSeq - MaxCommits
 	maxEdits   = 1 << 40
 )
 

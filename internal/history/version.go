@@ -41,12 +41,15 @@ func (v Version) With(tips ...Tip) Version {
 }
 
 // Seq returns the number of w's tip above the bases, or 0.
-func (v Version) Seq(w record.Writer) uint64 {
+func (v Version) Seq(w record.Writer) uint64 { return v.Tip(w).Seq }
+
+// Tip returns w's tip above the bases, whose number is 0 if it has none.
+func (v Version) Tip(w record.Writer) Tip {
 	i, ok := slices.BinarySearchFunc(v.Tips, w, func(t Tip, w record.Writer) int { return compareWriters(t.Writer, w) })
 	if !ok {
-		return 0
+		return Tip{Writer: w}
 	}
-	return v.Tips[i].Seq
+	return v.Tips[i]
 }
 
 func compareWriters(a, b record.Writer) int { return bytes.Compare(a[:], b[:]) }
@@ -118,7 +121,8 @@ func Union(versions ...Version) (all Version) {
 	return Version{Bases: slices.Compact(all.Bases), Tips: latest(all.Tips)}
 }
 
-// Join is Union without any base or tip that another base implies.
+// Join is Union without any base or tip that another base implies. Both go by
+// numbers, and so drop a branch of a writer that has forked; see [Kin].
 func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, error) {
 	all := Union(versions...)
 	bases, err := MaximalRoots(ctx, src, all.Bases)
@@ -139,9 +143,13 @@ func Join(ctx context.Context, src chunk.Source, versions ...Version) (Version, 
 }
 
 // MaximalRoots returns, in ascending order, those roots that no other contains.
-// Two different roots contain each other only if a writer has signed two commits
-// with one number; the lower hash then wins, so that all peers still agree.
+// Two different roots contain each other only if one is made up; the lower hash
+// then wins, so that all peers still agree.
 func MaximalRoots(ctx context.Context, src chunk.Source, hashes []chunk.Hash) ([]Root, error) {
+	return maximalRoots(ctx, src, hashes, func(a, b Root) (bool, error) { return a.Contains(ctx, src, b) })
+}
+
+func maximalRoots(ctx context.Context, src chunk.Source, hashes []chunk.Hash, contains func(a, b Root) (bool, error)) ([]Root, error) {
 	var maximal []Root
 next:
 	for _, h := range slices.Compact(slices.SortedFunc(slices.Values(hashes), chunk.Hash.Compare)) {
@@ -151,12 +159,12 @@ next:
 		}
 		var others []Root
 		for _, m := range maximal {
-			if implied, err := m.Contains(ctx, src, root); err != nil {
+			if implied, err := contains(m, root); err != nil {
 				return nil, err
 			} else if implied {
 				continue next
 			}
-			if implies, err := root.Contains(ctx, src, m); err != nil {
+			if implies, err := contains(root, m); err != nil {
 				return nil, err
 			} else if !implies {
 				others = append(others, m)
@@ -247,7 +255,7 @@ func (p *Past) Err() error {
 	return p.settled.err
 }
 
-// HasRoot reports whether the version holds every commit of a settled root.
+// HasRoot reports whether the version holds every commit of a settled root, as far as logs can tell.
 func (p *Past) HasRoot(h chunk.Hash) (bool, error) {
 	if len(p.version.Bases) == 0 || slices.Contains(p.version.Bases, h) {
 		return len(p.version.Bases) > 0, nil
@@ -260,8 +268,10 @@ func (p *Past) HasRoot(h chunk.Hash) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	err = DiffLogs(p.ctx, p.src, ours, theirs, func(inOurs, inTheirs Tip) error {
-		if inOurs.Seq < inTheirs.Seq && p.Seq(inTheirs.Writer) < inTheirs.Seq {
+	err = DiffChains(p.ctx, p.src, ours, theirs, func(inOurs, inTheirs Chain) error {
+		last := inTheirs.last()
+		// A longer branch elsewhere in the version is presumed to hold a plain chain.
+		if seq := p.Seq(last.Writer); !inOurs.mayHold(inTheirs) && (seq < last.Seq || seq == inOurs.last().Seq || inTheirs.Forked()) {
 			return errStop
 		}
 		return nil

@@ -18,16 +18,26 @@ func (w Writer) String() string { return hex.EncodeToString(w[:]) }
 type Dot struct {
 	Time   int64 // Unix milliseconds by the writer's clock, which may be wrong
 	Writer Writer
-	Seq    uint64
+	// Twin tells apart the commits of a writer that has signed several with one
+	// number: it counts those in the root that have a lower hash.
+	Twin uint32
+	Seq  uint64
 }
 
-// Compare orders dots by time, writer and sequence number. Of concurrent
+// MaxSeq is the highest number of a commit. A dot's bytes have its twin above that.
+const (
+	MaxSeq   = 1<<seqBits - 1
+	seqBits  = 40
+	twinBits = 64 - seqBits
+)
+
+// Compare orders dots by time, writer, sequence number and twin. Of concurrent
 // values, the one with the greatest dot is shown.
 func (d Dot) Compare(o Dot) int {
 	if d.Time != o.Time {
 		return cmp.Compare(d.Time, o.Time)
 	}
-	return cmp.Or(bytes.Compare(d.Writer[:], o.Writer[:]), cmp.Compare(d.Seq, o.Seq))
+	return cmp.Or(bytes.Compare(d.Writer[:], o.Writer[:]), cmp.Compare(d.Seq, o.Seq), cmp.Compare(d.Twin, o.Twin))
 }
 
 const (
@@ -38,12 +48,13 @@ const (
 func (d Dot) append(dst []byte) []byte {
 	dst = binary.AppendVarint(dst, d.Time)
 	dst = append(dst, d.Writer[:]...)
-	return binary.AppendUvarint(dst, d.Seq)
+	return binary.AppendUvarint(dst, uint64(d.Twin)<<seqBits|d.Seq)
 }
 
 func readDot(r *wire.Reader) (d Dot) {
 	d.Time = r.Varint()
 	r.Fill(d.Writer[:])
-	d.Seq = r.Uvarint()
+	number := r.Uvarint()
+	d.Seq, d.Twin = number&MaxSeq, uint32(number>>seqBits)
 	return d
 }

@@ -181,7 +181,7 @@ func mergeCells(dst, a, b []cell, aFates, bFates []fate) []cell {
 }
 
 // greater picks between two copies of what one dot wrote. They differ only if
-// a writer signed two commits as one; even then, the order of a merge's
+// a root is made up; even then, the order of a merge's
 // arguments must not matter.
 func greater(a, b Text) Text {
 	if order := bytes.Compare(a.Bytes, b.Bytes); order > 0 || order == 0 && a.Quoted {

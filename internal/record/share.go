@@ -31,7 +31,7 @@ func (s Share) AppendKey(dst []byte) []byte {
 	for _, b := range s.Dot.Writer {
 		dst = append(dst, ^b)
 	}
-	return binary.BigEndian.AppendUint64(dst, ^s.Dot.Seq)
+	return binary.BigEndian.AppendUint64(dst, ^(s.Dot.Seq<<twinBits | uint64(s.Dot.Twin)))
 }
 
 // AppendValue appends the rest of the share, which is at least one byte.
@@ -47,7 +47,8 @@ func ReadShare(key, value []byte) (s Share, err error) {
 
 // ShareDot reads what AppendKey wrote.
 func ShareDot(key []byte) Dot {
-	d := Dot{Time: int64(^binary.BigEndian.Uint64(key) ^ 1<<63), Seq: ^binary.BigEndian.Uint64(key[ShareKeySize-8:])}
+	number := ^binary.BigEndian.Uint64(key[ShareKeySize-8:])
+	d := Dot{Time: int64(^binary.BigEndian.Uint64(key) ^ 1<<63), Seq: number >> twinBits, Twin: uint32(number & (1<<twinBits - 1))}
 	for i := range d.Writer {
 		d.Writer[i] = ^key[8+i]
 	}

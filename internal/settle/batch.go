@@ -29,46 +29,44 @@ type Rule interface {
 }
 
 // An Updater returns a document's new state, which is valid until its next call.
-// It gives up with record.ErrCrowded if that is, or would be, too large or too slow.
+// It gives up with record.ErrCrowded if that is, or would be, too large or too slow,
+// or if it must be worked out a share at a time.
 type Updater func(id []byte, old record.State, rows [][]byte) (record.State, error)
 
 // A Batch is the Rule that applies commits. It ignores the rows of any other commit.
 type Batch struct {
-	parts []history.Part
-	pasts []*history.Past
-	byRun map[RunTag]int
+	parts  []history.Part
+	fresh  int // how many of them are new to the base
+	repair bool
+	sight  *history.Sight
+	byRun  map[RunTag][]int
 }
 
-// NewBatch returns the batch of parts, which must be in the order that
-// history.Order gives. It reads their parents' logs from src.
-func NewBatch(ctx context.Context, src chunk.Source, parts []history.Part) *Batch {
-	b := &Batch{parts: parts, pasts: history.Pasts(ctx, src, parts), byRun: make(map[RunTag]int, len(parts))}
-	for i, p := range parts {
-		b.byRun[tagOf(p.Hash)] = i
+// NewBatch returns the batch that carries out a plan on base. It reads logs from src.
+func NewBatch(ctx context.Context, src chunk.Source, base history.Root, plan history.Plan) *Batch {
+	b := &Batch{parts: plan.All(), fresh: len(plan.Parts), repair: plan.Repair != nil, sight: history.NewSight(ctx, src, base, plan)}
+	b.byRun = make(map[RunTag][]int, len(b.parts))
+	for i, p := range b.parts {
+		b.byRun[tagOf(p.Hash)] = append(b.byRun[tagOf(p.Hash)], i)
 	}
 	return b
 }
 
 // Err implements Rule.
-func (b *Batch) Err() error {
-	for _, p := range b.pasts {
-		if err := p.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (b *Batch) Err() error { return b.sight.Err() }
 
 // A RunTag is the start of a run's hash. A row names its run and not its writer,
-// who may have signed two commits with one dot: only the batch's own may be applied.
+// who may have signed two commits with one number.
 type RunTag [12]byte
 
 func tagOf(run chunk.Hash) RunTag { return RunTag(run[:len(RunTag{})]) }
 
 // part returns the index of the part that holds a run's commit seq, or -1.
 func (b *Batch) part(run RunTag, seq uint64) int {
-	if i, ok := b.byRun[run]; ok && b.parts[i].From <= seq && seq <= b.parts[i].To {
-		return i
+	for _, i := range b.byRun[run] {
+		if b.parts[i].From <= seq && seq <= b.parts[i].To {
+			return i
+		}
 	}
 	return -1
 }
@@ -86,9 +84,9 @@ func (b *Batch) Anchors(anchors []Anchor) (keys [][]byte) {
 // Holding reports, for each part, whether its parent holds all of base.
 func (b *Batch) Holding(base chunk.Hash) ([]bool, error) {
 	holding := make([]bool, len(b.parts))
-	for i, p := range b.pasts {
+	for i := range b.parts {
 		var err error
-		if holding[i], err = p.HasRoot(base); err != nil {
+		if holding[i], err = b.sight.HasRoot(i, base); err != nil {
 			return nil, err
 		}
 	}
@@ -120,7 +118,7 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 			return nil, fmt.Errorf("an edit of %q: %w", id, err)
 		}
 		if s.Part = b.part(run, s.Dot.Seq); s.Part >= 0 {
-			s.Dot.Writer = b.parts[s.Part].Writer
+			s.Dot.Writer, s.Dot.Twin = b.parts[s.Part].Writer, b.sight.Twin(s.Part, s.Dot.Seq)
 			steps = append(steps, s)
 		}
 	}
@@ -134,23 +132,18 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	return steps, nil
 }
 
-// inPast reports whether the parent of a part's commit held d.
-func (b *Batch) inPast(part int, commit, d record.Dot) bool {
-	if d.Writer == commit.Writer {
-		return d.Seq < commit.Seq
-	}
-	return b.pasts[part].Has(d)
-}
-
 // NewUpdater implements Rule.
 func (b *Batch) NewUpdater() Updater {
 	var steps []Step
 	var bufs [2]record.State
 	var step *Step
-	past := func(d record.Dot) bool { return b.inPast(step.Part, step.Dot, d) }
+	past := func(d record.Dot) bool { return b.sight.Saw(step.Part, step.Dot.Seq, d) }
 	return func(id []byte, state record.State, rows [][]byte) (_ record.State, err error) {
 		if steps, err = b.Steps(steps[:0], id, rows); err != nil {
 			return nil, err
+		}
+		if b.repair && len(steps) > 0 {
+			return nil, record.ErrCrowded // here a commit may come before one that it had seen
 		}
 		work := 0 // each step copies the state, which a long series of them may grow
 		for i := range steps {

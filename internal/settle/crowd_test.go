@@ -73,12 +73,12 @@ const putSmall = `{"op":"put","doc":{"occurrenceID":"a","scientificName":"S"}}`
 func TestAnyNumberOfConcurrentValuesSettle(t *testing.T) {
 	const boats = 68
 	s, empty := newShop(t, 3, 16<<20)
-	base := must(s.Apply(ctx, empty, []history.Part{s.series(0, 0, empty, putSmall)}))
+	base := must(s.Apply(ctx, empty, planOf(s.series(0, 0, empty, putSmall))))
 	var parts []history.Part
 	for n := 1; n <= boats; n++ {
 		parts = append(parts, s.series(byte(n), int64(n), base, setBig("photo", n)))
 	}
-	all := must(s.Apply(ctx, base, parts))
+	all := must(s.Apply(ctx, base, planOf(parts...)))
 	state, shares := s.stored(all)
 	if shares != boats+1 || len(state) > 2<<20 || !state.HasConflict() {
 		t.Errorf("it has %d shares, and %d bytes of state", shares, len(state))
@@ -91,27 +91,27 @@ func TestAnyNumberOfConcurrentValuesSettle(t *testing.T) {
 func TestARecordIsCrowdedAndThinnedAlikeInAnyOrder(t *testing.T) {
 	s, empty := newShop(t, 3, 16<<20)
 	first := s.series(0, 0, empty, putSmall)
-	base := must(s.Apply(ctx, empty, []history.Part{first}))
+	base := must(s.Apply(ctx, empty, planOf(first)))
 	var parts []history.Part
 	for n := 1; n <= 7; n++ {
 		parts = append(parts, s.series(byte(n), int64(n), base, setBig("photo", n)))
 	}
-	early, late := must(s.Apply(ctx, base, parts[:2])), must(s.Apply(ctx, base, parts[2:]))
+	early, late := must(s.Apply(ctx, base, planOf(parts[:2]...))), must(s.Apply(ctx, base, planOf(parts[2:]...)))
 	all := must(s.Merge(ctx, early, late))
-	if all != must(s.Apply(ctx, late, parts[:2])) {
+	if all != must(s.Apply(ctx, late, planOf(parts[:2]...))) {
 		t.Fatal("merging and applying differ")
 	}
 	// A slow clock ends the conflict among the later ones, and so brings an early value to light.
 	choice := s.series(9, -1, late, `{"op":"patch","id":"a","set":{"photo":0}}`)
-	thinned := must(s.Apply(ctx, all, []history.Part{choice}))
-	chosen := must(s.Apply(ctx, late, []history.Part{choice}))
-	if thinned != must(s.Apply(ctx, chosen, parts[:2])) || thinned != must(s.Merge(ctx, all, chosen)) {
+	thinned := must(s.Apply(ctx, all, planOf(choice)))
+	chosen := must(s.Apply(ctx, late, planOf(choice)))
+	if thinned != must(s.Apply(ctx, chosen, planOf(parts[:2]...))) || thinned != must(s.Merge(ctx, all, chosen)) {
 		t.Error("the root depends on whether the record was ever crowded")
 	}
 	if state, shares := s.stored(thinned); shares != 0 || state.Validate() != nil || !bytes.HasPrefix(state.Field("photo"), []byte(`"2x`)) {
 		t.Errorf("with %d shares left, it shows %.60s", shares, state.AppendJSON(nil, crowdedID))
 	}
-	if err := s.Salvage(ctx, append([]history.Part{first}, parts...), must(s.Segments(ctx, all))); err != nil {
+	if err := s.Salvage(ctx, planOf(append([]history.Part{first}, parts...)...), must(s.Segments(ctx, all))); err != nil {
 		t.Error(err)
 	}
 }
@@ -122,7 +122,7 @@ func TestFieldsThatARecordHasNoRoomToShowAreConflicts(t *testing.T) {
 	for n := 1; n < 18; n++ {
 		lines = append(lines, setBig(fmt.Sprintf("f%02d", n), n))
 	}
-	root := must(s.Apply(ctx, empty, []history.Part{s.series(1, 1, empty, lines...)}))
+	root := must(s.Apply(ctx, empty, planOf(s.series(1, 1, empty, lines...))))
 	state, _ := s.stored(root)
 	if got := s.conflicts(root); state.Field("f15") == nil || state.Field("f16") != nil || len(got) != 2 || got["f16"] != 1 || got["f17"] != 1 {
 		t.Errorf("its state has %d bytes, and its conflicts are %v", len(state), got)
@@ -135,7 +135,7 @@ func TestALongSeriesOfPatchesThatEachAddAFieldSettles(t *testing.T) {
 	for n := range 4096 {
 		lines = append(lines, fmt.Sprintf(`{"op":"patch","id":"a","set":{"f%04d":%d}}`, n, n))
 	}
-	state, _ := s.stored(must(s.Apply(ctx, empty, []history.Part{s.series(1, 1, empty, lines...)})))
+	state, _ := s.stored(must(s.Apply(ctx, empty, planOf(s.series(1, 1, empty, lines...)))))
 	if state.Validate() != nil || len(state.Values()) != 1+len(lines) || state.HasConflict() {
 		t.Errorf("it has %d fields", len(state.Values())-1)
 	}
@@ -168,8 +168,8 @@ func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 		for writer := range byte(12) {
 			parent := roots[random.IntN(len(roots))]
 			parts = append(parts, s.series(writer, random.Int64N(5)-2, parent, randomEdits(random)...))
-			root := must(s.Apply(ctx, parent, parts[writer:]))
-			same(NewBatch(ctx, s.Reader, parts[writer:]), parent, root, must(s.Stage(ctx, []history.Info{parts[writer].Info})).Rows)
+			root := must(s.Apply(ctx, parent, planOf(parts[writer:]...)))
+			same(NewBatch(ctx, s.Reader, parent, planOf(parts[writer:]...)), parent, root, must(s.Stage(ctx, []history.Info{parts[writer].Info})).Rows)
 
 			other := roots[random.IntN(len(roots))]
 			roots = append(roots, root, must(s.Merge(ctx, other, root)))
@@ -184,7 +184,7 @@ func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 		for _, p := range parts {
 			runs = append(runs, p.Info)
 		}
-		same(NewBatch(ctx, s.Reader, parts), empty, must(s.Apply(ctx, empty, parts)), must(s.Stage(ctx, runs)).Rows)
+		same(NewBatch(ctx, s.Reader, empty, planOf(parts...)), empty, must(s.Apply(ctx, empty, planOf(parts...))), must(s.Stage(ctx, runs)).Rows)
 	}
 }
 

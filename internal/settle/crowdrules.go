@@ -21,6 +21,14 @@ func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *s
 	defer edits.Close()
 	var left *Crowd
 	sets := []*sheet.Set{old.rows, edits.rows}
+	if b.repair {
+		all, err := b.renumbered(old, edits, parts)
+		if err != nil {
+			return nil, err
+		}
+		defer all.Close()
+		sets = []*sheet.Set{all.rows}
+	}
 	r := replacers{Batch: b, byName: map[string][]replacer{}}
 	trim := func() error {
 		trimmed, err := r.trim(ctx, old.space, sets)
@@ -33,7 +41,7 @@ func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *s
 		return err
 	}
 	err = eachRanked(func(op byte, s record.Share) error {
-		if r.add(replacer{b.partAmong(parts[s.Dot.Writer], s.Dot.Seq), s.Dot}, record.Op(op), s.Fields); r.size > maxEditBytes {
+		if r.add(replacer{b.partAmong(parts[s.Dot.Writer], s.Dot), s.Dot}, record.Op(op), s.Fields); r.size > maxEditBytes {
 			return trim()
 		}
 		return nil
@@ -46,6 +54,22 @@ func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *s
 		left = nil
 	}
 	return left, err
+}
+
+// renumbered returns the old shares as a repair numbers them, and those of the
+// edits that are new. The others are only there to take away.
+func (b *Batch) renumbered(old, edits *Crowd, parts map[record.Writer][]int) (*Crowd, error) {
+	return newCrowd(old.space, func(add func(byte, record.Share) error) error {
+		return cmp.Or(old.Each(func(s record.Share) error {
+			s.Dot.Twin = b.sight.Renumber(s.Dot)
+			return add(settledRank, s)
+		}), edits.Each(func(s record.Share) error {
+			if b.partAmong(parts[s.Dot.Writer], s.Dot) >= b.fresh {
+				return nil
+			}
+			return add(settledRank, s)
+		}))
+	})
 }
 
 // editsOf returns the shares that the batch's edits among rows write, and the parts that they are in, by writer.
@@ -68,10 +92,10 @@ func (b *Batch) editsOf(id []byte, space *sheet.Space, rows *sheet.Iter) (*Crowd
 	return edits, parts, err
 }
 
-// partAmong returns the last of a writer's parts that holds its commit seq.
-func (b *Batch) partAmong(parts []int, seq uint64) (part int) {
+// partAmong returns the last of a writer's parts that holds the commit of a dot.
+func (b *Batch) partAmong(parts []int, d record.Dot) (part int) {
 	for _, i := range parts {
-		if b.parts[i].From <= seq && seq <= b.parts[i].To {
+		if b.parts[i].From <= d.Seq && d.Seq <= b.parts[i].To && b.sight.Twin(i, d.Seq) == d.Twin {
 			part = max(part, i)
 		}
 	}
@@ -124,7 +148,7 @@ func (r *replacers) trim(ctx context.Context, space *sheet.Space, sets []*sheet.
 	var buf []byte
 	return newCrowd(space, func(add func(byte, record.Share) error) error {
 		return eachRanked(func(_ byte, s record.Share) error {
-			follows := func(by replacer) bool { return r.inPast(by.part, by.dot, s.Dot) }
+			follows := func(by replacer) bool { return r.sight.Saw(by.part, by.dot.Seq, s.Dot) }
 			if slices.ContainsFunc(r.puts, follows) {
 				return nil
 			}

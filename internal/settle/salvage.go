@@ -15,9 +15,9 @@ import (
 	"tidewater/internal/sheet"
 )
 
-// Salvage builds some segments of a root anew, from parts that are all of its
-// commits, in order. It sorts every edit, but stores only those segments.
-func (s Shop) Salvage(ctx context.Context, parts []history.Part, segments []prolly.Subtree) error {
+// Salvage builds some segments of a root anew, from the plan of all its
+// commits. It sorts every edit, but stores only those segments.
+func (s Shop) Salvage(ctx context.Context, plan history.Plan, segments []prolly.Subtree) error {
 	segments = slices.SortedFunc(slices.Values(segments), func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
 	entries := s.Space.NewSet()
 	defer entries.Close()
@@ -28,7 +28,7 @@ func (s Shop) Salvage(ctx context.Context, parts []history.Part, segments []prol
 	for _, seg := range segments {
 		spans, job.Tasks = append(spans, seg.Span), append(job.Tasks, prolly.Task{Span: seg.Span})
 	}
-	if err := s.entriesIn(ctx, parts, spans, entries); err != nil {
+	if err := s.entriesIn(ctx, plan, spans, entries); err != nil {
 		return err
 	}
 	built, err := s.Indexes(ctx, job) // which takes each row as an entry, in any range
@@ -40,18 +40,14 @@ func (s Shop) Salvage(ctx context.Context, parts []history.Part, segments []prol
 	return err
 }
 
-// entriesIn adds to out the entries in spans of the root that has just the parts.
-func (s Shop) entriesIn(ctx context.Context, parts []history.Part, spans prolly.Spans, out *sheet.Set) (err error) {
-	runs := make([]history.Info, len(parts))
-	for i, p := range parts {
-		runs[i] = p.Info
-	}
-	lot, err := s.Stage(ctx, runs)
+// entriesIn adds to out the entries in spans of the root that has just the plan's commits.
+func (s Shop) entriesIn(ctx context.Context, plan history.Plan, spans prolly.Spans, out *sheet.Set) (err error) {
+	lot, err := s.Stage(ctx, history.RunsOf(plan.Parts))
 	if err != nil {
 		return err
 	}
 	defer lot.Rows.Close()
-	it, w, batch := lot.Rows.Read(nil, nil), out.NewWriter(), NewBatch(ctx, s.Reader, parts)
+	it, w, batch := lot.Rows.Read(nil, nil), out.NewWriter(), NewBatch(ctx, s.Reader, history.Root{}, plan)
 	defer it.Close()
 	defer func() { err = cmp.Or(err, it.Err(), batch.Err(), context.Cause(ctx), w.Close()) }()
 	var next []byte

@@ -34,31 +34,32 @@ type Shop struct {
 	Bits   int // one key in 2^Bits is an anchor
 }
 
-// Apply returns the settled root of base and parts, which must be in the order
-// that history.Order gives. The root's chunks are in the store, but not yet synced.
-func (s Shop) Apply(ctx context.Context, base history.Root, parts []history.Part) (history.Root, error) {
-	if len(parts) == 0 {
+// Apply returns the settled root of base and a plan. The root's chunks are in the store, but not yet synced.
+func (s Shop) Apply(ctx context.Context, base history.Root, plan history.Plan) (history.Root, error) {
+	if len(plan.Parts) == 0 {
 		return base, nil
 	}
-	runs, tips := make([]history.Info, len(parts)), make([]history.Tip, len(parts))
-	for i, p := range parts {
-		var err error
-		runs[i] = p.Info
-		if tips[i], err = s.TipOf(ctx, p); err != nil {
+	for _, p := range plan.Parts {
+		if err := s.CheckEnd(ctx, p); err != nil {
 			return history.Root{}, err
 		}
 	}
-	lot, err := s.Stage(ctx, runs)
+	lot, err := s.Stage(ctx, history.RunsOf(plan.All()))
 	if err != nil {
 		return history.Root{}, err
 	}
 	defer lot.Rows.Close()
-	batch := NewBatch(ctx, s.Reader, parts)
-	return s.alone(ctx, base, lot.Rows, batch.Anchors(lot.Anchors), batch, tips)
+	log, err := plan.Log(ctx, s.Reader, s.Reader.Store, base)
+	if err != nil {
+		return history.Root{}, err
+	}
+	batch := NewBatch(ctx, s.Reader, base, plan)
+	return s.alone(ctx, base, lot.Rows, batch.Anchors(lot.Anchors), batch, log)
 }
 
 // Merge returns the settled root of all that a and b hold, by diffing them.
-// It reads and writes in proportion to their difference.
+// It reads and writes in proportion to their difference. No fork may lie between
+// them: see [history.Kin.Diffable].
 func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error) {
 	tips, err := history.Beyond(ctx, s.Reader, a, b)
 	if err != nil || len(tips) == 0 {
@@ -95,7 +96,11 @@ func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error
 	if err = cmp.Or(ours.Err(), theirs.Err(), err); err != nil {
 		return history.Root{}, err
 	}
-	return s.alone(ctx, a, rows, SortKeys(anchors), mergeRule{shop: s, other: b, ours: ours, theirs: theirs}, tips)
+	log, err := a.AdvanceLog(ctx, s.Reader, s.Reader.Store, tips)
+	if err != nil {
+		return history.Root{}, err
+	}
+	return s.alone(ctx, a, rows, SortKeys(anchors), mergeRule{shop: s, other: b, ours: ours, theirs: theirs}, log)
 }
 
 // DiffDocuments calls f, concurrently, for each document whose stored state in a
@@ -145,7 +150,7 @@ func segmentAt(segs []prolly.Subtree, key []byte) []prolly.Subtree {
 }
 
 // alone runs both stages on this peer, fetching the leaves that it needs.
-func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anchors [][]byte, rule Rule, tips []history.Tip) (history.Root, error) {
+func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anchors [][]byte, rule Rule, log chunk.Hash) (history.Root, error) {
 	grid, err := s.Grid(ctx, base)
 	if err != nil {
 		return history.Root{}, err
@@ -173,7 +178,7 @@ func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anc
 	if err != nil {
 		return history.Root{}, err
 	}
-	return s.Assemble(ctx, s.Reader.Store, base, slices.Concat(documents.Tasks, indexes.Tasks), append(outcome.Segments, built...), tips)
+	return s.Assemble(ctx, s.Reader.Store, base, slices.Concat(documents.Tasks, indexes.Tasks), append(outcome.Segments, built...), log)
 }
 
 func (s Shop) localJob(ctx context.Context, base history.Root, added, removed [][]byte, rows *sheet.Set, touched prolly.Selector) (Job, error) {
@@ -209,8 +214,8 @@ func OldSegments(tasks []prolly.Task) (old []prolly.Subtree) {
 }
 
 // Assemble makes the root that has the built segments in place of the tasks'
-// old ones, and the tips in its log.
-func (s Shop) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, tasks []prolly.Task, built []prolly.Subtree, tips []history.Tip) (history.Root, error) {
+// old ones, and the given log.
+func (s Shop) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, tasks []prolly.Task, built []prolly.Subtree, log chunk.Hash) (history.Root, error) {
 	built = slices.Clone(built)
 	for _, t := range tasks {
 		for _, anchor := range t.Drops {
@@ -219,10 +224,6 @@ func (s Shop) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, 
 	}
 	slices.SortFunc(built, func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
 	top, err := prolly.EditTop(ctx, s.Reader, sink, base.Top, built)
-	if err != nil {
-		return history.Root{}, err
-	}
-	log, err := base.AdvanceLog(ctx, s.Reader, sink, tips)
 	if err != nil {
 		return history.Root{}, err
 	}

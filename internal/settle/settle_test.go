@@ -61,6 +61,8 @@ func (s Shop) commit(writer byte, parent history.Root, lines []string) history.P
 	return history.Part{Info: history.NewInfo(s.put(run.Sign(nobody{})), &run, []chunk.Hash{run.Tip}), From: 1, To: 1}
 }
 
+func planOf(parts ...history.Part) history.Plan { return history.Plan{Parts: parts} }
+
 // every fills in format for each step-th number below n.
 func every(step, n int, format string) (lines []string) {
 	for i := 0; i < n; i += step {
@@ -84,10 +86,10 @@ func TestGoldenRoots(t *testing.T) {
 	} {
 		s, empty := newShop(t, bits, 64<<10) // so little that rows go through scratch files
 		first := s.commit(1, empty, every(1, 3000, puts))
-		base := must(s.Apply(ctx, empty, []history.Part{first}))
+		base := must(s.Apply(ctx, empty, planOf(first)))
 		a, b, c := s.commit(2, base, every(3, 3000, moves)), s.commit(3, base, every(5, 3000, renames)), s.commit(4, base, every(7, 3000, deletes))
-		applied := must(s.Apply(ctx, empty, []history.Part{first, c, a, b}))
-		diffed := must(s.Merge(ctx, must(s.Apply(ctx, base, []history.Part{b, c})), must(s.Apply(ctx, base, []history.Part{a}))))
+		applied := must(s.Apply(ctx, empty, planOf(first, c, a, b)))
+		diffed := must(s.Merge(ctx, must(s.Apply(ctx, base, planOf(b, c))), must(s.Apply(ctx, base, planOf(a)))))
 		if applied.Hash.String() != want || diffed != applied {
 			t.Errorf("with %d bits, applying gives %s and diffing %s, want %s", bits, applied.Hash, diffed.Hash, want)
 		}
@@ -96,10 +98,10 @@ func TestGoldenRoots(t *testing.T) {
 
 func TestMergingCostsTheDifferenceAndNotTheSize(t *testing.T) {
 	s, empty := newShop(t, 10, 64<<20)
-	base := must(s.Apply(ctx, empty, []history.Part{s.commit(1, empty, every(1, 20_000, puts))}))
+	base := must(s.Apply(ctx, empty, planOf(s.commit(1, empty, every(1, 20_000, puts)))))
 	whole := s.Reader.Store.Stats().ChunksWritten
-	a := must(s.Apply(ctx, base, []history.Part{s.commit(2, base, every(5000, 20_000, moves))}))
-	b := must(s.Apply(ctx, base, []history.Part{s.commit(3, base, every(7001, 20_000, renames))}))
+	a := must(s.Apply(ctx, base, planOf(s.commit(2, base, every(5000, 20_000, moves)))))
+	b := must(s.Apply(ctx, base, planOf(s.commit(3, base, every(7001, 20_000, renames)))))
 	before := s.Reader.Store.Stats()
 	must(s.Merge(ctx, a, b))
 	after := s.Reader.Store.Stats()
@@ -111,8 +113,8 @@ func TestMergingCostsTheDifferenceAndNotTheSize(t *testing.T) {
 func TestTwoEditsOfOneRecordInACommitSettleAlikeHoweverTheySort(t *testing.T) {
 	s, empty := newShop(t, 4, 64<<20)
 	x, y := `{"op":"put","doc":{"occurrenceID":"a","n":1}}`, `{"op":"patch","id":"a","set":{"n":2}}`
-	one := must(s.Apply(ctx, empty, []history.Part{s.commit(1, empty, []string{x, y})}))
-	other := must(s.Apply(ctx, empty, []history.Part{s.commit(1, empty, []string{y, x})}))
+	one := must(s.Apply(ctx, empty, planOf(s.commit(1, empty, []string{x, y}))))
+	other := must(s.Apply(ctx, empty, planOf(s.commit(1, empty, []string{y, x}))))
 	if one.Top != other.Top {
 		t.Error("the trees depend on the order of the rows")
 	}
@@ -123,7 +125,7 @@ func FuzzRows(f *testing.F) {
 	put := must(new(record.Parser).Edit([]byte(every(1, 1, puts)[0])))
 	f.Add(appendRow(nil, RunTag{}, record.Dot{Seq: 1}, put), appendRow(nil, RunTag{}, record.Dot{Seq: 2}, record.Edit{Op: record.Delete}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		batch := NewBatch(ctx, new(chunk.Memory), []history.Part{{From: 1, To: 2}})
+		batch := NewBatch(ctx, new(chunk.Memory), history.Root{}, planOf(history.Part{From: 1, To: 2}))
 		steps, err := batch.Steps(nil, put.ID, [][]byte{first, second})
 		state, updateErr := batch.NewUpdater()(put.ID, nil, [][]byte{first, second})
 		for _, s := range steps {

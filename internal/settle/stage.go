@@ -151,14 +151,14 @@ func (s Shop) Commits(ctx context.Context, info history.Info) (*history.Run, []c
 	return s.ReadRun(ctx, info, func(record.Dot, record.Edit) error { return nil })
 }
 
-// TipOf returns the last commit of a part.
-func (s Shop) TipOf(ctx context.Context, p history.Part) (history.Tip, error) {
+// CheckEnd fails unless a part ends in the commit that it says. Finding one in mid-run compares only the start of its hash.
+func (s Shop) CheckEnd(ctx context.Context, p history.Part) error {
 	if p.To == p.Last {
-		return p.LastTip(), nil
+		return nil
 	}
 	_, commits, err := s.Commits(ctx, p.Info)
-	if err != nil {
-		return history.Tip{}, err
+	if err == nil && commits[p.To-p.First] != p.End {
+		err = op.BadInput("writer %s made no commit %s", p.Writer, p.End.Short())
 	}
-	return history.Tip{Writer: p.Writer, Seq: p.To, Hash: commits[p.To-p.First]}, nil
+	return err
 }

@@ -43,8 +43,9 @@ type buildRequest struct {
 	Unshipped bool
 
 	// For documents only:
-	Base  history.Root
-	Parts []history.Part `cbor:",omitempty"`
+	Base   history.Root
+	Parts  []history.Part  `cbor:",omitempty"`
+	Repair *history.Repair `cbor:",omitempty"`
 }
 
 type buildReport struct {
@@ -163,7 +164,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 		segments, err := s.shop.Indexes(ctx, job)
 		return settle.Outcome{Segments: segments}, err
 	}
-	outcome, err := s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Parts), grid, derived)
+	outcome, err := s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Base, history.Plan{Parts: req.Parts, Repair: req.Repair}), grid, derived)
 	if err != nil || grid != nil || req.inlines(derived) {
 		return outcome, err
 	}

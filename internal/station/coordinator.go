@@ -41,6 +41,7 @@ const (
 type settleRequest struct {
 	Offer offer
 	Needs []chunk.Hash
+	Truly int       // how many of the needs, from the first, the boat stands on; see reaches
 	Boat  member.ID // whose call this is, if anyone's
 	// Copying says that the runs are still on their way to a second station. A second message says when they are there.
 	Copying bool
@@ -50,12 +51,13 @@ type settleRequest struct {
 
 // A settleNotice comes every second until the last, which has a root.
 type settleNotice struct {
-	Waiting     string        `cbor:",omitempty"` // empty while the request is getting somewhere
-	Root        *history.Root `cbor:",omitempty"`
-	Fresh       bool          `cbor:",omitempty"`
-	Spreading   bool          `cbor:",omitempty"` // the root is new, and its nodes are on their way
-	Conflicts   int64         `cbor:",omitempty"`
-	ConflictIDs []string      `cbor:",omitempty"`
+	Waiting     string           `cbor:",omitempty"` // empty while the request is getting somewhere
+	Root        *history.Root    `cbor:",omitempty"`
+	Pedigree    history.Pedigree `cbor:",omitzero"`
+	Fresh       bool             `cbor:",omitempty"`
+	Spreading   bool             `cbor:",omitempty"` // the root is new, and its nodes are on their way
+	Conflicts   int64            `cbor:",omitempty"`
+	ConflictIDs []string         `cbor:",omitempty"`
 }
 
 // A request is a settleRequest in hand.
@@ -63,7 +65,7 @@ type request struct {
 	from, boat member.ID
 	arrived    time.Time
 	offer      *offer
-	needs      []history.Root
+	needs      []need
 	answered   chan settleNotice
 
 	// Guarded by the coordinator's mu:
@@ -125,12 +127,12 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 		return op.BadInput("an offered run is malformed")
 	}
 	r := &request{from: stream.Peer().ID, boat: req.Boat, arrived: time.Now(), offer: &req.Offer, answered: make(chan settleNotice, 1)}
-	for _, h := range req.Needs {
+	for i, h := range req.Needs {
 		root, err := c.s.holdBase(op.WithTimeout(ctx, learnPatience), h, r.from)
 		if err != nil {
 			return err
 		}
-		r.needs = append(r.needs, root)
+		r.needs = append(r.needs, need{root, i < req.Truly})
 	}
 	if req.Copying {
 		r.offer.copied = make(chan struct{})
@@ -208,9 +210,7 @@ func (c *coordinator) loop(ctx context.Context, step func(context.Context)) {
 // unapplied returns the requests with a run that root lacks.
 func (c *coordinator) unapplied(ctx context.Context, root history.Root, requests []*request) []*request {
 	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(root.Hash))
-	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool {
-		return !slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return past.Seq(run.Writer) < run.Last })
-	})
+	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return c.s.holdsRuns(ctx, root, past, r.offer.Runs) })
 }
 
 // batch returns the first requests that pick accepts, up to a limit of edits.
@@ -251,6 +251,9 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 		case err != nil:
 			r.waiting = err.Error()
 			r.backoff.failed()
+		case slices.Contains(result.postponed, r.offer):
+			r.backoff.failed() // which makes it the side lane's
+			c.changed.ring()
 		case slices.Contains(result.offers, r.offer):
 			r.waiting, r.backoff = "", backoff{}
 		default:

@@ -324,9 +324,11 @@ func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (
 // takeRuns fetches this station's share of the runs that head has and since hasn't.
 func (s *Station) takeRuns(ctx context.Context, since, head history.Root) error {
 	var want []history.Stretch
-	err := history.DiffLogs(ctx, s.shop.Reader, since, head, func(old, now history.Tip) error {
-		if old.Seq < now.Seq && s.inCustody(now.Writer[:]) {
-			want = append(want, history.Stretch{Writer: now.Writer, From: old.Seq + 1, To: now.Seq})
+	err := history.DiffChains(ctx, s.shop.Reader, since, head, func(old, now history.Chain) error {
+		for _, end := range now.Ends() {
+			if held := min(old.Trunk.Seq, now.Trunk.Seq); held < end.Seq && s.inCustody(end.Writer[:]) {
+				want = append(want, history.StretchTo(held, end))
+			}
 		}
 		return nil
 	})

@@ -34,8 +34,9 @@ const (
 
 // A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
 type bulletin struct {
-	Frames []chunk.Frame `cbor:"1,keyasint,omitempty"`
-	Root   *history.Root `cbor:"2,keyasint,omitempty"`
+	Frames   []chunk.Frame    `cbor:"1,keyasint,omitempty"`
+	Root     *history.Root    `cbor:"2,keyasint,omitempty"`
+	Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
 }
 
 type feed struct {
@@ -112,11 +113,16 @@ func (s *Station) takeRoot(ctx context.Context, coordinator member.ID, req voteR
 		s.feed.passFrames(req.Frames)
 	}
 	s.putFrames(req.Frames)
+	s.kin.Pedigrees.Add(req.Root.Hash, req.Pedigree)
 	err := s.learn(ctx, req.Root, coordinator)
 	if feeds && err == nil {
-		s.feed.pass(bulletin{Root: &req.Root})
+		s.feed.pass(s.bulletinOf(req.Root))
 	}
 	return err
+}
+
+func (s *Station) bulletinOf(root history.Root) bulletin {
+	return bulletin{Root: &root, Pedigree: s.kin.Pedigrees.Of(root.Hash)}
 }
 
 // awaitFrames gives a root that is on its way some time to arrive. Its own chunk comes last.
@@ -156,8 +162,7 @@ func (s *Station) feeder() (_ member.ID, ok bool) {
 func (s *Station) serveFeed(ctx context.Context, stream *link.Stream) error {
 	bulletins, leave := s.feed.follow()
 	defer leave()
-	head := s.Head()
-	for b, ok := (bulletin{Root: &head}), true; ok; {
+	for b, ok := s.bulletinOf(s.Head()), true; ok; {
 		if err := stream.Send(b); err != nil {
 			return err
 		}
@@ -203,7 +208,7 @@ func (s *Station) followFeed(ctx context.Context, feeder member.ID) error {
 	tasks.Go(func() {
 		for root := range latest {
 			if s.hear(s.ctx, []history.Root{root}, feeder) == nil {
-				s.feed.pass(bulletin{Root: &root})
+				s.feed.pass(s.bulletinOf(root))
 			}
 		}
 	})
@@ -233,6 +238,7 @@ func (s *Station) readFeed(ctx context.Context, feeder member.ID, latest chan hi
 		s.feed.passFrames(b.Frames)
 		s.putFrames(b.Frames)
 		if b.Root != nil {
+			s.kin.Pedigrees.Add(b.Root.Hash, b.Pedigree)
 			select {
 			case <-latest:
 			default:

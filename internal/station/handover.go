@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -218,21 +217,4 @@ func (in *intake) close() {
 	if in.couriers != nil {
 		in.couriers.cancel()
 	}
-}
-
-// onChain reports whether root holds tip itself, and not just a commit with its number.
-func (s *Station) onChain(ctx context.Context, root history.Root, tip history.Tip) (bool, error) {
-	latest, err := root.Tip(ctx, s.shop.Reader, tip.Writer)
-	if err != nil || latest.Seq <= tip.Seq {
-		return latest == tip, err
-	}
-	runs, err := s.db.FindRuns(op.WithTimeout(ctx, 10*time.Second), []history.Stretch{{Writer: tip.Writer, From: tip.Seq + 1, To: latest.Seq}})
-	if err != nil {
-		return false, err
-	}
-	parts, ok := history.Cover(runs, tip.Seq, latest)
-	if !ok {
-		return false, op.Unreachable("no peer in reach has the latest commits of writer %s", tip.Writer)
-	}
-	return parts[0].Agrees(tip), nil
 }

@@ -99,7 +99,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	if a == b {
 		return true, nil
 	}
-	maximal, err := history.MaximalRoots(ctx, s.shop.Reader, []chunk.Hash{a.Hash, b.Hash})
+	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, learnPatience), []chunk.Hash{a.Hash, b.Hash})
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
@@ -127,6 +127,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		names.AddRoot(&b, old.Hash) // its retention starts when it is last a head
 	}
 	names.AddRoot(&b, root.Hash)
+	s.kin.Pedigrees.Save(&b, root.Hash)
 	b.Set(headsKey, history.Marshal(roots))
 	if err := s.persist(&b); err != nil {
 		return err
@@ -172,7 +173,7 @@ func (s *Station) followLoop(ctx context.Context) {
 
 func (s *Station) followHead(ctx context.Context) {
 	err := s.db.Advance(op.WithTimeout(ctx, learnPatience), s.Head())
-	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
 }

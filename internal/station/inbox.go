@@ -116,20 +116,27 @@ func (s *Station) holdsRun(ctx context.Context, r history.Info) bool {
 
 // unsettled returns the inbox's runs that the head lacks, and unlists the others.
 func (s *Station) unsettled(ctx context.Context) (runs []history.Info, err error) {
-	head := s.Head()
-	var b chunk.Batch
-	cleared := false
-	err = history.ScanNotes(s.store, inboxPrefix, func(key string, r history.Info) error {
-		tip, err := head.Tip(ctx, s.shop.Reader, r.Writer)
-		if err == nil && (tip.Seq >= r.Last || !r.Agrees(tip)) {
-			b.Delete(key)
-			cleared = true
-		} else {
-			runs = append(runs, r)
-		}
-		return err
+	err = history.ScanNotes(s.store, inboxPrefix, func(_ string, r history.Info) error {
+		runs = append(runs, r)
+		return nil
 	})
-	if cleared && err == nil {
+	if err != nil {
+		return nil, err
+	}
+	lacking, _ := s.kin.Lacks(ctx, s.Head(), lastTips(runs)) // if in doubt, a run stays
+	stays := map[history.Tip]bool{}
+	for _, t := range lacking {
+		stays[t] = true
+	}
+	var b chunk.Batch
+	listed := len(runs)
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool {
+		if !stays[r.LastTip()] {
+			b.Delete(inboxPrefix + r.Hash.String())
+		}
+		return !stays[r.LastTip()]
+	})
+	if len(runs) < listed {
 		err = s.store.Apply(&b)
 	}
 	return history.Distinct(runs), err
@@ -254,6 +261,7 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 			s.awaitFrames(ctx, *answer.Root)
 		}
 		if err == nil {
+			s.kin.Pedigrees.Add(answer.Root.Hash, answer.Pedigree)
 			err = s.learn(ctx, *answer.Root, coordinator)
 		}
 		if err == nil || ctx.Err() != nil || errors.Is(err, link.ErrTooLarge) {

@@ -25,7 +25,7 @@ func (c *coordinator) mainStep(ctx context.Context) {
 	if ahead == nil && len(batch) == 0 {
 		return
 	}
-	result, err := c.s.settle(ctx, base, slices.Concat(offersOf(batch), again), nil)
+	result, err := c.s.settle(ctx, base, slices.Concat(offersOf(batch), again), offersOf(batch), nil)
 	c.report(batch, result, err)
 	if err != nil && len(batch) > 0 {
 		c.changed.ring() // go on without them
@@ -37,7 +37,7 @@ func (c *coordinator) mainStep(ctx context.Context) {
 	// If the tip has jumped to another coordinator's root, the side lane must start again from there.
 	caughtUp := err == nil
 	if caughtUp && ahead != nil {
-		caughtUp, _ = result.root.Contains(ctx, c.s.shop.Reader, tip)
+		caughtUp, _ = c.s.kin.Contains(op.WithTimeout(ctx, learnPatience), result.root, tip)
 		result.frames, result.conflicts = slices.Concat(ahead.result.frames, result.frames), slices.Concat(ahead.result.conflicts, result.conflicts)
 	}
 	c.update(func() {
@@ -146,7 +146,7 @@ func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*
 			c.mu.Unlock()
 			return slices.Equal(batch, large) && 2*edits(c.batch(c.unapplied(ctx, job.base, now), maxRoundEdits, isLarge)) >= 3*edits(batch)
 		}
-		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), outgrown)
+		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), nil, outgrown)
 		c.report(batch, result, err)
 		if err != nil {
 			c.changed.ring()
@@ -182,7 +182,7 @@ func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*
 	var runs []history.Info
 	var failure error
 	for _, root := range roots {
-		held, err := tip.Contains(ctx, s.shop.Reader, root)
+		held, err := s.kin.Contains(ctx, tip, root)
 		if err == nil && !held {
 			c.update(func() { c.merging = true })
 			var more []history.Info
@@ -199,10 +199,7 @@ func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*
 		return unchanged, err
 	}
 	defer release()
-	for _, r := range o.Runs {
-		o.Grafts = append(o.Grafts, r.Hash) // or a writer who forked across the split would keep the roots apart
-	}
-	result, err := s.settle(ctx, tip, []*offer{o}, nil)
+	result, err := s.settle(ctx, tip, []*offer{o}, nil, nil)
 	if err == nil && result.root == tip {
 		err = errors.New("they build on commits that neither has")
 	}

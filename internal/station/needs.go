@@ -28,7 +28,7 @@ func (c *coordinator) bringInNeeds(ctx context.Context, r *request) {
 	}
 }
 
-func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root) error {
+func (c *coordinator) bringIn(ctx context.Context, r *request, need need) error {
 	s := c.s
 	defer s.db.Work()()
 	ctx = op.WithTimeout(ctx, buildPatience)
@@ -36,11 +36,11 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root
 	tip := c.tip
 	c.mu.Unlock()
 	for _, root := range append(slices.Clip(s.heads.list()), tip) {
-		if held, err := root.Contains(ctx, s.shop.Reader, need); held || err != nil {
+		if held, err := s.reaches(ctx, s.kin, root, need); held || err != nil {
 			return err
 		}
 	}
-	runs, err := s.runsBeyond(ctx, tip, need)
+	runs, err := s.runsBeyond(ctx, tip, need.Root)
 	if err != nil {
 		return err
 	}
@@ -61,13 +61,10 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root
 
 // runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
 func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) (runs []history.Info, err error) {
-	tips, err := history.Beyond(ctx, s.shop.Reader, base, root)
+	tips, err := s.kin.Beyond(ctx, base, root)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := s.db.Cover(ctx, base, tips)
-	for _, p := range parts {
-		runs = append(runs, p.Info)
-	}
-	return runs, err
+	parts, err := s.db.Gather(ctx, base, tips)
+	return history.RunsOf(parts), err
 }

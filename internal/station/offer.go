@@ -1,7 +1,6 @@
 package station
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/prolly"
-	"tidewater/internal/record"
 	"tidewater/internal/settle"
 )
 
@@ -21,9 +19,6 @@ type offer struct {
 	Cover   prolly.Spans    `cbor:",omitempty"` // where its rows lie, unless they are inline
 	Source  source
 	Inline  [][]byte `cbor:",omitempty"`
-	// Grafts are runs to be applied even if their writer's settled commits are of
-	// another chain, because honest commits would otherwise wait for them for ever.
-	Grafts []chunk.Hash `cbor:",omitempty"`
 
 	// A round may start while the runs are still on their way to a second
 	// station, but not end. This is closed once they are there; nil if they were.
@@ -85,45 +80,6 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 	o.Source.Holder = s.self
 	o.Source.Set, withdraw = s.share(lot.Rows)
 	return o, withdraw, nil
-}
-
-// readyParts picks from the offers the commits that can be applied to base now,
-// in order, and the offers that hold them.
-func (s *Station) readyParts(ctx context.Context, base history.Root, offers []*offer) ([]history.Part, []*offer, error) {
-	var runs []history.Info
-	holder, graft := map[chunk.Hash]*offer{}, map[chunk.Hash]bool{}
-	for _, o := range offers {
-		for _, h := range o.Grafts {
-			graft[h] = true
-		}
-		for _, r := range o.Runs {
-			runs, holder[r.Hash] = append(runs, r), cmp.Or(holder[r.Hash], o)
-		}
-	}
-	var parts []history.Part
-	tips := map[record.Writer]history.Tip{}
-	for _, r := range history.Distinct(runs) {
-		tip, ok := tips[r.Writer]
-		if !ok {
-			var err error
-			if tip, err = base.Tip(ctx, s.shop.Reader, r.Writer); err != nil {
-				return nil, nil, err
-			}
-		}
-		if r.First <= tip.Seq+1 && tip.Seq < r.Last && (r.Agrees(tip) || graft[r.Hash]) {
-			parts, tip = append(parts, history.Part{Info: r, From: tip.Seq + 1, To: r.Last}), r.LastTip()
-		}
-		tips[r.Writer] = tip
-	}
-	parts, _, err := history.Order(ctx, s.shop.Reader, base, parts)
-	var used []*offer
-	for i := range parts {
-		if o := holder[parts[i].Hash]; !slices.Contains(used, o) {
-			used = append(used, o)
-		}
-		parts[i].Marks = nil // builders have no use for them
-	}
-	return parts, used, err
 }
 
 // offerRuns sorts the edits of runs that this station holds.

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
-	"tidewater/internal/record"
 )
 
 const (
@@ -98,23 +97,19 @@ func checkHello(hello exchange.Hello, from member.Member) error {
 	return nil
 }
 
-// lastTips returns each listed writer's last commit.
-func (c *call) lastTips() []history.Tip {
+// held works out what an earlier attempt, or another boat, has brought already.
+func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held) {
 	var tips []history.Tip
 	for _, l := range c.hello.Runs {
 		tips = append(tips, l.Tip)
 	}
-	return history.Version{}.With(tips...).Tips
-}
-
-// held works out what an earlier attempt, or another boat, has brought already.
-func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held) {
-	settled := map[record.Writer]bool{}
-	for _, tip := range c.lastTips() {
-		settled[tip.Writer], _ = c.s.onChain(ctx, head, tip) // if in doubt, the runs are sent
+	tips, _ = c.s.kin.Lacks(ctx, head, tips) // if in doubt, the runs are sent
+	lacking := map[history.Tip]bool{}
+	for _, t := range tips {
+		lacking[t] = true
 	}
 	for _, l := range c.hello.Runs {
-		if settled[l.Tip.Writer] {
+		if !lacking[l.Tip] {
 			held.Settled = append(held.Settled, l.Hash)
 		} else if len(held.Chunks) < maxHeld {
 			chunks, _ := c.s.heldChunks(ctx, l.Hash)
@@ -155,13 +150,13 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	runs := v.accepted
 	result.Refused, result.Deferred = v.refused, v.deferred
-	req := settleRequest{Needs: basesOf(runs, held...), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
+	req := settleRequest{Needs: slices.Concat(held, slices.DeleteFunc(basesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) })),
+		Truly: len(held), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
 	o, withdraw, err := s.newOffer(ctx, in.lot, runs)
 	if err != nil {
 		return result, err
 	}
 	// From here on the work outlives the call, or a boat that hangs up would fail a whole round.
-	o.Grafts = v.grafts
 	req.Offer, release = *o, func() {}
 	sub := s.startSubmission(ctx, req, func() { withdraw(); in.lot.Rows.Close() })
 	if len(runs) == 0 {
@@ -180,23 +175,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	result.Root, result.Fresh, result.Conflicts, result.ConflictIDs = *answer.Root, answer.Fresh, answer.Conflicts, answer.ConflictIDs
-	return result, c.findContradictions(ctx, &result)
-}
-
-// findContradictions refuses the writers of whom the result holds other commits than the boat's.
-func (c *call) findContradictions(ctx context.Context, result *exchange.Result) error {
-	left := result.LeftOut()
-	for _, tip := range c.lastTips() {
-		if left[tip.Writer] {
-			continue
-		}
-		if ok, err := c.s.onChain(ctx, result.Root, tip); err != nil {
-			return err
-		} else if !ok {
-			result.Refused = append(result.Refused, contradiction(tip.Writer))
-		}
-	}
-	return nil
+	return result, nil
 }
 
 // A submission is a request to the coordinator, under way.

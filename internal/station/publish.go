@@ -34,7 +34,7 @@ func (c *coordinator) publishStep(ctx context.Context) {
 		c.spread = time.Now()
 	}
 	c.mu.Unlock()
-	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(tip.Hash))
+	past, pedigree := history.NewPast(ctx, c.s.shop.Reader, history.Settled(tip.Hash)), c.s.kin.Pedigrees.Publish(tip.Hash)
 	requests = slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return !c.satisfied(ctx, tip, past, r) })
 	if len(requests) == 0 && len(frames) == 0 {
 		return
@@ -56,7 +56,7 @@ func (c *coordinator) publishStep(ctx context.Context) {
 		case !result.safe:
 			r.waiting = "no second station has taken the root"
 		case result.fresh || !result.hopeful || now.After(r.staleAt):
-			answer := r.answer(tip, result.fresh)
+			answer := r.answer(tip, pedigree, result.fresh)
 			answer.Spreading = now.Sub(c.spread) < feedPatience
 			r.answered <- answer
 			c.drop(r)
@@ -64,8 +64,8 @@ func (c *coordinator) publishStep(ctx context.Context) {
 	}
 }
 
-func (r *request) answer(root history.Root, fresh bool) settleNotice {
-	n := settleNotice{Root: &root, Fresh: fresh}
+func (r *request) answer(root history.Root, pedigree history.Pedigree, fresh bool) settleNotice {
+	n := settleNotice{Root: &root, Pedigree: pedigree, Fresh: fresh}
 	for _, found := range r.conflicts.Conflicts {
 		n.Conflicts, n.ConflictIDs = n.Conflicts+found.Count, append(n.ConflictIDs, found.IDs...)
 	}
@@ -76,20 +76,13 @@ func (r *request) answer(root history.Root, fresh bool) settleNotice {
 	return n
 }
 
-// satisfied reports whether root holds all that r asks for, leaving aside any
-// writer of whom it holds other commits: the station that asked will see those.
+// satisfied reports whether root holds all that r asks for.
 func (c *coordinator) satisfied(ctx context.Context, root history.Root, past *history.Past, r *request) bool {
-	for _, run := range r.offer.Runs {
-		if past.Seq(run.Writer) >= run.Last {
-			continue
-		}
-		tip, err := root.Tip(ctx, c.s.shop.Reader, run.Writer)
-		if err != nil || !slices.ContainsFunc(r.offer.Runs, func(o history.Info) bool { return o.Writer == run.Writer && !o.Agrees(tip) }) {
-			return false
-		}
+	if !c.s.holdsRuns(ctx, root, past, r.offer.Runs) {
+		return false
 	}
 	for _, need := range r.needs {
-		if held, _ := past.HasRoot(need.Hash); !held {
+		if held, _ := c.s.reaches(ctx, c.s.kin.AtHand(), root, need); !held {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if r.waiting = "it builds on a root whose commits can't be reached"; c.merging {
@@ -113,7 +106,7 @@ type tally struct {
 // putToVote sends a root to the witnesses and, if that is cheap, to the
 // stations that wait for it. It returns as soon as the outcome is clear.
 func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) tally {
-	req := voteRequest{Root: root, Frames: frames, Witnesses: s.roster().Witnesses()}
+	req := voteRequest{Root: root, Pedigree: s.kin.Pedigrees.Of(root.Hash), Frames: frames, Witnesses: s.roster().Witnesses()}
 	to := s.audience(req, askers)
 	type ballot struct {
 		from member.ID

@@ -29,10 +29,11 @@ const (
 
 // A ping is both question and answer.
 type ping struct {
-	Roster   chunk.Hash     `cbor:"1,keyasint"`
-	Heads    []history.Root `cbor:"2,keyasint"`
-	CaughtUp bool           `cbor:"3,keyasint,omitempty"`
-	Whole    bool           `cbor:"4,keyasint,omitempty"` // it holds all that it should
+	Roster    chunk.Hash         `cbor:"1,keyasint"`
+	Heads     []history.Root     `cbor:"2,keyasint"`
+	Pedigrees []history.Pedigree `cbor:"15,keyasint"` // of the heads
+	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
+	Whole     bool               `cbor:"4,keyasint,omitempty"` // it holds all that it should
 	// From the coordinator of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
@@ -114,6 +115,9 @@ func (s *Station) pulseLoop(ctx context.Context) {
 
 func (s *Station) ownPing() ping {
 	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.whole()}
+	for _, head := range p.Heads {
+		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
+	}
 	if others := s.others(); len(others) > smallFleet && s.Coordinator() == s.self {
 		p.Down = slices.DeleteFunc(slices.Clone(others), func(id member.ID) bool { return !s.x.Health.Down(id) })
 		p.AllWhole = len(s.incomplete(others)) == 0
@@ -137,6 +141,7 @@ func (s *Station) ping(ctx context.Context, id member.ID) (ping, error) {
 		return answer, err
 	}
 	s.x.Health.Answered(id)
+	s.takePedigrees(answer)
 	if answer.Roster != s.roster().Digest() {
 		err = s.x.ShareRoster(callCtx, to)
 	}
@@ -151,8 +156,15 @@ func (s *Station) noteFailure(ctx context.Context, id member.ID, err error) {
 }
 
 func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping, error) {
+	s.takePedigrees(p)
 	s.heed(from.ID, p)
 	return s.ownPing(), nil
+}
+
+func (s *Station) takePedigrees(p ping) {
+	for i, pedigree := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
+		s.kin.Pedigrees.Add(p.Heads[i].Hash, pedigree)
+	}
 }
 
 // heed takes in what a ping says. New roots are fetched in the background.

@@ -20,6 +20,7 @@ type settled struct {
 	frames    []chunk.Frame // of those, the ones that are new
 	conflicts []settle.Conflicts
 	offers    []*offer // that had a part in it
+	postponed []*offer // that were too slow for the main lane
 }
 
 const (
@@ -46,7 +47,7 @@ type round struct {
 	s      *Station
 	base   history.Root
 	grid   settle.Grid // of base, once rows that are not inline need it
-	parts  []history.Part
+	plan   history.Plan
 	offers []*offer
 	bulk   bool
 
@@ -56,18 +57,23 @@ type round struct {
 }
 
 // settle applies what it can of the offers to base, on the custodians. Halfway,
-// it gives up with errOutgrown if outgrown, which may be nil, says so.
-func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer, outgrown func() bool) (settled, error) {
+// it gives up with errOutgrown if outgrown, which may be nil, says so. For hurried, see choose.
+func (s *Station) settle(ctx context.Context, base history.Root, offers, hurried []*offer, outgrown func() bool) (settled, error) {
 	// The builders hold their derived rows for as long as ctx lasts.
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, buildPatience))
 	defer cancel()
-	parts, offers, err := s.readyParts(ctx, base, offers)
-	if err != nil || len(parts) == 0 {
-		return settled{root: base}, err
+	chosen, err := s.choose(ctx, base, offers, hurried)
+	if err != nil || len(chosen.Parts) == 0 {
+		return settled{root: base, postponed: chosen.postponed}, err
 	}
-	r := &round{s: s, base: base, parts: parts, offers: offers, events: make(chan event, 1024)}
+	offers, release, err := s.offerAgain(ctx, chosen)
+	if err != nil {
+		return settled{}, err
+	}
+	defer release()
+	r := &round{s: s, base: base, plan: chosen.Plan, offers: offers, events: make(chan event, 1024)}
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
-	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Parts: parts}}
+	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Parts: chosen.Parts, Repair: chosen.Repair}}
 	r.indexes = stage{round: r, builders: 1}
 
 	began := time.Now()
@@ -84,8 +90,10 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers []*offer
 	}
 	result, err := r.assemble(ctx, outcome)
 	if err == nil {
+		result.offers, result.postponed = chosen.used, chosen.postponed
+		s.kin.Pedigrees.Inherit(result.root.Hash, base.Hash)
 		s.metrics.round(r.edits(), documentsBuilt.Sub(began), time.Since(documentsBuilt))
-		s.log.Info("settled", "root", result.root.Hash.Short(), "runs", len(parts), "edits", r.edits(), "segments", len(r.documents.tasks)+len(r.indexes.tasks),
+		s.log.Info("settled", "root", result.root.Hash.Short(), "runs", len(chosen.Parts), "edits", r.edits(), "segments", len(r.documents.tasks)+len(r.indexes.tasks),
 			"documents", documentsBuilt.Sub(began).Round(time.Millisecond), "indexes", time.Since(documentsBuilt).Round(time.Millisecond))
 	}
 	return result, err
@@ -99,7 +107,7 @@ func (r *round) loadGrid(ctx context.Context) (err error) {
 }
 
 func (r *round) edits() (n uint64) {
-	for _, p := range r.parts {
+	for _, p := range r.plan.All() {
 		n += p.Edits
 	}
 	return n
@@ -120,7 +128,7 @@ func (r *round) buildDocuments(ctx context.Context) error {
 		in.held = append(in.held, input{o.Source, r.grid.Cells(o.Cover)})
 	}
 	r.documents.inputs = func() inputs { return in }
-	if err := r.documents.plan(ctx, settle.NewBatch(ctx, r.s.shop.Reader, r.parts).Anchors(anchors), nil); err != nil {
+	if err := r.documents.plan(ctx, settle.NewBatch(ctx, r.s.shop.Reader, r.base, r.plan).Anchors(anchors), nil); err != nil {
 		return err
 	}
 	for !r.documents.all(1, (*share).hasRows) {
@@ -260,14 +268,14 @@ func (r *round) doWithout(builder member.ID, cause error) error {
 
 // assemble makes the root, once the runs too are on two stations.
 func (r *round) assemble(ctx context.Context, outcome settle.Outcome) (result settled, err error) {
-	tips := make([]history.Tip, len(r.parts))
-	for i, p := range r.parts {
-		tips[i] = p.LastTip()
-	}
-	result.conflicts, result.offers = outcome.Conflicts, r.offers
+	result.conflicts = outcome.Conflicts
 	sink := frameSink{r.s, func(f chunk.Frame) { result.frames = append(result.frames, f) }}
+	log, err := r.plan.Log(ctx, r.s.shop.Reader, sink, r.base)
+	if err != nil {
+		return settled{}, err
+	}
 	tasks, built := slices.Concat(r.documents.tasks, r.indexes.tasks), slices.Concat(r.documents.built, r.indexes.built)
-	if result.root, err = r.s.shop.Assemble(ctx, sink, r.base, tasks, built, tips); err != nil {
+	if result.root, err = r.s.shop.Assemble(ctx, sink, r.base, tasks, built, log); err != nil {
 		return settled{}, err
 	}
 	deadline := time.After(copyPatience)

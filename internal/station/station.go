@@ -29,6 +29,7 @@ type Station struct {
 	x     *exchange.Exchange
 	db    *atlas.DB
 	shop  settle.Shop
+	kin   history.Kin
 	store *chunk.Store
 	log   *slog.Logger
 	self  member.ID
@@ -58,7 +59,7 @@ type Station struct {
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
-	s := &Station{x: x, db: db, shop: db.Shop(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
+	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.auditors = make(chan struct{}, op.Workers())
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {

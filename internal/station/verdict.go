@@ -28,7 +28,6 @@ const (
 // A verdict is what becomes of an upload's runs.
 type verdict struct {
 	accepted []history.Info
-	grafts   []chunk.Hash // see offer
 	refused  []exchange.Refusal
 	deferred []record.Writer // whose runs build on something that isn't to be had
 }
@@ -62,28 +61,24 @@ func (in *intake) judge(ctx context.Context, head history.Root, held []chunk.Has
 	return v, nil
 }
 
-// refuse turns away the runs of revoked members, and those that contradict
-// settled ones, unless another member's commit builds on them.
+// refuse turns away the runs of revoked members, unless another member's commit builds on them.
 func (in *intake) refuse(ctx context.Context, head history.Root, v *verdict) error {
 	roster := in.s.roster()
-	needed, contradicted := in.builtOn(roster), map[record.Writer]bool{}
+	needed := in.builtOn(roster)
 	for _, r := range in.runs {
 		w := r.info.Writer
-		tip, err := head.Tip(ctx, in.s.shop.Reader, w)
-		switch {
-		case err != nil:
-			return err
-		case needed[w] >= r.info.First && needed[w] > tip.Seq:
-			v.accepted, v.grafts = append(v.accepted, r.info), append(v.grafts, r.info.Hash)
-		case !r.info.Agrees(tip) && needed[w] <= tip.Seq:
-			v.refused, contradicted[w] = append(v.refused, contradiction(w)), true
-		case roster.Revoked(r.author):
-			v.refused = append(v.refused, exchange.Refusal{Writer: w, Reason: "its author has been revoked"})
-		default:
-			v.accepted = append(v.accepted, r.info)
+		if roster.Revoked(r.author) {
+			tip, err := head.Tip(ctx, in.s.shop.Reader, w)
+			if err != nil {
+				return err
+			}
+			if needed[w] < r.info.First || needed[w] <= tip.Seq {
+				v.refused = append(v.refused, exchange.Refusal{Writer: w, Reason: "its author has been revoked"})
+				continue
+			}
 		}
+		v.accepted = append(v.accepted, r.info)
 	}
-	v.accepted = slices.DeleteFunc(v.accepted, func(r history.Info) bool { return contradicted[r.Writer] })
 	return nil
 }
 
@@ -110,16 +105,24 @@ func (in *intake) builtOn(roster *member.Roster) map[record.Writer]uint64 {
 func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info) (stranded map[chunk.Hash]bool, why string, err error) {
 	stranded, why = map[chunk.Hash]bool{}, "commits that are neither settled nor in this call"
 	lost := s.holdBases(ctx, slices.DeleteFunc(basesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) }))
-	var parts []history.Part
-	for _, r := range runs {
-		if i := slices.IndexFunc(r.Parent.Bases, func(h chunk.Hash) bool { return lost[h] != nil }); i >= 0 {
-			stranded[r.Hash], why = true, fmt.Sprintf("root %s: %v", r.Parent.Bases[i].Short(), lost[r.Parent.Bases[i]])
-		} else {
-			parts = append(parts, history.Part{Info: r, From: r.First, To: r.Last})
-		}
-	}
 	for _, h := range s.heads.list() {
 		held = append(slices.Clip(held), h.Hash)
+	}
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r history.Info) bool {
+		if i := slices.IndexFunc(r.Parent.Bases, func(h chunk.Hash) bool { return lost[h] != nil }); i >= 0 {
+			stranded[r.Hash], why = true, fmt.Sprintf("root %s: %v", r.Parent.Bases[i].Short(), lost[r.Parent.Bases[i]])
+		}
+		return stranded[r.Hash]
+	})
+	unrooted, err := s.unrooted(op.WithTimeout(ctx, learnPatience), held, runs)
+	if err != nil {
+		return nil, "", err
+	}
+	var parts []history.Part
+	for _, r := range runs {
+		if stranded[r.Hash] = unrooted[r.Hash]; !unrooted[r.Hash] {
+			parts = append(parts, r.Whole())
+		}
 	}
 	_, waiting, err := history.Order(ctx, s.shop.Reader, head, parts, held...)
 	for _, p := range waiting {
@@ -150,8 +153,4 @@ func (s *Station) holdBases(ctx context.Context, roots []chunk.Hash) map[chunk.H
 	}
 	_ = g.Wait()
 	return failures
-}
-
-func contradiction(w record.Writer) exchange.Refusal {
-	return exchange.Refusal{Writer: w, Reason: "other commits with the same numbers are settled already"}
 }

@@ -42,6 +42,7 @@ type witness struct {
 
 type voteRequest struct {
 	Root      history.Root
+	Pedigree  history.Pedigree
 	Frames    []chunk.Frame // what the coordinator wrote for it; the rest is fetched
 	Witnesses []member.ID
 }

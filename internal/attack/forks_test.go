@@ -1,0 +1,238 @@
+package attack
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+// clone copies a peer that has just committed, as if with its memory: each of the
+// two will find the note that lets it continue the writer, once remind has been called.
+func (p *peer) clone() (twin *peer, remind func()) {
+	if atlas.VolatileDir() == "" {
+		p.t.Skip("this system has no volatile storage, so no writer outlives its process")
+	}
+	last := must(p.Status(patient)).Root
+	notes := must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+last)))
+	if len(notes) != 1 {
+		p.t.Fatalf("commit %s has the notes %q", last, notes)
+	}
+	check(p.t, p.Close())
+	twin = &peer{t: p.t, dir: p.t.TempDir()}
+	check(p.t, os.CopyFS(twin.dir, os.DirFS(p.dir)))
+	for _, q := range []*peer{p, twin} {
+		q.adopt(tidewater.Open(q.dir, tidewater.Options{}))
+	}
+	return twin, func() { check(p.t, os.WriteFile(notes[0], nil, 0o600)) }
+}
+
+// set commits a value of one field of the record "shared".
+func (p *peer) set(value string) string {
+	line := fmt.Sprintf(`{"op":"patch","id":"shared","set":{"v":%q}}`, value)
+	return must(p.Commit(patient, strings.NewReader(line), tidewater.CommitOptions{})).Root
+}
+
+// disputes checks that a root's conflicts are between just the given values, which one writer wrote.
+func (p *peer) disputes(root string, values ...string) {
+	p.t.Helper()
+	var out bytes.Buffer
+	check(p.t, p.Conflicts(patient, root, &out))
+	_, writer, _ := strings.Cut(out.String(), `"writer"`)
+	writer, _, _ = strings.Cut(writer, ",")
+	missing := slices.ContainsFunc(values, func(v string) bool { return !strings.Contains(out.String(), `"`+v+`"`) })
+	if missing || strings.Count(out.String(), `"value"`) != len(values) || len(values) > 0 && strings.Count(out.String(), writer) != len(values) {
+		p.t.Fatalf("the conflicts are %s, and not one writer's %q", &out, values)
+	}
+}
+
+// alone runs f while only some of the stations are up.
+func (f *fleet) alone(side []*peer, do func()) {
+	for _, s := range f.stations {
+		s.reopen()
+	}
+	for _, s := range side {
+		s.serve()
+	}
+	do()
+}
+
+// heal brings up all stations, and waits for a fresh root at each.
+func (f *fleet) heal() {
+	f.alone(f.stations, func() {})
+	reader := f.join("reader")
+	for _, s := range f.stations {
+		eventually(f.t, "a root was fresh again", func() bool { return must(reader.Sync(patient, tidewater.SyncOptions{Peer: s.addr})).Fresh })
+	}
+}
+
+func TestAClonedBoatAndItsOriginalBothSync(t *testing.T) {
+	f := newFleet(t, 2)
+	at, boat := f.stations[1], f.join("boat")
+	boat.put("shared")
+	boat.sync(at)
+	must(boat.Keep(patient, tidewater.Filter{}))
+	boat.put("pending") // so they part inside a run
+	twin, remind := boat.clone()
+	roots := map[string][]string{boat.set("first"): {"shared", "pending"}}
+	roots[boat.put("a")] = []string{"shared", "pending", "a"}
+	roots[boat.sync(at).Root] = []string{"shared", "pending", "a"}
+	remind()
+	roots[twin.set("second")] = []string{"shared", "pending"}
+
+	result := twin.sync(at)
+	if twin.disputes(result.Root, "first", "second"); result.Conflicts != 1 || result.Carried != 0 {
+		t.Errorf("the clone's sync gave %+v", result)
+	}
+	if changes := must(twin.History(patient, "shared", "")); len(changes) != 3 {
+		t.Errorf("the record's history is %+v", changes)
+	}
+	// The original has not heard of the fork. It replaces its own value, and not the other.
+	boat.set("third")
+	boat.disputes(boat.sync(at).Root, "second", "third")
+	twin.put("b")
+	twin.sync(at)
+	twin.set("agreed")
+	root := twin.sync(at).Root
+	twin.disputes(root)
+	boat.holds(boat.sync(at).Root, "shared", "pending", "a", "b")
+	reader := f.join("reader")
+	for root, ids := range roots {
+		for _, p := range []*peer{boat, twin, reader} {
+			p.holds(root, ids...)
+		}
+	}
+	f.audit()
+}
+
+// By numbers alone, the root of the smaller side has all that the larger side's has.
+func TestClonesOnBothSidesOfASplitLoseNothing(t *testing.T) {
+	f := newFleet(t, 5)
+	boat, other := f.join("boat"), f.join("boat")
+	boat.put("shared")
+	twin, remind := boat.clone()
+	f.alone(f.stations[:3], func() {
+		boat.set("short")
+		must(boat.Sync(patient, tidewater.SyncOptions{Peer: f.stations[0].addr}))
+		must(other.Sync(patient, tidewater.SyncOptions{Peer: f.stations[0].addr}))
+	})
+	f.alone(f.stations[3:], func() {
+		remind()
+		twin.set("long")
+		twin.put("longer")
+		must(twin.Sync(patient, tidewater.SyncOptions{Peer: f.stations[3].addr}))
+	})
+	f.heal()
+	reader := f.join("reader")
+	reader.disputes(reader.sync(f.stations[4]).Root, "short", "long")
+	// A commit on a root from before the healing replaces what that root had, and no more.
+	must(other.Commit(patient, strings.NewReader(`{"op":"patch","id":"shared","set":{"v":"long"}}`), tidewater.CommitOptions{}))
+	root := other.sync(f.stations[3]).Root
+	for _, p := range []*peer{boat, twin} {
+		p.holds(p.sync(f.stations[1]).Root, "shared", "longer")
+	}
+	reader.disputes(root)
+	f.audit()
+}
+
+func TestAForkAcrossASplitIsReconciled(t *testing.T) {
+	f := newFleet(t, 4)
+	r, boats := f.rogue("boat"), []*peer{f.join("boat"), f.join("boat")}
+	// Each side gets the longer chain of one writer, so neither root can simply be extended.
+	v, w := r.start(r.empty, "v"), r.start(r.empty, "w")
+	v2, w2 := r.twin(v, "v2"), r.twin(w, "w2")
+	chains := [][]signed{{v, r.follow(v, "x"), w}, {v2, w2, r.follow(w2, "y")}}
+	for i, side := range [][]*peer{f.stations[:2], f.stations[2:]} {
+		f.alone(side, func() {
+			must(r.call(side[0], r.empty, chains[i]...))
+			boats[i].put(fmt.Sprint("honest", i))
+			must(boats[i].Sync(patient, tidewater.SyncOptions{Peer: side[0].addr}))
+		})
+	}
+	f.heal()
+	for i, boat := range boats {
+		boat.holds(boat.sync(f.stations[2*i]).Root, "honest0", "honest1", "v", "v2", "w", "w2", "x", "y")
+	}
+	f.audit()
+}
+
+func TestBothChainsInARoundAreApplied(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.rogue("boat")
+	a := r.start(r.empty, names("a", 100)...) // enough for some to be anchors
+	root := must(r.call(f.stations[1], r.empty, a, r.twin(a, names("b", 100)...))).Root
+	f.stations[1].holds(root.Hash.String(), slices.Concat(names("a", 100), names("b", 100))...)
+	f.audit()
+}
+
+func TestABoatCarriesBothBranchesAshore(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, carrier := f.join("boat"), f.join("boat").serve()
+	boat.put("shared")
+	twin, remind := boat.clone()
+	boat.set("first")
+	remind()
+	twin.set("second")
+	twin.put("b")
+	for _, p := range []*peer{boat, twin, boat} {
+		must(p.Sync(patient, tidewater.SyncOptions{Peer: carrier.addr}))
+	}
+	boat.holds("", "shared") // it carries the other branch, and still shows its own
+	carrier.put("own")
+	result := carrier.sync(f.stations[0])
+	carrier.holds(result.Root, "shared", "b", "own")
+	carrier.disputes(result.Root, "first", "second")
+	for _, p := range []*peer{carrier, boat, twin} {
+		if again := p.sync(f.stations[0]); again.Root != result.Root || again.Carried != 0 {
+			t.Errorf("a later sync gave %+v", again)
+		}
+	}
+	f.audit()
+}
+
+func TestAPeerMergesTwoBranchesAsStationsDo(t *testing.T) {
+	f := newFleet(t, 1)
+	at, boat := f.stations[0], f.join("boat")
+	boat.put("shared")
+	twin, remind := boat.clone()
+	first := boat.set("first")
+	boat.sync(at)
+	remind()
+	second := twin.set("second")
+	if _, err := twin.Commit(patient, strings.NewReader(putLine("x")), tidewater.CommitOptions{Parent: first}); err == nil {
+		t.Error("a commit put another branch in the place of the head's")
+	}
+	merged := must(twin.Merge(patient, []string{first, second}))
+	twin.disputes(merged, "first", "second")
+	must(twin.Commit(patient, strings.NewReader(putLine("later")), tidewater.CommitOptions{Parent: merged}))
+	root := twin.sync(at).Root
+	twin.holds(root, "shared", "later")
+	if again := must(boat.Merge(patient, []string{second, first})); again != merged {
+		t.Errorf("the same commits were merged to %s and %s", merged, again)
+	}
+	if v := must(boat.Verify(patient, root, tidewater.VerifyOptions{Since: merged})); !v.OK {
+		t.Error(v.Problems)
+	}
+	f.audit()
+}
+
+// A commit that names one which the stations lack replaces nothing of it, until that one comes.
+func TestACommitMayComeBeforeABranchThatItHadSeen(t *testing.T) {
+	f := newFleet(t, 2)
+	r, at := f.rogue("boat"), f.stations[1]
+	shown := r.start(r.empty, "shown")
+	withheld := r.twin(shown, "x")
+	must(r.call(at, r.empty, shown))
+	must(r.call(at, r.empty, r.start(r.empty.With(withheld.LastTip()), "x"), r.start(r.empty.With(history.Tip{Writer: shown.Writer, Seq: 1, Hash: chunk.Hash{1}}), "y")))
+	f.audit()
+	must(r.call(at, r.empty, withheld))
+	f.audit()
+}

@@ -1,0 +1,129 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+)
+
+// A Stamp is the place of a root in a line of roots, each of which truly holds the one before.
+type Stamp struct {
+	_       struct{} `cbor:",toarray"`
+	Line, N uint64
+}
+
+// A Pedigree is stations' word on which roots one root holds. It only ever saves
+// looking at runs, so any of it may be lost.
+type Pedigree struct {
+	_     struct{} `cbor:",toarray"`
+	Own   Stamp    // zero until the root is published
+	Holds []Stamp  // the last root that it holds of each line, newest line first
+}
+
+const (
+	maxLines        = 8
+	pedigreePrefix  = "pedigree/"
+	recentPedigrees = 1024
+)
+
+func (p Pedigree) holds(s Stamp) bool {
+	return s.N > 0 && slices.ContainsFunc(p.Holds, func(h Stamp) bool { return h.Line == s.Line && h.N >= s.N })
+}
+
+func (p Pedigree) with(stamps []Stamp) Pedigree {
+	p.Holds = slices.Clone(p.Holds)
+	for _, s := range stamps {
+		if i := slices.IndexFunc(p.Holds, func(h Stamp) bool { return h.Line == s.Line }); i >= 0 {
+			p.Holds[i].N = max(p.Holds[i].N, s.N)
+		} else if len(p.Holds) < maxLines {
+			p.Holds = append(p.Holds, s)
+		}
+	}
+	return p
+}
+
+// Pedigrees is what one peer knows of them. It is safe for concurrent use.
+type Pedigrees struct {
+	store *chunk.Store
+
+	mu         sync.Mutex
+	young, old map[chunk.Hash]Pedigree
+	published  chunk.Hash // the last root of this process's line
+	line       Pedigree   // its pedigree, with its stamp in that line
+}
+
+// Of returns the pedigree of a root, which may be empty.
+func (ps *Pedigrees) Of(root chunk.Hash) Pedigree {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.get(root)
+}
+
+func (ps *Pedigrees) get(root chunk.Hash) Pedigree {
+	p, ok := ps.young[root]
+	if !ok {
+		p, ok = ps.old[root]
+	}
+	if !ok {
+		p, _, _ = ReadNote[Pedigree](ps.store, pedigreePrefix+root.String())
+	}
+	return p
+}
+
+// Add takes in what a station says of a root.
+func (ps *Pedigrees) Add(root chunk.Hash, told Pedigree) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.add(root, told)
+}
+
+func (ps *Pedigrees) add(root chunk.Hash, told Pedigree) Pedigree {
+	known := ps.get(root)
+	p := Pedigree{Own: known.Own}.with(told.Holds).with(known.Holds)
+	if p.Own.N == 0 {
+		p.Own = told.Own
+	}
+	if ps.young == nil || len(ps.young) >= recentPedigrees {
+		ps.young, ps.old = map[chunk.Hash]Pedigree{}, ps.young
+	}
+	ps.young[root] = p
+	return p
+}
+
+// Inherit notes that root truly holds all of base.
+func (ps *Pedigrees) Inherit(root, base chunk.Hash) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if from := ps.get(base); len(from.Holds) > 0 {
+		ps.add(root, Pedigree{Holds: ps.get(root).with(from.Holds).Holds})
+	}
+}
+
+// Publish makes root the next in this process's line, and returns its pedigree.
+// It must truly hold the last root that was published here.
+func (ps *Pedigrees) Publish(root chunk.Hash) Pedigree {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if root != ps.published {
+		own := Stamp{Line: ps.line.Own.Line, N: ps.line.Own.N + 1}
+		if own.N == 1 {
+			own.Line = rand.Uint64()
+		}
+		ps.published, ps.line = root, Pedigree{Own: own, Holds: []Stamp{own}}.with(ps.get(root).Holds).with(ps.line.Holds)
+	}
+	return ps.add(root, ps.line)
+}
+
+// Save has b keep a root's pedigree on disk.
+func (ps *Pedigrees) Save(b *chunk.Batch, root chunk.Hash) {
+	if p := ps.Of(root); len(p.Holds) > 0 {
+		b.Set(pedigreePrefix+root.String(), Marshal(p))
+	}
+}
+
+// prove reports whether root is known to hold all of other.
+func (ps *Pedigrees) prove(root, other chunk.Hash) bool {
+	return root == other || ps.Of(root).holds(ps.Of(other).Own)
+}

@@ -1,0 +1,147 @@
+package station
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+// A choice is what a round is to do with some offers.
+type choice struct {
+	history.Plan
+	used      []*offer // that hold its parts
+	postponed []*offer // that the side lane must look into
+}
+
+// choose picks from the offers the commits that can be applied to base now. A
+// fork takes fetching and reading runs, so any in a hurried offer is postponed.
+func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried []*offer) (c choice, err error) {
+	var offered []history.Part
+	holder := map[chunk.Hash]*offer{}
+	for _, o := range offers {
+		for _, r := range o.Runs {
+			if other := holder[r.Hash]; other == nil {
+				offered, holder[r.Hash] = append(offered, r.Whole()), o
+			} else if !slices.Contains(hurried, o) && slices.Contains(hurried, other) {
+				holder[r.Hash] = o
+			}
+		}
+	}
+	var putOff []history.Info
+	if c.Plan, putOff, err = s.kin.AtHand().Plan(ctx, base, offered); err != nil {
+		return c, err
+	}
+	left := map[chunk.Hash]bool{}
+	for _, r := range putOff {
+		if o := holder[r.Hash]; slices.Contains(hurried, o) {
+			left[r.Hash], c.postponed = true, appendNew(c.postponed, o)
+		}
+	}
+	if len(left) < len(putOff) {
+		offered = slices.DeleteFunc(offered, func(p history.Part) bool { return left[p.Hash] })
+		c.Plan, _, err = s.kin.Plan(ctx, base, offered)
+	}
+	for i := range c.Parts {
+		c.used = appendNew(c.used, holder[c.Parts[i].Hash])
+		c.Parts[i].Marks = nil // builders have no use for them
+	}
+	return c, err
+}
+
+func appendNew(offers []*offer, o *offer) []*offer {
+	if slices.Contains(offers, o) {
+		return offers
+	}
+	return append(offers, o)
+}
+
+// offerAgain adds to a choice's offers the settled edits that its repair goes over.
+func (s *Station) offerAgain(ctx context.Context, c choice) (offers []*offer, release func(), err error) {
+	if c.Repair == nil {
+		return c.used, func() {}, nil
+	}
+	for _, chain := range c.Repair.Chains {
+		s.log.Warn("a writer has signed two histories; settling both", "writer", chain.Trunk.Writer, "after", chain.Trunk.Seq, "commits", len(chain.Twigs))
+	}
+	if len(c.Repair.Again) == 0 {
+		return c.used, func() {}, nil
+	}
+	o, release, err := s.offerRuns(ctx, history.RunsOf(c.Repair.Again))
+	return append(slices.Clip(c.used), o), release, err
+}
+
+func lastTips(runs []history.Info) []history.Tip {
+	tips := make([]history.Tip, len(runs))
+	for i, r := range runs {
+		tips[i] = r.LastTip()
+	}
+	return tips
+}
+
+// holdsRuns reports whether root is known, from what is at hand, to hold the runs. past is root's.
+func (s *Station) holdsRuns(ctx context.Context, root history.Root, past *history.Past, runs []history.Info) bool {
+	if slices.ContainsFunc(runs, func(run history.Info) bool { return past.Seq(run.Writer) < run.Last }) {
+		return false
+	}
+	lacking, _ := s.kin.AtHand().Lacks(ctx, root, lastTips(runs))
+	return len(lacking) == 0
+}
+
+// reaches reports whether root holds a root that a request needs. One that the
+// boat stands on must truly be in it. One that a commit only builds on may be made
+// up, and it is enough that root has commits with the same numbers: see [history.Repair].
+func (s *Station) reaches(ctx context.Context, kin history.Kin, root history.Root, n need) (bool, error) {
+	if held, err := kin.Contains(ctx, root, n.Root); held || n.truly {
+		return held, err
+	}
+	beyond, err := history.Beyond(ctx, s.shop.Reader, root, n.Root)
+	return err == nil && len(beyond) == 0, err
+}
+
+// A need is a root whose commits a request wants in its answer.
+type need struct {
+	history.Root
+	truly bool
+}
+
+// unrooted returns the runs that follow a commit which is neither in the roots nor in another of the runs.
+func (s *Station) unrooted(ctx context.Context, roots []chunk.Hash, runs []history.Info) (map[chunk.Hash]bool, error) {
+	var before []history.Tip
+	brought := map[history.Tip]bool{}
+	for _, r := range runs {
+		brought[r.LastTip()] = true
+	}
+	for _, r := range runs {
+		if !brought[r.PrevTip()] {
+			before = append(before, r.PrevTip())
+		}
+	}
+	for _, h := range roots {
+		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		if err != nil {
+			return nil, err
+		}
+		before, _ = s.kin.Lacks(ctx, root, before) // what can't be proved is lacking
+	}
+	unrooted := map[chunk.Hash]bool{}
+	if len(before) == 0 {
+		return unrooted, nil
+	}
+	lacking := map[history.Tip]bool{}
+	for _, t := range before {
+		lacking[t] = true
+	}
+	for _, own := range history.ByWriter(runs) {
+		for i, r := range own {
+			prev := r.PrevTip()
+			brings := func(o history.Info) bool {
+				return !unrooted[o.Hash] && o.First <= prev.Seq && prev.Seq <= o.Last && o.Agrees(prev) &&
+					s.shop.CheckEnd(ctx, history.Part{Info: o, From: o.First, To: prev.Seq, End: prev.Hash}) == nil
+			}
+			unrooted[r.Hash] = (lacking[prev] || brought[prev]) && !slices.ContainsFunc(own[:i], brings)
+		}
+	}
+	return unrooted, nil
+}
