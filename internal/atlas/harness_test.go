@@ -256,10 +256,10 @@ func (l link) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) er
 	return nil
 }
 
-func (l link) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]uint64, error) {
-	counts := make([]uint64, len(sels))
+func (l link) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]fetch.Extent, error) {
+	counts := make([]fetch.Extent, len(sels))
 	for i, s := range sels {
-		err := prolly.Scan(ctx, l, history.Tree(top), must(s.Selector()), func(_, _ []byte) error { counts[i]++; return nil })
+		err := prolly.Scan(ctx, l, history.Tree(top), must(s.Selector()), func(_, _ []byte) error { counts[i].Entries++; return nil })
 		if err != nil {
 			return nil, err
 		}

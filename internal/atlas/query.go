@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -221,9 +222,9 @@ func worthwhileRanges(filter index.Filter, m *index.Matcher) []index.Range {
 	return slices.DeleteFunc(ranges, func(r index.Range) bool { return r == index.Documents })
 }
 
-// smallest returns the range in which the filter selects the fewest entries, and how many.
+// smallest returns the range in which the filter costs least to fetch, and how many entries it selects there.
 func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filter, ranges []index.Range) (index.Range, uint64, error) {
-	selections, counts := make([]index.Selection, len(ranges)), make([]uint64, len(ranges))
+	selections, extents := make([]index.Selection, len(ranges)), make([]fetch.Extent, len(ranges))
 	sure := true
 	for i, r := range ranges {
 		selections[i] = index.Selection{Range: r, Filter: filter}
@@ -232,26 +233,31 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 			return 0, 0, err
 		}
 		var lacked []prolly.Subtree
-		if counts[i], lacked, err = fetch.Count(ctx, db.store, history.Tree(base.Top), sel); err != nil {
+		if extents[i].Entries, lacked, err = fetch.Count(ctx, db.store, history.Tree(base.Top), sel); err != nil {
 			return 0, 0, err
 		}
 		sure = sure && len(lacked) == 0
 	}
 	if !sure && !db.reader.Alone() {
 		var err error
-		if counts, err = db.cfg.Network.Estimate(ctx, base.Top, selections); err != nil {
+		if extents, err = db.cfg.Network.Estimate(ctx, base.Top, selections); err != nil {
 			return 0, 0, err
 		}
 	}
-	least := slices.Min(counts)
-	return ranges[slices.Index(counts, least)], least, nil
+	// A segment costs a request, its inner nodes, and a compression model that starts afresh.
+	perSegment := uint64(1) << db.cfg.Bits / 32
+	least := slices.MinFunc(extents, func(a, b fetch.Extent) int {
+		return cmp.Compare(a.Entries+perSegment*a.Segments, b.Entries+perSegment*b.Segments)
+	})
+	return ranges[slices.Index(extents, least)], least.Entries, nil
 }
 
 // warmLeaves is how many cached leaves are worth an extra round trip.
 const warmLeaves = 64
 
-// skipCached fetches w's inner nodes ahead of its leaves if the same area was
+// skipCached fetches w's inner nodes ahead of its leaves where the same area was
 // read at an earlier base, so that leaves that haven't changed aren't sent again.
+// The other segments are left to come whole, which costs the shore much less.
 func (db *DB) skipCached(ctx context.Context, base history.Root, w fetch.Want) error {
 	if db.reader.Alone() {
 		return nil
@@ -265,10 +271,14 @@ func (db *DB) skipCached(ctx context.Context, base history.Root, w fetch.Want) e
 		if top == base.Top {
 			continue
 		}
-		if warm, err := fetch.HoldsAtLeast(ctx, db.store, history.Tree(top), sel, warmLeaves); err != nil {
+		spans, leaves, err := fetch.HeldSpans(ctx, db.store, history.Tree(top), sel)
+		if err != nil {
 			return err
-		} else if warm {
-			w.Depth = fetch.Inner
+		}
+		if leaves >= warmLeaves {
+			if w.Depth = fetch.Inner; len(w.Select.Spans) == 0 {
+				w.Select.Spans = spans
+			}
 			return db.reader.Ensure(ctx, w)
 		}
 	}

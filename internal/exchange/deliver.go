@@ -23,10 +23,13 @@ import (
 var deliverMethod = link.Method{Name: "deliver", Least: member.Reader, MaxBytes: maxWalkRequest}
 
 const (
-	// parcelsAhead is how many of a query's parcels are on their way at once.
-	parcelsAhead = 32
+	// A query has parcelsAhead on their way at once, or as many more as are likely to fit in bytesAhead.
+	parcelsAhead, mostAhead = 32, 512
+	bytesAhead              = 16 << 20
 	// A query of fewer segments than this is small, and is never referred.
 	manySegments = 5
+	// Nor is one of more than this, for which the boat would have to dial most stations.
+	mostReferred = 128
 	// mostRelayed is how many large queries a station passes on before it refers the next.
 	mostRelayed = 2
 	// mostDeliveries is how many it passes on at once, those that repeat each other included,
@@ -65,6 +68,7 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
 	defer d.close()
 	if !d.small {
+		req.NoRefer = req.NoRefer || len(segments) > mostReferred
 		instead, done := x.traffic.admit(d.keys(), req)
 		defer done()
 		if instead == endCrowded {
@@ -95,8 +99,9 @@ type delivery struct {
 	sel          prolly.Selector
 	small, refer bool
 
-	coming  []*parcel
-	waiting []prolly.Subtree // come after those
+	coming      []*parcel
+	waiting     []prolly.Subtree // come after those
+	sent, bytes int              // parcels so far, and their size
 }
 
 // keys identifies the first parcels, which is enough to tell one query from another.
@@ -111,13 +116,23 @@ func (d *delivery) sendSegment(ctx context.Context) error {
 	if d.refer {
 		return sendFrame(d.stream, []byte{endReferred})
 	}
-	for ; len(d.waiting) > 0 && len(d.coming) < parcelsAhead; d.waiting = d.waiting[1:] {
+	for ; len(d.waiting) > 0 && len(d.coming) < d.window(); d.waiting = d.waiting[1:] {
 		d.coming = append(d.coming, d.order(ctx, d.waiting[0]))
 	}
 	p := d.coming[0]
 	d.coming = d.coming[1:]
 	defer p.release()
-	return p.read(ctx, func(piece []byte) error { return sendPiece(d.stream, piece) })
+	d.sent++
+	return p.read(ctx, func(piece []byte) error {
+		d.bytes += len(piece)
+		return sendPiece(d.stream, piece)
+	})
+}
+
+// window keeps a query that takes a little from each of many segments to few round trips.
+func (d *delivery) window() int {
+	const usual = bytesAhead / parcelsAhead // counts as one more parcel, so that the first few don't decide alone
+	return min(max(bytesAhead*(d.sent+1)/(d.bytes+usual), parcelsAhead), mostAhead)
 }
 
 // order returns a segment's parcel: off the shelf, out of the store, or from other stations.

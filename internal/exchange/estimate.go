@@ -34,7 +34,7 @@ type estimateRequest struct {
 }
 
 // Estimate implements fetch.Remote.
-func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (counts []uint64, err error) {
+func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (extents []fetch.Extent, err error) {
 	req := estimateRequest{Top: top, Selections: sels}
 	if x.isStation() {
 		return x.serveEstimate(ctx, x.Self.Member(), req)
@@ -42,54 +42,83 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 	err = Retry(ctx, "plan the query", func(ctx context.Context, _ func()) (bool, error) {
 		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
 			var err error
-			counts, err = link.Call[estimateRequest, []uint64](ctx, x.Node, to, estimateMethod, req)
-			if err == nil && len(counts) != len(sels) {
+			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
+			if err == nil && len(extents) != len(sels) {
 				err = errors.New("its estimate is cut short")
 			}
 			return err == nil, err
 		})
 	})
-	return counts, err
+	return extents, err
 }
 
 // serveEstimate counts from the inner nodes. A station has the custodians count
 // in the segments that it lacks. A boat can only point to what it holds whole.
-func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estimateRequest) ([]uint64, error) {
+func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estimateRequest) ([]fetch.Extent, error) {
 	if len(req.Selections) > maxSelections {
 		return nil, op.BadInput("too many selections to estimate")
 	}
-	counts, errs := make([]uint64, len(req.Selections)), make([]error, len(req.Selections))
-	var wg sync.WaitGroup
-	for i, s := range req.Selections {
-		wg.Go(func() { counts[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s) })
-	}
-	wg.Wait()
-	return counts, errors.Join(errs...)
+	return x.estimates.do(ctx, chunk.Sum(history.Marshal(req)), func() ([]fetch.Extent, error) {
+		extents, errs := make([]fetch.Extent, len(req.Selections)), make([]error, len(req.Selections))
+		var wg sync.WaitGroup
+		for i, s := range req.Selections {
+			wg.Go(func() { extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s) })
+		}
+		wg.Wait()
+		return extents, errors.Join(append(errs, context.Cause(ctx))...)
+	})
 }
 
-func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection) (uint64, error) {
+func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection) (fetch.Extent, error) {
 	const unknown = 1 << 62
 	sel, err := s.Selector()
 	if err != nil {
-		return 0, err
+		return fetch.Extent{}, err
 	}
 	if !x.isStation() {
 		entries, whole, err := fetch.Whole(ctx, x.Store, top, sel, unknown)
 		if !whole {
 			entries = unknown
 		}
-		return entries, err
+		return fetch.Extent{Entries: entries}, err
 	}
 	if err := x.reader().Ensure(ctx, fetch.Want{From: top, Select: s, Depth: fetch.Top}); err != nil {
-		return 0, err
+		return fetch.Extent{}, err
 	}
-	total, lacked, err := fetch.Count(ctx, x.Store, top, sel)
+	segments, err := selectedSegments(ctx, x.Store, top, sel)
 	if err != nil {
-		return 0, err
+		return fetch.Extent{}, err
 	}
+	sample := sampleOf(segments)
+	entries, lacked, err := fetch.Count(ctx, x.Store, sample, sel)
+	if err != nil {
+		return fetch.Extent{}, err
+	}
+	entries += x.countAshore(ctx, lacked, s)
+	if len(sample) < len(segments) {
+		entries = uint64(float64(entries) * float64(entriesIn(segments)) / float64(entriesIn(sample)))
+	}
+	return fetch.Extent{Entries: entries, Segments: uint64(len(segments))}, nil
+}
+
+// sampleOf picks evenly from many segments. Counting in them all would put a
+// question to every station for each plan, most of all for the worst plans.
+func sampleOf(segments []prolly.Subtree) (sample []prolly.Subtree) {
+	const mostSegments, mostEntries = 32, 1 << 18
+	if len(segments) <= mostSegments || entriesIn(segments) <= mostEntries {
+		return segments
+	}
+	for i := range mostSegments {
+		sample = append(sample, segments[(2*i+1)*len(segments)/(2*mostSegments)])
+	}
+	return sample
+}
+
+// countAshore has custodians count the selected entries under some subtrees.
+func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection) (total uint64) {
 	shares := map[member.ID][]prolly.Subtree{}
 	j := job{x: x}
-	for _, sub := range lacked {
+	for _, sub := range subtrees {
 		if holders := j.holders(sub.Anchor); len(holders) > 0 {
 			shares[holders[0]] = append(shares[holders[0]], sub)
 		} else {
@@ -112,7 +141,7 @@ func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.S
 		})
 	}
 	wg.Wait()
-	return total, nil
+	return total
 }
 
 func (x *Exchange) serveCount(ctx context.Context, _ member.Member, req walkRequest) (uint64, error) {

@@ -36,10 +36,12 @@ type Exchange struct {
 	Health *Health
 	Log    *slog.Logger
 
-	library Library
-	shelf   shelf
-	packers packers
-	traffic traffic
+	library   Library
+	shelf     shelf
+	packers   packers
+	traffic   traffic
+	estimates shared[[]fetch.Extent]
+	gathers   shared[struct{}]
 
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately

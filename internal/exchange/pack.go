@@ -28,6 +28,8 @@ const (
 	storedPieceBytes = 64 << 10
 	// A small query's parcels don't queue, up to this many entries each.
 	smallParcel = 8192
+	// Nor does any that takes less than a millisecond.
+	tinyParcel = 64
 )
 
 // packers bounds the parcels that are being packed. Each channel has an element for each.
@@ -46,7 +48,7 @@ func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.S
 	return x.shelf.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
 		k := packing{x.Store, req.Label.Segment, sel, p}
 		defer pulseUntilDone(p)()
-		if req.Small && entries <= smallParcel {
+		if entries <= tinyParcel || req.Small && entries <= smallParcel {
 			return k.inColumns(ctx)
 		}
 		return k.inTurn(ctx, x.packers)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/nodebatch"
@@ -169,7 +170,7 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 }
 
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
-	sh := newShore(t, 4, manySegments, 100, 1500)
+	sh := newShore(t, 4, manySegments, 2*tinyParcel, 1500)
 	for _, x := range sh.stations {
 		occupy(x.packers.columns)
 	}
@@ -221,6 +222,42 @@ func TestACrowdedStationSendsBoatsOnUnlessAllAre(t *testing.T) {
 	})
 	if sh.query(sh.boatAt(crowded)); sh.plainWalks() > 0 {
 		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestAnEstimateCountsInASampleOfManySegments(t *testing.T) {
+	segments := make([]prolly.Subtree, 1000)
+	for i := range segments {
+		segments[i].Count = uint64(1000 + 10*i)
+	}
+	sample := sampleOf(segments)
+	if mean, whole := entriesIn(sample)/uint64(len(sample)), entriesIn(segments)/1000; len(sample) > 32 || mean < whole*99/100 || mean > whole*101/100 {
+		t.Errorf("a sample of %d has a mean of %d entries, against %d", len(sample), mean, whole)
+	}
+}
+
+func TestBoatsThatWantTheSameLeavesShareOneGather(t *testing.T) {
+	sh := newShore(t, 4, 1, 200, 10)
+	station, packer := sh.strangers()[0], sh.station(sh.book.Roster().Custodians(sh.segments[0].Anchor)[0])
+	const boats = 3
+	packer.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+		_ = op.Sleep(ctx, custodianStall/2) // while the other boats' requests arrive
+		return packer.serveWalk(ctx, s)
+	})
+	var asking []*Exchange
+	for range boats {
+		asking = append(asking, sh.boatAt(station))
+	}
+	var wg sync.WaitGroup
+	for _, boat := range asking {
+		wg.Go(func() {
+			if err := boat.reader().Ensure(patient, fetch.Chunks(sh.segments[0].Anchor, sh.segments[0].Hash)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if wg.Wait(); served([]*Exchange{packer}, walkMethod) != 1 {
+		t.Errorf("the custodian was asked %d times", served([]*Exchange{packer}, walkMethod))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
+	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -278,7 +279,8 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	case req.Gather <= 0 || !x.isStation():
 		err = x.sendHeld(ctx, w, send)
 	case w.Depth == fetch.Single:
-		if err = x.reader().Ensure(ctx, w); err == nil || errors.Is(err, op.ErrUnreachable) {
+		_, err = x.gathers.do(ctx, chunk.Sum(history.Marshal(req)), func() (struct{}, error) { return struct{}{}, x.reader().Ensure(ctx, w) })
+		if err == nil || errors.Is(err, op.ErrUnreachable) {
 			err = x.sendHeld(ctx, w, send)
 		}
 	default:

@@ -57,8 +57,14 @@ type Remote interface {
 	// got, which may be nil and may be called concurrently. Parents come before
 	// their children. It gives up with op.ErrUnreachable.
 	Fetch(ctx context.Context, w Want, got func(chunk.Chunk)) error
-	// Estimate returns how many entries lie in the leaves of each selection.
-	Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]uint64, error)
+	// Estimate returns the extent of each selection.
+	Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) ([]Extent, error)
+}
+
+// An Extent is about how much a selection would have a walk read.
+type Extent struct {
+	Entries  uint64 `cbor:"1,keyasint"` // in its leaves
+	Segments uint64 `cbor:"2,keyasint"` // that those lie in
 }
 
 // A Reader reads from Store, and gets what that lacks from Remote, which may be nil.

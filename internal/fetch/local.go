@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -135,15 +136,19 @@ func Whole(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel p
 	return entries, !v.enough && err == nil, err
 }
 
-// HoldsAtLeast reports whether the store holds n or more of the selected leaves.
-func HoldsAtLeast(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector, n int) (bool, error) {
+// HeldSpans counts the selected leaves that the store holds, and returns, for each segment, the span from its first to its last.
+func HeldSpans(ctx context.Context, store *chunk.Store, from []prolly.Subtree, sel prolly.Selector) (spans prolly.Spans, leaves int, err error) {
+	var anchor []byte
 	v := survey{store: store, sel: sel, lacked: func(prolly.Subtree) {}}
 	v.leaf = func(s prolly.Subtree) {
-		if store.Has(s.Hash) {
-			n--
+		if !store.Has(s.Hash) {
+			return
 		}
-		v.enough = n <= 0
+		if leaves++; len(spans) == 0 || !bytes.Equal(s.Anchor, anchor) {
+			spans, anchor = append(spans, s.Span), s.Anchor
+		}
+		spans[len(spans)-1].Hi = s.Span.Hi
 	}
-	err := v.walk(ctx, from)
-	return v.enough, err
+	err = v.walk(ctx, from)
+	return spans, leaves, err
 }

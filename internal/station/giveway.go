@@ -17,7 +17,7 @@ const giveWayStep = 25 * time.Millisecond
 func (s *Station) servingCalls() bool {
 	return slices.ContainsFunc(s.x.Node.Usage(), func(u link.Usage) bool {
 		family, _, _ := strings.Cut(u.Method, ".")
-		return u.Running > 0 && slices.Contains([]string{"sync", "relay", "build", "rows", "ship", "walk", "recipes"}, family)
+		return u.Running > 0 && slices.Contains([]string{"sync", "relay", "build", "rows", "ship", "walk", "deliver", "parcel", "recipes"}, family)
 	})
 }
 
