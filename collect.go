@@ -16,7 +16,7 @@ import (
 
 const (
 	limitsKey    = "upkeep/limits"
-	collectedKey = "upkeep/collected" // the store's size after the last collection
+	collectedKey = "upkeep/collected" // the store's size after the last collection, and its growth by custody since
 	claimedKey   = "upkeep/claimed"   // the tagged roots, as the shore last accepted them
 
 	// maxCollectInterval is how often a peer collects that is given nothing new.
@@ -107,7 +107,7 @@ func (p *Peer) withStation(f func(*station.Station) error) error {
 }
 
 // outgrown reports whether the cache may have passed its bound since the last
-// collection. A station is given more slack: its growth is mostly custody, and comes in bursts.
+// collection. A station is given more slack, as its collections cost more.
 func (p *Peer) outgrown(l limits, size int64) bool {
 	if size <= l.CacheBytes {
 		return false
@@ -129,9 +129,27 @@ type schedule struct {
 	size      int64 // of the store then
 	written   int64 // chunks
 	lastWrite time.Time
+	entrusted int64 // bytes of custody that collectedKey allows for
 }
 
-// due is true when the cache has grown or the disk is full, and twice in a
+// allowanceStep is how much a station's share may grow before that is noted.
+const allowanceStep = 16 << 20
+
+// allowForCustody keeps the growth of a station's share from counting as cache.
+// Otherwise all stations would collect at once, in a burst, and free nothing.
+func (s *schedule) allowForCustody(p *Peer) {
+	station := p.workingStation()
+	if station == nil {
+		return
+	}
+	if grown := station.Entrusted() - s.entrusted; grown > allowanceStep {
+		last, _, _ := history.ReadNote[int64](p.store, collectedKey)
+		p.note(collectedKey, min(last+grown, p.store.Stats().Bytes))
+		s.entrusted += grown
+	}
+}
+
+// due is true when the cache has grown, half the free space has gone or the disk is full, and twice in a
 // retention period for as long as there may be something to expire.
 func (s *schedule) due(p *Peer) bool {
 	store, idle := p.store.Stats(), time.Since(s.last)
@@ -149,13 +167,15 @@ func (s *schedule) due(p *Peer) bool {
 	case idle >= interval && (s.failed || s.last.Sub(s.lastWrite) < 2*s.Retention+10*interval):
 		return true
 	}
-	return idle >= maxCollectInterval || p.outgrown(s.limits, store.Bytes) || idle >= fullDiskInterval && p.store.Room() != nil
+	return idle >= maxCollectInterval || p.outgrown(s.limits, store.Bytes) ||
+		idle >= fullDiskInterval && (p.store.Room() != nil || store.Bytes-s.size > p.store.Free())
 }
 
 func (p *Peer) collectLoop() {
-	s := schedule{limits: p.limits(), last: time.Now(), lastWrite: time.Now()}
+	s := schedule{limits: p.limits(), last: time.Now(), lastWrite: time.Now(), size: p.store.Stats().Bytes}
 	p.note(limitsKey, s.limits)
 	for op.Sleep(p.ctx, upkeepInterval) == nil {
+		s.allowForCustody(p)
 		if began := time.Now(); s.due(p) {
 			result, err := p.Collect(p.ctx)
 			p.trouble("collection", err)

@@ -130,7 +130,7 @@ func (p *Peer) attend() {
 // autoSync syncs after writes, when a link appears, and now and then.
 func (p *Peer) autoSync() {
 	for pause := writeLull; p.awaitWrites(pause); {
-		pause = refreshInterval
+		pause = refreshInterval/2 + rand.N(refreshInterval/2) // boats that started together fall out of step
 		if p.isStation() && len(p.db.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}

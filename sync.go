@@ -77,7 +77,7 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		if result, err = p.portCall(ctx, peer.ID); err == nil {
+		if result, err = p.portCall(ctx, peer.ID, automatic); err == nil {
 			p.claimTags(ctx)
 		}
 	default:
@@ -122,9 +122,11 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 	return peer, err
 }
 
-func (p *Peer) portCall(ctx context.Context, station member.ID) (SyncResult, error) {
+func (p *Peer) portCall(ctx context.Context, station member.ID, automatic bool) (SyncResult, error) {
 	defer p.attendIfSlow(ctx)()
-	report, err := p.boat.Sync(ctx, station, p.syncer.broken.Load())
+	caller := p.boat
+	caller.Casual = automatic
+	report, err := caller.Sync(ctx, station, p.syncer.broken.Load())
 	if p.syncer.broken.Store(err != nil); err != nil {
 		return SyncResult{}, err
 	}

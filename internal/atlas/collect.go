@@ -22,6 +22,7 @@ import (
 type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
+	Pause      func() // see chunk.Sweep
 	// Trees marks what is wanted of the retained roots. It runs before any
 	// other node of theirs is marked. If it is nil, they are cached.
 	Trees func(ctx context.Context, m Marker, retained []history.Root) error
@@ -41,7 +42,7 @@ func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 	defer unlock()
 	// Work that ended before now has written its notes, and mark will read them.
 	return db.store.Sweep(ctx, chunk.Sweep{
-		Since: db.BusySince().Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock,
+		Since: db.BusySince().Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			return db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p)
 		},

@@ -26,6 +26,8 @@ import (
 type Boat struct {
 	DB *atlas.DB
 	X  *exchange.Exchange
+	// Casual calls that bring no commits don't ask for a fresh root, and so spare the coordinator.
+	Casual bool
 }
 
 // Report describes a port call.
@@ -75,7 +77,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		return report, err
 	}
 	defer b.DB.PrepareRefresh(ctx, holdings.Head)()
-	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest()}}
+	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
 	for _, p := range parts {
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
 		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)

@@ -35,12 +35,16 @@ type Sweep struct {
 	CacheBytes int64
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
+	// Pause, if not nil, is called often, and holds up no read or write if it waits.
+	Pause func()
 }
 
 // Sweep is the general form of Collect.
 func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	c := &collection{store: s, cutoff: s.opened.UnixMicro() + sweep.Since.Sub(s.opened).Microseconds(), used: map[uint32]int64{}}
-	c.marks.exact = map[Hash]bool{}
+	if c.marks.exact, c.pause = map[Hash]bool{}, sweep.Pause; c.pause == nil {
+		c.pause = func() {}
+	}
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
 	s.gate.RLock()
@@ -50,7 +54,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	defer s.setPinned(nil)
 	for _, step := range []func(context.Context) error{
 		c.list,
-		func(context.Context) error { return sweep.Mark(c.marks.keep, c.marks.cache) },
+		func(context.Context) error { return sweep.Mark(c.paced(c.marks.keep), c.paced(c.marks.cache)) },
 		func(ctx context.Context) error { return c.fillCache(ctx, sweep.CacheBytes) },
 		c.markBases,
 		c.drop,
@@ -84,6 +88,14 @@ type collection struct {
 	marks    marks
 	used     map[uint32]int64 // bytes of the chunks that stay, by pack
 	stats    CollectStats
+	pause    func()
+}
+
+func (c *collection) paced(mark func(Hash) bool) func(Hash) bool {
+	return func(h Hash) bool {
+		c.pause()
+		return mark(h)
+	}
 }
 
 // saveIndex makes a checkpoint, and returns a position that it covers.
@@ -100,9 +112,10 @@ func (s *Store) saveIndex() (at position, err error) {
 }
 
 // eachPage calls f with the lists' rows in key order, outside the gate.
-func (s *Store) eachPage(ctx context.Context, f func([]row) error) (err error) {
+func (c *collection) eachPage(ctx context.Context, f func([]row) error) (err error) {
 	for rows := []row(nil); err == nil; err = f(rows) {
-		if rows, err = s.pageAfter(ctx, rows); err != nil || len(rows) == 0 {
+		c.pause()
+		if rows, err = c.store.pageAfter(ctx, rows); err != nil || len(rows) == 0 {
 			break
 		}
 	}
@@ -124,7 +137,7 @@ func (c *collection) list(ctx context.Context) (err error) {
 	if c.start, err = c.store.saveIndex(); err != nil {
 		return err
 	}
-	return c.store.eachPage(ctx, func(rows []row) error {
+	return c.eachPage(ctx, func(rows []row) error {
 		for _, r := range rows {
 			c.marks.add(r.key, r.putAt >= c.cutoff)
 		}
@@ -140,7 +153,7 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 		mark  uint32
 	}
 	var cached []candidate
-	err := c.store.eachPage(ctx, func(rows []row) error {
+	err := c.eachPage(ctx, func(rows []row) error {
 		for _, r := range rows {
 			if i, ok := c.marks.onlyCached(r.key); ok {
 				cached = append(cached, candidate{r.putAt, r.size, uint32(i)})
@@ -162,7 +175,7 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 func (c *collection) markBases(ctx context.Context) error {
 	for more := true; more; {
 		more = false
-		err := c.store.eachPage(ctx, func(rows []row) error {
+		err := c.eachPage(ctx, func(rows []row) error {
 			for _, r := range rows {
 				if r.isDelta() && c.marks.needs(r.key) && c.marks.need(r.base) {
 					more = true
@@ -180,7 +193,7 @@ func (c *collection) markBases(ctx context.Context) error {
 func (c *collection) drop(ctx context.Context) error {
 	s := c.store
 	saves := s.index.saves.Load() // as of before each page is read
-	return s.eachPage(ctx, func(rows []row) error {
+	return c.eachPage(ctx, func(rows []row) error {
 		defer func() { saves = s.index.saves.Load() }()
 		var doomed []row
 		for _, r := range rows {
@@ -255,7 +268,7 @@ func (c *collection) compact(ctx context.Context) error {
 	})
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {
-		moved, err := s.rewritePack(ctx, p, c.dropped)
+		moved, err := s.rewritePack(ctx, p, c.dropped, c.pause)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 // rewritePack moves what is current in p to the newest pack, removes p, and
 // returns the bytes of chunks moved. The caller holds maintenance.
 // dropped, if not nil, saves looking up frames that are known not to be current.
-func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, location) bool) (moved int64, err error) {
+func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	// Neither the appender nor the checkpoint may be left in a pack that is removed.
 	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
 		return 0, err
@@ -18,18 +18,18 @@ func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, loca
 			return 0, err
 		}
 	}
-	if moved, err = s.evacuate(ctx, p, dropped); err != nil {
+	if moved, err = s.evacuate(ctx, p, dropped, pause); err != nil {
 		return 0, err
 	}
 	return moved, s.removePack(p)
 }
 
 // evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
-func (s *Store) evacuate(ctx context.Context, p *pack, dropped func(key, location) bool) (moved int64, err error) {
+func (s *Store) evacuate(ctx context.Context, p *pack, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	names, holes := map[string]bool{}, false
 	sc := p.survey(0) // and on past a torn write, in case the index knows better
 	for err == nil && sc.next() {
-		switch {
+		switch pause(); {
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
 		case sc.rec == nil:

@@ -98,7 +98,7 @@ func (s *Store) scrubMeta(ctx context.Context) error {
 		weak, err := lacksCopies(p)
 		if err == nil && weak {
 			s.log.Warn("a copy of some metadata is damaged; writing it again", "file", p.path)
-			_, err = s.rewritePack(ctx, p, nil)
+			_, err = s.rewritePack(ctx, p, nil, func() {})
 		}
 		if err != nil {
 			return err

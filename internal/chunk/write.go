@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -54,6 +55,15 @@ func (s *Store) Renew(h Hash) (held bool, err error) {
 
 // Room returns ErrDiskFull while chunks would be refused for lack of space.
 func (s *Store) Room() error { return checkReserve(s.disk, s.dir, writeSize) }
+
+// Free returns the room left on the disk, which is taken to be endless if it can't be known.
+func (s *Store) Free() int64 {
+	usage, err := s.disk.GetDiskUsage(s.dir)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64))
+}
 
 // renew restarts the grace of k, if it is held.
 func (s *Store) renew(k key) (held bool, err error) {

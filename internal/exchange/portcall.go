@@ -24,6 +24,8 @@ type Hello struct {
 	Runs   []Listed     // in the order in which they follow
 	Edits  int64        // in those runs
 	Roster chunk.Hash   // digest
+	// Casual says that, if there are no runs, any recent root will do.
+	Casual bool `cbor:",omitempty"`
 }
 
 // Listed names a run, and its last commit.

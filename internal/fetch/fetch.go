@@ -5,6 +5,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/index"
@@ -144,6 +145,41 @@ func (r Reader) Refresh(ctx context.Context, from []prolly.Subtree, sel prolly.S
 			return err
 		}
 	}
+}
+
+// RefreshBeside is Refresh of a whole tree, for a store that holds another
+// version of it whole. It reads only the nodes in which the two differ.
+func (r Reader) RefreshBeside(ctx context.Context, held, from []prolly.Subtree, depth Depth, hint ...[32]byte) error {
+	for len(from) > 0 {
+		held, from = without(held, from), without(from, held)
+		if err := r.Ensure(ctx, Want{From: from, Depth: Single, Hint: hint}); err != nil {
+			return err
+		}
+		var err error
+		if from, err = below(ctx, r.Source(nil, hint...), from, depth); err != nil {
+			return err
+		}
+		held, _ = below(ctx, r.Store, held, depth) // if it is damaged, nothing more is taken on trust
+	}
+	return nil
+}
+
+// without returns those of a that are not among b.
+func without(a, b []prolly.Subtree) []prolly.Subtree {
+	inB := make(map[chunk.Hash]bool, len(b))
+	for _, s := range b {
+		inB[s.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(a), func(s prolly.Subtree) bool { return inB[s.Hash] })
+}
+
+// below returns the children of some nodes, as far as depth reaches.
+func below(ctx context.Context, src chunk.Source, nodes []prolly.Subtree, depth Depth) (children []prolly.Subtree, err error) {
+	err = prolly.Walk(ctx, src, nodes, nil, nil, func(s prolly.Subtree, n *prolly.Node) error {
+		children = append(children, slices.DeleteFunc(n.Children(s), func(child prolly.Subtree) bool { return !depth.Reaches(child) })...)
+		return prolly.SkipChildren
+	})
+	return children, err
 }
 
 func (r Reader) fetch(ctx context.Context, w Want, got func(chunk.Chunk)) error {

@@ -17,9 +17,6 @@ import (
 // auditMethod has a custodian read its share of a root that is being verified. It fetches none of it.
 var auditMethod = link.Method{Name: "audit", MaxBytes: 64 << 20}
 
-// auditRest is how many times as long as a segment took is then left to calls, if there are any.
-const auditRest = 4
-
 // An auditRequest is answered by one audited for each segment, in any order.
 type auditRequest struct {
 	Order      audit.Order
@@ -75,5 +72,5 @@ func (s *Station) inAuditTurn(ctx context.Context, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
-	return s.giveWay(ctx, auditRest*time.Since(began))
+	return s.giveWay(ctx, upkeepRest*time.Since(began))
 }

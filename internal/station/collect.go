@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -21,8 +22,9 @@ import (
 const maxGrace = 10 * time.Minute
 
 type collector struct {
-	running sync.Mutex
-	leases  sync.Map // member.ID → when its last call ended
+	running   sync.Mutex
+	leases    sync.Map // member.ID → when its last call ended
+	entrusted atomic.Int64
 
 	mu      sync.Mutex
 	leaving []unmarked
@@ -33,6 +35,15 @@ type unmarked struct {
 	segments []chunk.Hash
 	at       time.Time
 }
+
+// Entrusted returns about how many bytes of the store this station has built or
+// been shipped since it started. Such growth is no reason to collect: it stays until its roots expire.
+func (s *Station) Entrusted() int64 { return s.collector.entrusted.Load() }
+
+// frameOverhead is what a pack and the index add to a frame's body.
+const frameOverhead = 100
+
+func (c *collector) entrust(f chunk.Frame) { c.entrusted.Add(int64(len(f.Body) + frameOverhead)) }
 
 // Collect lets roots expire, hands back what is not this station's to keep, and
 // frees the disk of both. It needs most witnesses to answer.
@@ -53,12 +64,16 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 	if _, err := s.db.Expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
-	cached, err := s.letGo(ctx, inv, grace)
+	pause := s.pacer(ctx)
+	if s.store.Free() < s.store.Stats().Bytes/4 {
+		pause = func() {} // a full disk would cost calls more
+	}
+	cached, err := s.letGo(ctx, inv, grace, pause)
 	if err != nil {
 		return stats, err
 	}
 	return s.db.Collect(ctx, atlas.Policy{
-		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes,
+		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause,
 		Trees: func(ctx context.Context, m atlas.Marker, retained []history.Root) error {
 			return s.markTrees(ctx, m, append(retained, inv.unnamed...), cached)
 		},
@@ -67,7 +82,7 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 
 // letGo unmarks the segments that are in no retained root or are safe with their
 // custodians, and unshelves such runs. It returns the segments that are now just a cache.
-func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration) (cached map[chunk.Hash]bool, err error) {
+func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration, pause func()) (cached map[chunk.Hash]bool, err error) {
 	roots, err := s.shoreRoots()
 	if err != nil {
 		return nil, err
@@ -75,7 +90,7 @@ func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration)
 	for _, root := range inv.unnamed {
 		roots = append(roots, root.Hash)
 	}
-	sur, listed, err := s.findSurplus(ctx, roots)
+	sur, listed, err := s.findSurplus(ctx, roots, pause)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +110,7 @@ func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration)
 	}
 	var going []chunk.Hash
 	err = s.eachWhole(func(segment chunk.Hash, at int64) error {
-		if _, retained := listed.Load(segment); cached[segment] || !retained && at < cutoff {
+		if cached[segment] || !listed.has(segment) && at < cutoff {
 			going = append(going, segment)
 		}
 		return nil
@@ -184,5 +199,5 @@ func (s *Station) holdTop(ctx context.Context, root history.Root, from member.ID
 	if err := s.holdLog(ctx, root, from); err != nil {
 		return err
 	}
-	return s.shop.Reader.Refresh(ctx, history.Tree(root.Top), nil, fetch.Top, from)
+	return s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, from)
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -31,6 +31,7 @@ type holdsRequest struct {
 	Roster   chunk.Hash
 	Segments []chunk.Hash
 	Runs     []commits
+	Root     chunk.Hash // if set, asks after its top tree and log
 }
 
 // commits are a writer's, from First to Tip, in whatever runs.
@@ -41,7 +42,10 @@ type commits struct {
 }
 
 // A holdsAnswer has the positions of what is held whole.
-type holdsAnswer struct{ Segments, Runs []int }
+type holdsAnswer struct {
+	Segments, Runs []int
+	Root           bool
+}
 
 func (s *Station) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (a holdsAnswer, err error) {
 	if !req.Roster.IsZero() && req.Roster != s.roster().Digest() {
@@ -52,6 +56,7 @@ func (s *Station) serveHolds(ctx context.Context, _ member.Member, req holdsRequ
 			a.Segments = append(a.Segments, i)
 		}
 	}
+	a.Root = !req.Root.IsZero() && s.holdsTop(ctx, req.Root)
 	for i, c := range req.Runs {
 		runs, err := history.Shelf{Store: s.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
 		if err != nil {
@@ -64,27 +69,42 @@ func (s *Station) serveHolds(ctx context.Context, _ member.Member, req holdsRequ
 	return a, s.store.Sync() // a mark is visible before it is durable
 }
 
+// holdsTop reports whether the store holds a root's chunk, top tree and log.
+func (s *Station) holdsTop(ctx context.Context, h chunk.Hash) bool {
+	local := fetch.Reader{Store: s.store}
+	root, err := history.LoadRoot(ctx, local, h)
+	return err == nil && local.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Depth: fetch.Top}) == nil &&
+		local.Ensure(ctx, fetch.Want{From: history.Tree(root.Log)}) == nil
+}
+
 // A surplus is what a station holds beyond its share.
 type surplus struct {
 	segments []prolly.Subtree // of which it holds any part
 	runs     []history.Info   // settled ones
 }
 
-// findSurplus also returns all the segments of the roots.
-func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash) (sur surplus, listed *sync.Map, err error) {
-	listed = new(sync.Map)
+// findSurplus also returns the roots' segments, apart from those that the store knew nothing of.
+func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
+	listed = new(hashSet)
+	marked := map[chunk.Hash]bool{} // a damaged one must keep its mark, for the audit to find
+	if err := s.eachWhole(func(segment chunk.Hash, _ int64) error { marked[segment] = true; return nil }); err != nil {
+		return sur, nil, err
+	}
+	held := func(seg prolly.Subtree) bool { pause(); return marked[seg.Hash] || s.store.Has(seg.Hash) }
 	for _, h := range roots {
 		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
 		if err != nil {
 			return sur, nil, err
 		}
-		segments, err := s.segmentsUnder(ctx, history.Tree(root.Top), listed)
+		segments, _, err := s.segmentsUnder(ctx, history.Tree(root.Top), listed, held)
 		if err != nil {
 			return sur, nil, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
 		}
-		sur.segments = append(sur.segments, slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
-			return !s.store.Has(seg.Hash) || s.inCustody(seg.Anchor)
-		})...)
+		for _, seg := range segments {
+			if !s.inCustody(seg.Anchor) {
+				sur.segments = append(sur.segments, seg)
+			}
+		}
 	}
 	// Until this peer's own head has moved on, it may need a run that the station's has.
 	base, err := history.LoadRoot(ctx, s.shop.Reader, s.db.Head().Bases[0])
@@ -219,7 +239,7 @@ func (s *Station) notHandedOn(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	sur, _, err := s.findSurplus(ctx, roots)
+	sur, _, err := s.findSurplus(ctx, roots, s.pacer(ctx))
 	if err != nil {
 		return 0, err
 	}

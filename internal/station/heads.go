@@ -109,10 +109,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 		return nil
 	}
 	ctx = op.WithTimeout(ctx, learnPatience)
-	if err := s.holdLog(ctx, root, from); err != nil {
-		return err
-	}
-	if err := s.shop.Reader.Refresh(ctx, history.Tree(root.Top), nil, fetch.Top, from); err != nil {
+	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}
 	s.heads.changing.Lock()
@@ -132,6 +129,8 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	if err := s.persist(&b); err != nil {
 		return err
 	}
+	s.stock.recent.add(append(slices.Clip(s.heads.list()), root)...)
+	s.custody.owe(root.Hash, time.Now())
 	s.heads.mu.Lock()
 	s.heads.roots = roots
 	s.heads.mu.Unlock()

@@ -76,8 +76,9 @@ func (s *Station) unmark(segments []chunk.Hash) error {
 // audit takes the marks from the segments of which the store has lost a node.
 func (s *Station) audit(ctx context.Context) error {
 	var broken []chunk.Hash
-	verdicts := map[chunk.Hash]bool{}
+	verdicts, pause := map[chunk.Hash]bool{}, s.pacer(ctx)
 	err := s.eachWhole(func(segment chunk.Hash, _ int64) error {
+		pause()
 		sound, err := s.isSound(ctx, prolly.Subtree{Hash: segment}, verdicts)
 		if !sound {
 			broken = append(broken, segment)

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	stages                           *prometheus.HistogramVec
 	edits, failures, taken, rebuilds prometheus.Counter
+	checked                          prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -24,6 +25,7 @@ func newMetrics() metrics {
 		edits:    counter("round_edits", "Edits settled in those rounds."),
 		failures: counter("round_failures", "Attempts at a round that failed."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
+		checked:  counter("shipped_checked_chunks", "Chunks that were shipped here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
@@ -37,7 +39,7 @@ func (m metrics) round(edits uint64, documents, indexes time.Duration) {
 // Metrics sends the station's counters.
 func (s *Station) Metrics(to chan<- prometheus.Metric) {
 	m := s.metrics
-	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.taken, m.rebuilds} {
+	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.taken, m.checked, m.rebuilds} {
 		c.Collect(to)
 	}
 }

@@ -119,9 +119,25 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 	return held
 }
 
+// contentWith reports whether the call is a casual one that head answers.
+func (c *call) contentWith(ctx context.Context, head history.Root) bool {
+	if !c.hello.Casual || len(c.hello.Runs) > 0 || len(c.hello.Bases) > 1 {
+		return false
+	}
+	base, err := history.LoadRoot(ctx, c.s.store, c.hello.Bases[0])
+	if err != nil {
+		return false
+	}
+	newer, _ := c.s.supersedes(ctx, head, base)
+	return newer
+}
+
 // settle takes the boat's runs over, and waits for a root that holds them.
 func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Hash) (result exchange.Result, err error) {
 	s := c.s
+	if c.contentWith(ctx, head) {
+		return exchange.Result{Root: head}, nil
+	}
 	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), upload: &c.upload, bulk: c.hello.Edits >= largeUpload}
 	defer in.close()
 	release := in.lot.Rows.Close

@@ -10,7 +10,9 @@ import (
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/prolly"
 )
 
 // Rebuilding sorts every edit of a root on one station, so it needs better evidence
@@ -64,33 +66,63 @@ func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) 
 	return s.db.GiveUp(collected...)
 }
 
-// isLost reports whether some of a gap is on no station.
+// isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.
 func (s *Station) isLost(ctx context.Context, g gap, missing time.Duration) bool {
 	if missing < lostAfter {
 		return false
 	}
-	var req holdsRequest
-	for _, seg := range g.segments {
-		req.Segments = append(req.Segments, seg.Hash)
+	req, likely := holdsRequest{Root: g.root}, s.roster().Witnesses()
+	if len(g.segments) > 0 {
+		req, likely = holdsRequest{}, nil
 	}
-	others := s.others()
-	answers := askEach[holdsRequest, holdsAnswer](ctx, s, others, holdsMethod, req)
-	if len(answers) < len(others) && missing < lostAnywayAfter {
+	for _, seg := range g.segments {
+		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, s.roster().Custodians(seg.Anchor)...)
+	}
+	likely = slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), func(id member.ID) bool { return id == s.self })
+	return s.noneHolds(ctx, likely, req, missing) && s.noneHolds(ctx, s.others(), req, missing)
+}
+
+// noneHolds reports whether the stations deny having some part of what is asked after.
+func (s *Station) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
+	defer cancel()
+	answers := askEach[holdsRequest, holdsAnswer](ctx, s, ids, holdsMethod, req)
+	if len(answers) < len(ids) && missing < lostAnywayAfter {
 		return false
 	}
-	held := map[int]bool{}
+	held, holdsRoot := map[int]bool{}, req.Root.IsZero()
 	for _, a := range answers {
 		for _, i := range a.Segments {
 			held[i] = true
 		}
+		holdsRoot = holdsRoot || a.Root
 	}
-	// A top tree is on every station, so there is no mark of it to ask about.
-	return len(held) < len(g.segments) || len(g.segments) == 0 && missing > 4*lostAfter
+	return len(held) < len(req.Segments) || !holdsRoot
+}
+
+// rebuildBytes is the room that a rebuild needs for each entry of a root: a
+// record has four, and its edit is sorted uncompressed.
+const rebuildBytes = 100
+
+// roomToRebuild fails if rebuilding would fill the disk, going by the size of the head.
+func (s *Station) roomToRebuild(ctx context.Context) error {
+	top, err := chunk.GetOne(ctx, s.store, s.Head().Top)
+	if err != nil {
+		return nil // no way to know
+	}
+	n, err := prolly.Decode(top)
+	if err == nil && int64(n.Count())*rebuildBytes > s.store.Free() {
+		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", n.Count()*rebuildBytes/1e6)
+	}
+	return err
 }
 
 // rebuild fills a gap from the commits. The next look marks its segments.
 func (s *Station) rebuild(ctx context.Context, g gap) error {
 	h := g.root
+	if err := s.roomToRebuild(ctx); err != nil {
+		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
+	}
 	defer s.db.Work()()
 	s.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
 	began := time.Now()

@@ -18,7 +18,7 @@ import (
 
 // One custodian builds a segment, and ships the frames that it wrote to the
 // others, which store them unread: most are small deltas, and checking one
-// costs nearly as much as building it. They are checked when they are read.
+// costs nearly as much as building it. They are checked once the station is idle; see arrivals.
 
 func shipMethod(bulk bool) link.Method {
 	if bulk {
@@ -52,6 +52,7 @@ func (s *Station) putFrame(c, like chunk.Chunk) (chunk.Frame, error) {
 		f = chunk.Pack(c, chunk.Chunk{})
 		err = s.store.PutFrame(f)
 	}
+	s.collector.entrust(f)
 	return f, err
 }
 
@@ -184,6 +185,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	ctx, builder := op.WithTimeout(ctx, buildPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
+	var frames []chunk.Hash
 	for {
 		var m shipped
 		if err := stream.Recv(&m); err == io.EOF {
@@ -203,6 +205,9 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 			return op.BadInput("a frame has no hash")
 		}
 		copy(f.Base[:], m.Base)
+		if s.collector.entrust(f); len(frames) < maxUnread {
+			frames = append(frames, f.Hash)
+		}
 		err := s.store.PutFrame(f)
 		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
 			if orphans, err = append(orphans, f), nil; len(orphans) == maxOrphans {
@@ -219,6 +224,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	if err := s.complete(ctx, doubtful, builder); err != nil {
 		return err
 	}
+	defer s.arrivals.add(frames, segments)
 	return s.markWhole(segments)
 }
 

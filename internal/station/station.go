@@ -52,6 +52,7 @@ type Station struct {
 	auditors    chan struct{} // bounds the segments being verified
 	stock       stock
 	collector   collector
+	arrivals    arrivals
 	records     sync.Mutex // held to change a claim or a redemption
 	metrics     metrics
 	opened      time.Time
@@ -104,6 +105,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
 		s.pulseLoop, s.feedLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
+		s.arrivalsLoop,
 		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)

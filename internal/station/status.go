@@ -3,8 +3,9 @@ package station
 import (
 	"context"
 	"fmt"
-	"slices"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
 )
@@ -24,8 +25,7 @@ type Status struct {
 func (s *Station) Status(ctx context.Context) Status {
 	st := Status{Coordinator: s.Coordinator(), Whole: s.whole()}
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
-	segments, _ := prolly.Segments(ctx, s.store, s.Head().Top, nil) // custody reports a top tree that is damaged
-	st.Segments = int64(len(slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return !s.inCustody(seg.Anchor) })))
+	st.Segments = s.countShare(ctx)
 
 	s.custody.mu.Lock()
 	if st.Lacking = s.custody.problem != nil; st.Lacking {
@@ -67,6 +67,35 @@ func (s *Station) Status(ctx context.Context) Status {
 		}
 	}
 	return st
+}
+
+// counted is how many segments of a head are in this station's custody, under a roster.
+type counted struct {
+	top, roster chunk.Hash
+	segments    int64
+}
+
+func (s *Station) countShare(ctx context.Context) int64 {
+	c, now := &s.custody, counted{top: s.Head().Top, roster: s.roster().Digest()}
+	c.mu.Lock()
+	last := c.counted
+	c.mu.Unlock()
+	if last.top == now.top && last.roster == now.roster {
+		return last.segments
+	}
+	count := func(sub prolly.Subtree) bool {
+		if sub.Anchor != nil && s.inCustody(sub.Anchor) {
+			now.segments++
+		}
+		return sub.Anchor == nil
+	}
+	err := prolly.Walk(ctx, s.store, history.Tree(now.top), nil, count, func(prolly.Subtree, *prolly.Node) error { return nil })
+	if err == nil { // custody reports a top tree that is damaged
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.counted = now
+	}
+	return now.segments
 }
 
 // incomplete says which of the stations are down, or lack part of their share of this one's head.

@@ -25,7 +25,7 @@ var stockMethod = link.Method{Name: "stock", MaxConcurrent: 4, MaxBytes: 1 << 10
 
 const (
 	stockTimeout = 5 * time.Second // for each message
-	stockPage    = 4096
+	stockPage    = 512
 )
 
 type stockRequest struct {
@@ -52,15 +52,59 @@ type listedRoot struct {
 	Collected bool
 }
 
-// stock is when this station last took stock.
+// stock is when this station last took stock, and what it has to tell others.
 type stock struct {
-	asked sync.Map // member.ID → time.Time of the last complete records from it
-	last  atomic.Pointer[time.Time]
+	asked  sync.Map // member.ID → time.Time of the last complete records from it
+	last   atomic.Pointer[time.Time]
+	recent recentRoots
 }
 
-func (k *stock) overdue() bool {
-	last := k.last.Load()
-	return last == nil || time.Since(*last) > stockInterval
+// An urgency is how much custody needs to hear of roots that it may have missed.
+type urgency int
+
+const (
+	sometime urgency = iota
+	soon
+	atOnce // and a look fails without
+)
+
+// Every station takes stock from the same few witnesses, so in a large fleet none may do so often.
+const (
+	stockInterval = 5 * time.Minute
+	stockGap      = 10 * time.Second
+	busyStockGap  = time.Minute // while it has calls to serve, as the witnesses then have too
+)
+
+func (c *custody) wantStock(u urgency) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stock = max(c.stock, u)
+}
+
+func (l *look) takeStockIfDue(ctx context.Context) error {
+	c := &l.custody
+	c.mu.Lock()
+	u := c.stock
+	c.mu.Unlock()
+	gap := stockInterval
+	switch {
+	case u == atOnce, u == soon && len(l.roster().Stations()) <= smallFleet:
+		gap = 0
+	case u == soon && l.servingCalls():
+		gap = busyStockGap
+	case u == soon:
+		gap = stockGap
+	}
+	if last := l.stock.last.Load(); last != nil && time.Since(*last) < gap {
+		return nil
+	}
+	if _, err := l.takeStock(ctx, l.recordKeepers()); err != nil && u == atOnce {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stock = sometime
+	return nil
 }
 
 // An inventory is what taking stock found.
@@ -213,9 +257,8 @@ func (s *Station) listRoots(roots []listedRoot) error {
 		if err != nil {
 			return err
 		}
-		c.mu.Lock()
-		c.news = append(c.news, named)
-		c.mu.Unlock()
+		s.stock.recent.add(r.Root)
+		c.owe(named.Hash, time.Time{})
 		c.nudged.ring()
 	}
 	return nil
@@ -275,7 +318,9 @@ func (s *Station) serveStock(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	var page []listedRoot
-	err = s.eachShoreRoot(func(named history.Named) error {
+	pause := s.pacer(ctx)
+	err = s.eachRootWithin(req.Within, func(named history.Named) error {
+		pause()
 		age := max(time.Now().Unix()-named.Time, 0)
 		if req.Within > 0 && age > int64(req.Within/time.Second) {
 			return nil

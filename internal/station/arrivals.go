@@ -1,0 +1,101 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+const (
+	// maxUnread bounds the frames, and the segments, that wait to be checked. The scrub sees to any more.
+	maxUnread = 1 << 19
+	// idleAfter is how long a station must have served no call before it counts as idle.
+	idleAfter = 3 * time.Second
+	// unreadBatch is how many frames are read between two looks for calls: about a millisecond's worth.
+	unreadBatch = 64
+)
+
+// arrivals is what builders have shipped here, and this station has stored on
+// their word. It checks that when it is idle, and custody mends what is wrong.
+type arrivals struct {
+	added bell
+
+	mu       sync.Mutex
+	frames   []chunk.Hash
+	segments []chunk.Hash
+}
+
+func (a *arrivals) add(frames []chunk.Hash, segments []prolly.Subtree) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.frames = append(a.frames, frames[:min(len(frames), maxUnread-len(a.frames))]...)
+	for _, seg := range segments[:min(len(segments), maxUnread-len(a.segments))] {
+		a.segments = append(a.segments, seg.Hash)
+	}
+	a.added.ring()
+}
+
+// next takes some frames or, when there are none, a segment.
+func (a *arrivals) next() (frames, segments []chunk.Hash) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if n := min(len(a.frames), unreadBatch); n > 0 {
+		frames, a.frames = a.frames[:n], a.frames[n:]
+	} else if len(a.segments) > 0 {
+		segments, a.segments = a.segments[:1], a.segments[1:]
+	} else {
+		a.frames, a.segments = nil, nil
+	}
+	return frames, segments
+}
+
+func (s *Station) arrivalsLoop(ctx context.Context) {
+	for {
+		added := s.arrivals.added.listen()
+		if !s.awaitIdle(ctx) {
+			return
+		}
+		for !s.servingCalls() && ctx.Err() == nil {
+			if s.checkArrivals(ctx) {
+				continue
+			}
+			await(ctx, stockInterval, added, nil)
+			break
+		}
+	}
+}
+
+// awaitIdle reports false if ctx ends first.
+func (s *Station) awaitIdle(ctx context.Context) bool {
+	for quiet := time.Now(); time.Since(quiet) < idleAfter; {
+		if op.Sleep(ctx, idleAfter/16) != nil {
+			return false
+		}
+		if s.servingCalls() {
+			quiet = time.Now()
+		}
+	}
+	return true
+}
+
+// checkArrivals checks the hashes of a few frames, or that a segment has all its nodes. It reports whether there were any.
+func (s *Station) checkArrivals(ctx context.Context) bool {
+	frames, segments := s.arrivals.next()
+	_, err := s.store.Get(ctx, frames)
+	missing, _ := errors.AsType[*chunk.MissingError](err)
+	wrong := missing != nil && missing.Damaged // one that is absent has been collected
+	for _, h := range segments {
+		sound, _ := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
+		wrong = !sound && ctx.Err() == nil && s.holdsWhole(h)
+	}
+	if s.metrics.checked.Add(float64(len(frames))); wrong {
+		s.log.Warn("a shipped copy is wrong or incomplete, and will be fetched again")
+		s.Damaged()
+	}
+	return len(frames)+len(segments) > 0
+}

@@ -1,0 +1,328 @@
+package station
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+const (
+	repairBatch = 32
+	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
+	rootsAtOnce = 16
+	// olderTurn is how long a look goes on with older roots while a new head waits.
+	olderTurn = 2 * time.Second
+	// shipPatience is how long after a round its segments may still be on their way here.
+	shipPatience = 10 * time.Second
+	// maxSeen bounds the memory of looks. Forgetting costs one more walk of a top tree.
+	maxSeen = 1 << 18
+)
+
+// A look is one pass over this station's share.
+type look struct {
+	*Station
+	depth     depth
+	urgent    bool // somebody is waiting for it
+	head      history.Root
+	rosterWas chunk.Hash
+
+	mu   sync.Mutex
+	gaps []gap
+}
+
+// A gap is what a look could not get of one root.
+type gap struct {
+	root     chunk.Hash
+	segments []prolly.Subtree // none if it is the top tree or the log
+}
+
+func (s *Station) beginLook(urgent bool) *look {
+	c := &s.custody
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := &look{Station: s, depth: c.due, urgent: urgent, head: s.Head(), rosterWas: s.roster().Digest()}
+	if c.due = quick; c.roster != l.rosterWas || time.Since(c.lastFull) > fullInterval {
+		l.depth = max(l.depth, full)
+	}
+	if l.depth > quick {
+		c.runsOf, c.stock, c.lastFull = s.db.Empty(), atOnce, time.Now()
+	}
+	if l.depth > quick || c.seen.len() > maxSeen {
+		c.seen = new(hashSet)
+	}
+	return l
+}
+
+func (s *Station) endLook(l *look, err error) {
+	c := &s.custody
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.head, c.roster, c.problem, c.unsure = l.head, l.rosterWas, err, c.due > quick; err == nil && len(c.owed) == 0 {
+		c.missed = nil
+	}
+}
+
+// run sees to the heads first, as they are what calls need, then to the commits, then to older roots.
+func (l *look) run(ctx context.Context) error {
+	c := &l.custody
+	if l.depth == thorough {
+		_ = l.takeHeads(ctx) // before the long part; they are looked at again after it
+		c.seen, l.gaps = new(hashSet), nil
+		if err := l.audit(ctx); err != nil {
+			c.needs(thorough)
+			return err
+		}
+	}
+	failure := l.takeHeads(ctx)
+	runsErr := l.takeRuns(ctx, c.runsOf, l.head)
+	if runsErr == nil {
+		c.runsOf = l.head
+	}
+	failure = cmp.Or(failure, runsErr, l.takeStockIfDue(ctx))
+	if l.depth > quick {
+		err := cmp.Or(l.store.Room(), l.eachShoreRoot(func(named history.Named) error {
+			c.owe(named.Hash, time.Time{})
+			return nil
+		}))
+		if l.depth == thorough {
+			err = cmp.Or(l.db.MendRuns(ctx), err)
+		}
+		if failure = cmp.Or(failure, err); err != nil {
+			c.needs(l.depth)
+		}
+	}
+	return cmp.Or(failure, l.takeOlder(ctx))
+}
+
+func (l *look) takeHeads(ctx context.Context) (failure error) {
+	for _, head := range l.heads.list() {
+		l.custody.owe(head.Hash, time.Time{})
+		failure = cmp.Or(failure, l.takeOwed(ctx, head.Hash))
+	}
+	return failure
+}
+
+// takeOlder sees to the roots that are owed. It gives way to calls, and leaves off for a new head.
+func (l *look) takeOlder(ctx context.Context) (failure error) {
+	l.custody.mu.Lock()
+	owed := slices.Collect(maps.Keys(l.custody.owed))
+	l.custody.mu.Unlock()
+	owed = slices.DeleteFunc(owed, func(h chunk.Hash) bool { return slices.ContainsFunc(l.gaps, func(g gap) bool { return g.root == h }) })
+	began := time.Now()
+	for batch := range slices.Chunk(owed, rootsAtOnce) {
+		var g errgroup.Group
+		batchBegan := time.Now()
+		for _, h := range batch {
+			g.Go(func() error { return l.takeOwed(ctx, h) })
+		}
+		failure = cmp.Or(failure, g.Wait(), l.giveWay(ctx, min(upkeepRest*time.Since(batchBegan), olderTurn)))
+		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && l.Head() != l.head {
+			break
+		}
+	}
+	return failure
+}
+
+// takeOwed sees to one root, which stays owed if that fails.
+func (l *look) takeOwed(ctx context.Context, h chunk.Hash) error {
+	c := &l.custody
+	c.mu.Lock()
+	settled := c.owed[h]
+	c.mu.Unlock()
+	named, _, err := history.Names{Store: l.store}.Get(h)
+	if err != nil {
+		return err
+	}
+	if named.Collected {
+		// Only a late commit on that root needs its log, and the boat that made the commit has it too.
+		_, _, _ = l.listLacking(ctx, h, false)
+		if c.failed.has(h) {
+			c.needs(full) // other roots may have left to this one the segments that they share
+		}
+	} else if err := l.takeShare(ctx, h, settled); err != nil {
+		c.failed.add(h)
+		return err
+	}
+	c.failed.remove([]chunk.Hash{h})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.owed, h)
+	return nil
+}
+
+// eachShoreRoot calls f for the roots that stations have settled, collected ones too.
+func (s *Station) eachShoreRoot(f func(history.Named) error) error {
+	return history.Names{Store: s.store}.Each("", func(named history.Named) error {
+		if !named.Version.IsSettled() || named.MadeOf != nil {
+			return nil
+		}
+		return f(named)
+	})
+}
+
+// listLacking makes the store hold a root's chunk and log and, if asked, its top
+// tree. It returns the segments to fetch that no other root has listed, and all that it has added to seen.
+func (l *look) listLacking(ctx context.Context, h chunk.Hash, withTop bool) ([]prolly.Subtree, []chunk.Hash, error) {
+	root, err := history.LoadRoot(ctx, l.shop.Reader, h)
+	if err != nil {
+		return nil, nil, err
+	}
+	trees := history.Tree(root.Log)
+	if withTop {
+		trees = append(trees, history.Tree(root.Top)...)
+	}
+	segments, added, err := l.segmentsUnder(ctx, trees, l.custody.seen, func(seg prolly.Subtree) bool {
+		return l.inCustody(seg.Anchor) && !l.holdsWhole(seg.Hash)
+	})
+	if err != nil {
+		l.custody.seen.remove(added)
+	}
+	return segments, added, err
+}
+
+// segmentsUnder walks top trees and logs, fetching what the store lacks of them,
+// and returns the wanted ones of the segments that they list. It skips the nodes
+// and segments in seen, and adds the other nodes and the wanted segments.
+func (s *Station) segmentsUnder(ctx context.Context, trees []prolly.Subtree, seen *hashSet, wanted func(prolly.Subtree) bool) (segments []prolly.Subtree, added []chunk.Hash, err error) {
+	enter := func(sub prolly.Subtree) bool {
+		if sub.Anchor != nil && !wanted(sub) || !seen.add(sub.Hash) {
+			return false
+		}
+		if added = append(added, sub.Hash); sub.Anchor != nil {
+			segments = append(segments, sub)
+		}
+		return sub.Anchor == nil && (sub.Kind != prolly.Leaf || !s.store.Has(sub.Hash))
+	}
+	// Nearly every station has these nodes, and without a hint all would ask the coordinator.
+	var hint [][32]byte
+	if stations := s.roster().Stations(); len(stations) > smallFleet {
+		hint = [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}
+	}
+	err = prolly.Walk(ctx, s.shop.Reader.Source(nil, hint...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	return segments, added, err
+}
+
+// takeShare makes the store hold this station's share of a root.
+func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (failure error) {
+	segments, added, failure := l.listLacking(ctx, h, true)
+	// Fetching what is being shipped would cost both ends several times as much, in the middle of a burst.
+	for len(segments) > 0 && time.Since(settled) < shipPatience && l.serving("ship", "build") && op.Sleep(ctx, custodyDelay/4) == nil {
+		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return l.holdsWhole(seg.Hash) })
+	}
+	var lacking []prolly.Subtree
+	for batch := range slices.Chunk(segments, repairBatch) {
+		l.custody.wantStock(soon) // it has been out of touch, and may have missed whole roots
+		left, err := l.takeSegments(ctx, batch)
+		lacking, failure = append(lacking, left...), cmp.Or(failure, err)
+	}
+	if failure == nil {
+		return nil
+	}
+	l.custody.seen.remove(added)
+	if errors.Is(failure, op.ErrUnreachable) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.gaps = append(l.gaps, gap{h, lacking})
+	}
+	return fmt.Errorf("root %s: %w", h.Short(), failure)
+}
+
+// takeSegments fetches and marks some segments, and returns those that it could not get.
+func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+	defer s.db.Work()()
+	if failure = s.complete(ctx, segments); failure != nil {
+		local := fetch.Reader{Store: s.store}
+		segments = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool {
+			if local.Secure(ctx, fetch.Want{From: []prolly.Subtree{seg}}) == nil {
+				return false
+			}
+			lacking = append(lacking, seg)
+			return true
+		})
+	}
+	s.metrics.taken.Add(float64(len(segments)))
+	return lacking, cmp.Or(s.markWhole(segments), failure)
+}
+
+// takeRuns fetches this station's share of the runs that head has and since hasn't.
+func (s *Station) takeRuns(ctx context.Context, since, head history.Root) error {
+	var want []history.Stretch
+	err := history.DiffChains(ctx, s.shop.Reader, since, head, func(old, now history.Chain) error {
+		for _, end := range now.Ends() {
+			if held := min(old.Trunk.Seq, now.Trunk.Seq); held < end.Seq && s.inCustody(end.Writer[:]) {
+				want = append(want, history.StretchTo(held, end))
+			}
+		}
+		return nil
+	})
+	if err != nil || len(want) == 0 {
+		return err
+	}
+	defer s.db.Work()()
+	runs, err := s.db.FindRuns(ctx, want)
+	if err != nil {
+		return err
+	}
+	shelf := history.Shelf{Store: s.store}
+	if runs = slices.DeleteFunc(runs, shelf.Has); len(runs) == 0 {
+		return nil
+	}
+	for _, h := range basesOf(runs) {
+		if _, err := s.holdBase(ctx, h); err != nil {
+			return err
+		}
+	}
+	return s.db.Shelve(ctx, runs)
+}
+
+// A hashSet is safe for concurrent use. The zero value is empty.
+type hashSet struct {
+	mu     sync.Mutex
+	hashes map[chunk.Hash]bool
+}
+
+// add reports whether h is new.
+func (s *hashSet) add(h chunk.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hashes == nil {
+		s.hashes = map[chunk.Hash]bool{}
+	}
+	before := len(s.hashes)
+	s.hashes[h] = true
+	return len(s.hashes) > before
+}
+
+func (s *hashSet) has(h chunk.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hashes[h]
+}
+
+func (s *hashSet) remove(hashes []chunk.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range hashes {
+		delete(s.hashes, h)
+	}
+}
+
+func (s *hashSet) len() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.hashes)
+}

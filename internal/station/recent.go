@@ -1,0 +1,81 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+// recentSpan is how far back a station can list roots without reading all their names.
+const recentSpan = 30 * time.Minute
+
+// recentRoots is the shore's roots whose names were written lately, and perhaps some more.
+type recentRoots struct {
+	mu     sync.Mutex
+	noted  map[chunk.Hash]time.Time
+	pruned time.Time
+	seeded bool // with those from before this station started
+}
+
+func (r *recentRoots) add(roots ...history.Root) {
+	for _, root := range roots {
+		r.note(root.Hash, time.Now())
+	}
+}
+
+func (r *recentRoots) note(root chunk.Hash, at time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.noted == nil {
+		r.noted = map[chunk.Hash]time.Time{}
+	}
+	if time.Since(r.pruned) > recentSpan {
+		maps.DeleteFunc(r.noted, func(_ chunk.Hash, at time.Time) bool { return time.Since(at) > recentSpan })
+		r.pruned = time.Now()
+	}
+	if at.After(r.noted[root]) {
+		r.noted[root] = at
+	}
+}
+
+// within returns the roots of the last d, unless there may be others.
+func (r *recentRoots) within(d time.Duration) (roots []chunk.Hash, complete bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.seeded || d <= 0 || d > recentSpan {
+		return nil, false
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.noted)), func(h chunk.Hash) bool { return time.Since(r.noted[h]) > d }), true
+}
+
+// eachRootWithin is eachShoreRoot, but may leave out roots that were last a head more than d ago. 0 means none.
+func (s *Station) eachRootWithin(d time.Duration, f func(history.Named) error) error {
+	recent := &s.stock.recent
+	roots, complete := recent.within(d)
+	if !complete {
+		err := s.eachShoreRoot(func(named history.Named) error {
+			if at := time.Unix(named.Time, 0); time.Since(at) < recentSpan {
+				recent.note(named.Hash, at)
+			}
+			return f(named)
+		})
+		recent.mu.Lock()
+		defer recent.mu.Unlock()
+		recent.seeded = recent.seeded || err == nil
+		return err
+	}
+	for _, h := range roots {
+		named, known, err := history.Names{Store: s.store}.Get(h)
+		if err == nil && known {
+			err = f(named)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

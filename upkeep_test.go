@@ -1,0 +1,83 @@
+package tidewater
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/prolly"
+)
+
+// served returns how many requests of a method p has been asked.
+func (p *testPeer) served(method string) int64 {
+	usage := p.node.Usage()
+	u := usage[slices.IndexFunc(usage, func(u link.Usage) bool { return u.Method == method })]
+	return u.Calls + u.Running
+}
+
+func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	f.load(50)
+	builder, receiver := f.stations[0], f.stations[1]
+	f.awaitAllCopies()
+
+	// A root that the receiver hasn't heard of yet has a new leaf, and it is shipped other bytes for that.
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
+	type shipped struct {
+		_                struct{} `cbor:",toarray"`
+		Hash, Base, Body []byte
+		Segment          *prolly.Subtree
+		Old              []chunk.Hash
+	}
+	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
+	check(t, builder.store.Put(leaf, chunk.Chunk{}))
+	stream := must(builder.node.Open(patient, link.Target{ID: receiver.self.ID()}, link.Method{Name: "ship"}))
+	defer stream.Close()
+	check(t, stream.Send(shipped{Hash: leaf.Hash[:], Body: wrong.Body}))
+	check(t, stream.Send(shipped{Segment: &segment}))
+	check(t, stream.CloseSend())
+	must(io.Copy(io.Discard, stream))
+	forger{fleet: f, root: builder.workingStation().Head()}.with(segment)
+
+	eventually(t, "the wrong copy was found and replaced", func() bool {
+		return receiver.store.Stats().Damaged > 0 && receiver.store.Has(leaf.Hash)
+	})
+	must(chunk.GetOne(patient, receiver.store, leaf.Hash))
+}
+
+func TestASmallRoundCostsABystanderLittle(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 2)
+	f.load(4000)
+	station, boat, idler := f.stations[0], f.join("boat"), f.join("boat")
+	f.awaitAllCopies()
+	old := station.workingStation().Head()
+	var nodes int64
+	check(t, prolly.Walk(patient, station.store, history.Tree(old.Top), nil, func(s prolly.Subtree) bool { return s.Anchor == nil },
+		func(prolly.Subtree, *prolly.Node) error { nodes++; return nil }))
+	reader := idler.db.Shop().Reader
+	check(t, reader.RefreshBeside(patient, nil, history.Tree(old.Top), fetch.Top))
+
+	boat.commit(put(5000))
+	root := boat.sync().Root
+	top, before := station.workingStation().Head().Top, idler.store.Stats().ChunksRead
+	check(t, reader.RefreshBeside(patient, history.Tree(old.Top), history.Tree(top), fetch.Top))
+	if read := idler.store.Stats().ChunksRead - before; read > nodes/2 {
+		t.Errorf("taking in a top tree read %d of its %d nodes", read, nodes)
+	}
+	must(prolly.Segments(patient, idler.store, top, nil))
+
+	settles := station.served("settle")
+	if r := must(idler.Peer.sync(patient, link.Target{}, true)); r.Root != root || r.Fresh || station.served("settle") != settles {
+		t.Errorf("an automatic sync with nothing to hand over went to the coordinator, or missed root %s: %+v", root, r)
+	}
+	if r := idler.sync(); !r.Fresh {
+		t.Errorf("a sync that was asked for is not fresh: %+v", r)
+	}
+}
