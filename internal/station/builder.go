@@ -184,7 +184,7 @@ func (req buildRequest) inlines(derived *sheet.Set) bool {
 
 // gridOf returns the grid of a round's base, which may be too new to have reached this station.
 func (s *Station) gridOf(ctx context.Context, base history.Root, coordinator member.ID) (settle.Grid, error) {
-	if err := s.shop.Reader.Refresh(ctx, history.Tree(base.Top), nil, fetch.Top, s.topSources(coordinator)...); err != nil {
+	if err := s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(base.Top), fetch.Top, s.topSources(coordinator)...); err != nil {
 		return nil, err
 	}
 	return s.shop.Grid(ctx, base)

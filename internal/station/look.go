@@ -223,9 +223,11 @@ func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (
 	for len(segments) > 0 && time.Since(settled) < shipPatience && l.serving("ship", "build") && op.Sleep(ctx, custodyDelay/4) == nil {
 		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return l.holdsWhole(seg.Hash) })
 	}
+	if len(segments) > 0 && h == l.head.Hash {
+		l.custody.wantStock(soon) // it has been out of touch, and may have missed whole roots
+	}
 	var lacking []prolly.Subtree
 	for batch := range slices.Chunk(segments, repairBatch) {
-		l.custody.wantStock(soon) // it has been out of touch, and may have missed whole roots
 		left, err := l.takeSegments(ctx, batch)
 		lacking, failure = append(lacking, left...), cmp.Or(failure, err)
 	}
