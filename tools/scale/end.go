@@ -4,12 +4,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
+	"os"
 	"strings"
 	"time"
-
-	"tidewater/tools/internal/fleet"
 )
 
 // end delivers what is still aboard, has every peer say where it is, and audits that root.
@@ -30,7 +28,11 @@ func (m *machine) end(ctx context.Context) {
 				return err
 			}
 			status, err := p.insist(ctx, "status")
-			m.post(endTopic, m.Take+" "+p.Name(), endRow{m.Take, p.Name(), status.Root, status.Settled && status.Pending == 0})
+			if err != nil {
+				return err
+			}
+			logged, err := p.logged(ctx, status.Root)
+			m.post(endTopic, m.Take+" "+p.Name(), endRow{m.Take, p.Name(), status.Root, status.Settled && status.Pending == 0, logged})
 			if slot == 0 {
 				root = status.Root
 			}
@@ -39,7 +41,7 @@ func (m *machine) end(ctx context.Context) {
 	})
 	m.step(ctx, "verify", m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
 		stations := m.layout.Stations
-		for i, check := range []func(context.Context, *audit) error{m.verify, m.readLog, m.countOthers} {
+		for i, check := range []func(context.Context, *audit) error{m.verify, m.countOthers} {
 			if stations[(len(stations)/2+i)%len(stations)] != m.place {
 				continue
 			}
@@ -63,18 +65,21 @@ func (m *machine) verify(ctx context.Context, a *audit) error {
 	return err
 }
 
-func (m *machine) readLog(ctx context.Context, a *audit) error {
-	r, err := m.peers[0].insist(ctx, "log", "--root", a.Root, "--limit", "10000000")
-	if err != nil {
-		return err
+// logged returns those of a boat's commits that a root's log holds, which is so if merging them
+// in changes nothing. The command log would fetch every edit in the atlas.
+func (p *peer) logged(ctx context.Context, root string) ([]string, error) {
+	var commits []string
+	if text, err := os.ReadFile(p.commitsPath()); err == nil {
+		commits = strings.Fields(string(text))
 	}
-	var commits []fleet.Report
-	err = json.Unmarshal(r.Commits, &commits)
-	a.Check = auditLog
-	for _, c := range commits {
-		a.Commits = append(a.Commits, short(c.Root))
+	if len(commits) == 0 {
+		return nil, nil
 	}
-	return err
+	merged, err := p.insist(ctx, append([]string{"merge", root}, commits...)...)
+	if err != nil || merged.Root != root {
+		return nil, err
+	}
+	return commits, nil
 }
 
 // countOthers reads the markers, and counts them and the probes' records.

@@ -45,7 +45,7 @@ func (m *machine) faults(ctx context.Context) {
 		return eachProbe(func(p *probe) error {
 			text, err := p.finish(ctx)
 			m.post(historyTopic, m.Take+" "+p.Name(), string(text))
-			return err
+			return errors.Join(err, m.readAllMarkers(ctx, p.peer, p.settled))
 		})
 	})
 	m.tallyAll(ctx, "faults", trips)

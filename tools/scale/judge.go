@@ -127,29 +127,39 @@ func (j *judge) checkEnd(take string) {
 			audits[a.Check] = a
 		}
 	}
-	for _, check := range []string{auditVerify, auditLog, auditOthers} {
+	for _, check := range []string{auditVerify, auditOthers} {
 		if audits[check].Check == "" {
 			j.fail("take %s: the check %q of the last root did not pass", take, check)
 		}
 	}
 	root, read := j.holds[e.Root]
-	e.Verified, e.VerifySeconds, e.Logged = audits[auditVerify].Records, audits[auditVerify].Seconds, len(audits[auditLog].Commits)
+	e.Verified, e.VerifySeconds = audits[auditVerify].Records, audits[auditVerify].Seconds
 	if want := j.model.records(root) + audits[auditOthers].Records; read && e.Verified > 0 && e.Verified != want {
 		j.fail("take %s: verify counted %d records, but there must be %d", take, e.Verified, want)
 	}
-	logged := map[string]bool{}
-	for _, commit := range audits[auditLog].Commits {
-		logged[commit] = true
+	j.checkLogged(&e)
+	j.Ends = append(j.Ends, e)
+}
+
+// checkLogged looks for every commit that was acknowledged by then in the markers and the log of a last root.
+func (j *judge) checkLogged(e *ending) {
+	take, logged := e.Take, map[string]bool{}
+	for _, row := range j.ends {
+		for _, commit := range row.Logged {
+			logged[commit] = logged[commit] || row.Root == e.Root
+		}
 	}
+	root, read := j.holds[e.Root]
 	for _, c := range j.calls {
 		if c.Commit == "" || j.barriers[c.Step+"/begin"].At.After(j.barriers[take+"/verify/begin"].At) {
 			continue
 		}
-		if e.Acknowledged++; read && !root.has(c.Voyage) || e.Logged > 0 && !logged[short(c.Commit)] {
+		if e.Acknowledged++; read && !root.has(c.Voyage) || !logged[c.Commit] {
 			j.fail("take %s: the last root or its log lacks %s, voyage %d of %s", take, c.Commit, c.Voyage, c.Boat)
+		} else {
+			e.Logged++
 		}
 	}
-	j.Ends = append(j.Ends, e)
 }
 
 // checkProbes hands the probes' histories to the promise checker's judge.
@@ -177,6 +187,11 @@ func (j *judge) checkProbes() error {
 	last := j.barriers[j.histories[len(j.histories)-1].take+"/faults/begin"].At
 	for _, c := range h.Calls {
 		c.Final = c.Final && c.Start.After(last)
+	}
+	// Roots with the same probes' commits may differ, but only by holding other voyages.
+	h.Foreign = map[string]string{}
+	for root, row := range j.holds {
+		h.Foreign[root] = string(row.Holds)
 	}
 	v := promises.Check(h, clockSlack)
 	for _, violation := range v.Violations {

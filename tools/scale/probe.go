@@ -32,6 +32,7 @@ type probe struct {
 	seen    []string // the records of its last answer
 	unread  []string // roots whose markers it has yet to read
 	known   map[string]bool
+	settled []string // the roots that sync returned
 }
 
 const (
@@ -79,6 +80,9 @@ func (p *probe) run(ctx context.Context, c *history.Call) *history.Call {
 	end()
 	if root := c.Report().Root; c.Exit == 0 && !p.known[root] && root != "" {
 		p.known[root], p.unread = true, append(p.unread, root)
+		if c.Report().Settled {
+			p.settled = append(p.settled, root)
+		}
 	}
 	return c
 }

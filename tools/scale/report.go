@@ -199,8 +199,8 @@ func (v *verdict) print(w io.Writer) {
 			p.Merged, p.Records, p.ConflictLines, p.Unread, p.Unsure, p.Calls)
 	}
 	for _, e := range v.Ends {
-		fmt.Fprintf(w, "Take %s: %d peers at %s; verify counted %d records in %.0f s; %d commits acknowledged, %d in the log\n",
-			e.Take, e.Peers, short(e.Root), e.Verified, e.VerifySeconds, e.Acknowledged, e.Logged)
+		fmt.Fprintf(w, "Take %s: %d peers at %.12s; verify counted %d records in %.0f s; %d commits acknowledged, %d in the log\n",
+			e.Take, e.Peers, e.Root, e.Verified, e.VerifySeconds, e.Acknowledged, e.Logged)
 	}
 	fmt.Fprintf(w, "%d violations\n", len(v.Violations))
 	for _, text := range first(v.Violations, 10) {

@@ -115,10 +115,11 @@ func (r rootRow) has(voyage int) bool {
 
 // An endRow is where a peer ended.
 type endRow struct {
-	Take    string `json:"take"`
-	Peer    string `json:"peer"`
-	Root    string `json:"root"`
-	Settled bool   `json:"settled"`
+	Take    string   `json:"take"`
+	Peer    string   `json:"peer"`
+	Root    string   `json:"root"`
+	Settled bool     `json:"settled"`
+	Logged  []string `json:"logged,omitempty"` // its commits that the root's log holds
 }
 
 // An audit is one of the checks of the last root.
@@ -128,15 +129,11 @@ type audit struct {
 	Root    string  `json:"root"`
 	Seconds float64 `json:"s"`
 	// Records is the count by verify, or of those that no voyage made.
-	Records int64    `json:"records,omitempty"`
-	Commits []string `json:"commits,omitempty"` // the log's roots, shortened
+	Records int64 `json:"records,omitempty"`
 }
 
 // The checks of the last root.
 const (
 	auditVerify = "verify"
-	auditLog    = "log"
 	auditOthers = "others"
 )
-
-func short(root string) string { return root[:min(len(root), 16)] }

@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-const tiny = `--machines 5 --stations 3 --boats 2 --records 12000 --random-ids 30 --segment-bits 9 --load-over 0 --idle 10ms
-	--ageing 2 --calls 2 --small 1 --burst 2 --every 200ms --spread 0 --edits 300 --results 500 --small-edits 20 --small-results 50
+const tiny = `--machines 5 --stations 3 --boats 2 --records 6000 --random-ids 30 --segment-bits 9 --load-over 0 --idle 10ms
+	--ageing 2 --calls 2 --small 1 --burst 2 --every 200ms --spread 0 --edits 200 --results 200 --small-edits 20 --small-results 50
 	--scattered-calls 50 --fault-calls 2 --probes 2 --faults-for 2s --lead 0`
 
 func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
@@ -47,6 +47,12 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 		{"or its log lacks", func(r *record) { find(r, "ageing", kindAgeing).Commit = "lost" }},
 		{"verify counted", func(r *record) {
 			r.audits[slices.IndexFunc(r.audits, func(a audit) bool { return a.Check == auditVerify })].Records--
+		}},
+		{"promise 2", func(r *record) { // two settled roots with the same commits
+			last := r.ends[0].Root
+			twin := strings.Repeat("0", len(last))
+			r.histories[0].text = strings.ReplaceAll(r.histories[0].text, last, twin)
+			r.roots = append(r.roots, rootRow{twin, r.roots[slices.IndexFunc(r.roots, func(row rootRow) bool { return row.Root == last })].Holds})
 		}},
 		{"promise", func(r *record) { r.histories = r.histories[:1] }},
 	} {

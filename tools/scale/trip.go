@@ -19,6 +19,9 @@ import (
 	"tidewater/tools/internal/survey"
 )
 
+// sideBySide is how many small queries a boat makes at once, off the clock.
+const sideBySide = 8
+
 // A trip is one call in the making.
 type trip struct {
 	*peer
@@ -81,12 +84,12 @@ func (t *trip) write(ctx context.Context, v voyage, atSea bool) error {
 	}
 	t.call.Commit, t.CommitSeconds = r.Root, time.Since(began).Seconds()
 	_, err = t.Output(ctx, "release")
-	return err
+	return errors.Join(err, t.remember(r.Root))
 }
 
 func (t *trip) keep(ctx context.Context, filters []survey.Filter) error {
 	var g errgroup.Group
-	g.SetLimit(8)
+	g.SetLimit(sideBySide)
 	for _, f := range filters {
 		g.Go(func() error {
 			t.Query(ctx, "", f, nil) // only to fetch: a peer makes its keeps one at a time
@@ -171,6 +174,15 @@ func (m *machine) readMarkers(ctx context.Context, p *peer, root string) error {
 		}
 		return err
 	})
+}
+
+func (m *machine) readAllMarkers(ctx context.Context, p *peer, roots []string) error {
+	var g errgroup.Group
+	g.SetLimit(sideBySide)
+	for _, root := range roots {
+		g.Go(func() error { return m.readMarkers(ctx, p, root) })
+	}
+	return g.Wait()
 }
 
 // tallyAll runs once every call is over, so that it takes no core from one.

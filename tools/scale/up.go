@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -149,7 +150,7 @@ func (t *trip) load(ctx context.Context, v voyage) error {
 	if want := v.Hi - v.Lo + 1; err == nil && r.Records != want {
 		return fmt.Errorf("import reports %d records, but was given %d", r.Records, want)
 	}
-	return err
+	return errors.Join(err, t.remember(r.Root))
 }
 
 // awaitCopies waits until a station holds its share, and has nothing to settle.

@@ -215,6 +215,9 @@ func (w *Writer) Close() error { return errors.Join(w.err, w.file.Close()) }
 type History struct {
 	Calls []*Call
 	Notes []Note
+	// Foreign is for an atlas that also took commits outside this history. It says, by root,
+	// which of those the root holds, in any form that is equal for equal sets.
+	Foreign map[string]string
 }
 
 // Load reads the files of one run.

@@ -77,6 +77,7 @@ type judge struct {
 	calls   []*history.Call
 	reports map[*history.Call]history.Report
 	slack   time.Duration
+	foreign map[string]string
 
 	commits []*commit // by bit
 	named   map[string]*commit
@@ -94,7 +95,7 @@ type judge struct {
 // Check judges a history. Its clocks may disagree by up to slack.
 func Check(h *history.History, slack time.Duration) Verdict {
 	j := &judge{
-		calls: h.Calls, slack: slack, reports: map[*history.Call]history.Report{},
+		calls: h.Calls, foreign: h.Foreign, slack: slack, reports: map[*history.Call]history.Report{},
 		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
 		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, fitted: map[fit]bool{},
 	}

@@ -70,6 +70,7 @@ func (j *judge) checkRoots() {
 	type content struct {
 		settled bool
 		commits string
+		foreign string
 	}
 	first, seen := map[content]*history.Call{}, map[string]bool{}
 	for _, c := range j.calls {
@@ -85,7 +86,7 @@ func (j *judge) checkRoots() {
 			j.checkMerge(c, s)
 		}
 		if slices.Contains([]string{"sync", "status", "merge", "commit"}, c.Args[0]) {
-			key := content{r.Settled || c.Args[0] == "merge", s.Text(62)}
+			key := content{r.Settled || c.Args[0] == "merge", s.Text(62), j.foreign[r.Root]}
 			if other := first[key]; other == nil {
 				first[key] = c
 			} else if root := j.reports[other].Root; root != r.Root {

@@ -156,8 +156,7 @@ type Report struct {
 	Records int64  `json:"records"`
 	Settled bool   `json:"settled"`
 
-	Tokens  []string        `json:"tokens"`  // from invite
-	Commits json.RawMessage `json:"commits"` // from log, a list; from sync, a count
+	Tokens []string `json:"tokens"` // from invite
 
 	// From sync.
 	Fresh         bool  `json:"fresh"`
