@@ -96,7 +96,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 			return true, err
 		}
 		// A link that broke says nothing against the station, which has what was sent so far.
-		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) {
+		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) {
 			b.X.Health.Failed(report.Station)
 		}
 		if resuming = true; first != b.X.Self.ID() {
@@ -124,8 +124,7 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 	if c.last.IsZero() || len(c.parts) == 0 {
 		return c.X.Nearest(ctx)
 	}
-	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	holders := append(slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:])), c.last)
+	holders := append(c.relayedTo(), c.last)
 	isOther := func(id member.ID) bool { return !slices.Contains(holders, id) || c.X.Health.Down(id) }
 	holder := func() (member.ID, error) {
 		briefly, cancel := context.WithTimeout(ctx, resumePatience)
@@ -143,6 +142,38 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 		}
 	}
 	return id, err
+}
+
+// relayedTo returns the stations to which most of the upload is passed on as it arrives.
+func (c *call) relayedTo() []member.ID {
+	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
+	return slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:]))
+}
+
+// suspectAfter is how long a station may leave a ping unanswered, beyond two round
+// trips, before the boat looks whether others can be reached.
+const suspectAfter = time.Second
+
+var errDeserted = errors.New("the station has gone silent, while others answer")
+
+// awaitDesertion returns errDeserted once the station is silent and another
+// answers, or nil when ctx ends. Silence alone is more often the boat's own link,
+// so the connection is otherwise given many seconds.
+func (c *call) awaitDesertion(ctx context.Context, station member.ID) error {
+	node := c.X.Node
+	silent := func() bool { return node.Silence(station) > suspectAfter+2*node.RTT(station) }
+	for len(c.parts) > 0 && op.Sleep(ctx, suspectAfter/4) == nil {
+		if !silent() {
+			continue
+		}
+		asked, holders := time.Now(), c.relayedTo()
+		other, err := node.Nearest(ctx, func(id member.ID) bool { return id == station || !slices.Contains(holders, id) })
+		// If the link has just come back, the station needs a moment to show that it is there.
+		if err == nil && op.Sleep(ctx, 2*node.RTT(other)) == nil && node.HeardSince(other, asked) && silent() {
+			return errDeserted
+		}
+	}
+	return nil
 }
 
 func (c *call) why(err error) any {
@@ -228,6 +259,13 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			cancel(err)
 		}
 	})
+	if c.X.Self.Role() != member.Station {
+		uploading.Go(func() {
+			if err := c.awaitDesertion(ctx, station); err != nil {
+				cancel(err)
+			}
+		})
+	}
 	for stuck, settling := 0, false; stuck < stuckNotices; {
 		var n exchange.Notice
 		if err := stream.Recv(&n); err != nil {

@@ -181,6 +181,20 @@ func (n *Node) Connected(id member.ID) bool {
 	return id == n.self.ID() || n.pooled(Target{ID: id}, false) != nil || n.pooled(Target{ID: id}, true) != nil
 }
 
+// Silence is how long the connection to id has owed an answer. It is 0 if there is none.
+func (n *Node) Silence(id member.ID) time.Duration {
+	if c := n.pooled(Target{ID: id}, false); c != nil {
+		return c.watch.waited()
+	}
+	return 0
+}
+
+// HeardSince reports whether anything has come on the connection to id since then.
+func (n *Node) HeardSince(id member.ID, then time.Time) bool {
+	c := n.pooled(Target{ID: id}, false)
+	return c != nil && c.line.quiet() < time.Since(then)
+}
+
 // RTT is the least round trip measured while making the live connections to
 // or from id, or 0 if there are none.
 func (n *Node) RTT(id member.ID) time.Duration {

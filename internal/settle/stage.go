@@ -130,10 +130,24 @@ func (s Shop) readRun(ctx context.Context, info history.Info, decode func(chunk.
 
 // ReadBlock passes f each edit of a run's next block.
 func ReadBlock(replay *history.Replay, block chunk.Chunk, f func(record.Dot, record.Edit) error) error {
+	edits, err := DecodeBlock(block)
+	if err != nil {
+		return err
+	}
+	return ReadEdits(replay, edits, f)
+}
+
+// DecodeBlock is the part of ReadBlock that can be done for several blocks at once.
+func DecodeBlock(block chunk.Chunk) ([]record.Edit, error) {
 	edits, err := editblock.Decode(block.Data)
 	if err != nil {
-		return fmt.Errorf("block %s: %w", block.Hash.Short(), err)
+		return nil, fmt.Errorf("block %s: %w", block.Hash.Short(), err)
 	}
+	return edits, nil
+}
+
+// ReadEdits is the rest of ReadBlock.
+func ReadEdits(replay *history.Replay, edits []record.Edit, f func(record.Dot, record.Edit) error) error {
 	for _, e := range edits {
 		dot, err := replay.Next(e)
 		if err != nil {

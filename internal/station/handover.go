@@ -161,15 +161,14 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 	}
 	replay, checked := history.NewReplay(run), 0
 	for b := range blocks {
-		block, err := chunk.GetOne(ctx, in.s.store, b)
-		if err != nil {
+		n, err := in.readBlocks(ctx, b, blocks, func(edits []record.Edit) error { return settle.ReadEdits(replay, edits, add) })
+		if bad, ok := errors.AsType[badEdits](err); ok {
+			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), bad.error))
+		} else if err != nil {
 			return err
 		}
-		if err := in.s.crew.Do(ctx, func() error { return settle.ReadBlock(replay, block, add) }); err != nil {
-			return cmp.Or(writeErr, context.Cause(ctx), context.Cause(in.s.ctx), op.BadInput("run %s: %w", h.Short(), err))
-		}
 		in.moved.Store(true)
-		checked++
+		checked += n
 	}
 	if checked < len(run.Blocks) {
 		return nil // takeRun says why
@@ -180,6 +179,49 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 	}
 	taken.info = history.NewInfo(h, run, commits)
 	return nil
+}
+
+// badEdits is an error that lies in what was uploaded.
+type badEdits struct{ error }
+
+// readBlocks passes f the edits of the first block, and of those that are waiting
+// behind it, as all are when an upload is resumed here. It decodes them together, as far
+// as the station's room for decoded blocks allows, and returns how many there were.
+func (in *intake) readBlocks(ctx context.Context, first chunk.Hash, waiting <-chan chunk.Hash, f func([]record.Edit) error) (int, error) {
+	s, hashes := in.s, []chunk.Hash{first}
+	if in.bulk {
+		if err := s.decoded.Acquire(ctx, 1); err != nil {
+			return 0, context.Cause(ctx)
+		}
+		defer func() { s.decoded.Release(int64(len(hashes))) }()
+		for len(waiting) > 0 && s.decoded.TryAcquire(1) {
+			hashes = append(hashes, <-waiting)
+		}
+	}
+	blocks, err := s.store.Get(ctx, hashes)
+	if err != nil {
+		return 0, err
+	}
+	do := func(step func() error) error {
+		return s.crew.Do(ctx, func() error {
+			if err := step(); err != nil {
+				return badEdits{err}
+			}
+			return nil
+		})
+	}
+	edits := make([][]record.Edit, len(blocks))
+	var decoders errgroup.Group
+	for i, block := range blocks {
+		decoders.Go(func() error {
+			return do(func() (err error) { edits[i], err = settle.DecodeBlock(block); return err })
+		})
+	}
+	err = decoders.Wait()
+	for i := 0; err == nil && i < len(edits); i++ {
+		err = do(func() error { return f(edits[i]) })
+	}
+	return len(blocks), err
 }
 
 // secure returns once the runs are on this station's disk and on one more.

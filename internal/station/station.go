@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
@@ -48,8 +50,9 @@ type Station struct {
 	sets        sets
 	custody     custody
 	coordinator coordinator
-	crew        *op.Crew      // set by Start
-	auditors    chan struct{} // bounds the segments being verified
+	decoded     *semaphore.Weighted // bounds the blocks of large uploads that are in memory
+	crew        *op.Crew            // set by Start
+	auditors    chan struct{}       // bounds the segments being verified
 	stock       stock
 	collector   collector
 	arrivals    arrivals
@@ -62,6 +65,7 @@ type Station struct {
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.auditors = make(chan struct{}, op.Workers())
+	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
