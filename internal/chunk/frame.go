@@ -8,7 +8,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"tidewater/internal/leafpack"
 	"tidewater/internal/wire"
 )
 
@@ -20,7 +19,6 @@ const (
 	codecRaw   = 0 // the data
 	codecZstd  = 1 // the data's length, then a Zstandard frame
 	codecDelta = 2 // see delta.go
-	codecLeaf  = 3 // the data's length, then what leafpack makes of it
 )
 
 // Below this size, compression can't pay for its own header.
@@ -70,7 +68,7 @@ func (f Frame) check() error {
 	switch {
 	case len(f.Body) > MaxSize+1:
 		return fmt.Errorf("chunk %s is larger than the limit of %d bytes", f.Hash.Short(), MaxSize)
-	case len(f.Body) == 0, f.Body[0] > codecLeaf, (f.Body[0] == codecDelta) == f.Base.IsZero():
+	case len(f.Body) == 0, f.Body[0] > codecDelta, (f.Body[0] == codecDelta) == f.Base.IsZero():
 		return fmt.Errorf("the frame of chunk %s: %w", f.Hash.Short(), wire.ErrMalformed)
 	}
 	return nil
@@ -168,22 +166,6 @@ func chooseBase(c, like Chunk) (base Chunk, limit int) {
 
 // appendWhole fills dst, which is empty, with a self-contained body.
 func appendWhole(dst, data []byte) []byte {
-	dst, long, ok := leafpack.Append(binary.AppendUvarint(append(dst, codecLeaf), uint64(len(data))), data)
-	if !ok || len(dst) >= len(data) {
-		return appendGeneral(dst[:0], data)
-	}
-	if long > len(dst)/4 {
-		other := borrow()
-		defer other.release()
-		if other.b = appendGeneral(other.b[:0], data); len(other.b) < len(dst) {
-			return append(dst[:0], other.b...)
-		}
-	}
-	return dst
-}
-
-// appendGeneral is appendWhole for data of any kind.
-func appendGeneral(dst, data []byte) []byte {
 	if len(data) >= minCompressible {
 		enc := encoders.Get().(*zstd.Encoder)
 		dst = enc.EncodeAll(data, binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))))
@@ -204,11 +186,6 @@ func decodeWhole(body []byte) ([]byte, error) {
 	case codec == codecZstd:
 		if size := r.Uvarint(); r.Err() == nil && size <= MaxSize {
 			return decompress(r.Rest(), int(size))
-		}
-	case codec == codecLeaf:
-		if size := r.Uvarint(); r.Err() == nil && size <= leafpack.MaxSize {
-			data := make([]byte, size, size+leafpack.Slack)
-			return data[:size:size], leafpack.Decode(data, r.Rest())
 		}
 	}
 	return nil, wire.ErrMalformed
