@@ -36,7 +36,7 @@ func (h Hash) IsZero() bool { return h == Hash{} }
 // Compare orders hashes as bytes.
 func (h Hash) Compare(o Hash) int { return bytes.Compare(h[:], o[:]) }
 
-// A Chunk is data with its hash. Data is never modified, and never goes stale.
+// A Chunk is data with its hash. Data is never modified, and goes stale only where a Lender or a Sink says so.
 type Chunk struct {
 	Hash Hash
 	Data []byte
@@ -46,6 +46,7 @@ type Chunk struct {
 	wholeSize int    // the size of that whole chunk's stored body
 	deltas    int    // how many lead from there to here
 	deltaSize int    // the size of their bodies together
+	room      *Room  // that holds Data, if it is on loan
 }
 
 // New hashes data, and takes ownership of it.
@@ -60,8 +61,9 @@ type Source interface {
 
 // A Sink accepts chunks.
 type Sink interface {
-	// Put keeps c. like is a chunk that c probably resembles, as a Source
-	// returned it, or the zero Chunk; it only ever saves space.
+	// Put keeps a copy of c. like is a chunk that c probably resembles, as a Source
+	// returned it, or the zero Chunk; it only ever saves space. The caller may
+	// reuse the memory of both afterwards.
 	Put(c, like Chunk) error
 }
 

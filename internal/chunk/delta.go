@@ -169,10 +169,7 @@ func applyDelta(dst, base, body []byte) ([]byte, error) {
 	if codec != codecDelta || size > MaxSize {
 		return nil, wire.ErrMalformed
 	}
-	out := dst[:0]
-	if dst == nil || uint64(cap(dst)) < size {
-		out = make([]byte, 0, size)
-	}
+	out := fit(dst, int(size))
 	for r.Len() > 0 {
 		literal, n, from := r.Bytes(), r.Uvarint(), uint64(0)
 		if n > 0 {

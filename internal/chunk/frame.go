@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -53,14 +54,14 @@ func Unpack(f Frame) (Chunk, error) {
 	if !f.Base.IsZero() {
 		return Chunk{}, fmt.Errorf("chunk %s came as a delta, where a whole chunk is needed", f.Hash.Short())
 	}
-	data, err := decodeWhole(f.Body)
+	data, err := decodeWhole(nil, f.Body)
 	if err != nil {
 		return Chunk{}, fmt.Errorf("chunk %s can't be decoded: %w", f.Hash.Short(), err)
 	}
 	if Sum(data) != f.Hash {
 		return Chunk{}, fmt.Errorf("chunk %s does not match its hash", f.Hash.Short())
 	}
-	return Chunk{Hash: f.Hash, Data: data, wholeSize: len(f.Body)}, nil
+	return Chunk{Hash: f.Hash, Data: slices.Clip(data), wholeSize: len(f.Body)}, nil
 }
 
 // check rejects what is wrong with f at a glance.
@@ -177,27 +178,27 @@ func appendWhole(dst, data []byte) []byte {
 	return append(append(dst[:0], codecRaw), data...)
 }
 
-// decodeWhole returns the data of a self-contained body, in new memory.
-func decodeWhole(body []byte) ([]byte, error) {
+// decodeWhole returns the data of a self-contained body, in dst's memory if that is enough.
+func decodeWhole(dst, body []byte) ([]byte, error) {
 	r := wire.NewReader(body)
 	switch codec := r.Byte(); {
 	case r.Err() == nil && codec == codecRaw && r.Len() <= MaxSize:
-		return append([]byte{}, r.Rest()...), nil
+		return append(fit(dst, r.Len()), r.Rest()...), nil
 	case codec == codecZstd:
 		if size := r.Uvarint(); r.Err() == nil && size <= MaxSize {
-			return decompress(r.Rest(), int(size))
+			return decompress(dst, r.Rest(), int(size))
 		}
 	}
 	return nil, wire.ErrMalformed
 }
 
-func decompress(src []byte, size int) ([]byte, error) {
+func decompress(dst, src []byte, size int) ([]byte, error) {
 	const slack = 64 // lets the decoder take its fast path, which copies in whole vectors
 	dec := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(dec)
-	data, err := dec.DecodeAll(src, make([]byte, 0, size+slack))
+	data, err := dec.DecodeAll(src, fit(dst, size+slack))
 	if err != nil || len(data) != size {
 		return nil, errors.Join(wire.ErrMalformed, err)
 	}
-	return data[:size:size], nil
+	return data, nil
 }

@@ -91,7 +91,7 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(Pack(testLeaf(seeded(1), 4), Chunk{}).Body)
 	f.Add([]byte{codecRaw, 1})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		data, err := decodeWhole(body)
+		data, err := decodeWhole(nil, body)
 		if _, unpackErr := Unpack(Frame{Hash: Sum(data), Body: body}); (err == nil) != (unpackErr == nil) {
 			t.Fatalf("decoding gives %v, but Unpack %v", err, unpackErr)
 		}

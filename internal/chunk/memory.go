@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"context"
 	"sync"
 )
@@ -45,6 +46,6 @@ func (m *Memory) Put(c, _ Chunk) error {
 	if m.chunks == nil {
 		m.chunks = map[Hash][]byte{}
 	}
-	m.chunks[c.Hash] = c.Data
+	m.chunks[c.Hash] = bytes.Clone(c.Data)
 	return nil
 }

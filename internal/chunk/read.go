@@ -67,7 +67,7 @@ func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 			return nil, context.Cause(ctx)
 		}
 		err := s.shared(func() (err error) {
-			_, chunks[i], err = s.read(buf, h)
+			_, chunks[i], err = s.read(buf, h, nil)
 			return err
 		})
 		if isMissing(err) {
@@ -88,7 +88,7 @@ func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() (err error) {
-		f, c, err = s.read(buf, h)
+		f, c, err = s.read(buf, h, nil)
 		return err
 	})
 	switch {
@@ -129,14 +129,14 @@ func (s *Store) Stored(h Hash) (frames []Frame, err error) {
 	return frames, err
 }
 
-// read returns a verified chunk and its stored frame, whose body is in buf.
-func (s *Store) read(buf *buffer, h Hash) (Frame, Chunk, error) {
+// read returns a verified chunk and its stored frame, whose body is in buf. room may be nil.
+func (s *Store) read(buf *buffer, h Hash, room *Room) (Frame, Chunk, error) {
 	var scratch [maxDeltas + 1]row
 	rows, err := s.chain(scratch[:0], keyOf(h))
 	if err != nil {
 		return Frame{}, Chunk{}, err
 	}
-	f, c, err := s.readChain(buf, rows)
+	f, c, err := s.readChain(buf, rows, room)
 	if err == nil && c.Hash != h {
 		return Frame{}, Chunk{}, errAbsent // another chunk with the same key
 	}
@@ -146,16 +146,16 @@ func (s *Store) read(buf *buffer, h Hash) (Frame, Chunk, error) {
 
 // readChain decodes and verifies the chunk at the head of a chain. If it can't,
 // it marks the frame that is to blame.
-func (s *Store) readChain(buf *buffer, rows []row) (Frame, Chunk, error) {
-	f, c, err := s.decodeChain(buf, rows)
-	if err == nil && Sum(c.Data) == c.Hash {
+func (s *Store) readChain(buf *buffer, rows []row, room *Room) (Frame, Chunk, error) {
+	f, c, err := s.decodeChain(buf, rows, room)
+	if err == nil && c.sum() == c.Hash {
 		return f, c, nil
 	}
 	if err != nil && err != errDamaged {
 		return Frame{}, Chunk{}, err
 	}
 	if len(rows) > 1 {
-		if _, _, err := s.readChain(buf, rows[1:]); err != nil {
+		if _, _, err := s.readChain(buf, rows[1:], nil); err != nil {
 			return Frame{}, Chunk{}, err
 		}
 	}
@@ -166,30 +166,34 @@ func (s *Store) readChain(buf *buffer, rows []row) (Frame, Chunk, error) {
 }
 
 // decodeChain checks checksums but no hash: the result's hash vouches for all that went into it.
-func (s *Store) decodeChain(buf *buffer, rows []row) (f Frame, c Chunk, err error) {
-	between := [2]*buffer{borrow(), borrow()} // take turns to hold the versions on the way
-	defer between[0].release()
-	defer between[1].release()
+func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chunk, err error) {
+	var between *buffer // takes turns with the result's memory to hold the versions on the way
+	if len(rows) > 2 {
+		between = borrow()
+		defer between.release()
+	}
+	if c.room = room; room == nil {
+		room = new(Room)
+	}
 	for i, r := range slices.Backward(rows) {
 		if f, err = s.readFrame(buf, r); err != nil {
 			return Frame{}, Chunk{}, err
 		}
+		into := &room.edited
 		if !r.isDelta() {
-			c.wholeSize = len(f.Body)
-			c.Data, err = decodeWhole(f.Body)
+			into, c.wholeSize = &room.whole, len(f.Body)
+			*into, err = decodeWhole(*into, f.Body)
 		} else {
 			if c.base == nil {
-				c.base = new(c)
+				room.base, c.base = Chunk{Hash: c.Hash, Data: c.Data, wholeSize: c.wholeSize}, &room.base
+			}
+			if i%2 == 1 {
+				into = &between.b
 			}
 			c.deltas, c.deltaSize = c.deltas+1, c.deltaSize+len(f.Body)
-			if into := between[i%2]; i > 0 {
-				into.b, err = applyDelta(into.b, c.Data, f.Body)
-				c.Data = into.b
-			} else {
-				c.Data, err = applyDelta(nil, c.Data, f.Body)
-			}
+			*into, err = applyDelta(*into, c.Data, f.Body)
 		}
-		if c.Hash = f.Hash; err != nil {
+		if c.Hash, c.Data = f.Hash, slices.Clip(*into); err != nil {
 			return Frame{}, Chunk{}, errDamaged
 		}
 	}

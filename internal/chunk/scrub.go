@@ -57,7 +57,7 @@ func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged
 func (s *Store) verify(buf *buffer, k key) (Hash, error) {
 	rows, err := s.chain(nil, k)
 	if err == nil {
-		_, _, err = s.readChain(buf, rows)
+		_, _, err = s.readChain(buf, rows, nil)
 	}
 	if err != errDamaged {
 		return Hash{}, err
@@ -78,9 +78,9 @@ func (s *Store) salvageHash(r row) (h Hash) {
 	copy(h[:], r.key[:])
 	var data []byte
 	if !r.isDelta() {
-		data, _ = decodeWhole(rec[headerSize+len(h) : max(int(r.size), headerSize+len(h))])
+		data, _ = decodeWhole(nil, rec[headerSize+len(h) : max(int(r.size), headerSize+len(h))])
 	} else if bases, err := s.chain(nil, r.base); err == nil {
-		_, base, _ := s.decodeChain(new(buffer), bases)
+		_, base, _ := s.decodeChain(new(buffer), bases, nil)
 		data, _ = applyDelta(nil, base.Data, rec[headerSize+2*len(h):])
 	}
 	if sum := Sum(data); keyOf(sum) == r.key {

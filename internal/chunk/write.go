@@ -116,7 +116,7 @@ func (s *Store) store(f Frame) error {
 func (s *Store) storeWhole(f Frame) error {
 	buf := borrow()
 	defer buf.release()
-	_, base, err := s.read(buf, f.Base)
+	_, base, err := s.read(buf, f.Base, nil)
 	if err != nil {
 		return err
 	}

@@ -108,6 +108,15 @@ func (s source) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, er
 	return s.Store.Get(ctx, hashes)
 }
 
+// Lend implements chunk.Lender.
+func (s source) Lend(ctx context.Context, h chunk.Hash, room *chunk.Room) (chunk.Chunk, error) {
+	c, err := s.Store.Lend(ctx, h, room)
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		return chunk.GetOne(ctx, s, h)
+	}
+	return c, err
+}
+
 // Ensure makes the store hold all of w.
 func (r Reader) Ensure(ctx context.Context, w Want) error {
 	sel, err := w.Select.Selector()

@@ -67,6 +67,15 @@ func (b *builder) idle(tiers int) bool {
 	return true
 }
 
+// forget stops using an old node as any draft's like.
+func (b *builder) forget(old chunk.Hash) {
+	for _, d := range b.drafts {
+		if d.like.Hash == old {
+			d.like = chunk.Chunk{}
+		}
+	}
+}
+
 // countOf returns how many leaf entries a value in tier 0 stands for.
 func (b *builder) countOf(value []byte) uint64 {
 	if !b.top {
@@ -139,7 +148,7 @@ func (b *builder) cut(tier int) error {
 	d := b.drafts[tier]
 	c := d.like
 	if !bytes.Equal(d.data, c.Data) {
-		c = chunk.New(bytes.Clone(d.data))
+		c = chunk.NewLike(d.data, d.like)
 		if err := b.sink.Put(c, d.like); err != nil {
 			return err
 		}

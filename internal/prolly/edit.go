@@ -73,8 +73,13 @@ type editor struct {
 	next    []byte // a copy of the next edit's key, if more
 	more    bool
 	applied int
-	path    []*Node // the old nodes being copied, root first; reused to save allocation
-	ask     [1]chunk.Hash
+	path    []*step // root first
+}
+
+// A step is an old node that is being copied. Its memory goes to the next at that depth.
+type step struct {
+	Node
+	room *chunk.Room
 }
 
 // A place says where an old node stands.
@@ -88,6 +93,11 @@ type place struct {
 const cancelEvery = 1024
 
 func (ed *editor) run(old []Subtree) (Ref, Kind, error) {
+	defer func() {
+		for _, st := range ed.path {
+			st.room.Release()
+		}
+	}()
 	old, err := inOrder(old)
 	if err != nil {
 		return Ref{}, Unknown, err
@@ -231,16 +241,16 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 	if ed.ctx.Err() != nil {
 		return nil, context.Cause(ed.ctx)
 	}
-	ed.ask[0] = s.Hash
-	chunks, err := ed.src.Get(ed.ctx, ed.ask[:])
+	if depth == len(ed.path) {
+		ed.path = append(ed.path, &step{room: chunk.NewRoom()})
+	}
+	n := &ed.path[depth].Node
+	ed.out.forget(n.chunk.Hash)
+	c, err := ed.borrow(s.Hash, ed.path[depth].room)
 	if err != nil {
 		return nil, err
 	}
-	if depth == len(ed.path) {
-		ed.path = append(ed.path, new(Node))
-	}
-	n := ed.path[depth]
-	if err := n.decode(chunks[0]); err != nil {
+	if err := n.decode(c); err != nil {
 		return nil, err
 	}
 	if (n.kind == Top) != ed.out.top {
@@ -250,4 +260,11 @@ func (ed *editor) load(s *Subtree, depth int) (*Node, error) {
 		return nil, malformed(s.Hash, "doesn't start with the key that its parent gives")
 	}
 	return n, s.describes(n)
+}
+
+func (ed *editor) borrow(h chunk.Hash, room *chunk.Room) (chunk.Chunk, error) {
+	if lender, ok := ed.src.(chunk.Lender); ok {
+		return lender.Lend(ed.ctx, h, room)
+	}
+	return chunk.GetOne(ed.ctx, ed.src, h)
 }
