@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/wire"
 )
 
 // One custodian builds a segment, and ships the frames that it wrote to the
@@ -27,21 +28,56 @@ func shipMethod(bulk bool) link.Method {
 	return link.Method{Name: "ship", MaxBytes: math.MaxInt64}
 }
 
-// A shipped is a frame, or the end of a segment whose frames have all been sent.
+// A shipped is some frames, and perhaps the segment whose last they are.
 type shipped struct {
-	_          struct{} `cbor:",toarray"`
-	Hash, Base []byte
-	Body       []byte
-	Segment    *prolly.Subtree
-	Old        []chunk.Hash // the segments that hold the rest of its nodes
+	_       struct{} `cbor:",toarray"`
+	Frames  []byte   // each is its hash, and its base (or nothing) and body as wire.Bytes
+	Segment *prolly.Subtree
+	Old     []chunk.Hash // the segments that hold the rest of its nodes
 }
 
-func postFrame(c *courier, f chunk.Frame) {
-	m := shipped{Hash: f.Hash[:], Body: f.Body}
-	if !f.Base.IsZero() {
-		m.Base = f.Base[:]
+// crateBytes is how much goes in one message. A message for each delta would cost more than storing it.
+const crateBytes = 96 << 10
+
+// A crate gathers the frames of one segment for some couriers.
+type crate struct {
+	to     []*courier
+	frames []byte
+}
+
+func (p *crate) add(f chunk.Frame) {
+	if len(p.to) == 0 {
+		return
 	}
-	c.post(m, len(f.Body))
+	base := f.Base[:]
+	if f.Base.IsZero() {
+		base = nil
+	}
+	if p.frames = wire.AppendBytes(wire.AppendBytes(append(p.frames, f.Hash[:]...), base), f.Body); len(p.frames) >= crateBytes {
+		p.post(shipped{})
+	}
+}
+
+// post sends m with the frames so far.
+func (p *crate) post(m shipped) {
+	m.Frames, p.frames = slices.Clone(p.frames), p.frames[:0]
+	for _, c := range p.to {
+		c.post(m, len(m.Frames))
+	}
+}
+
+// eachFrame calls f with the frames that a crate gathered.
+func eachFrame(frames []byte, f func(chunk.Frame) error) (err error) {
+	for in := wire.NewReader(frames); in.Len() > 0 && err == nil; {
+		var frame chunk.Frame
+		in.Fill(frame.Hash[:])
+		copy(frame.Base[:], in.Bytes())
+		if frame.Body = in.Bytes(); in.Err() != nil {
+			return op.BadInput("a shipped frame is cut short")
+		}
+		err = f(frame)
+	}
+	return err
 }
 
 // putFrame stores c, as a delta on like if that pays, and returns its frame.
@@ -90,26 +126,22 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	if !y.unshipped {
 		holders = y.s.copyHolders(t.Span.Lo, y.down)
 	}
-	var familiar, strangers []*courier
+	var familiar, strangers crate
 	y.mu.Lock()
 	for _, id := range holders {
 		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.s.copyHolders(old.Anchor, y.down), id) }) {
-			strangers = append(strangers, y.couriers.to(id))
+			strangers.to = append(strangers.to, y.couriers.to(id))
 		} else {
-			familiar = append(familiar, y.couriers.to(id))
+			familiar.to = append(familiar.to, y.couriers.to(id))
 		}
 	}
 	y.mu.Unlock()
 	sent := map[chunk.Hash]bool{}
 	sink := frameSink{y.s, func(f chunk.Frame) {
-		for _, c := range familiar {
-			postFrame(c, f)
-		}
-		if len(strangers) > 0 && f.Base.IsZero() {
+		familiar.add(f)
+		if len(strangers.to) > 0 && f.Base.IsZero() {
 			sent[f.Hash] = true
-			for _, c := range strangers {
-				postFrame(c, f)
-			}
+			strangers.add(f)
 		}
 	}}
 	segment, err := prolly.BuildSegment(ctx, y.s.shop.Source(t), sink, t.Span, t.Old, edits)
@@ -120,18 +152,16 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	for _, old := range t.Old {
 		end.Old = append(end.Old, old.Hash)
 	}
-	for _, c := range familiar {
-		c.post(end, 0)
-	}
+	familiar.post(end)
 	y.mu.Lock()
 	y.built, y.holders = append(y.built, segment), append(y.holders, holders)
 	y.mu.Unlock()
-	return segment, y.s.shipWhole(ctx, segment, sent, strangers...)
+	return segment, y.s.shipWhole(ctx, segment, sent, &strangers)
 }
 
 // shipWhole sends all of a segment's nodes, apart from those sent already.
-func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent map[chunk.Hash]bool, to ...*courier) error {
-	if len(to) == 0 {
+func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent map[chunk.Hash]bool, out *crate) error {
+	if len(out.to) == 0 {
 		return nil
 	}
 	if sent == nil {
@@ -145,10 +175,8 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 			frames, failure = s.store.Stored(sub.Hash)
 		}
 		for _, f := range frames {
-			for _, c := range to {
-				if !sent[f.Hash] {
-					postFrame(c, f)
-				}
+			if !sent[f.Hash] {
+				out.add(f)
 			}
 			sent[f.Hash] = true
 		}
@@ -158,9 +186,7 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	if err = errors.Join(failure, err); err != nil {
 		return err
 	}
-	for _, c := range to {
-		c.post(shipped{Segment: &segment}, 0)
-	}
+	out.post(shipped{Segment: &segment})
 	return nil
 }
 
@@ -172,7 +198,7 @@ func (y *yard) secure(ctx context.Context) error {
 	synced := make(chan error, 1)
 	go func() { synced <- y.s.markWhole(y.built) }()
 	err := y.couriers.secure(ctx, y.holders, func(i int) []byte { return y.built[i].Anchor }, func(c *courier, i int) error {
-		return y.s.shipWhole(ctx, y.built[i], nil, c)
+		return y.s.shipWhole(ctx, y.built[i], nil, &crate{to: []*courier{c}})
 	})
 	return errors.Join(err, <-synced)
 }
@@ -186,6 +212,19 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
 	var frames []chunk.Hash
+	put := func(f chunk.Frame) error {
+		if s.collector.entrust(f); len(frames) < maxUnread {
+			frames = append(frames, f.Hash)
+		}
+		err := s.store.PutFrame(f)
+		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
+			f.Body = slices.Clone(f.Body)
+			if orphans, err = append(orphans, f), nil; len(orphans) == maxOrphans {
+				orphans, err = nil, s.adoptOrphans(ctx, orphans, builder)
+			}
+		}
+		return err
+	}
 	for {
 		var m shipped
 		if err := stream.Recv(&m); err == io.EOF {
@@ -193,29 +232,14 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		} else if err != nil {
 			return err
 		}
+		if err := eachFrame(m.Frames, put); err != nil {
+			return err
+		}
 		if m.Segment != nil {
 			segments = append(segments, *m.Segment)
 			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
 				doubtful = append(doubtful, *m.Segment)
 			}
-			continue
-		}
-		f := chunk.Frame{Body: m.Body}
-		if copy(f.Hash[:], m.Hash) != len(f.Hash) {
-			return op.BadInput("a frame has no hash")
-		}
-		copy(f.Base[:], m.Base)
-		if s.collector.entrust(f); len(frames) < maxUnread {
-			frames = append(frames, f.Hash)
-		}
-		err := s.store.PutFrame(f)
-		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
-			if orphans, err = append(orphans, f), nil; len(orphans) == maxOrphans {
-				orphans, err = nil, s.adoptOrphans(ctx, orphans, builder)
-			}
-		}
-		if err != nil {
-			return err
 		}
 	}
 	if err := s.adoptOrphans(ctx, orphans, builder); err != nil {
