@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/prolly"
+	"tidewater/internal/wire"
 )
 
 // served returns how many requests of a method p has been asked.
@@ -30,16 +31,16 @@ func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
 	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
 	wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
 	type shipped struct {
-		_                struct{} `cbor:",toarray"`
-		Hash, Base, Body []byte
-		Segment          *prolly.Subtree
-		Old              []chunk.Hash
+		_       struct{} `cbor:",toarray"`
+		Frames  []byte
+		Segment *prolly.Subtree
+		Old     []chunk.Hash
 	}
 	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
 	check(t, builder.store.Put(leaf, chunk.Chunk{}))
 	stream := must(builder.node.Open(patient, link.Target{ID: receiver.self.ID()}, link.Method{Name: "ship"}))
 	defer stream.Close()
-	check(t, stream.Send(shipped{Hash: leaf.Hash[:], Body: wrong.Body}))
+	check(t, stream.Send(shipped{Frames: wire.AppendBytes(append(leaf.Hash[:], 0), wrong.Body)}))
 	check(t, stream.Send(shipped{Segment: &segment}))
 	check(t, stream.CloseSend())
 	must(io.Copy(io.Discard, stream))
