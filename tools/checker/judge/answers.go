@@ -122,13 +122,13 @@ func (j *judge) checkQuery(c *history.Call) {
 		printed[d.id] = true
 	}
 	j.later = append(j.later, func() {
-		start, _ := slices.BinarySearch(j.ids, f.idFrom)
-		for _, id := range j.ids[start:] {
-			if !f.spans(id) {
+		start, _ := slices.BinarySearchFunc(j.sorted, f.idFrom, func(r *record, id string) int { return strings.Compare(r.id, id) })
+		for _, r := range j.sorted[start:] {
+			if !f.spans(r.id) {
 				return
 			}
-			if v := j.records[id].at(s); !printed[id] && j.surelyMatches(v, f) {
-				j.fail(Snapshot, fmt.Sprintf("an answer of %d records lacks %q, last written by %s", len(printed), id, describe(v.fields[deleted])), c)
+			if v := r.at(s); v.live && !printed[r.id] && j.surelyMatches(v, f) {
+				j.fail(Snapshot, fmt.Sprintf("an answer of %d records lacks %q, last written by %s", len(printed), r.id, describe(v.fields[deleted])), c)
 				return
 			}
 		}
@@ -177,6 +177,18 @@ type conflict struct {
 		Value json.RawMessage
 		Time  time.Time
 	}
+	garbled bool
+	fits    map[*view]bool // with which it has been found to agree
+}
+
+func (j *judge) conflict(line string) *conflict {
+	c := j.conflicts[line]
+	if c == nil {
+		c = &conflict{fits: map[*view]bool{}}
+		c.garbled = json.Unmarshal([]byte(line), c) != nil
+		j.conflicts[line] = c
+	}
+	return c
 }
 
 func (j *judge) checkConflicts(c *history.Call) {
@@ -186,22 +198,24 @@ func (j *judge) checkConflicts(c *history.Call) {
 		return
 	}
 	for _, line := range c.Stdout {
-		var got conflict
-		err := json.Unmarshal([]byte(line), &got)
+		got := j.conflict(line)
 		v, key := j.records[got.ID].at(s), [2]string{got.ID, got.Field}
 		if v.unsure {
 			j.Unsure++
 			continue
 		}
-		if err != nil || printed[key] || !v.live || !j.sameConflict(got, v.fields[got.Field]) {
+		if got.garbled || printed[key] || !v.live || !got.fits[v] && !j.sameConflict(got, v.fields[got.Field]) {
 			j.fail(Conflicts, fmt.Sprintf("the conflict %.600s should be %s, ranked as shown elsewhere", line, describe(v.fields[got.Field])), c)
 			return
 		}
-		printed[key] = true
+		printed[key], got.fits[v] = true, true
 		j.ConflictLines++
 	}
-	for _, id := range j.ids {
-		v := j.records[id].at(s)
+	for _, r := range j.sorted {
+		if len(r.edits) == 1 {
+			continue
+		}
+		id, v := r.id, r.at(s)
 		for field, versions := range v.fields {
 			if v.live && differ(versions) && !printed[[2]string{id, field}] {
 				j.fail(Conflicts, fmt.Sprintf("no conflict is listed for %s of %q: %s", field, id, describe(versions)), c)
@@ -212,7 +226,7 @@ func (j *judge) checkConflicts(c *history.Call) {
 }
 
 // sameConflict compares the values, and learns the order of their commits from their times.
-func (j *judge) sameConflict(got conflict, versions []version) bool {
+func (j *judge) sameConflict(got *conflict, versions []version) bool {
 	writers, times := map[string][]*commit{}, map[string]time.Time{}
 	for _, x := range versions {
 		writers[x.value] = append(writers[x.value], x.by)
@@ -255,9 +269,9 @@ func (j *judge) checkDiff(c *history.Call) {
 		printed[got.ID] = true
 	}
 	j.later = append(j.later, func() {
-		for _, id := range j.ids {
-			if r := j.records[id]; !printed[id] && j.surelyChanged(r.at(a), r.at(b)) {
-				j.fail(Diff, fmt.Sprintf("a diff lacks %q", id), c)
+		for _, r := range j.sorted {
+			if !printed[r.id] && j.surelyChanged(r.at(a), r.at(b)) {
+				j.fail(Diff, fmt.Sprintf("a diff lacks %q", r.id), c)
 				return
 			}
 		}

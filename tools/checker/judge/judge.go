@@ -83,13 +83,14 @@ type judge struct {
 	named   map[string]*commit
 	sent    map[*history.Call]*commit
 	records map[string]*record
-	ids     []string // sorted
+	sorted  []*record // by id
 	holds   map[string]set
 
-	ranking ranking
-	docs    map[string]doc
-	fitted  map[fit]bool
-	later   []func() // checks that wait until the ranking is complete
+	ranking   ranking
+	docs      map[string]doc
+	conflicts map[string]*conflict // by line
+	fitted    map[fit]bool
+	later     []func() // checks that wait until the ranking is complete
 }
 
 // Check judges a history. Its clocks may disagree by up to slack.
@@ -97,7 +98,7 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j := &judge{
 		calls: h.Calls, foreign: h.Foreign, slack: slack, reports: map[*history.Call]history.Report{},
 		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
-		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, fitted: map[fit]bool{},
+		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
 	}
 	j.Faults, j.Calls = map[string]int{}, map[string]int{}
 	j.readNotes(h.Notes)
@@ -106,7 +107,7 @@ func Check(h *history.History, slack time.Duration) Verdict {
 		j.checkStatus(c)
 		j.readCommit(c)
 	}
-	j.ids = slices.Sorted(maps.Keys(j.records))
+	j.sorted = slices.SortedFunc(maps.Values(j.records), func(a, b *record) int { return strings.Compare(a.id, b.id) })
 	j.readMarkers()
 	j.learnPasts()
 	j.checkCommits()
@@ -190,7 +191,7 @@ func (j *judge) readCommit(call *history.Call) {
 			c.name = name
 		}
 		if j.records[id] == nil {
-			j.records[id] = &record{views: map[string]*view{}}
+			j.records[id] = &record{id: id, views: map[string]*view{}}
 		}
 		j.records[id].edits = append(j.records[id].edits, e)
 	}

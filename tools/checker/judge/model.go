@@ -133,13 +133,23 @@ type view struct {
 
 // A record is every edit that was ever sent for one id.
 type record struct {
+	id    string
 	edits []*edit
 	views map[string]*view // by which of the edits a root holds
+	// lone does the same faster for a record with one edit, as most have.
+	lone [2]*view
 }
 
 func (r *record) at(s set) *view {
 	if r == nil {
 		return &view{}
+	}
+	if len(r.edits) == 1 {
+		held := s.Bit(r.edits[0].by.bit)
+		if r.lone[held] == nil {
+			r.lone[held] = merge(r.edits[:held])
+		}
+		return r.lone[held]
 	}
 	key := make([]byte, len(r.edits))
 	for i, e := range r.edits {
