@@ -63,6 +63,7 @@ func extras() []fault {
 		{"two-faced", false, false, func(b *blow) { b.misbehave("--two-faced") }},
 		{"rewind", false, true, (*blow).rewind},
 		{"lost-index", false, false, (*blow).lostIndex},
+		{"halves", true, false, (*blow).halves},
 	}
 }
 

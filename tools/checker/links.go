@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"tidewater/tools/checker/traffic"
 )
 
 // side draws some machines, the victim among them: its whole site, or any.
@@ -37,6 +39,29 @@ func (r *rig) lose(test func(from, to netip.Addr) bool) (heal func()) {
 // part parts some machines from the rest, until heal.
 func (r *rig) part(inside map[netip.Addr]bool) (heal func()) {
 	return r.lose(func(from, to netip.Addr) bool { return inside[from] != inside[to] })
+}
+
+func addresses(machines []*machine) map[netip.Addr]bool {
+	inside := map[netip.Addr]bool{}
+	for _, m := range machines {
+		inside[m.addr] = true
+	}
+	return inside
+}
+
+// halves parts one station of each site from the rest, so that some segments have no custodian
+// on the victim's side. It lasts until the victim's sync has ended, which it must do by itself.
+func (b *blow) halves() {
+	far, sites := []*machine{}, map[string]bool{}
+	for _, m := range shuffled(b.dice, b.machines) {
+		if m.client.Station && m != b.victim && !sites[m.server.Site] {
+			far, sites[m.server.Site] = append(far, m), true
+		}
+	}
+	b.note("with %s on the near side", b.victim.name)
+	defer b.part(addresses(far))()
+	b.traffic.Put(b.victim.client, "")
+	b.traffic.Try(b.victim.client, time.Duration(1+b.dice.IntN(4))*traffic.Brief, "sync", "--json")
 }
 
 // drop loses the packets that pass the test, for a while.

@@ -5,7 +5,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -107,23 +106,27 @@ func (b *blow) amnesia() {
 	if witnesses == nil {
 		return
 	}
-	side := witnesses[:min(3+b.dice.IntN(3)/2, len(witnesses))]
-	keeper, snapshots := side[len(side)-1], map[*machine]string{}
+	count := min(2+b.dice.IntN(3)/2, len(witnesses)-1)
+	forgetful, keeper, snapshots := witnesses[:count], witnesses[count], map[*machine]string{}
+	// The stations that aren't witnesses stay with the keeper. At most two are then on the other
+	// side, so every segment has a custodian on this one, and the commit can settle.
+	keepers := slices.DeleteFunc(b.draw(fleet.Station), func(m *machine) bool { return slices.Contains(witnesses, m) })
+	keepers = append(keepers, keeper, boats[0])
 	// Nothing but the one commit may be acknowledged on this side, or it might have no copy left.
-	inside, idle := map[netip.Addr]bool{}, []func(){}
-	for _, m := range append([]*machine{boats[0]}, side...) {
-		inside[m.addr], idle = true, append(idle, b.traffic.Alone(m.client))
-		if m != keeper && m.client.Station {
-			snapshots[m] = b.snapshot(m)
-		}
+	var idle []func()
+	for _, m := range slices.Concat(forgetful, keepers) {
+		idle = append(idle, b.traffic.Alone(m.client))
 	}
-	join := b.part(inside)
+	for _, m := range forgetful {
+		snapshots[m] = b.snapshot(m)
+	}
+	join := b.part(addresses(slices.Concat(forgetful, keepers)))
 	resume()
 	b.traffic.Put(boats[0].client, "a put needs no link")
 	if !b.traffic.Witness(boats[0].client, keeper.client) {
 		b.abort(errors.New("most witnesses were in reach, but settled no fresh root"))
 	}
-	heal := b.part(map[netip.Addr]bool{keeper.addr: true, boats[0].addr: true})
+	heal := b.part(addresses(keepers))
 	back := b.forget(snapshots)
 	join()
 	back()

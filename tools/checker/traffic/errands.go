@@ -66,7 +66,7 @@ func (t *Traffic) Witness(boat, keeper *Peer) bool {
 		if t.Try(boat, 10*Brief, "sync", "--json", "--peer="+keeper.Addr).Report().Fresh {
 			t.Survey(boat, why)
 			t.Must(keeper, why, "sync", "--json")
-			t.Try(keeper, Brief, "verify", "--json") // segments with no copy on this side are safe on the other
+			t.Must(keeper, why, "verify", "--json")
 			return true
 		}
 		time.Sleep(time.Second)
