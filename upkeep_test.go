@@ -35,6 +35,7 @@ func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
 		Frames  []byte
 		Segment *prolly.Subtree
 		Old     []chunk.Hash
+		Deltas  []byte
 	}
 	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
 	check(t, builder.store.Put(leaf, chunk.Chunk{}))

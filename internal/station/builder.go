@@ -41,6 +41,8 @@ type buildRequest struct {
 	Bulk    bool
 	// Unshipped says that the other custodians build the same segments themselves.
 	Unshipped bool
+	// MayDecline lets the builder leave out the tasks whose old segments it would have to fetch.
+	MayDecline bool `cbor:",omitempty"`
 
 	// For documents only:
 	Base   history.Root
@@ -49,9 +51,10 @@ type buildRequest struct {
 }
 
 type buildReport struct {
-	Outcome settle.Outcome `cbor:",omitzero"`
-	Inline  [][]byte       `cbor:",omitempty"` // the derived rows,
-	Set     uint64         `cbor:",omitempty"` // or where to pull them
+	Outcome  settle.Outcome `cbor:",omitzero"`
+	Inline   [][]byte       `cbor:",omitempty"` // the derived rows,
+	Set      uint64         `cbor:",omitempty"` // or where to pull them
+	Declined []int          `cbor:",omitempty"` // positions among the tasks, ascending
 	// Why the share could not be built, where that is no fault of the builder's:
 	LostSource *member.ID `cbor:",omitempty"`
 	LostData   string     `cbor:",omitempty"`
@@ -86,6 +89,9 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 	derived := s.shop.Space.NewSet()
 	defer derived.Close()
 	var report buildReport
+	if req.MayDecline {
+		req.Tasks, report.Declined = s.decline(req.Tasks)
+	}
 	var err error
 	if report.Outcome, err = s.buildShare(ctx, req, stream.Peer().ID, y, derived); err != nil {
 		y.couriers.cancel()
@@ -190,11 +196,26 @@ func (s *Station) gridOf(ctx context.Context, base history.Root, coordinator mem
 	return s.shop.Grid(ctx, base)
 }
 
+func (s *Station) holdsOld(t prolly.Task) bool {
+	return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !s.holdsWhole(old.Hash) })
+}
+
+// decline leaves out the tasks that this station can't start on. It is usually
+// the third custodian, whose copy of the last large round is still on its way.
+func (s *Station) decline(tasks []prolly.Task) (taken []prolly.Task, declined []int) {
+	for i, t := range tasks {
+		if s.holdsOld(t) {
+			taken = append(taken, t)
+		} else {
+			declined = append(declined, i)
+		}
+	}
+	return taken, declined
+}
+
 // holdOld fetches the parts of old segments that the tasks need and this station lacks.
 func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task) error {
-	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t prolly.Task) bool {
-		return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !s.holdsWhole(old.Hash) })
-	})
+	tasks = slices.DeleteFunc(slices.Clone(tasks), s.holdsOld)
 	if len(tasks) == 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,8 +16,12 @@ import (
 )
 
 const (
-	// courierBytes is how much may wait for one station before its sender does.
+	// courierBytes may wait for each station, and yardBytes more for any. Only then
+	// does the sender wait, and with it all the other stations that it has data for.
 	courierBytes = 8 << 20
+	yardBytes    = 96 << 20
+	// messageBytes is the least that a message counts as.
+	messageBytes = 1 << 10
 	// courierStall is how long a sender waits for a station that takes nothing.
 	courierStall = 4 * time.Second
 )
@@ -25,15 +30,46 @@ const (
 // once they are on its disk. It carries on after the work that it copies has
 // been confirmed by others, so the slowest copy holds nobody up.
 type courier struct {
-	queue   chan posted
-	room    *semaphore.Weighted
-	ctx     context.Context
-	abandon context.CancelCauseFunc
+	room, spare *semaphore.Weighted // its own, and the station's
+	ctx         context.Context
+	abandon     context.CancelCauseFunc
+	posted      bell
+
+	mu     sync.Mutex
+	queue  []posted
+	closed bool // nothing more will be posted
+}
+
+// dispatch is what a station's couriers share.
+type dispatch struct {
+	spare *semaphore.Weighted
+
+	mu   sync.Mutex
+	last map[member.ID]*courier // of a large round's frames
+}
+
+// follow returns the courier that c must let finish first, or nil. A round's
+// frames are deltas on the last one's, whose third copy may still be on its way.
+func (d *dispatch) follow(to member.ID, c *courier) *courier {
+	d.mu.Lock()
+	before := d.last[to]
+	d.last[to] = c
+	d.mu.Unlock()
+	if before == nil {
+		return nil
+	}
+	before.mu.Lock()
+	defer before.mu.Unlock()
+	if !before.closed {
+		return nil
+	}
+	return before
 }
 
 type posted struct {
 	message any
 	size    int64
+	room    *semaphore.Weighted // that it takes up
 }
 
 // A receipt is the end of a courier.
@@ -59,10 +95,22 @@ func (cs *couriers) to(id member.ID) *courier {
 	if c := cs.all[id]; c != nil {
 		return c
 	}
-	c := &courier{queue: make(chan posted, 1024), room: semaphore.NewWeighted(courierBytes)}
+	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.dispatch.spare}
 	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
 	cs.all[id] = c
-	cs.s.spawn(func(context.Context) { c.abandon(c.deliver(cs.s.x.Node, id, cs.method)) })
+	var before *courier
+	if cs.method == shipMethod(true) {
+		before = cs.s.dispatch.follow(id, c)
+	}
+	cs.s.spawn(func(context.Context) {
+		if before != nil {
+			await(c.ctx, time.Minute, before.ctx.Done(), nil)
+		}
+		c.abandon(c.deliver(cs.s.x.Node, id, cs.method))
+		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
+			p.room.Release(p.size)
+		}
+	})
 	return c
 }
 
@@ -76,44 +124,75 @@ func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
 	}
 	defer stream.Close()
 	for {
-		select {
-		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
-		case p, ok := <-c.queue:
-			if !ok {
-				if err := stream.CloseSend(); err != nil {
-					return err
-				}
-				if _, err := stream.ReadByte(); err != io.EOF {
-					return errors.Join(errors.New("no receipt"), err)
-				}
-				return errDelivered
-			}
+		posted := c.posted.listen()
+		p, ok, closed := c.take()
+		switch {
+		case ok:
 			if err = stream.Queue(p.message); err == nil && p.size >= 64<<10 {
 				err = stream.Flush()
 			}
-			if c.room.Release(p.size); err != nil {
+			if p.room.Release(p.size); err != nil {
 				return err
 			}
+		case closed:
+			return awaitReceipt(stream)
+		case !await(c.ctx, time.Hour, posted, nil):
+			return context.Cause(c.ctx)
 		}
 	}
+}
+
+func awaitReceipt(stream *link.Stream) error {
+	if err := stream.CloseSend(); err != nil {
+		return err
+	}
+	if _, err := stream.ReadByte(); err != io.EOF {
+		return errors.Join(errors.New("no receipt"), err)
+	}
+	return errDelivered
+}
+
+// take returns the next message if there is one, and whether more may come.
+func (c *courier) take() (p posted, ok, closed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ok = len(c.queue) > 0; ok {
+		p, c.queue[0] = c.queue[0], posted{}
+		c.queue = c.queue[1:]
+	}
+	return p, ok, c.closed
 }
 
 // post queues a message of about the given size. If the station has failed, it
 // does nothing: confirm will find out. It is safe for concurrent use.
 func (c *courier) post(message any, size int) {
-	p := posted{message, min(int64(max(size, courierBytes/cap(c.queue))), courierBytes)}
-	if c.ctx.Err() != nil {
-		return
-	}
-	if !c.room.TryAcquire(p.size) {
+	p := posted{message, int64(min(max(size, messageBytes), courierBytes)), c.room}
+	switch {
+	case c.room.TryAcquire(p.size):
+	case c.spare.TryAcquire(p.size):
+		p.room = c.spare
+	default:
 		stalled := time.AfterFunc(courierStall, func() { c.abandon(op.Unreachable("it stopped taking data")) })
 		defer stalled.Stop()
 		if c.room.Acquire(c.ctx, p.size) != nil {
 			return
 		}
 	}
-	c.queue <- p // there is room: each message takes at least its share of the queue
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		p.room.Release(p.size)
+		return
+	}
+	c.queue = append(c.queue, p)
+	c.posted.ring()
+}
+
+func (c *courier) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.posted.ring()
 }
 
 func (cs *couriers) cancel() {
@@ -127,7 +206,7 @@ func (cs *couriers) cancel() {
 func (cs *couriers) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
 	receipts := make(chan receipt, len(cs.all))
 	for id, c := range cs.all {
-		close(c.queue)
+		c.close()
 		context.AfterFunc(c.ctx, func() { receipts <- receipt{id, context.Cause(c.ctx)} })
 	}
 	ended := map[member.ID]error{}

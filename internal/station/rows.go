@@ -101,14 +101,7 @@ func (p *packer) next(codec byte) ([]byte, error) {
 	if len(p.raw) == 0 || p.Err() != nil {
 		return nil, p.Err()
 	}
-	if p.block = append(p.block[:0], codec); codec == rowsZstd {
-		e := rowEncoders.Get().(*zstd.Encoder)
-		defer rowEncoders.Put(e)
-		p.block = e.EncodeAll(p.raw, p.block)
-	} else {
-		p.block = slices.Grow(p.block, s2.MaxEncodedLen(len(p.raw)))
-		p.block = p.block[:1+len(s2.Encode(p.block[1:cap(p.block)], p.raw))]
-	}
+	p.block = compressRows(p.block[:0], codec, p.raw)
 	return p.block, nil
 }
 
@@ -158,6 +151,16 @@ func (r *rowReader) add(block []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+func compressRows(dst []byte, codec byte, raw []byte) []byte {
+	if dst = append(dst, codec); codec == rowsZstd {
+		e := rowEncoders.Get().(*zstd.Encoder)
+		defer rowEncoders.Put(e)
+		return e.EncodeAll(raw, dst)
+	}
+	dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
+	return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
 }
 
 func decompressRows(dst, block []byte) ([]byte, error) {

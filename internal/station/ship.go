@@ -34,6 +34,7 @@ type shipped struct {
 	Frames  []byte   // each is its hash, and its base (or nothing) and body as wire.Bytes
 	Segment *prolly.Subtree
 	Old     []chunk.Hash // the segments that hold the rest of its nodes
+	Deltas  []byte       // more frames, which follow the others, as one block of rows
 }
 
 // crateBytes is how much goes in one message. A message for each delta would cost more than storing it.
@@ -41,19 +42,19 @@ const crateBytes = 96 << 10
 
 // A crate gathers the frames of one segment for some couriers.
 type crate struct {
-	to     []*courier
-	frames []byte
+	to             []*courier
+	frames, deltas []byte
 }
 
 func (p *crate) add(f chunk.Frame) {
 	if len(p.to) == 0 {
 		return
 	}
-	base := f.Base[:]
+	list, base := &p.deltas, f.Base[:]
 	if f.Base.IsZero() {
-		base = nil
+		list, base = &p.frames, nil
 	}
-	if p.frames = wire.AppendBytes(wire.AppendBytes(append(p.frames, f.Hash[:]...), base), f.Body); len(p.frames) >= crateBytes {
+	if *list = wire.AppendBytes(wire.AppendBytes(append(*list, f.Hash[:]...), base), f.Body); len(p.frames)+len(p.deltas) >= crateBytes {
 		p.post(shipped{})
 	}
 }
@@ -61,8 +62,11 @@ func (p *crate) add(f chunk.Frame) {
 // post sends m with the frames so far.
 func (p *crate) post(m shipped) {
 	m.Frames, p.frames = slices.Clone(p.frames), p.frames[:0]
+	if len(p.deltas) > 0 { // each is too small to have been compressed, but they are much alike
+		m.Deltas, p.deltas = compressRows(nil, rowsZstd, p.deltas), p.deltas[:0]
+	}
 	for _, c := range p.to {
-		c.post(m, len(m.Frames))
+		c.post(m, len(m.Frames)+len(m.Deltas))
 	}
 }
 
@@ -225,14 +229,21 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		}
 		return err
 	}
-	for {
+	for deltas := []byte(nil); ; {
 		var m shipped
 		if err := stream.Recv(&m); err == io.EOF {
 			break
 		} else if err != nil {
 			return err
 		}
-		if err := eachFrame(m.Frames, put); err != nil {
+		err := eachFrame(m.Frames, put)
+		if err == nil && len(m.Deltas) > 0 {
+			if deltas, err = decompressRows(deltas[:0], m.Deltas); err != nil {
+				return op.BadInput("shipped deltas: %w", err)
+			}
+			err = eachFrame(deltas, put)
+		}
+		if err != nil {
 			return err
 		}
 		if m.Segment != nil {

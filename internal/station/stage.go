@@ -45,6 +45,7 @@ type share struct {
 	stage   *stage
 	builder member.ID
 	tasks   []int
+	first   bool // try at them, in a small round: the builder may decline some
 	report  *buildReport
 	secured bool // its segments are on disk, and on a second station if it ships them
 	failed  bool
@@ -58,6 +59,15 @@ func (sh *share) promising() bool { return sh.alive() || sh.safe() }
 // accept takes a builder's segments, which must be what anyone else has made of the same tasks.
 func (sh *share) accept(report buildReport) error {
 	st, segments := sh.stage, report.Outcome.Segments
+	if len(report.Declined) > 0 && sh.first {
+		var taken []int
+		for i, t := range sh.tasks {
+			if _, declined := slices.BinarySearch(report.Declined, i); !declined {
+				taken = append(taken, t)
+			}
+		}
+		sh.tasks = taken
+	}
 	if len(segments) != len(sh.tasks) {
 		return errors.New("it built the wrong number of segments")
 	}
@@ -148,6 +158,8 @@ func (r *round) down() []member.ID {
 	return append(slices.DeleteFunc(r.s.others(), func(id member.ID) bool { return !r.s.x.Health.Down(id) }), r.avoid...)
 }
 
+func (st *stage) firstTry() bool { return !st.bulk && len(st.shares) == 0 }
+
 // assign gives each task with too few good shares to the first stations in its anchor's order that are up.
 func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID][]int, error) {
 	roster, assigned := st.s.roster(), map[member.ID][]int{}
@@ -166,7 +178,7 @@ func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID
 		if len(order) < wanted {
 			order = slices.DeleteFunc(roster.Rank(anchor), unfit)
 		}
-		if !st.bulk && st.builders == 1 && len(order) <= member.Copies {
+		if st.firstTry() && st.builders == 1 && len(order) <= member.Copies {
 			// The work is slight, so what counts is how soon the answer is back.
 			slices.SortStableFunc(order, func(a, b member.ID) int { return cmp.Compare(st.s.distance(a), st.s.distance(b)) })
 		}
@@ -194,12 +206,13 @@ func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
 	}
 	var fresh []*share
 	for id, tasks := range assigned {
-		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks})
+		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks, first: st.firstTry()})
 	}
 	st.shares = append(st.shares, fresh...)
 	return settle.Each(ctx, len(fresh), func(_ context.Context, i int) (err error) {
 		req := st.request
 		req.Down, req.Bulk, req.Unshipped = down, st.bulk, st.builders > 1
+		req.MayDecline = fresh[i].first
 		for _, t := range fresh[i].tasks {
 			req.Tasks = append(req.Tasks, st.tasks[t])
 		}

@@ -44,6 +44,7 @@ type Station struct {
 	heads       heads
 	pulse       pulse
 	feed        feed
+	dispatch    dispatch
 	witness     witness
 	inbox       inbox
 	askers      askers
@@ -66,6 +67,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.auditors = make(chan struct{}, op.Workers())
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
+	s.dispatch.spare, s.dispatch.last = semaphore.NewWeighted(yardBytes), map[member.ID]*courier{}
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
