@@ -47,6 +47,24 @@ func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
 	return h, parts, err
 }
 
+// CarriedRuns returns the runs of sealed holdings that have no pending commit.
+func (db *DB) CarriedRuns(ctx context.Context, h Holdings) (runs []chunk.Hash, err error) {
+	if len(h.Carried) == 0 {
+		return nil, nil
+	}
+	pending, all, err := db.aboard(ctx, h, nil)
+	isPending := map[chunk.Hash]bool{}
+	for _, p := range pending {
+		isPending[p.Hash] = true
+	}
+	for _, p := range all {
+		if !isPending[p.Hash] {
+			runs = append(runs, p.Hash)
+		}
+	}
+	return runs, err
+}
+
 // aboard returns the pending commits of h, and all its commits, with each run once.
 func (db *DB) aboard(ctx context.Context, h Holdings, open *openRun) (pending, all []history.Part, err error) {
 	base, err := history.LoadRoot(ctx, db.reader, h.Head.Bases[0])
@@ -266,7 +284,7 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		if head, ok := db.readableWith(ctx, next.Head, last.Parent.With(tip), checked); ok && head.Tip(tip.Writer) == tip {
 			next.Head = head
 		} else {
-			next.Carried = append(slices.Clip(next.Carried), tip)
+			next.Carried = slices.Concat(next.Carried, []history.Tip{tip}, db.unprovenAboard(ctx, ledger, last, checked))
 		}
 	}
 	next.Carried = db.outermost(next.Head, next.Carried)
@@ -310,7 +328,7 @@ func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, ch
 			return head, false
 		}
 	}
-	if _, err := db.join(ctx, head, theirs); err != nil {
+	if _, err := db.join(ctx, head, theirs); err != nil || len(db.unproven(history.NewLedger(ctx, db.reader, base), theirs.Tips)) > 0 {
 		return head, false
 	}
 	return joined, db.fetchPriors(ctx, joined) == nil
@@ -324,7 +342,7 @@ func (db *DB) SetAside(writers []record.Writer) error {
 	db.writeMu.Lock()
 	defer db.writeMu.Unlock()
 	next := db.state
-	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) }
+	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) && t != next.Own.Tip }
 	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), aside)
 	next.Carried = db.outermost(next.Head, Holdings{Head: db.state.Head, Carried: next.Carried}.Tips())
 	return db.save(new(chunk.Batch), next)

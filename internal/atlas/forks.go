@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,6 +100,27 @@ func (db *DB) partWays(a, b history.Tip, open *openRun) bool {
 	return known && !leads
 }
 
+// unproven returns the tips whose numbers a base has reached, but that neither
+// its log nor the runs on this peer show it to hold. The caller holds writeMu.
+func (db *DB) unproven(base *history.Ledger, tips []history.Tip) []history.Tip {
+	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool {
+		chain, err := base.Chain(t.Writer)
+		held, sure := chain.Holds(t)
+		if !sure {
+			held, _ = db.leadsTo(t, chain.Trunk, db.open)
+		}
+		return err == nil && (held || !chain.Forked() && t.Seq > chain.Trunk.Seq)
+	})
+}
+
+// unprovenAboard returns the unproven commits that a part builds on, if they can be carried with it.
+func (db *DB) unprovenAboard(ctx context.Context, base *history.Ledger, p history.Part, checked map[chunk.Hash]error) []history.Tip {
+	return slices.DeleteFunc(db.unproven(base, p.Parent.Tips), func(t history.Tip) bool {
+		parts, err := db.carriedParts(ctx, base, t, db.open)
+		return err != nil || len(parts) == 0 || db.shop.CheckEnd(ctx, parts[len(parts)-1]) != nil || db.checkBases(ctx, parts, checked) != nil
+	})
+}
+
 // planTips returns how base comes to hold the commits up to tips.
 func (db *DB) planTips(ctx context.Context, base history.Root, tips []history.Tip) (history.Plan, error) {
 	offered, err := db.Gather(ctx, base, tips)
@@ -174,6 +196,13 @@ func (db *DB) join(ctx context.Context, head, other history.Version) (history.Ve
 		fresh := head.Tips
 		if slices.Contains(head.Bases, h) {
 			fresh = slices.DeleteFunc(slices.Clone(joined.Tips), func(t history.Tip) bool { return head.Tip(t.Writer) == t })
+		}
+		ledger := history.NewLedger(ctx, db.reader, base)
+		for _, tip := range other.Tips {
+			chain, err := ledger.Chain(tip.Writer)
+			if held, _ := chain.Holds(tip); err != nil || !held && (chain.Forked() || tip.Seq == chain.Trunk.Seq) {
+				return head, cmp.Or(err, forked(tip.Writer))
+			}
 		}
 		if astray, err := db.astray(ctx, base, fresh, db.open); err != nil {
 			return head, err

@@ -145,7 +145,12 @@ type Change struct {
 // name those before; so the trail ends early at a parent that was collected.
 func (db *DB) History(ctx context.Context, version history.Version, id string) ([]Change, error) {
 	var changes []Change
-	seen := map[history.Stretch]bool{}
+	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
+	base, err := db.base(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
 		state, err := db.Get(ctx, todo[0], id)
 		if errors.Is(err, ErrCollected) && len(changes) > 0 {
@@ -158,40 +163,77 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 			return nil, err
 		}
 		for _, dot := range dots {
-			commit, err := db.commitOf(ctx, todo[0], dot)
+			// Roots from before a fork was known may mean different commits by one dot.
+			chain, err := ledger.Chain(dot.Writer)
+			on := dotOn{dot: dot}
+			if chain.Forked() {
+				on.branch, err = db.branchOf(ctx, todo[0], dot)
+			}
 			if err != nil {
 				return nil, err
-			} else if seen[commit] {
+			} else if seen[on] {
 				continue
 			}
-			change, err := db.change(ctx, commit, dot.Time, []byte(id))
+			change, err := db.change(ctx, on, []byte(id))
+			if errors.Is(err, errOtherBranch) && !chain.Forked() {
+				change, err = db.changeOnBranch(ctx, todo[0], dot, []byte(id))
+			}
 			if err != nil {
 				return nil, err
 			}
-			seen[commit], changes, todo = true, append(changes, change), append(todo, change.parent)
+			if seen[on] = true; !listed[change.Hash] {
+				listed[change.Hash], changes, todo = true, append(changes, change), append(todo, change.parent)
+			}
 		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }), nil
+	return changes, nil
 }
 
-// commitOf returns the commit that made a dot of a version: with its hash, if its writer has forked there.
-func (db *DB) commitOf(ctx context.Context, version history.Version, dot record.Dot) (history.Stretch, error) {
+// A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
+type dotOn struct {
+	dot    record.Dot
+	branch history.Tip
+}
+
+// branchOf returns a commit that is or descends from the one that made a dot of a version.
+func (db *DB) branchOf(ctx context.Context, version history.Version, dot record.Dot) (history.Tip, error) {
 	base, err := db.base(ctx, version)
 	if err != nil {
-		return history.Stretch{}, err
+		return history.Tip{}, err
 	}
 	chain, err := history.NewLedger(ctx, db.reader, base).Chain(dot.Writer)
-	twig, _ := chain.Commit(dot)
-	return history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq, End: twig.Hash}, err
+	if twig, ok := chain.Commit(dot); ok {
+		return twig, nil
+	} else if dot.Seq > chain.Trunk.Seq {
+		return version.Tip(dot.Writer), err
+	}
+	return chain.Trunk, err
 }
 
-// change returns what a commit of the given time did to a record.
-func (db *DB) change(ctx context.Context, commit history.Stretch, time int64, id []byte) (Change, error) {
-	dot := record.Dot{Time: time, Writer: commit.Writer, Seq: commit.To}
-	runs, err := db.FindRuns(ctx, []history.Stretch{commit})
+func (db *DB) changeOnBranch(ctx context.Context, version history.Version, dot record.Dot, id []byte) (Change, error) {
+	branch, err := db.branchOf(ctx, version, dot)
 	if err != nil {
 		return Change{}, err
+	}
+	return db.change(ctx, dotOn{dot, branch}, id)
+}
+
+var errOtherBranch = errors.New("other commits with that number")
+
+// change returns what the commit of a dot did to a record.
+func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
+	dot := on.dot
+	want := history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}
+	if dot.Twin = 0; on.branch.Seq > 0 {
+		want = history.StretchTo(dot.Seq-1, on.branch)
+	}
+	runs, err := db.FindRuns(ctx, []history.Stretch{want})
+	if err != nil {
+		return Change{}, err
+	}
+	if parts, _ := history.Cover(runs, dot.Seq-1, on.branch); len(parts) > 0 {
+		runs = []history.Info{parts[0].Info}
 	}
 	for _, info := range runs {
 		var change Change
@@ -204,12 +246,10 @@ func (db *DB) change(ctx context.Context, commit history.Stretch, time int64, id
 		if err != nil {
 			return Change{}, err
 		}
-		if change.Edit.Op == 0 {
-			continue
-		}
-		if change.Logged = commits[dot.Seq-commits[0].Dot.Seq]; commit.End.IsZero() || commit.End == change.Hash {
+		if change.Edit.Op != 0 {
+			change.Logged = commits[dot.Seq-commits[0].Dot.Seq]
 			return change, nil
 		}
 	}
-	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s", dot.Seq, dot.Writer)
+	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s, only %w", dot.Seq, dot.Writer, errOtherBranch)
 }

@@ -49,6 +49,7 @@ func eventually(t *testing.T, what string, happened func() bool) {
 type fleet struct {
 	t        *testing.T
 	stations []*peer
+	down     []*peer // those of them that are not serving
 }
 
 // A peer is an honest member.

@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 )
 
 // clone copies a peer that has just committed, as if with its memory: each of the
@@ -54,14 +56,14 @@ func (p *peer) disputes(root string, values ...string) {
 	}
 }
 
-// alone runs f while only some of the stations are up.
+// alone runs do while only some of the stations are up.
 func (f *fleet) alone(side []*peer, do func()) {
 	for _, s := range f.stations {
-		s.reopen()
+		if !slices.Contains(side, s) && !slices.Contains(f.down, s) {
+			f.down = append(f.down, s.reopen())
+		}
 	}
-	for _, s := range side {
-		s.serve()
-	}
+	f.down = slices.DeleteFunc(f.down, func(s *peer) bool { return slices.Contains(side, s) && s.serve() != nil })
 	do()
 }
 
@@ -105,6 +107,9 @@ func TestAClonedBoatAndItsOriginalBothSync(t *testing.T) {
 	twin.disputes(root)
 	boat.holds(boat.sync(at).Root, "shared", "pending", "a", "b")
 	reader := f.join("reader")
+	if changes := must(reader.History(patient, "shared", root)); len(changes) != 5 {
+		t.Errorf("the record's history is %+v", changes)
+	}
 	for root, ids := range roots {
 		for _, p := range []*peer{boat, twin, reader} {
 			p.holds(root, ids...)
@@ -129,6 +134,12 @@ func TestClonesOnBothSidesOfASplitLoseNothing(t *testing.T) {
 		twin.set("long")
 		twin.put("longer")
 		must(twin.Sync(patient, tidewater.SyncOptions{Peer: f.stations[3].addr}))
+		// This boat has crossed over. Its commit must wait for the one that it has seen, whatever has that number here.
+		other.put("crossed")
+		if _, err := other.Sync(tidewater.WithTimeout(patient, time.Second), tidewater.SyncOptions{Peer: f.stations[3].addr}); err == nil {
+			t.Error("a sync gave a root without the boat's own")
+		}
+		twin.holds(must(twin.Sync(patient, tidewater.SyncOptions{Peer: f.stations[3].addr})).Root, "shared", "longer")
 	})
 	f.heal()
 	reader := f.join("reader")
@@ -137,7 +148,7 @@ func TestClonesOnBothSidesOfASplitLoseNothing(t *testing.T) {
 	must(other.Commit(patient, strings.NewReader(`{"op":"patch","id":"shared","set":{"v":"long"}}`), tidewater.CommitOptions{}))
 	root := other.sync(f.stations[3]).Root
 	for _, p := range []*peer{boat, twin} {
-		p.holds(p.sync(f.stations[1]).Root, "shared", "longer")
+		p.holds(p.sync(f.stations[1]).Root, "shared", "longer", "crossed")
 	}
 	reader.disputes(root)
 	f.audit()
@@ -235,4 +246,36 @@ func TestACommitMayComeBeforeABranchThatItHadSeen(t *testing.T) {
 	f.audit()
 	must(r.call(at, r.empty, withheld))
 	f.audit()
+}
+
+// The carrier's base has another commit with the number of one that it is given a commit on.
+func TestACommitIsCarriedWithTheBranchThatItBuildsOn(t *testing.T) {
+	f := newFleet(t, 1)
+	r, boat, carrier := f.rogue("boat"), f.join("boat").serve(), f.join("boat")
+	ashore := r.start(r.empty, "a")
+	must(r.call(f.stations[0], r.empty, ashore, r.follow(ashore, "b")))
+	carrier.sync(f.stations[0])
+	atSea := r.twin(ashore, "c")
+	r.swap(boat, tipsOf(atSea), []signed{atSea})
+	boat.put("d")
+	must(carrier.Sync(patient, tidewater.SyncOptions{Peer: boat.addr}))
+	carrier.holds("", "a", "b")
+	carrier.holds(carrier.sync(f.stations[0]).Root, "a", "b", "c", "d")
+	f.audit()
+}
+
+// Whoever has a boat's key, as a copy of its folder does, can have it given a run of its own that never settles.
+func TestABoatSyncsWhileItCarriesAStrandedRunOfItsOwn(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, other := f.join("boat"), f.join("boat").serve()
+	thief := f.rogue("boat")
+	thief.key = must(member.Load(boat.dir))
+	stolen := thief.follow(thief.start(thief.empty), "stranded")
+	thief.swap(other, tipsOf(stolen), []signed{stolen})
+	must(boat.Sync(patient, tidewater.SyncOptions{Peer: other.addr}))
+	boat.put("own")
+	result := boat.sync(f.stations[0])
+	if boat.holds(result.Root, "own"); result.Carried != 1 {
+		t.Errorf("the sync gave %+v", result)
+	}
 }

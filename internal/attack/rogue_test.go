@@ -25,6 +25,7 @@ type rogue struct {
 	*exchange.Exchange
 	f     *fleet
 	empty history.Version
+	key   *member.Identity // that it signs runs with
 
 	mu     sync.Mutex
 	runs   []history.Info
@@ -38,7 +39,7 @@ func (f *fleet) rogue(role string) *rogue {
 	store := must(chunk.Open(f.t.TempDir(), chunk.Options{Small: true}))
 	node := link.New(self, book, log)
 	f.t.Cleanup(func() { node.Close(); store.Close() })
-	r := &rogue{Exchange: exchange.New(self, book, node, store, log), f: f}
+	r := &rogue{Exchange: exchange.New(self, book, node, store, log), f: f, key: self}
 	r.empty = r.keep(history.NewRoot(segmentBits, chunk.Hash{}, chunk.Hash{}))
 	r.Serve(r)
 	if role != "station" {
@@ -49,9 +50,9 @@ func (f *fleet) rogue(role string) *rogue {
 
 func (p *peer) target() link.Target { return link.Target{Addr: p.addr} }
 
-func (r *rogue) PublicKey() [32]byte  { return r.Self.ID() }
-func (r *rogue) Credential() []byte   { return r.Self.Credential() }
-func (r *rogue) Sign(m []byte) []byte { return r.Self.Sign(m) }
+func (r *rogue) PublicKey() [32]byte  { return r.key.ID() }
+func (r *rogue) Credential() []byte   { return r.key.Credential() }
+func (r *rogue) Sign(m []byte) []byte { return r.key.Sign(m) }
 
 func (r *rogue) HeldRuns([]history.Stretch) ([]history.Info, error) {
 	r.mu.Lock()

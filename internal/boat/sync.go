@@ -76,13 +76,17 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 	if err != nil {
 		return report, err
 	}
+	carried, err := b.DB.CarriedRuns(ctx, holdings)
+	if err != nil {
+		return report, err
+	}
 	defer b.DB.PrepareRefresh(ctx, holdings.Head)()
 	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
 	for _, p := range parts {
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
 		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
 	}
-	c.hello.Edits = report.Edits
+	c.hello.Edits, c.hello.Carried = report.Edits, carried
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {

@@ -20,10 +20,11 @@ var (
 
 // Hello opens a port call.
 type Hello struct {
-	Bases  []chunk.Hash // settled roots that the result must contain
-	Runs   []Listed     // in the order in which they follow
-	Edits  int64        // in those runs
-	Roster chunk.Hash   // digest
+	Bases   []chunk.Hash // settled roots that the result must contain
+	Runs    []Listed     // in the order in which they follow
+	Carried []chunk.Hash `cbor:",omitempty"` // those of the runs that are not in its head
+	Edits   int64        // in those runs
+	Roster  chunk.Hash   // digest
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
 }
@@ -66,7 +67,7 @@ type Result struct {
 	ConflictIDs []string  `cbor:",omitempty"`
 	Refused     []Refusal `cbor:",omitempty"`
 	Roster      []byte    `cbor:",omitempty"` // if the boat's differs
-	// Deferred lists other members' writers with commits that were not taken over,
+	// Deferred lists writers, carried or other members', with commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
 }

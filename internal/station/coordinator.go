@@ -132,7 +132,9 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 		if err != nil {
 			return err
 		}
-		r.needs = append(r.needs, need{root, i < req.Truly})
+		if r.needs = append(r.needs, need{root, i < req.Truly}); i < req.Truly {
+			r.offer.awaits = append(r.offer.awaits, root)
+		}
 	}
 	if req.Copying {
 		r.offer.copied = make(chan struct{})

@@ -43,11 +43,29 @@ func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried
 		offered = slices.DeleteFunc(offered, func(p history.Part) bool { return left[p.Hash] })
 		c.Plan, _, err = s.kin.Plan(ctx, base, offered)
 	}
+	if err == nil && c.Repair != nil && len(c.Repair.Void) > 0 {
+		if rest := slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool { return s.isEarly(ctx, base, o) }); len(rest) < len(offers) {
+			return s.choose(ctx, base, rest, hurried)
+		}
+	}
 	for i := range c.Parts {
 		c.used = appendNew(c.used, holder[c.Parts[i].Hash])
 		c.Parts[i].Marks = nil // builders have no use for them
 	}
 	return c, err
+}
+
+// isEarly reports whether an offer should wait rather than have a claim found
+// void, as base lacks commits that are known to exist. They may be the ones claimed.
+func (s *Station) isEarly(ctx context.Context, base history.Root, o *offer) bool {
+	roots := o.awaits
+	if heads := s.heads.list(); len(roots) > 0 && len(heads) > 1 {
+		roots = slices.Concat(roots, heads)
+	}
+	return slices.ContainsFunc(roots, func(root history.Root) bool {
+		held, _ := s.kin.Contains(ctx, base, root)
+		return !held
+	})
 }
 
 func appendNew(offers []*offer, o *offer) []*offer {
@@ -87,6 +105,17 @@ func (s *Station) holdsRuns(ctx context.Context, root history.Root, past *histor
 	}
 	lacking, _ := s.kin.AtHand().Lacks(ctx, root, lastTips(runs))
 	return len(lacking) == 0
+}
+
+// holdsBases reports whether the head is known, from what is at hand, to hold the roots that the runs build on.
+func (s *Station) holdsBases(ctx context.Context, runs []history.Info) bool {
+	return !slices.ContainsFunc(basesOf(runs), func(h chunk.Hash) bool {
+		held := false
+		if base, err := history.LoadRoot(ctx, s.store, h); err == nil {
+			held, _ = s.kin.AtHand().Contains(ctx, s.Head(), base)
+		}
+		return !held
+	})
 }
 
 // reaches reports whether root holds a root that a request needs. One that the

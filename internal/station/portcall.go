@@ -160,7 +160,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return exchange.Result{Root: *answer.Root, Fresh: answer.Fresh}, nil
 		}
 	}
-	v, err := in.judge(ctx, head, held)
+	v, err := in.judge(ctx, head, held, c.hello.Carried)
 	if err != nil {
 		return result, err
 	}

@@ -33,7 +33,7 @@ type verdict struct {
 }
 
 // judge decides which runs are taken over. held is the roots that the call's result must hold.
-func (in *intake) judge(ctx context.Context, head history.Root, held []chunk.Hash) (v verdict, err error) {
+func (in *intake) judge(ctx context.Context, head history.Root, held, carried []chunk.Hash) (v verdict, err error) {
 	described := 0
 	for _, r := range in.runs {
 		described += len(history.Marshal(r.info))
@@ -49,11 +49,15 @@ func (in *intake) judge(ctx context.Context, head history.Root, held []chunk.Has
 		return v, err
 	}
 	v.accepted = slices.DeleteFunc(v.accepted, func(r history.Info) bool { return stranded[r.Hash] })
+	isCarried := map[chunk.Hash]bool{}
+	for _, h := range carried {
+		isCarried[h] = true
+	}
 	for _, r := range in.runs {
 		if !stranded[r.info.Hash] {
 			continue
 		}
-		if r.author.ID == in.stream.Peer().ID {
+		if r.author.ID == in.stream.Peer().ID && !isCarried[r.info.Hash] {
 			return v, op.Unreachable("commit %d of writer %s builds on %s", r.info.First, r.info.Writer, why)
 		}
 		v.deferred = append(v.deferred, r.info.Writer)
