@@ -82,6 +82,13 @@ func (l *links) add(later, earlier Tip) {
 	l.young[later] = earlier
 }
 
+// Remember notes what runs that have been checked follow on from.
+func (k Kin) Remember(runs []Info) {
+	for _, r := range runs {
+		k.links.add(r.LastTip(), r.PrevTip())
+	}
+}
+
 // Lacks returns those of the commits that root does not hold. If it fails, they
 // include all that it could not prove to be held.
 func (k Kin) Lacks(ctx context.Context, root Root, tips []Tip) ([]Tip, error) {

@@ -123,6 +123,7 @@ func (s *Station) unsettled(ctx context.Context) (runs []history.Info, err error
 	if err != nil {
 		return nil, err
 	}
+	s.kin.Remember(runs)
 	lacking, _ := s.kin.Lacks(ctx, s.Head(), lastTips(runs)) // if in doubt, a run stays
 	stays := map[history.Tip]bool{}
 	for _, t := range lacking {
