@@ -89,6 +89,16 @@ edit, and all stations reach one root; only, that root can't be recomputed from 
 | A station's own `sync` exited 1 just after a split healed (seed 1135, one of 66) | Its head had followed one coordinator's root while the call was answered with another's, which did not contain it. Now it calls again, for a root that holds both | `TestASyncOutlivesAMoveOfTheHeadToAnotherRoot` |
 | After a 60 s outage a boat sent its upload twice (16.0 MB for 9.1) | A try that found no station at all made the call forget which one had the first part. Our first fix was a guess at another cause, and missed this | `TestAHandOverResumesAtAHolderAfterAnOutage` |
 
+## Witnesses that had forgotten
+[freshness.md](freshness.md) has the rules that replaced these. All break promise 10, or its "fresh unless mostly down".
+
+| Bug | Cause | Test |
+|---|---|---|
+| Two witnesses on old disks called a stale root fresh (the checker's `amnesia`) | After 4 s a witness made do with others that had not caught up either | `TestTwoWitnessesOnOldDisksCallNoStaleRootFresh` |
+| With two witnesses down, a restart of a third ended freshness | It couldn't prove that its disk was its own | `TestWitnessesThatOnlyRestartedVoteWhileTwoAreDown` |
+| When the witnesses became fewer, a majority might never have seen a fresh root (found by reading) | Only newcomers caught up | `TestFewerWitnessesCatchUpWithTheEarlierOnes` |
+| A ballot counted although its witness had since lost its disk (found by reading) | Ballots didn't say in which life they were cast | `TestABallotFromAnEarlierLifeIsStruckOut` |
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 

@@ -10,14 +10,43 @@ The hard part is a witness that has forgotten, since it can't tell a restored di
 | Rule for a witness that has just started | Trouble |
 |---|---|
 | Vote at once | One old disk and one witness down can make a stale root fresh |
-| First hear from enough others that have caught up themselves | After a power cut of all, nobody ever has |
-| That, or from all the others | Three restart and one stays dead: never fresh again, though only one is down |
-| **That, or after 4 s from enough others in any state** | Chosen |
+| First hear from enough others that have caught up themselves, as in Viewstamped Replication | After a power cut of all, nobody ever has |
+| That, or after 4 s from enough others in any state | Our first choice, and wrong: two old disks vouch for each other. And with two down, a third that merely restarts can't vote |
+| That, or from all the others | Three restart while one is down: not fresh until it returns |
+| **That, unless a memo outside the folder proves the disk** | Chosen. The same trouble, but only after reboots |
 
-"Enough" is so many that one of them was in every majority with it: three of the other four. What remains: if **two** of the
-three witnesses that saved a root come back with old disks, the third is unreachable, and no other station that they can reach
-has heard of the root, it can be missed. Its commits are not lost, as they are in two inboxes. In an atlas of three stations, a
-restart while another is down means answers that are not fresh until that one returns.
+"Enough" is so many that one of them was in every majority with it: three of the other four.
+
+**The memo.** Before each vote a witness writes its heads to a file in volatile storage, as a writer does its last commit. A
+folder that holds those heads has forgotten nothing, so the restart was only a pause. Nothing on the disk itself could prove
+that, as a snapshot would bring it back too. So after a reboot, and on systems with no such storage, there is no proof.
+
+**Lives.** Two holes remained, both found by reasoning. A witness can vote, lose its disk, and catch up from others that the same
+vote has yet to reach. And a station that is moved to another machine, and then switched back, finds an old folder with a memo that
+fits it. So each start without proof begins a numbered life, which those who help it to catch up remember. A ballot or an answer
+from an earlier life than another station knows of doesn't count. This is the crash vector of Michael, Ports, Sharma and Szekeres.
+
+**When the witnesses change**, all of them catch up again. Before, only a newcomer did, so five could shrink to three of whom two had
+never seen a root. Now each hears from one that has caught up with the change, or else from enough, or all, of the earlier witnesses.
+A retired one counts as heard, or a lost majority could never be replaced.
+
+| Of five witnesses | `fresh` | Test, in `freshness_test.go` |
+|---|---|---|
+| Two are down, and the others restart | true | `TestWitnessesThatOnlyRestarted…` |
+| One is down and one reboots, or two reboot | true | `TestTwoWitnessesOnOldDisks…`, its start |
+| All reboot, and all return | true | `TestAfterAPowerCut…`, with three |
+| All reboot, and one is lost | false until it is retired | The same |
+| One is down, and two have old disks or reboot together; or two are down and a third reboots | false until one returns | `TestTwoWitnessesOnOldDisks…` |
+| One returns to a folder and a memo that it had left | false until it has caught up | `TestAMemoThatWasLeftBehind…`, with three |
+| Two are retired while a third is down | false until it returns | `TestFewerWitnesses…` |
+
+The rows with "false" fall short of "fresh unless the shore is split or mostly down". We see no way round: a rebooted witness looks
+exactly like one on an old disk, and a wrong `true` is the worse fault. `status` names the stations that are waited for. Calls are
+held back for up to 10 s while a witness's doubt is new, and after that for 2 s.
+
+What remains: if **every** witness that saved a root loses it, it is found only if another station that has it answers then; in a fleet
+of over 24, only three are asked. And a witness that misses two changes of the witnesses may not learn of the set in between, so
+change one at a time. Commits are not lost either way, as they are in two inboxes.
 
 Handing over takes two stations, even if only one is up. We considered going on with one, as the boat keeps its commits. But
 the boat's head would then stand on a root that a single lost disk could take away.

@@ -101,12 +101,8 @@ func (s *Station) Damaged() {
 // all that it does after a start: it may be on an old disk.
 func (s *Station) Forgot() {
 	s.witness.mu.Lock()
-	s.witness.caughtUp, s.witness.since = false, time.Time{}
+	s.witness.beginLife(s.self, s.witness.Lives[s.self])
 	s.witness.mu.Unlock()
-	s.spawn(func(ctx context.Context) {
-		for !s.caughtUp() && !s.catchUpOnce(ctx) && op.Sleep(ctx, custodyDelay) == nil {
-		}
-	})
 	s.stock.asked.Clear()
 	s.Damaged()
 }

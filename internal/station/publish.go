@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -103,10 +104,27 @@ type tally struct {
 	hopeful bool // a majority answered, so another vote may find a root fresh
 }
 
+// A poll is the witnesses' ballots so far.
+type poll struct {
+	ayes   lives // those who agreed, and in which life
+	latest lives
+}
+
+// count strikes out any witness that has begun another life since it agreed: it may have lost the root again.
+func (p poll) count(from member.ID, v vote) {
+	if v.Counts && len(v.Beyond) == 0 {
+		p.ayes[from] = v.Lives[from]
+	}
+	for id, life := range v.Lives {
+		p.latest[id] = max(p.latest[id], life)
+	}
+	maps.DeleteFunc(p.ayes, func(id member.ID, life int64) bool { return life < p.latest[id] })
+}
+
 // putToVote sends a root to the witnesses and, if that is cheap, to the
 // stations that wait for it. It returns as soon as the outcome is clear.
 func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) tally {
-	req := voteRequest{Root: root, Pedigree: s.kin.Pedigrees.Of(root.Hash), Frames: frames, Witnesses: s.roster().Witnesses()}
+	req := voteRequest{Root: root, Pedigree: s.kin.Pedigrees.Of(root.Hash), Frames: frames, Witnesses: s.roster().Witnesses(), Lives: s.meet(nil).Lives}
 	to := s.audience(req, askers)
 	type ballot struct {
 		from member.ID
@@ -126,7 +144,8 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 		})
 	}
 	var t tally
-	var copies, heard, agreed int
+	var copies, heard int
+	votes := poll{ayes: lives{}, latest: lives{}}
 	needed, silent := majority(len(req.Witnesses)), slices.Clone(req.Witnesses)
 	for range to {
 		var b ballot
@@ -140,12 +159,15 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 			copies++
 		}
 		if b.err == nil && slices.Contains(req.Witnesses, b.from) {
-			if heard++; b.Counts && len(b.Beyond) == 0 {
-				agreed++
+			if !b.Stuck {
+				heard++
 			}
+			votes.count(b.from, b.vote)
+			s.meet(b.Lives)
 		} else if _, answered := errors.AsType[*link.RemoteError](b.err); !answered && errors.Is(b.err, op.ErrUnreachable) {
 			s.x.Health.Failed(b.from)
 		}
+		agreed := len(votes.ayes)
 		t = tally{safe: copies >= 2 || copies == 1 && !s.needsCopy(), fresh: agreed >= needed, hopeful: heard >= needed}
 		if t.safe && (t.fresh || agreed+len(silent) < needed && (t.hopeful || heard+len(silent) < needed)) {
 			break

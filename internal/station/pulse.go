@@ -120,30 +120,33 @@ func (s *Station) ownPing() ping {
 	}
 	if others := s.others(); len(others) > smallFleet && s.Coordinator() == s.self {
 		p.Down = slices.DeleteFunc(slices.Clone(others), func(id member.ID) bool { return !s.x.Health.Down(id) })
-		p.AllWhole = len(s.incomplete(others)) == 0
+		p.AllWhole = p.CaughtUp && len(s.incomplete(others)) == 0
 	}
 	return p
 }
 
 // ping asks after one station, and shares the roster with it if theirs differ.
 func (s *Station) ping(ctx context.Context, id member.ID) (ping, error) {
-	callCtx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	to := link.Target{ID: id}
-	answer, err := link.Call[ping, ping](callCtx, s.x.Node, to, pingMethod, s.ownPing())
+	answer, err := probe[ping, ping](ctx, s, id, pingMethod, s.ownPing())
 	if err != nil {
-		if ctx.Err() == nil && !s.x.Health.Down(id) {
-			s.log.Warn("a station does not answer", "peer", id, "error", err)
-		}
-		if ctx.Err() == nil {
-			s.x.Health.Failed(id)
-		}
 		return answer, err
 	}
-	s.x.Health.Answered(id)
 	s.takePedigrees(answer)
-	if answer.Roster != s.roster().Digest() {
-		err = s.x.ShareRoster(callCtx, to)
+	return answer, s.matchRoster(ctx, id, answer.Roster)
+}
+
+// probe makes a call that a station answers at once if it is up, and notes whether it is.
+func probe[Req, Resp any](ctx context.Context, s *Station, id member.ID, method link.Method, req Req) (Resp, error) {
+	callCtx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	answer, err := link.Call[Req, Resp](callCtx, s.x.Node, link.Target{ID: id}, method, req)
+	if err == nil {
+		s.x.Health.Answered(id)
+	} else if ctx.Err() == nil {
+		if !s.x.Health.Down(id) {
+			s.log.Warn("a station does not answer", "peer", id, "error", err)
+		}
+		s.x.Health.Failed(id)
 	}
 	return answer, err
 }
@@ -153,6 +156,16 @@ func (s *Station) noteFailure(ctx context.Context, id member.ID, err error) {
 	if _, answered := errors.AsType[*link.RemoteError](err); err != nil && !answered && ctx.Err() == nil {
 		s.x.Health.Failed(id)
 	}
+}
+
+// matchRoster shares the roster with a station whose own has another digest.
+func (s *Station) matchRoster(ctx context.Context, id member.ID, digest chunk.Hash) error {
+	if digest == s.roster().Digest() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	return s.x.ShareRoster(ctx, link.Target{ID: id})
 }
 
 func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping, error) {

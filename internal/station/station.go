@@ -72,6 +72,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}
+	s.witness.Lives = lives{}
 	s.coordinator.init(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
@@ -84,6 +85,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 		return nil, err
 	}
 	s.crew = op.NewCrew(s.ctx)
+	s.resumeLife(s.ctx)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
@@ -95,6 +97,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(stockMethod, s.serveStock)
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
+	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
 	link.HandleCall(x.Node, expectMethod, s.coordinator.serveExpect)
 	x.Node.Handle(settleMethod, s.coordinator.serveSettle)

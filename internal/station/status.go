@@ -37,8 +37,9 @@ func (s *Station) Status(ctx context.Context) Status {
 	if s.retired() {
 		wait("this station has retired; retire tells when it may be switched off")
 	}
-	if !s.caughtUp() {
-		wait("this station has not heard from enough witnesses since it started")
+	caughtUp := s.caughtUp()
+	if !caughtUp {
+		wait("%s", s.whyNotCaughtUp())
 	}
 	if !s.isMajority(func(id member.ID) bool { return !s.x.Health.Down(id) }) {
 		wait("most witnesses are down, so no sync is fresh and nothing is collected")
@@ -49,12 +50,13 @@ func (s *Station) Status(ctx context.Context) Status {
 	others := s.others()
 	if len(others) > smallFleet && st.Coordinator != s.self {
 		if st.AllWhole = st.Whole && s.pulse.lastFrom(st.Coordinator).AllWhole; st.Whole && !st.AllWhole {
-			wait("other stations are down or fetching their shares; status on %s lists them", st.Coordinator)
+			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Coordinator)
 		}
 	} else {
 		behind := s.incomplete(others)
 		st.AllWhole, st.Waiting = st.Whole && len(behind) == 0, append(st.Waiting, behind...)
 	}
+	st.AllWhole = st.AllWhole && caughtUp
 	runs, err := s.unsettled(ctx)
 	if st.Unsettled = int64(len(runs)); err != nil {
 		wait("the inbox can't be read: %v", err)
@@ -98,13 +100,25 @@ func (s *Station) countShare(ctx context.Context) int64 {
 	return now.segments
 }
 
-// incomplete says which of the stations are down, or lack part of their share of this one's head.
+func (s *Station) whyNotCaughtUp() string {
+	s.witness.mu.Lock()
+	defer s.witness.mu.Unlock()
+	if len(s.witness.awaited) == 0 {
+		return "this station is catching up with the witnesses"
+	}
+	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v, and syncs that need its vote are not fresh; "+
+		"start those stations, or retire any that is lost for good", s.witness.awaited)
+}
+
+// incomplete says which of the stations are down, have not caught up, or lack part of their share of this one's head.
 func (s *Station) incomplete(ids []member.ID) (reasons []string) {
 	for _, id := range ids {
 		if last := s.pulse.lastFrom(id); s.x.Health.Down(id) {
 			reasons = append(reasons, fmt.Sprintf("station %s is down", id))
 		} else if !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head() {
 			reasons = append(reasons, fmt.Sprintf("station %s is still fetching its share", id))
+		} else if !last.CaughtUp {
+			reasons = append(reasons, fmt.Sprintf("station %s has not caught up, so it can't vote; its status says why", id))
 		}
 	}
 	return reasons

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,28 +17,38 @@ import (
 // commit that it lacks. Any two majorities share a witness, so a fresh root
 // holds every root that was fresh before its vote began.
 //
-// That needs witnesses that forget nothing, and a station can't tell that its
-// disk was restored or wiped. So after every start, and on becoming a witness,
-// it first hears from enough of the others that one of them was in any majority
-// that it was in itself.
+// That needs witnesses that forget nothing, and a folder can't tell that it was
+// restored or wiped. So a witness votes only once it has caught up (catchup.go),
+// after every start and whenever the witnesses change.
 
 var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 
-const (
-	// catchUpGrace is how long a witness insists that those whom it hears from
-	// have caught up themselves. After a restart of all, none has.
-	catchUpGrace = 4 * time.Second
-	// votePatience is how long a vote waits for its witness to catch up.
-	votePatience = 2 * time.Second
-)
+// votePatience is how long a vote waits for its witness to catch up.
+const votePatience = 2 * time.Second
+
+// lives numbers the lives of witnesses. A life is a time in which a station has
+// forgotten nothing, and a later one has a greater number. Those who help a
+// witness to catch up remember its life, and so expose an earlier one: a ballot
+// that it cast just before it lost its disk, or a folder that it has moved on from.
+type lives map[member.ID]int64
+
+// A standing is what a station knows of itself as a witness.
+type standing struct {
+	// Served is the witnesses as they were when it last caught up as one of them. It holds
+	// all that was fresh before then or that it voted for since. Nil if it may have forgotten.
+	Served []member.ID
+	Lives  lives // its own too
+}
 
 type witness struct {
 	changed bell
+	memo    memo
 
-	mu       sync.Mutex
-	since    time.Time // when it began to catch up
-	caughtUp bool
-	serving  bool // it was a witness when it caught up
+	mu sync.Mutex
+	standing
+	current []member.ID // the witnesses for whom it has caught up since it started
+	since   time.Time   // when it began to catch up
+	awaited []member.ID // whom it last failed to hear from
 }
 
 type voteRequest struct {
@@ -45,11 +56,14 @@ type voteRequest struct {
 	Pedigree  history.Pedigree
 	Frames    []chunk.Frame // what the coordinator wrote for it; the rest is fetched
 	Witnesses []member.ID
+	Lives     lives
 }
 
 type vote struct {
 	Counts bool           // it is a witness, caught up, and agrees on who the others are
+	Stuck  bool           // it has long failed to catch up, so another vote would be no use
 	Beyond []history.Root // its heads that the root does not contain
+	Lives  lives
 }
 
 func majority(n int) int { return n/2 + 1 }
@@ -57,15 +71,13 @@ func majority(n int) int { return n/2 + 1 }
 func (s *Station) isWitness() bool { return slices.Contains(s.roster().Witnesses(), s.self) }
 
 func (s *Station) caughtUp() bool {
-	isWitness := s.isWitness()
 	w := &s.witness
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.caughtUp && isWitness && !w.serving {
-		w.caughtUp, w.since = false, time.Time{}
+	if w.current != nil && !slices.Equal(w.current, s.roster().Witnesses()) {
+		w.current, w.since = nil, time.Now()
 	}
-	w.serving = w.serving && isWitness
-	return w.caughtUp
+	return w.current != nil
 }
 
 // awaitCaughtUp waits at most d, and reports whether the station has caught up.
@@ -74,72 +86,41 @@ func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) bool {
 	return s.caughtUp() || await(ctx, d, changed, nil) && s.caughtUp()
 }
 
-func (s *Station) witnessLoop(ctx context.Context) {
-	for {
-		rosterChanged, pause := s.x.Book.Changed(), time.Minute
-		if !s.caughtUp() && !s.catchUpOnce(ctx) {
-			pause = 250 * time.Millisecond
-		}
-		if !await(ctx, pause, rosterChanged, nil) {
-			return
-		}
-	}
+// stuck reports whether this station has been catching up for longer than calls wait for it.
+func (s *Station) stuck() bool {
+	caughtUp := s.caughtUp()
+	s.witness.mu.Lock()
+	defer s.witness.mu.Unlock()
+	return !caughtUp && time.Since(s.witness.since) > freshPatience
 }
 
-// catchUpOnce hears from the witnesses, and in a small fleet from everyone. It reports whether that sufficed.
-func (s *Station) catchUpOnce(ctx context.Context) bool {
+// beginLife gives up all claim to remember, in a life later than after. The
+// clock only saves a round trip: a life that is too early is corrected by meet.
+func (w *witness) beginLife(self member.ID, after int64) {
+	w.Lives[self] = max(time.Now().UnixNano(), after+1)
+	w.Served, w.current, w.since = nil, nil, time.Now()
+	w.memo.erase()
+	w.changed.ring()
+}
+
+// meet takes in the lives that another station knows of, and returns this one's standing.
+func (s *Station) meet(known lives) standing {
 	w := &s.witness
 	w.mu.Lock()
-	if w.since.IsZero() {
-		w.since = time.Now()
+	defer w.mu.Unlock()
+	witnesses, news := s.roster().Witnesses(), false
+	if known[s.self] > w.Lives[s.self] {
+		w.beginLife(s.self, known[s.self])
 	}
-	lenient := time.Since(w.since) > catchUpGrace
-	w.mu.Unlock()
-
-	witnesses := s.roster().Witnesses()
-	isWitness := slices.Contains(witnesses, s.self)
-	others := slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return id == s.self })
-	needed := min(len(others), len(witnesses)-majority(len(witnesses))+1)
-	asked := s.others()
-	if len(asked) > smallFleet {
-		asked = append(slices.Clone(others), s.standIns(s.self[:])[:member.Copies]...)
+	for _, id := range witnesses {
+		if known[id] > w.Lives[id] {
+			w.Lives[id], news = known[id], true
+		}
 	}
-	heard, sure := s.hearFrom(ctx, asked, others, needed)
-	if !slices.Equal(witnesses, s.roster().Witnesses()) || sure < needed && heard < len(others) && !(lenient && heard >= needed) {
-		return false
+	if news {
+		w.memo.write(w.standing, s.heads.list())
 	}
-	w.mu.Lock()
-	w.caughtUp, w.serving = true, isWitness
-	w.mu.Unlock()
-	w.changed.ring()
-	return true
-}
-
-// hearFrom takes in the heads of the stations asked. It counts the witnesses
-// among them that it heard, and those that had caught up themselves. Once
-// enough have, it waits only a little for the rest.
-func (s *Station) hearFrom(ctx context.Context, asked, witnesses []member.ID, enough int) (heard, sure int) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var wg sync.WaitGroup
-	var mu sync.Mutex
-	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(asked), member.ID.Compare)) {
-		wg.Go(func() {
-			answer, err := s.ping(ctx, id)
-			if err != nil || s.hear(ctx, answer.Heads, id) != nil || !slices.Contains(witnesses, id) {
-				return
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if heard++; answer.CaughtUp {
-				if sure++; sure == enough {
-					time.AfterFunc(time.Second, cancel)
-				}
-			}
-		})
-	}
-	wg.Wait()
-	return heard, sure
+	return standing{w.Served, maps.Clone(w.Lives)}
 }
 
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (vote, error) {
@@ -147,7 +128,11 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 		return vote{}, err
 	}
 	var v vote
-	v.Counts = slices.Contains(req.Witnesses, s.self) && s.awaitCaughtUp(ctx, votePatience) && slices.Equal(req.Witnesses, s.roster().Witnesses())
+	if slices.Contains(req.Witnesses, s.self) {
+		s.meet(req.Lives)
+		s.awaitCaughtUp(ctx, votePatience)
+		v = s.castVote(req.Witnesses)
+	}
 	for _, head := range s.heads.list() {
 		if contained, err := s.supersedes(ctx, req.Root, head); err != nil {
 			return vote{}, err
@@ -156,4 +141,16 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 		}
 	}
 	return v, nil
+}
+
+// castVote comes after the root is saved. So whoever caught up from this station
+// either got the root, or was known to it by now: its life, and its witnesses.
+func (s *Station) castVote(witnesses []member.ID) vote {
+	v, w := vote{Stuck: s.stuck()}, &s.witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	v.Counts = slices.Equal(witnesses, w.current) && slices.Equal(witnesses, s.roster().Witnesses())
+	v.Lives = maps.Clone(w.Lives)
+	w.memo.write(w.standing, s.heads.list())
+	return v
 }
