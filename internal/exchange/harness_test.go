@@ -131,15 +131,20 @@ func (sh *shore) packer() *Exchange {
 }
 
 // served counts the requests of some methods that have reached any of the peers.
-func served(peers []*Exchange, methods ...link.Method) (n int64) {
-	for _, x := range peers {
-		for _, u := range x.Node.Usage() {
-			if slices.ContainsFunc(methods, func(m link.Method) bool { return m.Name == u.Method }) {
-				n += u.Calls
+// A node counts one only when it has ended, which may be after its caller has all that it needs.
+func (sh *shore) served(peers []*Exchange, methods ...link.Method) (n int64) {
+	sum := func(figure func(link.Usage) int64) (n int64) {
+		for _, x := range peers {
+			for _, u := range x.Node.Usage() {
+				if slices.ContainsFunc(methods, func(m link.Method) bool { return m.Name == u.Method }) {
+					n += figure(u)
+				}
 			}
 		}
+		return n
 	}
-	return n
+	eventually(sh.t, "the requests ended", func() bool { return sum(func(u link.Usage) int64 { return u.Running }) == 0 })
+	return sum(func(u link.Usage) int64 { return u.Calls })
 }
 
-func (sh *shore) plainWalks() int64 { return served(sh.stations, walkMethod, bulkWalkMethod) }
+func (sh *shore) plainWalks() int64 { return sh.served(sh.stations, walkMethod, bulkWalkMethod) }

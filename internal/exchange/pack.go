@@ -17,26 +17,27 @@ import (
 // Columns take half the link that stored frames do, and most of a core to fill
 // it. So parcels queue for the cores. One that has waited long may instead go as
 // it is stored, in a lane that moves only as fast as its readers' links: between
-// them, the two lanes keep both the cores and the link busy.
+// them, the two lanes keep both the cores and the link busy. One that several want
+// is worth its coding many times over, and takes an express lane.
 
 const (
 	pulseInterval = 500 * time.Millisecond
 	// storedAfter is the wait for a core after which a parcel may go as stored.
-	storedAfter = time.Second
-	storedLanes = 16
+	storedAfter               = time.Second
+	storedLanes, expressLanes = 16, 8
 	// storedPieceBytes is about what a batch of maxBatchBytes comes to.
 	storedPieceBytes = 64 << 10
-	// A small query's parcels don't queue, up to this many entries each.
+	// A small query's parcels may use the express lane, up to this many entries each.
 	smallParcel = 8192
-	// Nor does any that takes less than a millisecond.
+	// So may any that takes less than a millisecond.
 	tinyParcel = 64
 )
 
 // packers bounds the parcels that are being packed. Each channel has an element for each.
-type packers struct{ columns, stored chan struct{} }
+type packers struct{ columns, express, stored chan struct{} }
 
 func newPackers() packers {
-	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, storedLanes)}
+	return packers{make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, expressLanes), make(chan struct{}, storedLanes)}
 }
 
 // packHeld starts to pack a parcel, or returns nil if the store lacks any of it.
@@ -48,10 +49,7 @@ func (x *Exchange) packHeld(ctx context.Context, req parcelRequest, sel prolly.S
 	return x.shelf.open(req.Label.key(), true, func(ctx context.Context, p *parcel) error {
 		k := packing{x.Store, req.Label.Segment, sel, p}
 		defer pulseUntilDone(p)()
-		if entries <= tinyParcel || req.Small && entries <= smallParcel {
-			return k.inColumns(ctx)
-		}
-		return k.inTurn(ctx, x.packers)
+		return k.inTurn(ctx, x.packers, entries <= tinyParcel || req.Small && entries <= smallParcel)
 	})
 }
 
@@ -78,8 +76,11 @@ type packing struct {
 	*parcel
 }
 
-func (k packing) inTurn(ctx context.Context, lanes packers) error {
-	var stored chan struct{}
+func (k packing) inTurn(ctx context.Context, lanes packers, small bool) error {
+	var stored, express chan struct{} // nil while the parcel may not use them
+	if small {
+		express = lanes.express
+	}
 	for late := time.After(storedAfter); ; {
 		select {
 		case lanes.columns <- struct{}{}:
@@ -87,6 +88,11 @@ func (k packing) inTurn(ctx context.Context, lanes packers) error {
 			return k.inColumns(ctx)
 		case <-late:
 			stored = lanes.stored
+		case <-k.popular:
+			express, late, stored = lanes.express, nil, nil
+		case express <- struct{}{}:
+			defer func() { <-lanes.express }()
+			return k.inColumns(ctx)
 		case stored <- struct{}{}:
 			if k.storedIsNearlyAsSmall(ctx) {
 				defer func() { <-lanes.stored }()

@@ -39,7 +39,7 @@ func TestACrowdIsServedByATreeAndEachStationAsksOnce(t *testing.T) {
 	if copies := sent(packer) / (entries * valueBytes); copies != fanOut {
 		t.Errorf("the custodian sent %d copies", copies)
 	}
-	if asked, relayed := served([]*Exchange{packer}, parcelMethod), served(sh.strangers(), parcelMethod); asked != 2*fanOut || relayed != fanOut || sh.plainWalks() > 0 {
+	if asked, relayed := sh.served([]*Exchange{packer}, parcelMethod), sh.served(sh.strangers(), parcelMethod); asked != 2*fanOut || relayed != fanOut || sh.plainWalks() > 0 {
 		t.Errorf("the custodian was asked %d times, and relays %d; there were %d plain walks", asked, relayed, sh.plainWalks())
 	}
 }
@@ -137,8 +137,8 @@ func TestACircleOfReferralsIsBroken(t *testing.T) {
 	for _, boat := range []*Exchange{sh.boatAt(a), sh.boatAt(b)} {
 		wg.Go(func() { sh.query(boat) })
 	}
-	if wg.Wait(); served(sh.strangers(), parcelMethod) < 2 || sh.plainWalks() > 0 {
-		t.Errorf("relays were asked %d times; there were %d plain walks", served(sh.strangers(), parcelMethod), sh.plainWalks())
+	if wg.Wait(); sh.served(sh.strangers(), parcelMethod) < 2 || sh.plainWalks() > 0 {
+		t.Errorf("relays were asked %d times; there were %d plain walks", sh.served(sh.strangers(), parcelMethod), sh.plainWalks())
 	}
 }
 
@@ -164,7 +164,7 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 		free()
 	}()
 	sh.query(sh.boatAt(sh.strangers()[0]))
-	if n := served(sh.stations, parcelMethod, deliverMethod, walkMethod, bulkWalkMethod); n != 2 {
+	if n := sh.served(sh.stations, parcelMethod, deliverMethod, walkMethod, bulkWalkMethod); n != 2 {
 		t.Errorf("it took %d requests", n)
 	}
 }
@@ -176,6 +176,19 @@ func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
 	}
 	if sh.query(sh.boatAt(sh.stations[0])); sh.plainWalks() > 0 {
 		t.Errorf("there were %d plain walks", sh.plainWalks())
+	}
+}
+
+func TestAParcelThatSeveralWantGoesExpress(t *testing.T) {
+	sh := newShore(t, 5, 1, smallParcel+1, 1)
+	occupy(sh.packer().packers.stored)
+	occupy(sh.packer().packers.columns)
+	var wg sync.WaitGroup
+	for _, boat := range []*Exchange{sh.boatAt(sh.strangers()[0]), sh.boatAt(sh.strangers()[1])} {
+		wg.Go(func() { sh.query(boat) })
+	}
+	if wg.Wait(); sh.served(sh.stations, parcelMethod) != 2 {
+		t.Errorf("it took %d requests", sh.served(sh.stations, parcelMethod))
 	}
 }
 
@@ -256,8 +269,8 @@ func TestBoatsThatWantTheSameLeavesShareOneGather(t *testing.T) {
 			}
 		})
 	}
-	if wg.Wait(); served([]*Exchange{packer}, walkMethod) != 1 {
-		t.Errorf("the custodian was asked %d times", served([]*Exchange{packer}, walkMethod))
+	if wg.Wait(); sh.served([]*Exchange{packer}, walkMethod) != 1 {
+		t.Errorf("the custodian was asked %d times", sh.served([]*Exchange{packer}, walkMethod))
 	}
 }
 

@@ -39,6 +39,8 @@ type parcel struct {
 	key   chunk.Hash
 	own   bool // it is packed here, so it waits for no other station
 	stop  context.CancelFunc
+	// popular has an element once the parcel has had two readers at a time.
+	popular chan struct{}
 
 	// Guarded by the shelf's mu:
 	pieces  [][]byte
@@ -66,6 +68,8 @@ func (sh *shelf) hold(key chunk.Hash) *parcel {
 	}
 	if p.readers++; p.readers == 1 {
 		sh.unlist(p)
+	} else if len(p.popular) == 0 {
+		p.popular <- struct{}{}
 	}
 	return p
 }
@@ -89,7 +93,7 @@ func (sh *shelf) open(key chunk.Hash, own bool, fill func(context.Context, *parc
 		sh.parcels = map[chunk.Hash]*parcel{}
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &parcel{shelf: sh, key: key, own: own, stop: stop, readers: 1, changed: make(chan struct{})}
+	p := &parcel{shelf: sh, key: key, own: own, stop: stop, popular: make(chan struct{}, 1), readers: 1, changed: make(chan struct{})}
 	sh.parcels[key] = p
 	go func() {
 		defer stop()

@@ -24,7 +24,7 @@ import (
 // runHerd has two herds of new boats sync with nothing to hand in, and run a
 // cold query: in the first all the same one, and in the second each its own.
 func (b *bench) runHerd(ctx context.Context) error {
-	fmt.Println("queries    time, median/worst  sync, worst  CPU s a query: stations  boat  commands  MB a query: down  ashore  busiest/mean  peak MiB: station  boat")
+	fmt.Println("queries    time, median/worst  sync, worst  CPU s a query: stations  boat  commands  MB a query: down  lost  ashore  busiest/mean  peak MiB: station  boat")
 	for number, name := range []string{"same", "different"} {
 		if err := b.runOneHerd(ctx, number, name); err != nil {
 			return err
@@ -143,9 +143,10 @@ func printHerd(name string, boats []*boat, stations []stationReport, commands fl
 	var times []float64
 	var afloat, ashore fleet.Usage
 	var syncing float64
-	var down, sent, busiest int64
+	var down, arrived, sent, busiest int64
 	for _, t := range boats {
 		times, syncing, down = append(times, t.Seconds), max(syncing, t.SyncSeconds), down+t.Link.Down.SentBytes
+		arrived += t.Link.Down.Bytes
 		afloat.Add(t.call.Usage)
 	}
 	var each []int64
@@ -157,8 +158,8 @@ func printHerd(name string, boats []*boat, stations []stationReport, commands fl
 	log.Printf("MB sent by each station: %d", each)
 	slices.Sort(times)
 	n := float64(len(boats))
-	fmt.Printf("%-10s %11.1f / %4.1f %12.1f %24.2f %5.2f %9.2f %17.1f %7.1f %13.2f %18d %5d\n", name,
+	fmt.Printf("%-10s %11.1f / %4.1f %12.1f %24.2f %5.2f %9.2f %17.1f %5.1f %7.1f %13.2f %18d %5d\n", name,
 		times[len(times)/2], times[len(times)-1], syncing, ashore.CPU/n, afloat.CPU/n, commands/n,
-		float64(down)/n/1e6, float64(sent-down)/n/1e6, float64(busiest)*float64(len(stations))/float64(sent),
+		float64(arrived)/n/1e6, float64(down-arrived)/n/1e6, float64(sent-down)/n/1e6, float64(busiest)*float64(len(stations))/float64(sent),
 		ashore.PeakMemory>>20, afloat.PeakMemory>>20)
 }
