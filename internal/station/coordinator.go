@@ -71,6 +71,7 @@ type request struct {
 	// Guarded by the coordinator's mu:
 	waiting   string
 	backoff   backoff
+	company   int // the most requests that may be retried together, this one among them
 	conflicts settle.Outcome
 	bringing  *request  // the commits of a root that it needs
 	staleAt   time.Time // when to stop trying for a fresh root
@@ -238,20 +239,23 @@ func offersOf(requests []*request) (offers []*offer) {
 	return offers
 }
 
-// report tells a batch's requests how their round went. After a failure each
-// is retried alone, so that one which can't settle holds up no other.
+// report tells a batch's requests how their round went. After a failure that may
+// be any one's fault they are retried a quarter at a time, and in the end alone,
+// so that one which can't settle holds up no other.
 func (c *coordinator) report(batch []*request, result settled, err error) {
 	if err != nil && err != errOutgrown && c.s.ctx.Err() == nil {
 		c.s.log.Warn("a round failed", "requests", len(batch), "error", err)
 	}
+	lost, holderLost := errors.AsType[holderLost](err)
+	isLost := func(r *request) bool { return r.offer.Source.Holder == lost.holder }
+	holderLost = holderLost && slices.ContainsFunc(batch, isLost)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	holderLeft := errors.Is(err, errHolderLost) && slices.ContainsFunc(batch, func(r *request) bool { return !slices.Contains(c.requests, r) })
 	for _, r := range batch {
 		switch {
-		case holderLeft, errors.Is(err, errOutgrown), errors.Is(err, errNotCopied) && r.offer.isCopied():
+		case holderLost && !isLost(r), errors.Is(err, errOutgrown), errors.Is(err, errNotCopied) && r.offer.isCopied():
 		case err != nil:
-			r.waiting = err.Error()
+			r.waiting, r.company = err.Error(), (len(batch)+3)/4
 			r.backoff.failed()
 		case slices.Contains(result.postponed, r.offer):
 			r.backoff.failed() // which makes it the side lane's

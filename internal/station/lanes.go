@@ -114,38 +114,10 @@ func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, 
 	return err
 }
 
-// settleSlow settles the large offers together, or else one that has failed before.
+// settleSlow settles the first of the side lane's batches that gets anywhere.
 func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
-	requests = c.unapplied(ctx, job.base, requests)
-	isLarge := func(r *request) bool { return !r.offer.small() && r.backoff.pause == 0 }
-	large := c.batch(requests, maxRoundEdits, isLarge)
-	if len(large) > 0 && c.lingers(large) {
-		large = nil
-	}
-	var batches [][]*request
-	largeTurn := 0
-	for _, r := range c.batch(requests, maxRoundEdits, func(r *request) bool {
-		due := r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied()
-		if due && r.backoff.pause == firstBackoff {
-			largeTurn = 1 // a first retry is likely to work: it probably failed for another's sake
-		}
-		return due
-	}) {
-		batches = append(batches, []*request{r})
-	}
-	for _, batch := range slices.Insert(batches, largeTurn, large) {
-		if len(batch) == 0 {
-			continue
-		}
-		// Indexes cost several times what documents do, and much of that is the same
-		// for one call as for many. So if half as much again has arrived by the time the
-		// documents are built, as it has at the start of a burst, start over with all of it.
-		outgrown := func() bool {
-			c.mu.Lock()
-			now := c.requests
-			c.mu.Unlock()
-			return slices.Equal(batch, large) && 2*edits(c.batch(c.unapplied(ctx, job.base, now), maxRoundEdits, isLarge)) >= 3*edits(batch)
-		}
+	for _, batch := range c.slowBatches(c.unapplied(ctx, job.base, requests)) {
+		outgrown := func() bool { return c.outgrown(ctx, job.base, batch) }
 		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), nil, outgrown)
 		c.report(batch, result, err)
 		if err != nil {
@@ -156,6 +128,42 @@ func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*
 		}
 	}
 	return settled{root: job.base}, nil
+}
+
+// isLarge reports whether a request belongs in the next large round. The caller holds mu.
+func (r *request) isLarge() bool { return !r.offer.small() && r.backoff.pause == 0 }
+
+// slowBatches lists what the side lane might do, in order: the large offers
+// together, and those that have failed before in small companies.
+func (c *coordinator) slowBatches(requests []*request) (batches [][]*request) {
+	due := c.batch(requests, maxRoundEdits, func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied() })
+	largeTurn := 0
+	c.mu.Lock()
+	for len(due) > 0 {
+		n := 1
+		for n < len(due) && n < due[0].company && due[n].company == due[0].company {
+			n++
+		}
+		if due[0].backoff.pause == firstBackoff {
+			largeTurn = 1 // a first retry is likely to work: it probably failed for another's sake
+		}
+		batches, due = append(batches, due[:n]), due[n:]
+	}
+	c.mu.Unlock()
+	if large := c.batch(requests, maxRoundEdits, (*request).isLarge); len(large) > 0 && !c.lingers(large) {
+		batches = slices.Insert(batches, largeTurn, large)
+	}
+	return batches
+}
+
+// outgrown reports whether a large round whose documents are built should start
+// over, as half as much again has arrived. That happens at the start of a burst. Indexes
+// cost several times what documents do, and much of it is the same for one call as for many.
+func (c *coordinator) outgrown(ctx context.Context, base history.Root, batch []*request) bool {
+	c.mu.Lock()
+	requests, large := c.requests, batch[0].isLarge()
+	c.mu.Unlock()
+	return large && 2*edits(c.batch(c.unapplied(ctx, base, requests), maxRoundEdits, (*request).isLarge)) >= 3*edits(batch)
 }
 
 func edits(requests []*request) (n uint64) {

@@ -25,6 +25,8 @@ const (
 	pingTimeout   = 5 * time.Second
 	// In a fleet this small, everyone pings everyone.
 	smallFleet = 24
+	// In a larger one, a station that seems to be up is pinged at every restfulPulse'th turn.
+	restfulPulse = 4
 )
 
 // A ping is both question and answer.
@@ -90,14 +92,18 @@ func (s *Station) Coordinator() member.ID {
 }
 
 func (s *Station) pulseLoop(ctx context.Context) {
-	for {
+	for turn := rand.N(restfulPulse); ; turn++ {
 		coordinator, targets := s.Coordinator(), s.others()
-		if coordinator != s.self && len(targets) > smallFleet {
+		large := len(targets) > smallFleet
+		if coordinator != s.self && large {
 			ids := s.succession()
 			targets = append(ids[:slices.Index(ids, coordinator)+1], targets[rand.N(len(targets))])
 		}
 		rosterChanged := s.x.Book.Changed()
 		for _, id := range targets {
+			if large && (turn+int(id[0]))%restfulPulse != 0 && !s.x.Health.Down(id) {
+				continue
+			}
 			if release := s.pulse.claim(&s.pulse.pinging, id); release != nil {
 				s.spawn(func(ctx context.Context) {
 					defer release()

@@ -24,8 +24,6 @@ type settled struct {
 }
 
 const (
-	// maxFailures is how many builders a round does without before it gives up.
-	maxFailures = 64
 	// Up to this many edits, every custodian builds its index segments itself. That
 	// takes three times the work, and saves the round trip of shipping them.
 	recomputeEdits = 8 << 10
@@ -35,11 +33,14 @@ const (
 	slowestEdits    = 5000
 )
 
-var (
-	errOutgrown = errors.New("more is waiting than the round holds")
-	// errHolderLost fails a round that must be made up anew, as one of its offers may be gone.
-	errHolderLost = errors.New("a builder could not reach the station that holds the edits")
-)
+var errOutgrown = errors.New("more is waiting than the round holds")
+
+// holderLost fails a round that must be made up anew, as one of its offers may be gone.
+type holderLost struct{ holder member.ID }
+
+func (e holderLost) Error() string {
+	return fmt.Sprintf("a builder could not reach station %s, which holds the edits", e.holder)
+}
 
 // A round takes one batch of commits through both stages. When a builder fails,
 // only its share is built again, elsewhere.
@@ -218,9 +219,9 @@ func (r *round) heed(e event) error {
 	case report.LostSource != nil:
 		// Derived rows can be made again elsewhere; an offer's edits can't.
 		if len(r.avoid) > 0 || r.s.x.Health.Down(*report.LostSource) {
-			return errHolderLost
+			return holderLost{*report.LostSource}
 		}
-		return r.doWithout(sh.builder, errHolderLost)
+		return r.doWithout(sh.builder, holderLost{*report.LostSource})
 	default:
 		if err := sh.accept(report); err != nil {
 			return r.doWithout(sh.builder, err)
@@ -260,7 +261,7 @@ func (r *round) doWithout(builder member.ID, cause error) error {
 	r.s.log.Warn("a round goes on without a station", "peer", builder, "error", cause)
 	r.avoid = append(r.avoid, builder)
 	r.s.metrics.failures.Inc()
-	if len(r.avoid) > maxFailures || len(r.avoid) >= len(r.s.roster().Stations()) {
+	if len(r.avoid) >= len(r.s.roster().Stations()) {
 		return fmt.Errorf("station %s: %w", builder, cause)
 	}
 	return nil
