@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater"
+
 	"github.com/klauspost/compress/s2"
 
 	"tidewater/internal/chunk"
@@ -237,5 +239,33 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			}
 			reader.holds(reader.sync(f.stations[2]).Root, ids...)
 		})
+	}
+}
+
+// Each new attempt at such a call is at first getting somewhere, for all that the stations can tell.
+func TestACallWhoseRoundsKeepFailingRunsOutOfTime(t *testing.T) {
+	f := newFleet(t, 2)
+	boat, r := f.join("boat"), f.enlist()
+	r.Node.Handle(link.Method{Name: "build", Idle: link.Forever}, func(ctx context.Context, s *link.Stream) error {
+		return errors.Join(op.Sleep(ctx, 2*time.Second), s.Send(map[string]any{"LostData": "a segment is out of reach"}))
+	})
+	for _, method := range []string{"ship.bulk", "relay"} { // or it would be taken to be down
+		r.Node.Handle(link.Method{Name: method}, func(_ context.Context, s *link.Stream) error {
+			_, err := io.Copy(io.Discard, s)
+			return err
+		})
+	}
+	for _, s := range f.stations {
+		eventually(t, "the stations met", func() bool { return len(must(s.Status(patient)).Stations) == 3 })
+	}
+	var edits strings.Builder // enough for a large round, in which every station has a share
+	for _, id := range names("r", 400) {
+		fmt.Fprintf(&edits, `{"op":"put","doc":{"occurrenceID":%q,"note":"%06000d"}}`+"\n", id, 0)
+	}
+	must(boat.Commit(patient, strings.NewReader(edits.String()), tidewater.CommitOptions{}))
+	ctx, cancel := context.WithTimeoutCause(tidewater.WithTimeout(patient, 12*time.Second), 2*time.Minute, errors.New("it hangs"))
+	defer cancel()
+	if _, err := boat.Sync(ctx, tidewater.SyncOptions{}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
+		t.Fatalf("the call ended with: %v", err)
 	}
 }

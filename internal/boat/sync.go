@@ -45,6 +45,7 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
 	handedOver bool
+	gotStuck   int    // at so many stations
 	waiting    string // what the station last said the call was waiting for
 }
 
@@ -289,8 +290,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 				return exchange.Result{}, err
 			}
 		}
-		// Sending the same commits again is no progress, or a call that can't settle would never end.
-		if n.Working && (settling || !repeated) {
+		// Sending the same commits again is no progress, and neither is yet another round
+		// that has not failed so far, or a call that can't settle would never end.
+		if n.Working && (settling && c.gotStuck < 2 || !repeated) {
 			advanced()
 		}
 		if n.Waiting != "" {
@@ -303,5 +305,6 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			op.Report(ctx, op.Progress{Stage: "settling"})
 		}
 	}
+	c.gotStuck++
 	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
 }
