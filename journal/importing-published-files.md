@@ -54,7 +54,7 @@ All 74,597 sample records were exported and imported again. From CSV they came b
 archive, equal as JSON values (`8.00` becomes `8`; a measurement's fields change order). hyparquet, a second
 implementation, read the Parquet file; Debian's GDAL has no Parquet driver to do that in the tests.
 
-## Known fault
-Fuzzing found that a damaged Parquet footer can make parquet-go allocate whatever length it claims (22 GB in one case).
-Where the system refuses that, `import` dies with Go's "out of memory" instead of a clear error. Nothing has changed by
-then, and a serving peer is not affected, since files are converted in the command's own process.
+## Damaged Parquet files
+Fuzzing found that a damaged footer can make parquet-go allocate whatever length it claims (22 GB in one case), which no
+`recover` catches. So the footer and every page's header are first decoded with limits on their lists and sizes
+(`parquet_check.go`). Lengths inside a page's encoded values are still the library's to check.

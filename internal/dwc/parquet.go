@@ -39,6 +39,9 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 			err = op.BadInput("%s is damaged after row %d: %v", t.file, at.n, p)
 		}
 	}()
+	if err := checkParquetSizes(t.content); err != nil {
+		return op.BadInput("%s: %w", t.file, err)
+	}
 	file, err := parquet.OpenFile(t.content, t.content.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return op.BadInput("%s: %w", t.file, err)

@@ -2,7 +2,9 @@ package dwc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -52,5 +54,27 @@ func TestParquetTypes(t *testing.T) {
 			  "big":18446744073709551615,"tags":["a","b"],"decimalLongitude":5.25,"decimalLatitude":60,
 			  "measurements":[{"measurementType":"none","values":[]},{"measurementType":"two","values":[1,2.5]}]}`,
 			`{"occurrenceID":"2",`+common+`,"dateIdentified":"1970-01-01","maximumDepthInMeters":0.00,"big":0,"footprintWKT":"LINESTRING(0 0,1 1)"}`)
+	}
+}
+
+func TestADamagedParquetFileTakesLittleMemory(t *testing.T) {
+	sample := parquetSample(t)
+	footer := len(sample) - 8 - int(binary.LittleEndian.Uint32([]byte(sample[len(sample)-8:])))
+	damaged := []string{
+		// The schema follows the version. Here it claims 32 million columns.
+		sample[:footer+3] + "\xfc\x80\x80\x80\x10" + sample[footer+8:],
+		// The first page claims to unpack to a gigabyte.
+		sample[:7] + "\xfe\xff\xff\xff\x07" + sample[12:],
+	}
+	for at := 4; at < len(sample)-13; at += 7 {
+		damaged = append(damaged, sample[:at]+"\xfc\x80\x80\x80\x02"+sample[at+5:])
+	}
+	for i, content := range damaged {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		checkAnyInput(t, formatParquet, content)
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > maxPage+64<<20 {
+			t.Fatalf("damaged file %d took %d MiB", i, (after.TotalAlloc-before.TotalAlloc)>>20)
+		}
 	}
 }
