@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -148,4 +149,17 @@ func TestBoatsThatPromiseEverythingDoNotHideALastCopy(t *testing.T) {
 		f.rogue("reader").attend().answer("seek", true)
 	}
 	must(holder.call(f.stations[0], holder.keep(history.NewRoot(segmentBits, chunk.Sum(nil), chunk.Hash{}))))
+}
+
+func TestAPeerThatDawdlesCannotStretchAStationsTimeout(t *testing.T) {
+	f := newFleet(t, 1)
+	r := f.rogue("boat").attend()
+	waitedFor := make(chan error, 1)
+	r.mu.Lock()
+	r.dawdle = func(ctx context.Context) { waitedFor <- op.Sleep(ctx, 4*time.Second) }
+	r.mu.Unlock()
+	_, err := f.stations[0].Query(tidewater.WithTimeout(patient, 500*time.Millisecond), tidewater.Query{Root: "abcdef"}, io.Discard)
+	if !errors.Is(err, tidewater.ErrUnreachable) || <-waitedFor == nil {
+		t.Errorf("it waited for the answer, or did not time out: %v", err)
+	}
 }

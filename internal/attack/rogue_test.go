@@ -29,7 +29,8 @@ type rogue struct {
 
 	mu     sync.Mutex
 	runs   []history.Info
-	claims []history.Named // its answer to every question about a root
+	claims []history.Named       // its answer to every question about a root
+	dawdle func(context.Context) // before it gives that answer
 }
 
 func (f *fleet) rogue(role string) *rogue {
@@ -60,9 +61,12 @@ func (r *rogue) HeldRuns([]history.Stretch) ([]history.Info, error) {
 	return slices.Clone(r.runs), nil
 }
 
-func (r *rogue) Known(context.Context, string) ([]history.Named, error) {
+func (r *rogue) Known(ctx context.Context, _ string) ([]history.Named, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.dawdle != nil {
+		r.dawdle(ctx)
+	}
 	return r.claims, nil
 }
 

@@ -125,7 +125,7 @@ func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s
 			total += sub.Count
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, countPatience)
+	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, countPatience))
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex

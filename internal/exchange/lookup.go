@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 var (
@@ -110,7 +111,9 @@ type locateRequest struct {
 // Locate implements atlas.Network. It fails only if nobody could be asked.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	if x.isStation() {
-		return x.locate(ctx, prefix, everyone), context.Cause(ctx)
+		waitCtx, patience := op.Wait(ctx)
+		defer patience.End()
+		return x.locate(waitCtx, prefix, everyone), context.Cause(ctx)
 	}
 	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {

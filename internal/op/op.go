@@ -78,6 +78,14 @@ func Timeout(ctx context.Context) time.Duration {
 	return d
 }
 
+// AtMost returns the shorter of d and the operation's timeout, for a wait that has a limit of its own.
+func AtMost(ctx context.Context, d time.Duration) time.Duration {
+	if timeout := Timeout(ctx); timeout > 0 {
+		return min(d, timeout)
+	}
+	return d
+}
+
 // Patience watches one wait for peers, and ends it when it stops advancing.
 type Patience struct {
 	timer  *time.Timer
