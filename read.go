@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/member"
@@ -24,6 +25,7 @@ const outputBytes = 256 << 10
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
+	ctx = fetch.ForReading(ctx)
 	query := atlas.Query{Filter: index.Filter(q.Filter)}
 	if _, err := index.Compile(query.Filter); err != nil {
 		return QueryResult{}, err
@@ -83,6 +85,7 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 
 // Get implements DB.
 func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
+	ctx = fetch.ForReading(ctx)
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
@@ -109,6 +112,7 @@ func checkID(id string) error {
 
 // Conflicts implements DB.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
+	ctx = fetch.ForReading(ctx)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
 		return err
@@ -185,6 +189,7 @@ func dotTime(d record.Dot) time.Time {
 
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
+	ctx = fetch.ForReading(ctx)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
 		return err
@@ -214,6 +219,7 @@ func commitInfo(c atlas.Logged) CommitInfo {
 
 // Log implements DB.
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
+	ctx = fetch.ForReading(ctx)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
 		return nil, err
@@ -228,6 +234,7 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) ([]Change, error) {
+	ctx = fetch.ForReading(ctx)
 	if err := checkID(id); err != nil {
 		return nil, err
 	}

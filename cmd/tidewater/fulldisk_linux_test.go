@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -81,5 +82,28 @@ func TestFullDiskLosesNothing(t *testing.T) {
 			}
 			f.must("", "verify")
 		})
+	}
+}
+
+func TestAQueryThatMustFetchNeedsNoDisk(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	station := newFolder(t, filepath.Join(t.TempDir(), "station"))
+	s := station.serve()
+	station.must(records("a", 1500, 20), "import", "-")
+	boat := folder{t, filepath.Join(disk, "boat")}
+	boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", s.ready[1])
+	boat.must("", "sync")
+	settled := station.must("", "query")
+	pending := station.must(puts(records("b", 3, 20)), "commit", "-")
+
+	for i, leave := range []int64{100 << 10, 0} {
+		fill(t, filepath.Join(disk, fmt.Sprint("ballast", i)), leave)
+		if boat.must("", "query") != settled || boat.must("", "query", "--root", pending) != station.must("", "query", "--root", pending) {
+			t.Errorf("with %d bytes free, the answers differ from the station's", leave)
+		}
+		if _, stderr, status := boat.run("", "keep", "--id-from", "a"); status != exitFailed || !strings.Contains(stderr, "full") {
+			t.Errorf("keep on a full disk: exit status %d: %s", status, stderr)
+		}
 	}
 }

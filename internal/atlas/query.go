@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"math"
 	"slices"
 
@@ -84,11 +83,13 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 	reading := Reading{Range: r}
 	pending := v.db.cfg.Space.NewSet()
 	defer pending.Close()
-	superseded, err := v.pendingEntries(ctx, r, match, pending)
+	superseded := v.db.cfg.Space.NewMembers()
+	defer superseded.Close()
+	err := v.pendingEntries(ctx, r, match, pending, superseded)
 	if err != nil {
 		return reading, err
 	}
-	reading.PendingEdits = int64(len(superseded.hashes))
+	reading.PendingEdits = superseded.Len()
 	it := pending.Read(nil, nil)
 	defer it.Close()
 	more := it.Next()
@@ -101,8 +102,11 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 		return it.Err()
 	}
 	entry := func(key, state []byte) error {
-		if key[0] != byte(r) || !match(key, state) || superseded.has(index.ID(key)) {
+		if key[0] != byte(r) || !match(key, state) {
 			return nil
+		}
+		if edited, err := superseded.Has(index.ID(key)); edited || err != nil {
+			return err
 		}
 		if err := pendingBefore(key); err != nil {
 			return err
@@ -111,7 +115,7 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 	}
 
 	w := fetch.Want{From: history.Tree(v.base.Top), Select: selection}
-	if err := v.db.skipCached(ctx, v.base, w); err != nil {
+	if err := v.db.skipCached(ctx, v.base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return reading, err
 	}
 	reading.Fetched, err = v.db.reader.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error {
@@ -130,9 +134,8 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 }
 
 // pendingEntries adds to out the matching entries that documents with pending
-// edits have in range r. It returns those documents' ids.
-func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]byte, record.State) bool, out *sheet.Set) (*idSet, error) {
-	ids := newIDSet()
+// edits have in range r. It fills ids with those documents, and seals it.
+func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]byte, record.State) bool, out *sheet.Set, ids *sheet.Members) error {
 	w := out.NewWriter()
 	add := func(key, state []byte) error {
 		if key[0] != byte(r) || !match(key, state) {
@@ -142,39 +145,18 @@ func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]b
 	}
 	var deriver index.Deriver
 	err := v.overlay(ctx, nil, func(key []byte, state record.State) error {
-		ids.add(index.ID(key))
+		if err := ids.Add(index.ID(key)); err != nil {
+			return err
+		}
 		if r == index.Documents {
 			return add(key, state)
 		}
 		return deriver.Changes(index.ID(key), nil, state, add)
 	})
-	ids.sort()
-	return ids, errors.Join(err, w.Close())
-}
-
-// An idSet holds 128 bits of each id, keyed afresh so that nobody can aim for a collision.
-type idSet struct {
-	seeds  [2]maphash.Seed
-	hashes [][2]uint64
-}
-
-func newIDSet() *idSet { return &idSet{seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}} }
-
-func (s *idSet) hash(id []byte) [2]uint64 {
-	return [2]uint64{maphash.Bytes(s.seeds[0], id), maphash.Bytes(s.seeds[1], id)}
-}
-
-func compareIDHashes(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) }
-
-func (s *idSet) add(id []byte) { s.hashes = append(s.hashes, s.hash(id)) }
-func (s *idSet) sort()         { slices.SortFunc(s.hashes, compareIDHashes) }
-
-func (s *idSet) has(id []byte) bool {
-	if len(s.hashes) == 0 {
-		return false
+	if err = errors.Join(err, w.Close()); err != nil {
+		return err
 	}
-	_, ok := slices.BinarySearchFunc(s.hashes, s.hash(id), compareIDHashes)
-	return ok
+	return ids.Seal()
 }
 
 // plan picks the range to read: the smallest of those that the store holds
@@ -209,7 +191,9 @@ func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, 
 	case len(worthwhile) == 1 || db.reader.Alone():
 		return worthwhile[0], nil
 	}
-	best, _, err = db.smallest(ctx, base, filter, worthwhile)
+	if best, _, err = db.smallest(ctx, base, filter, worthwhile); fetch.MayCarryOn(ctx, err) {
+		return worthwhile[0], nil
+	}
 	return best, err
 }
 

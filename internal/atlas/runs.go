@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
@@ -37,10 +38,14 @@ func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, 
 		if err != nil {
 			return nil, err
 		}
-		if err := db.Shelve(ctx, runs); err != nil {
+		var borrowed []history.Info
+		if err = db.Shelve(ctx, runs); fetch.MayCarryOn(ctx, err) {
+			borrowed, err = db.checkRuns(ctx, runs, func(context.Context, history.Info) error { return nil })
+		}
+		if err != nil {
 			return nil, err
 		}
-		if parts, lacking, err = db.coverLocally(ctx, base, tips, open); err != nil || len(lacking) == 0 {
+		if parts, lacking, err = db.coverLocally(ctx, base, tips, open, borrowed...); err != nil || len(lacking) == 0 {
 			return parts, err
 		}
 	}
@@ -48,8 +53,8 @@ func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, 
 }
 
 // coverLocally returns the parts that this peer holds of each writer after its
-// last gap, and the stretches that have a gap.
-func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []history.Tip, open *openRun) (parts []history.Part, lacking []history.Stretch, err error) {
+// last gap, and the stretches that have a gap. It counts borrowed runs as held.
+func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []history.Tip, open *openRun, borrowed ...history.Info) (parts []history.Part, lacking []history.Stretch, err error) {
 	for _, tip := range tips {
 		held, err := base.Tip(ctx, db.reader, tip.Writer)
 		if err != nil {
@@ -62,6 +67,7 @@ func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []histor
 		if err != nil {
 			return nil, nil, err
 		}
+		runs = append(slices.Clip(runs), borrowed...)
 		own := history.Tail(runs, held.Seq, tip)
 		if parts = append(parts, own...); len(own) == 0 || own[0].From > held.Seq+1 {
 			lacking = append(lacking, history.StretchTo(held.Seq, tip))
@@ -102,6 +108,16 @@ func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
 // them, and lists them on the shelf, durably.
 func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 	defer db.Work()()
+	checked, err := db.checkRuns(fetch.ForKeeping(ctx), runs, db.secureRun)
+	if err != nil {
+		return err
+	}
+	var b chunk.Batch
+	return db.ShelveChecked(&b, checked)
+}
+
+// checkRuns reads those of the runs that aren't shelved, and returns their true descriptions. It passes each to then.
+func (db *DB) checkRuns(ctx context.Context, runs []history.Info, then func(context.Context, history.Info) error) ([]history.Info, error) {
 	checked := make([]history.Info, len(runs))
 	err := settle.Each(ctx, len(runs), func(ctx context.Context, i int) error {
 		if db.shelf.Has(runs[i]) {
@@ -113,15 +129,11 @@ func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 			checked[i] = history.NewInfo(runs[i].Hash, run, commits)
 		}
 		if err == nil {
-			err = db.secureRun(ctx, checked[i])
+			err = then(ctx, checked[i])
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	var b chunk.Batch
-	return db.ShelveChecked(&b, slices.DeleteFunc(checked, func(i history.Info) bool { return i.Hash.IsZero() }))
+	return slices.DeleteFunc(checked, func(i history.Info) bool { return i.Hash.IsZero() }), err
 }
 
 // ShelveChecked lists runs that are in the store and have been checked, and makes them and b durable.

@@ -208,7 +208,7 @@ func (k *keeper) keep(frame chunk.Frame, c chunk.Chunk) error {
 }
 
 func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
-	if err := k.j.x.Store.PutFrame(frame); err != nil {
+	if err := k.j.x.Store.PutFrame(frame); err != nil && !(k.j.want.Borrow && errors.Is(err, chunk.ErrDiskFull)) {
 		return storeError{err}
 	}
 	k.j.got(c)

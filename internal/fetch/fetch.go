@@ -39,6 +39,8 @@ type Want struct {
 	Select index.Selection
 	Depth  Depth
 	Hint   [][32]byte // peers to ask first
+	// Borrow is for Single: chunks that a full disk refuses are passed on all the same.
+	Borrow bool
 }
 
 // Chunks returns a Want of just the given chunks, whose custodians are those of key.
@@ -102,7 +104,9 @@ func (s source) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, er
 	}
 	w := Chunks(s.key, missing.Hashes...)
 	w.Hint = s.hint
-	if err := s.Remote.Fetch(ctx, w, nil); err != nil {
+	if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
+		return s.getBorrowing(ctx, hashes, w)
+	} else if err != nil {
 		return nil, err
 	}
 	return s.Store.Get(ctx, hashes)
@@ -193,7 +197,7 @@ func below(ctx context.Context, src chunk.Source, nodes []prolly.Subtree, depth 
 
 func (r Reader) fetch(ctx context.Context, w Want, got func(chunk.Chunk)) error {
 	if !r.Alone() {
-		return r.Remote.Fetch(ctx, w, got)
+		return r.fetchIfRoom(ctx, w, got)
 	}
 	hashes := make([]chunk.Hash, len(w.From))
 	for i, s := range w.From {

@@ -27,7 +27,16 @@ func (r Reader) Walk(ctx context.Context, w Want, visit func(prolly.Subtree, *pr
 	ctx, cancel := context.WithCancel(ctx)
 	in := &inflow{reader: r, want: w, sel: sel, arrived: map[chunk.Hash]chunk.Chunk{}}
 	in.changed.L = &in.mu
-	err = Descend(ctx, in, w.From, sel, w.Depth.Reaches, visit)
+	enter := func(s prolly.Subtree) bool {
+		in.place.next = s
+		return w.Depth.Reaches(s)
+	}
+	err = Descend(ctx, in, w.From, sel, enter, func(s prolly.Subtree, n *prolly.Node) error {
+		if n.Kind() != prolly.Leaf {
+			in.place.parent, in.place.node = s, n
+		}
+		return visit(s, n)
+	})
 	cancel()
 	in.fetches.Wait()
 	return in.stats, err
@@ -58,6 +67,7 @@ type inflow struct {
 	want    Want
 	sel     prolly.Selector
 	fetches sync.WaitGroup
+	place   place
 
 	mu       sync.Mutex
 	changed  sync.Cond
@@ -98,6 +108,8 @@ func (in *inflow) get(ctx context.Context, h chunk.Hash) (chunk.Chunk, error) {
 		waited, fetchErr := in.await(h)
 		switch {
 		case waited:
+		case MayCarryOn(ctx, fetchErr):
+			return in.borrow(ctx)
 		case fetchErr != nil:
 			return c, fetchErr
 		case started == 2:
@@ -145,7 +157,7 @@ func (in *inflow) start(ctx context.Context) {
 		w := in.want
 		var err error
 		if w.From, err = Missing(ctx, in.reader.Store, w.From, in.sel, w.Depth); err == nil && len(w.From) > 0 {
-			err = in.reader.Remote.Fetch(ctx, w, in.got)
+			err = in.reader.fetchIfRoom(ctx, w, in.got)
 		}
 		in.mu.Lock()
 		defer in.mu.Unlock()
