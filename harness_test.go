@@ -238,6 +238,8 @@ type gate struct {
 	conns map[*gatedConn]bool
 	shut  bool
 	trap  *trap
+
+	paused sync.RWMutex // while it is locked, nothing that arrives is passed on
 }
 
 // A trap cuts every connection once, when so many more bytes have passed one way.
@@ -324,6 +326,8 @@ const gateStep = 4 << 10
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), gateStep)])
+	c.gate.paused.RLock()
+	defer c.gate.paused.RUnlock()
 	c.gate.passed(true, n)
 	return n, err
 }

@@ -324,12 +324,32 @@ func TestAHandOverResumesAtAHolderAfterAnOutage(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(500 * time.Millisecond) // several tries find nobody
-		for _, id := range slices.Concat(custodians, roster.Rank(self[:])[1:]) {
-			byID[id].gate.setShut(false)
+		// The link returns in steps, so that a try which reaches a custodian reaches the others
+		// too, and they answer first. Only a boat that waits for a custodian ends up at one.
+		others := slices.DeleteFunc(slices.Clone(roster.Rank(self[:])[1:]), func(id member.ID) bool { return slices.Contains(custodians, id) })
+		for _, group := range [][]member.ID{others, custodians} {
+			for _, id := range group {
+				byID[id].gate.paused.Lock()
+				byID[id].gate.setShut(false)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		for _, id := range others {
+			byID[id].gate.paused.Unlock()
+		}
+		time.Sleep(1200 * time.Millisecond) // until a race that began with custodians alone has widened
+		for _, id := range custodians {
+			byID[id].gate.paused.Unlock()
 		}
 	}()
 	result := boat.syncWith(first.addr())
 	if !slices.ContainsFunc(custodians, func(id member.ID) bool { return id.String() == result.Peer }) {
 		t.Errorf("the call was resumed at %s, and not at one of %v, to whom the upload was being relayed", result.Peer, custodians)
+	}
+	for id, s := range byID {
+		called := slices.ContainsFunc(s.node.Usage(), func(u link.Usage) bool { return u.Method == "sync" && u.Calls+u.Running > 0 })
+		if called && s != first && !slices.Contains(custodians, id) {
+			t.Errorf("the boat tried %s, which had none of its upload", id)
+		}
 	}
 }
