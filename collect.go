@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	limitsKey    = "upkeep/limits"
 	collectedKey = "upkeep/collected" // the store's size after the last collection, and its growth by custody since
 	claimedKey   = "upkeep/claimed"   // the tagged roots, as the shore last accepted them
+	lateKey      = "upkeep/late"      // those of them that it had collected by then
 
 	// maxCollectInterval is how often a peer collects that is given nothing new.
 	maxCollectInterval = 6 * time.Hour
@@ -213,9 +215,31 @@ func (p *Peer) claimTags(ctx context.Context) {
 	if !differ || p.isOnlyStation() && !local {
 		return
 	}
-	if err := p.x.Claim(ctx, roots, local); err != nil {
+	late, err := p.x.Claim(ctx, roots, local)
+	if err != nil {
 		p.log.Debug("the stations don't know of the tags yet", "error", err)
 		return
 	}
+	p.note(lateKey, late)
 	p.note(claimedKey, roots)
+}
+
+// lateTags returns, in order, the tags that reached the stations after they had collected their roots.
+func (p *Peer) lateTags() (names []string) {
+	late, _, _ := history.ReadNote[[]chunk.Hash](p.store, lateKey)
+	if len(late) == 0 {
+		return nil
+	}
+	tags, _ := p.db.Tags()
+	for name, root := range tags {
+		if slices.ContainsFunc(atlas.RootsUnder(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func lateTagError(name string) error {
+	return fmt.Errorf("tag %q came too late: its root %w ashore, and can't be relied on; delete the tag, or move it to a newer root", name, ErrCollected)
 }

@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -42,6 +43,9 @@ func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
 	fresh.shows(head, wantHead)
 	if got := fresh.all(commit); len(got) != n+1 {
 		t.Fatalf("a commit on the tagged root has %d records", len(got))
+	}
+	if changes := must(f.join("reader").History(patient, idOf(0), head)); len(changes) == 0 {
+		t.Fatal("a record whose older states are collected has no history")
 	}
 	if log := must(fresh.Log(patient, "", 0)); len(log) != 5 {
 		t.Fatalf("%d of 5 commits are left", len(log))
@@ -204,4 +208,37 @@ func TestCollectionIsSafeBesideRoundsAndQueries(t *testing.T) {
 	f.drop(f.stations[0])
 	f.drop(f.stations[0])
 	f.stations[0].shows("", want)
+}
+
+func TestATagThatComesTooLateIsReported(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	boat, writer := f.join("boat"), f.join("boat")
+	old := boat.sync().Root
+	f.cutOff(true)
+	must(boat.Tag(hasty, "at-sea", old))
+	f.cutOff(false)
+	writer.sync()
+	writer.rewrite(20, 1)
+	// Only the station that the boat does not call has collected the root.
+	f.stations[1].reopen(Options{Retention: brief})
+	eventually(t, "the root was collected", func() bool { f.stations[1].collect(); return f.stations[1].isCollected(old) })
+	f.awaitCopies()
+
+	if late := boat.syncWith(f.stations[0].addr()).LateTags; !slices.Equal(late, []string{"at-sea"}) {
+		t.Errorf("sync calls %q late", late)
+	}
+	must(boat.Tag(patient, "in-time", ""))
+	if _, err := boat.Tag(patient, "again", old); !errors.Is(err, ErrCollected) {
+		t.Errorf("tagging the root again gave %v", err)
+	}
+	check(t, boat.Untag(patient, "again"))
+	boat.restart()
+	if waiting := must(boat.Status(patient)).Waiting; len(waiting) != 1 || !strings.Contains(waiting[0], `"at-sea" came too late`) {
+		t.Errorf("status says %q", waiting)
+	}
+	if check(t, boat.Untag(patient, "at-sea")); len(boat.sync().LateTags) > 0 {
+		t.Error("a tag that was deleted is still late")
+	}
 }

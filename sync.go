@@ -79,6 +79,7 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	case peer.Role == member.Station:
 		if result, err = p.portCall(ctx, peer.ID, automatic); err == nil {
 			p.claimTags(ctx)
+			result.LateTags = p.lateTags()
 		}
 	default:
 		result.Peer = peer.ID.String()

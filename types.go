@@ -201,6 +201,7 @@ type SyncResult struct {
 	ReceivedBytes int64    `json:"received_bytes"`
 	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
 	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
+	LateTags      []string `json:"late_tags,omitempty"`    // whose roots the stations had collected before they heard of them
 }
 
 // Status describes a peer.

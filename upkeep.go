@@ -84,6 +84,9 @@ func (p *Peer) troubles() []string {
 	if _, differ := p.unclaimed(); differ && !p.isOnlyStation() {
 		lines = append(lines, "the stations have not heard of the latest tags; the next sync tells them")
 	}
+	for _, name := range p.lateTags() {
+		lines = append(lines, lateTagError(name).Error())
+	}
 	if p.store.Stats().MetaLost > 0 {
 		lines = append(lines, "this disk has lost notes, and was treated as an old one; check it, and check tags and kept queries")
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -145,7 +146,9 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if err := p.db.Tag(name, named); err != nil {
 		return "", err
 	}
-	p.claimTags(ctx)
+	if p.claimTags(ctx); slices.Contains(p.lateTags(), name) {
+		return "", lateTagError(name)
+	}
 	return named.Hash.String(), nil
 }
 

@@ -120,5 +120,18 @@ and the rest a second or less. The tests that use the trap were tried again on b
 | An upload ignores what the station holds | `TestABrokenHandOverResumes` | 20 |
 | The call forgets its station, as before aa42c70 | `TestAHandOverResumesAtAHolderAfterAnOutage` | 11 |
 
-**Still open:** the last test misses its bug about half the time, most likely as a boat that has forgotten may still reach
-a custodian first. Use `-count 10` after changing how a call picks its station.
+The last test missed its bug whenever the boat that had forgotten happened to reach a custodian first. Now the custodians
+answer last, and no other station may be called at all. At the commit that made this change, it failed 100 times of 100 on
+that build, and passed 100 of 100 on the sound one.
+
+## Limits that were known, and timeouts that were not kept
+
+| Seen | Cause | Test |
+|---|---|---|
+| A commit that took a record past 60 MiB waited for ever (promise 11) | A state had to fit in one leaf; see [crowded records](crowded-records.md) | `TestAnyNumberOfConcurrentValuesSettle` |
+| A tag for a root that was already collected seemed to hold (30) | A claim had no answer but success. Each station collects in its own time, so all are now asked | `TestATagThatComesTooLateIsReported` |
+| A query on a full disk exited 1 (15) | Whatever was fetched had to be stored. A read now borrows it | `TestAQueryThatMustFetchNeedsNoDisk` |
+| `query --timeout 500ms` took 4.5 s to exit 3 | Probably this: to explain a failure, a station asked everyone whether the root was collected, with a limit of its own, and so waited for a dead peer's link to be given up. Plans and claims had such limits too. A command may still wait its timeout once for each step: the plan, the fetch, the explanation | `TestAPeerThatDawdlesCannotStretchAStationsTimeout` |
+| `history` on a boat exited 3 once old roots were collected (15) | Only a peer that had collected a root itself knew to stop there | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
+| Once, with a retention of 1 ms, a station called its own head collected | Probably this: roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it arrived. It is now a second | `TestCollectionIsSafeBesideRoundsAndQueries`, rarely |
+

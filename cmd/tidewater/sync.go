@@ -56,6 +56,9 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 	if r.Carried > 0 {
 		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(r.Carried, "commit"))
 	}
+	for _, name := range r.LateTags {
+		fmt.Fprintf(w, "The tag %s came too late: the stations had collected its root. Delete it, or move it to a newer root.\n", name)
+	}
 	if r.Conflicts == 0 {
 		return
 	}

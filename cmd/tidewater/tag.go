@@ -20,6 +20,7 @@ func (a *app) tagCommand() *cobra.Command {
 		Short: "Name a root, or list the names",
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
 never collected, here or ashore, where the next sync takes a tag made offline.
+If the stations have collected the root by then, sync and status say so.
 Without arguments, tag lists the tags.`,
 		Example: `  tidewater tag before-cruise
   tidewater tag --delete before-cruise`,

@@ -436,6 +436,7 @@ components:
         received_bytes: *integer
         conflicts: {type: integer, description: Handed-over records that are now in conflict.}
         conflict_ids: *strings
+        late_tags: *strings
     Status:
       type: object
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]

@@ -152,7 +152,7 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
-		state, err := db.Get(ctx, todo[0], id)
+		state, err := db.getUnlessCollected(ctx, todo[0], id)
 		if errors.Is(err, ErrCollected) && len(changes) > 0 {
 			continue
 		} else if err != nil {
@@ -188,6 +188,17 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
 	return changes, nil
+}
+
+// getUnlessCollected is Get for a root that may well have been collected ashore,
+// which it finds out without first waiting for the whole timeout.
+func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string) (record.State, error) {
+	state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+	if err = db.Explain(ctx, err, version); errors.Is(err, op.ErrUnreachable) && op.AtMost(ctx, askPatience) != op.Timeout(ctx) {
+		state, err = db.Get(ctx, version, id)
+		err = db.Explain(ctx, err, version)
+	}
+	return state, err
 }
 
 // A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.

@@ -59,7 +59,7 @@ func (db *DB) askCollected(ctx context.Context, root chunk.Hash) (answers []bool
 	if db.reader.Alone() {
 		return nil
 	}
-	claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, askPatience), root.String())
+	claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), root.String())
 	for _, claim := range claims {
 		if !claim.Collected || !claim.Hearsay { // a boat's word can't make anyone give a root up
 			answers = append(answers, claim.Collected)
@@ -84,14 +84,19 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	return failure
 }
 
+// RootsUnder returns the settled roots that a read of the named root depends on.
+func RootsUnder(named history.Named) []chunk.Hash {
+	if named.MadeOf == nil {
+		return named.Version.Bases
+	}
+	return slices.Concat(named.Version.Bases, named.MadeOf.Bases)
+}
+
 // Tagged returns, in order, the settled roots under this peer's tags.
 func (db *DB) Tagged() (roots []chunk.Hash, err error) {
 	tags, err := db.Tags()
 	for _, named := range tags {
-		roots = append(roots, named.Version.Bases...)
-		if named.MadeOf != nil {
-			roots = append(roots, named.MadeOf.Bases...)
-		}
+		roots = append(roots, RootsUnder(named)...)
 	}
 	slices.SortFunc(roots, chunk.Hash.Compare)
 	return slices.Compact(roots), err
@@ -139,7 +144,7 @@ func (db *DB) Expire(ctx context.Context, retention time.Duration, wanted []chun
 		spared[h] = true
 	}
 	// Times are in whole seconds.
-	cutoff := time.Now().Add(-retention - min(retention, time.Second))
+	cutoff := time.Now().Add(-retention - time.Second)
 	return db.GiveUp(slices.DeleteFunc(retained, func(n history.Named) bool {
 		return spared[n.Hash] || time.Unix(n.Time, 0).After(cutoff)
 	})...)

@@ -27,26 +27,60 @@ type claim struct {
 	Roots   []chunk.Hash
 }
 
-func (s *Station) serveClaim(ctx context.Context, from member.Member, roots []chunk.Hash) (bool, error) {
+// serveClaim returns those of the roots that some station has collected already.
+// Each collects in its own time, so all that are up are asked.
+func (s *Station) serveClaim(ctx context.Context, from member.Member, roots []chunk.Hash) ([]chunk.Hash, error) {
 	old, _, err := history.ReadNote[claim](s.store, claimPrefix+from.ID.Hex())
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	claims := []claim{{Member: from, Version: max(time.Now().UnixMicro(), old.Version+1), Roots: roots}}
-	if err := s.mergeClaims(claims); err != nil {
-		return false, err
+	late, err := s.serveClaims(ctx, from, claims)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
 	defer cancel()
-	answers := askEach[[]claim, bool](ctx, s, s.recordKeepers(), claimsMethod, claims)
-	if !s.isMajority(func(id member.ID) bool { return answers[id] }) {
-		return false, op.Unreachable("most witnesses don't answer")
+	to := append(slices.DeleteFunc(slices.Clone(s.others()), s.x.Health.Down), s.recordKeepers()...)
+	slices.SortFunc(to, member.ID.Compare)
+	answers := askEach[[]claim, []chunk.Hash](ctx, s, slices.Compact(to), claimsMethod, claims)
+	if !s.isMajority(func(id member.ID) bool { _, ok := answers[id]; return ok }) {
+		return nil, op.Unreachable("most witnesses don't answer")
 	}
-	return true, nil
+	for _, collected := range answers {
+		late = append(late, collected...)
+	}
+	slices.SortFunc(late, chunk.Hash.Compare)
+	return slices.Compact(late), nil
 }
 
-func (s *Station) serveClaims(_ context.Context, _ member.Member, claims []claim) (bool, error) {
-	return true, s.mergeClaims(claims)
+// serveClaims saves claims, and returns those of their roots that this station has collected. It will collect no others.
+func (s *Station) serveClaims(_ context.Context, _ member.Member, claims []claim) (late []chunk.Hash, err error) {
+	if err := s.mergeClaims(claims); err != nil {
+		return nil, err
+	}
+	for _, c := range claims {
+		for _, root := range c.Roots {
+			if named, _, err := (history.Names{Store: s.store}).Get(root); err != nil {
+				return nil, err
+			} else if named.Collected {
+				late = append(late, root)
+			}
+		}
+	}
+	return late, nil
+}
+
+// expire gives up the old roots that are neither wanted nor claimed. No claim
+// can be saved meanwhile, so each is either in time or is told that it was not.
+func (s *Station) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
+	s.records.Lock()
+	defer s.records.Unlock()
+	claimed, err := s.claimed()
+	if err == nil {
+		_, err = s.db.Expire(ctx, retention, append(claimed, wanted...))
+	}
+	return err
 }
 
 // mergeClaims keeps the latest claim of each member, durably.

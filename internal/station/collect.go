@@ -61,7 +61,7 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 	}
 	grace := min(retention, maxGrace)
 	// A round that is under way began on a root that was still a head at the time.
-	if _, err := s.db.Expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
+	if err := s.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
 	pause := s.pacer(ctx)
