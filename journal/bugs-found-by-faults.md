@@ -99,6 +99,13 @@ edit, and all stations reach one root; only, that root can't be recomputed from 
 | When the witnesses became fewer, a majority might never have seen a fresh root (found by reading) | Only newcomers caught up | `TestFewerWitnessesCatchUpWithTheEarlierOnes` |
 | A ballot counted although its witness had since lost its disk (found by reading) | Ballots didn't say in which life they were cast | `TestABallotFromAnEarlierLifeIsStruckOut` |
 
+## A call that could not settle never ran out of time
+
+- **Seen:** with the shore split in halves, syncs that needed a segment on the other side ran for 90 to 110 s, until the checker killed them (promise 14).
+- **Cause:** after eight seconds of waiting a boat tries another station, whose request is getting somewhere until its first round
+  fails. That counted as progress, so any timeout longer than those eight seconds started again for ever.
+- **Fix:** a304886. **Test:** `TestACallWhoseRoundsKeepFailingRunsOutOfTime`.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 
