@@ -160,6 +160,18 @@ func (r *rogue) askWithoutPanic(at *peer, method string, req any) {
 	}
 }
 
+func TestMangledRequestsForParcelsCrashNoStation(t *testing.T) {
+	f := newFleet(t, 1)
+	station, reader := f.stations[0], f.rogue("reader")
+	station.put(names("r", 200)...)
+	station.sync(station)
+	m := newMangler(reader)
+	for range 200 {
+		reader.askWithoutPanic(station, "deliver", map[int]any{1: some(m, m.subtree), 2: m.selection(), 3: m.IntN(2)})
+		reader.askWithoutPanic(station, "parcel", map[int]any{1: map[int]any{1: m.subtree(), 2: m.selection()}, 2: m.IntN(2) == 0, 3: m.IntN(2) == 0})
+	}
+}
+
 func TestMangledRequestsCrashNoStation(t *testing.T) {
 	f := newFleet(t, 1)
 	station, reader := f.stations[0], f.rogue("reader")

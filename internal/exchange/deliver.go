@@ -31,10 +31,10 @@ const (
 	// Nor is one of more than this, for which the boat would have to dial most stations.
 	mostReferred = 128
 	// mostRelayed is how many large queries a station passes on before it refers the next.
-	mostRelayed = 2
+	mostRelayed = 1
 	// mostDeliveries is how many it passes on at once, those that repeat each other included,
 	// before it turns boats away. They pick stations at random, and the unluckiest would get twice the mean.
-	mostDeliveries = 18
+	mostDeliveries = 16
 )
 
 type deliverRequest struct {

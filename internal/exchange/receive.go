@@ -163,7 +163,7 @@ func (r *reception) deliver(ctx context.Context, to link.Target, req deliverRequ
 }
 
 // directStall is longer than a station's, as a boat must dial first, over a worse link.
-const directStall = 4 * time.Second
+const directStall = 5 * time.Second
 
 // fromPacker asks a custodian for a segment. It fails only if this peer can't keep what came.
 func (r *reception) fromPacker(ctx context.Context, segment prolly.Subtree) error {

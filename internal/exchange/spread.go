@@ -28,8 +28,9 @@ const (
 
 	// A source that sends neither pieces nor pulses for parcelStall is passed over.
 	// Those further down the tree wait longer, so that only the highest goes back.
-	parcelStall  = 2500 * time.Millisecond
-	stallPerStep = 500 * time.Millisecond
+	// The longest wait must be less than a boat's gatherStall.
+	parcelStall  = 3500 * time.Millisecond
+	stallPerStep = 400 * time.Millisecond
 	maxSteps     = 5
 	// pulsePatience is how long pulses are believed with nothing else arriving.
 	pulsePatience = 20 * time.Second
