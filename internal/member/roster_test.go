@@ -211,3 +211,24 @@ func BenchmarkRoster(b *testing.B) {
 		})
 	}
 }
+
+func TestNewsAloneBringsAnyRosterUpToDate(t *testing.T) {
+	founder := found(t)
+	boat := invited(founder, Boat)
+	revoked := must(NewRoster(founder.Atlas()).WithRevoked(founder, boat.ID()))
+	parts := append(story(founder), revoked, revoked.WithBarred(boat.Credential()))
+	for _, from := range append(parts, mergeAll(parts)) {
+		if from.News(from.Prints()) != nil {
+			t.Error("a roster has news for itself")
+		}
+		for _, to := range parts {
+			got := to
+			if news := from.News(to.Prints()); news != nil {
+				got = must(to.MergeEncoded(news))
+			}
+			if got.Digest() != to.Merge(from).Digest() {
+				t.Error("the news differs from the whole roster in its effect")
+			}
+		}
+	}
+}

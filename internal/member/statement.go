@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -37,7 +38,8 @@ func (a slot) compare(b slot) int { return cmp.Or(cmp.Compare(a.kind, b.kind), a
 
 // A statement is one immutable fact of a roster.
 type statement struct {
-	raw []byte
+	raw   []byte
+	print Print
 	slot
 	credential []byte // nil in those signed by the atlas key
 	member     Member // what the credential claims
@@ -62,6 +64,8 @@ func (s *statement) beats(o *statement) bool {
 // parseStatement checks the form of raw, but no signature. It keeps a copy.
 func parseStatement(raw []byte) (*statement, error) {
 	s := &statement{raw: bytes.Clone(raw)}
+	sum := sha256.Sum256(raw)
+	s.print = Print(sum[:])
 	r := wire.NewReader(s.raw)
 	switch s.kind = kind(r.Byte()); s.kind {
 	case kindEntry:

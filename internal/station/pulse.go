@@ -100,6 +100,9 @@ func (s *Station) pulseLoop(ctx context.Context) {
 			targets = append(ids[:slices.Index(ids, coordinator)+1], targets[rand.N(len(targets))])
 		}
 		rosterChanged := s.x.Book.Changed()
+		if len(s.others()) > smallFleet {
+			rosterChanged = nil // when hundreds join, the coordinator would ping them all ten times a second
+		}
 		for _, id := range targets {
 			if large && (turn+int(id[0]))%restfulPulse != 0 && !s.x.Health.Down(id) {
 				continue
@@ -171,7 +174,7 @@ func (s *Station) matchRoster(ctx context.Context, id member.ID, digest chunk.Ha
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	return s.x.ShareRoster(ctx, link.Target{ID: id})
+	return s.x.ShareRosterNews(ctx, link.Target{ID: id})
 }
 
 func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping, error) {

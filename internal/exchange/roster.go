@@ -1,0 +1,46 @@
+package exchange
+
+import (
+	"context"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+// While many stations join, every ping finds that the rosters differ. So stations send each
+// other only the statements that are news.
+var rosterNewsMethod = link.Method{Name: "roster.news", MaxConcurrent: 4, MaxBytes: 4 << 20}
+
+// rosterNews is both question and answer.
+type rosterNews struct {
+	Known []member.Print
+	News  []byte
+}
+
+// ShareRosterNews is ShareRoster between stations. It takes a second round trip if this one has news.
+func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error {
+	var news []byte
+	for range 2 {
+		answer, err := link.Call[rosterNews, rosterNews](ctx, x.Node, with, rosterNewsMethod, rosterNews{x.Book.Roster().Prints(), news})
+		if err != nil {
+			return err
+		}
+		if news, err = x.takeRosterNews(answer); news == nil || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Exchange) serveRosterNews(_ context.Context, _ member.Member, theirs rosterNews) (rosterNews, error) {
+	news, err := x.takeRosterNews(theirs)
+	return rosterNews{x.Book.Roster().Prints(), news}, err
+}
+
+// takeRosterNews returns what the sender lacks.
+func (x *Exchange) takeRosterNews(theirs rosterNews) (news []byte, err error) {
+	if len(theirs.News) > 0 {
+		_, err = x.Book.MergeEncoded(theirs.News)
+	}
+	return x.Book.Roster().News(theirs.Known), err
+}
