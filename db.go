@@ -29,6 +29,8 @@ type DB interface {
 	Diff(ctx context.Context, a, b string, w io.Writer) error
 	// Log lists up to limit of a root's commits, newest first.
 	Log(ctx context.Context, root string, limit int) ([]CommitInfo, error)
+	// Writers lists each writer's latest commit at a root. Unlike Log, it fetches no commits.
+	Writers(ctx context.Context, root string) ([]WriterTip, error)
 	// History lists the edits that a root holds for one record, newest first.
 	History(ctx context.Context, id, root string) ([]Change, error)
 

@@ -232,6 +232,20 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 	return log, err
 }
 
+// Writers implements DB.
+func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
+	named, err := p.db.Resolve(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	tips, err := p.db.LogTips(ctx, named.Version)
+	writers := make([]WriterTip, len(tips))
+	for i, t := range tips {
+		writers[i] = WriterTip{Root: t.Hash.String(), Writer: t.Writer.String(), Seq: t.Seq}
+	}
+	return writers, err
+}
+
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) ([]Change, error) {
 	ctx = fetch.ForReading(ctx)

@@ -147,6 +147,13 @@ type CommitInfo struct {
 	Edits   int64     `json:"edits"`
 }
 
+// WriterTip is a writer's latest commit. One that has forked has a tip for each branch.
+type WriterTip struct {
+	Root   string `json:"root"`
+	Writer string `json:"writer"`
+	Seq    uint64 `json:"seq"`
+}
+
 // Change is one commit's edit of one record, in the form that Commit takes.
 type Change struct {
 	CommitInfo

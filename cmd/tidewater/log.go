@@ -16,12 +16,16 @@ import (
 func (a *app) logCommand() *cobra.Command {
 	var root string
 	var limit int
+	var writers bool
 	cmd := &cobra.Command{
 		Use:     "log",
 		Short:   "List commits, newest first",
 		Example: "  tidewater log --limit 5",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			if writers {
+				return a.logWriters(root)
+			}
 			if limit < 1 {
 				return op.BadInput("--limit must be at least 1")
 			}
@@ -40,7 +44,23 @@ func (a *app) logCommand() *cobra.Command {
 	}
 	addRootFlag(cmd, &root)
 	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "list at most `N` commits")
+	cmd.Flags().BoolVar(&writers, "writers", false, "list only each writer's latest commit, which is quick at any size")
+	cmd.MarkFlagsMutuallyExclusive("limit", "writers")
 	return cmd
+}
+
+func (a *app) logWriters(root string) error {
+	tips, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.WriterTip, error) {
+		return db.Writers(ctx, root)
+	})
+	if err != nil {
+		return err
+	}
+	return a.report(object{"writers": list(tips)}, func(w io.Writer) {
+		for _, t := range tips {
+			fmt.Fprintf(w, "%s  commit %d of writer %s\n", short(t.Root), t.Seq, t.Writer)
+		}
+	})
 }
 
 func describeCommit(c tidewater.CommitInfo) string {

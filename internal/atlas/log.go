@@ -75,8 +75,8 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 	return distinct(log), nil
 }
 
-// allParts describes all the commits of a version.
-func (db *DB) allParts(ctx context.Context, version history.Version) (parts []history.Part, err error) {
+// LogTips returns the commits of a version that no later one of the same writer follows.
+func (db *DB) LogTips(ctx context.Context, version history.Version) ([]history.Tip, error) {
 	tips := version.Tips
 	for _, h := range version.Bases {
 		base, err := history.LoadRoot(ctx, db.reader, h)
@@ -88,6 +88,15 @@ func (db *DB) allParts(ctx context.Context, version history.Version) (parts []hi
 			return nil, err
 		}
 		tips = history.DistinctTips(tips, ends)
+	}
+	return tips, nil
+}
+
+// allParts describes all the commits of a version.
+func (db *DB) allParts(ctx context.Context, version history.Version) (parts []history.Part, err error) {
+	tips, err := db.LogTips(ctx, version)
+	if err != nil {
+		return nil, err
 	}
 	want := make([]history.Stretch, len(tips))
 	for i, t := range tips {

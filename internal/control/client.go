@@ -94,6 +94,10 @@ func (c *Client) Log(ctx context.Context, root string, limit int) ([]tidewater.C
 	return call[[]tidewater.CommitInfo](ctx, c, "log", logArgs{root, limit})
 }
 
+func (c *Client) Writers(ctx context.Context, root string) ([]tidewater.WriterTip, error) {
+	return call[[]tidewater.WriterTip](ctx, c, "writers", root)
+}
+
 func (c *Client) History(ctx context.Context, id, root string) ([]tidewater.Change, error) {
 	return call[[]tidewater.Change](ctx, c, "history", pair{id, root})
 }

@@ -92,6 +92,7 @@ func routes(db tidewater.DB) http.Handler {
 	handle(mux, "log", func(ctx context.Context, a logArgs) ([]tidewater.CommitInfo, error) {
 		return db.Log(ctx, a.Root, a.Limit)
 	})
+	handle(mux, "writers", db.Writers)
 	handle(mux, "history", func(ctx context.Context, p pair) ([]tidewater.Change, error) {
 		return db.History(ctx, p.First, p.Second)
 	})
