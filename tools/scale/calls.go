@@ -88,7 +88,7 @@ func (t *trip) chooseQuery(c *catalogue, v voyage, box bool) (err error) {
 	t.Shape, t.Filter = survey.ShapeBox, new(survey.Filter)
 	switch {
 	case box:
-		*t.Filter, err = c.scattered.Query(t.Shape, uint64(v.Number), c.beforeGrowth(t.m.Results))
+		*t.Filter, err = c.scattered.Query(t.Shape, uint64(v.Number), t.m.Results)
 	case t.Kind == kindSmall:
 		*t.Filter, err = c.scattered.SmallBox(uint64(v.Number), c.beforeGrowth(t.m.SmallHits))
 	default:

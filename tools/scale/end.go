@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"time"
 )
@@ -28,11 +27,7 @@ func (m *machine) end(ctx context.Context) {
 				return err
 			}
 			status, err := p.insist(ctx, "status")
-			if err != nil {
-				return err
-			}
-			logged, err := p.logged(ctx, status.Root)
-			m.post(endTopic, m.Take+" "+p.Name(), endRow{m.Take, p.Name(), status.Root, status.Settled && status.Pending == 0, logged})
+			m.post(endTopic, m.Take+" "+p.Name(), endRow{m.Take, p.Name(), status.Root, status.Settled && status.Pending == 0})
 			if slot == 0 {
 				root = status.Root
 			}
@@ -41,7 +36,7 @@ func (m *machine) end(ctx context.Context) {
 	})
 	m.step(ctx, "verify", m.VerifyLimit, func(ctx context.Context, _ step) (err error) {
 		stations := m.layout.Stations
-		for i, check := range []func(context.Context, *audit) error{m.verify, m.countOthers} {
+		for i, check := range []func(context.Context, *audit) error{m.verify, m.readLog, m.countOthers} {
 			if stations[(len(stations)/2+i)%len(stations)] != m.place {
 				continue
 			}
@@ -65,21 +60,14 @@ func (m *machine) verify(ctx context.Context, a *audit) error {
 	return err
 }
 
-// logged returns those of a boat's commits that a root's log holds, which is so if merging them
-// in changes nothing. The command log would fetch every edit in the atlas.
-func (p *peer) logged(ctx context.Context, root string) ([]string, error) {
-	var commits []string
-	if text, err := os.ReadFile(p.commitsPath()); err == nil {
-		commits = strings.Fields(string(text))
+// readLog lists each writer's latest commit. Listing them all would fetch every edit in the atlas.
+func (m *machine) readLog(ctx context.Context, a *audit) error {
+	r, err := m.peers[0].insist(ctx, "log", "--writers", "--root", a.Root)
+	a.Check = auditLog
+	for _, w := range r.Writers {
+		a.Tips = append(a.Tips, w.Root)
 	}
-	if len(commits) == 0 {
-		return nil, nil
-	}
-	merged, err := p.insist(ctx, append([]string{"merge", root}, commits...)...)
-	if err != nil || merged.Root != root {
-		return nil, err
-	}
-	return commits, nil
+	return err
 }
 
 // countOthers reads the markers, and counts them and the probes' records.

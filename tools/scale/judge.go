@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,8 +46,9 @@ type ending struct {
 type judge struct {
 	*record
 	verdict
-	model *model
-	holds map[string]rootRow
+	model  *model
+	probes *history.History
+	holds  map[string]rootRow
 }
 
 func (j *judge) fail(format string, args ...any) {
@@ -63,6 +65,9 @@ func (r *record) judge() (*verdict, error) {
 	if j.model, err = newModel(w.catalogue(r.waves), r.calls); err != nil {
 		return nil, err
 	}
+	if j.probes, err = r.loadProbes(); err != nil {
+		return nil, err
+	}
 	for _, row := range r.roots {
 		if other, read := j.holds[row.Root]; read && !bytes.Equal(other.Holds, row.Holds) {
 			j.fail("two peers read different markers at %s", row.Root)
@@ -77,8 +82,8 @@ func (r *record) judge() (*verdict, error) {
 			j.checkEnd(takeOf(step))
 		}
 	}
-	err = j.checkProbes()
-	return &j.verdict, err
+	j.checkProbes()
+	return &j.verdict, nil
 }
 
 func (j *judge) checkCall(c *call) {
@@ -127,7 +132,7 @@ func (j *judge) checkEnd(take string) {
 			audits[a.Check] = a
 		}
 	}
-	for _, check := range []string{auditVerify, auditOthers} {
+	for _, check := range []string{auditVerify, auditLog, auditOthers} {
 		if audits[check].Check == "" {
 			j.fail("take %s: the check %q of the last root did not pass", take, check)
 		}
@@ -137,52 +142,60 @@ func (j *judge) checkEnd(take string) {
 	if want := j.model.records(root) + audits[auditOthers].Records; read && e.Verified > 0 && e.Verified != want {
 		j.fail("take %s: verify counted %d records, but there must be %d", take, e.Verified, want)
 	}
-	j.checkLogged(&e)
+	j.checkLogged(&e, audits[auditLog].Tips)
 	j.Ends = append(j.Ends, e)
 }
 
-// checkLogged looks for every commit that was acknowledged by then in the markers and the log of a last root.
-func (j *judge) checkLogged(e *ending) {
-	take, logged := e.Take, map[string]bool{}
-	for _, row := range j.ends {
-		for _, commit := range row.Logged {
-			logged[commit] = logged[commit] || row.Root == e.Root
+// checkLogged looks for every commit that had been acknowledged in the markers and the log of a
+// last root. The log names each writer's latest commit, which stands for the boat's earlier ones.
+func (j *judge) checkLogged(e *ending, tips []string) {
+	isTip, root, ended := map[string]bool{}, j.holds[e.Root], j.barriers[e.Take+"/verify/begin"].At
+	for _, tip := range tips {
+		isTip[tip] = true
+	}
+	probed := map[string]time.Time{} // by boat: when, as a probe, it made a commit that is a tip
+	for _, c := range j.probes.Calls {
+		if c.Args[0] == "commit" && isTip[c.Report().Root] {
+			probed[c.Disk] = c.Start
 		}
 	}
-	root, read := j.holds[e.Root]
-	for _, c := range j.calls {
-		if c.Commit == "" || j.barriers[c.Step+"/begin"].At.After(j.barriers[take+"/verify/begin"].At) {
+	logged := map[string]bool{} // by boat: one of its later commits is a tip
+	for _, c := range slices.Backward(j.calls) {
+		if c.Commit == "" || j.barriers[takeOf(c.Step)+"/start"].At.After(ended) {
 			continue
 		}
-		if e.Acknowledged++; read && !root.has(c.Voyage) || !logged[c.Commit] {
-			j.fail("take %s: the last root or its log lacks %s, voyage %d of %s", take, c.Commit, c.Voyage, c.Boat)
-		} else {
+		logged[c.Boat] = logged[c.Boat] || isTip[c.Commit] || probed[c.Boat].After(j.barriers[c.Step+"/begin"].At)
+		if e.Acknowledged++; logged[c.Boat] && root.has(c.Voyage) {
 			e.Logged++
+		} else {
+			j.fail("take %s: the last root or its log lacks %s, voyage %d of %s", e.Take, c.Commit, c.Voyage, c.Boat)
 		}
 	}
 }
 
-// checkProbes hands the probes' histories to the promise checker's judge.
-func (j *judge) checkProbes() error {
-	if len(j.histories) == 0 {
-		return nil
-	}
+// loadProbes reads the probes' histories as one.
+func (r *record) loadProbes() (*history.History, error) {
 	dir, err := os.MkdirTemp("", "scale")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	var paths []string
-	for i, h := range j.histories {
+	for i, h := range r.histories {
 		paths = append(paths, filepath.Join(dir, strconv.Itoa(i)))
 		if err := os.WriteFile(paths[i], []byte(h.text), 0o644); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	h, err := history.Load(paths...)
-	if err != nil {
-		return err
+	return history.Load(paths...)
+}
+
+// checkProbes hands the probes' history to the promise checker's judge.
+func (j *judge) checkProbes() {
+	if len(j.histories) == 0 {
+		return
 	}
+	h := j.probes
 	// The records of earlier takes are still there, but those takes' roots were not the last.
 	last := j.barriers[j.histories[len(j.histories)-1].take+"/faults/begin"].At
 	for _, c := range h.Calls {
@@ -198,5 +211,4 @@ func (j *judge) checkProbes() error {
 		j.fail("promise %d: %s", violation.Promise, violation.Text)
 	}
 	j.Probes = &v.Totals
-	return nil
 }

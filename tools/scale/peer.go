@@ -89,18 +89,6 @@ func (p *peer) serve(ctx context.Context) error {
 	return os.WriteFile(p.files+".pid", []byte(strconv.Itoa(p.PID)), 0o644)
 }
 
-func (p *peer) commitsPath() string { return p.files + ".commits" }
-
-// remember notes an acknowledged commit, for the end phase of any take.
-func (p *peer) remember(commit string) error {
-	file, err := os.OpenFile(p.commitsPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, commit)
-	return errors.Join(err, file.Close())
-}
-
 // retry runs f until it succeeds or ctx ends. It notes the retries in c, which may be nil.
 func retry(ctx context.Context, c *call, f func() error) error {
 	var last error

@@ -115,11 +115,10 @@ func (r rootRow) has(voyage int) bool {
 
 // An endRow is where a peer ended.
 type endRow struct {
-	Take    string   `json:"take"`
-	Peer    string   `json:"peer"`
-	Root    string   `json:"root"`
-	Settled bool     `json:"settled"`
-	Logged  []string `json:"logged,omitempty"` // its commits that the root's log holds
+	Take    string `json:"take"`
+	Peer    string `json:"peer"`
+	Root    string `json:"root"`
+	Settled bool   `json:"settled"`
 }
 
 // An audit is one of the checks of the last root.
@@ -129,11 +128,13 @@ type audit struct {
 	Root    string  `json:"root"`
 	Seconds float64 `json:"s"`
 	// Records is the count by verify, or of those that no voyage made.
-	Records int64 `json:"records,omitempty"`
+	Records int64    `json:"records,omitempty"`
+	Tips    []string `json:"tips,omitempty"` // each writer's latest commit
 }
 
 // The checks of the last root.
 const (
 	auditVerify = "verify"
+	auditLog    = "log"
 	auditOthers = "others"
 )

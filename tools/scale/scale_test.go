@@ -44,7 +44,7 @@ func TestTheScenarioPassesAndItsJudgeCatchesLies(t *testing.T) {
 			c.Root, c.Began = find(r, "lone", kindSurvey).Root, c.Began.Add(time.Second)
 		}},
 		{"6 of 7 peers", func(r *record) { r.ends[0].Root = "another" }},
-		{"or its log lacks", func(r *record) { find(r, "ageing", kindAgeing).Commit = "lost" }},
+		{"or its log lacks", func(r *record) { find(r, "faults", kindSurvey).Commit = "lost" }},
 		{"verify counted", func(r *record) {
 			r.audits[slices.IndexFunc(r.audits, func(a audit) bool { return a.Check == auditVerify })].Records--
 		}},

@@ -84,7 +84,7 @@ func (t *trip) write(ctx context.Context, v voyage, atSea bool) error {
 	}
 	t.call.Commit, t.CommitSeconds = r.Root, time.Since(began).Seconds()
 	_, err = t.Output(ctx, "release")
-	return errors.Join(err, t.remember(r.Root))
+	return err
 }
 
 func (t *trip) keep(ctx context.Context, filters []survey.Filter) error {

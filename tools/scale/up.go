@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -150,7 +149,7 @@ func (t *trip) load(ctx context.Context, v voyage) error {
 	if want := v.Hi - v.Lo + 1; err == nil && r.Records != want {
 		return fmt.Errorf("import reports %d records, but was given %d", r.Records, want)
 	}
-	return errors.Join(err, t.remember(r.Root))
+	return err
 }
 
 // awaitCopies waits until a station holds its share, and has nothing to settle.

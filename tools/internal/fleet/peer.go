@@ -156,7 +156,8 @@ type Report struct {
 	Records int64  `json:"records"`
 	Settled bool   `json:"settled"`
 
-	Tokens []string `json:"tokens"` // from invite
+	Tokens  []string                `json:"tokens"`  // from invite
+	Writers []struct{ Root string } `json:"writers"` // from log --writers
 
 	// From sync.
 	Fresh         bool  `json:"fresh"`
