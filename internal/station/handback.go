@@ -111,12 +111,13 @@ func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause fun
 	if err != nil {
 		return sur, nil, err
 	}
+	ledger := history.NewLedger(ctx, s.shop.Reader, base)
 	err = history.Shelf{Store: s.store}.Each(func(info history.Info) error {
 		if s.inCustody(info.Writer[:]) {
 			return nil
 		}
-		tip, err := base.Tip(ctx, s.shop.Reader, info.Writer)
-		if tip.Seq >= info.Last && info.Agrees(tip) {
+		chain, err := ledger.Chain(info.Writer)
+		if held, _ := chain.Holds(info.LastTip()); held {
 			sur.runs = append(sur.runs, info)
 		}
 		return err
