@@ -100,7 +100,8 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 				err = db.Advance(ctx, maximal[i])
 			}
 		}
-		if err != nil && !errors.Is(err, ErrDiverged) {
+		// A head can have several bases, but not one that only a fork keeps from holding another.
+		if err != nil && (!errors.Is(err, ErrDiverged) || len(maximal) == 1) {
 			return err
 		}
 	}

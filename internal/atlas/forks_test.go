@@ -323,7 +323,7 @@ func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
 	twin.commit(put("b", ""))
 	twin.commit(put("c", ""))
 	boat.commit(put("d", ""))
-	forked := boat.state.Own.Tip.Writer
+	forked, short := boat.state.Own.Tip.Writer, boat.Head()
 	if err := boat.Advance(ctx, station.settle(twin.Head())); !errors.Is(err, ErrForked) {
 		t.Fatalf("the head moved to %v: %v", boat.Head(), err)
 	}
@@ -333,6 +333,17 @@ func TestAHeadDoesNotMoveToARootWithAnotherBranch(t *testing.T) {
 	check(t, boat.Advance(ctx, station.settle(boat.Head())))
 	if got := boat.all(boat.Head()); len(got) != 5 || !boat.Head().IsSettled() {
 		t.Errorf("the head %v has %v", boat.Head(), got)
+	}
+
+	// Nor does it give up a settled branch for a longer one.
+	reader := sea.add()
+	check(t, reader.Advance(ctx, must(station.Merge(ctx, short))))
+	longer := must(station.Merge(ctx, twin.Head()))
+	if err := reader.Advance(ctx, longer); !errors.Is(err, ErrDiverged) {
+		t.Errorf("the head moved to %v: %v", reader.Head(), err)
+	}
+	if _, err := reader.Commit(ctx, lines(put("f", "")), new(history.Settled(longer.Hash)), ""); !errors.Is(err, ErrDiverged) {
+		t.Errorf("a commit moved the head to %v: %v", reader.Head(), err)
 	}
 }
 

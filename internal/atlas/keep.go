@@ -96,9 +96,13 @@ var ErrDiverged = errors.New("does not hold this peer's settled root")
 
 // Advance makes root the head's base, unless the head has it already. Whatever
 // is kept is fetched first, so a peer never gives up a root that it can read
-// for one that it can't. Commits that root lacks stay pending. held is any that
-// a station has said that root holds, which saves finding out.
-func (db *DB) Advance(ctx context.Context, root history.Root, held ...history.Tip) error {
+// for one that it can't. Commits that root lacks stay pending.
+func (db *DB) Advance(ctx context.Context, root history.Root) error {
+	return db.AdvanceOnWord(ctx, root, nil, nil)
+}
+
+// AdvanceOnWord is Advance for a root that a station has said holds some roots and commits, which saves proving that.
+func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []chunk.Hash, held []history.Tip) error {
 	if !root.Valid() || root.Bits != db.cfg.Bits {
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
@@ -114,7 +118,13 @@ func (db *DB) Advance(ctx context.Context, root history.Root, held ...history.Ti
 	if err := db.store.Put(root.Chunk(), chunk.Chunk{}); err != nil {
 		return err
 	}
-	bases, err := history.MaximalRoots(ctx, db.reader, append(slices.Clip(old.Bases), root.Hash))
+	maximal := db.kin.MaximalRoots
+	if slices.Equal(old.Bases, heldBases) {
+		maximal = func(ctx context.Context, hashes []chunk.Hash) ([]history.Root, error) {
+			return history.MaximalRoots(ctx, db.reader, hashes)
+		}
+	}
+	bases, err := maximal(ctx, append(slices.Clip(old.Bases), root.Hash))
 	if err != nil || !slices.Contains(bases, root) {
 		return err
 	}

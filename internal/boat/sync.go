@@ -233,7 +233,7 @@ func (c *call) finish(ctx context.Context, report Report) error {
 			held = append(held, p.EndTip())
 		}
 	}
-	return c.DB.Advance(ctx, root, held...)
+	return c.DB.AdvanceOnWord(ctx, root, c.hello.Bases, held)
 }
 
 // stuckNotices is how many times in a row, a second apart, a station may say
