@@ -57,7 +57,7 @@ Found by reading the code for what it takes on a member's word, and then attacki
 |---|---|---|
 | A query at an honest commit or union returned forged records | A pending name covers logs and not trees, and any attending boat could say which base it stood on | `TestALieAboutARootGivesNoWrongAnswer` |
 | `commit --root` moved a head, a station's too, to a forged tree | Roots with equal logs tie by hash, which a forger can grind, and any parent's base was adopted | `TestACommitOnAForgedRootDoesNotMoveAHeadThere` |
-| Stations settled a root that its commits don't make | Sorted edits were picked by dot, so both of two commits with one number were applied | `TestOnlyOneOfTwoChainsInARoundIsApplied` |
+| Stations settled a root that its commits don't make | Sorted edits were picked by dot, so both of two commits with one number were applied | `TestBothChainsInARoundAreApplied`, which since [forked writers](forked-writers.md) wants both |
 | After a split, no root was ever fresh again | A writer had forked across it, so neither head could be made to contain the other | `TestAForkAcrossASplitIsReconciled` |
 | One swap stopped an honest boat from ever syncing, in ten ways | A call waited for every carried run and its base; a tip was matched by 8 bytes of its hash; a boat that wasn't serving couldn't be asked for a log | `TestASwapCannotPoisonABoat` |
 | One stuck call held up all small calls for two minutes | It was oldest, and used up the batch's limit of edits | `TestACommitThatWaitsForEverHoldsUpNobody` |
@@ -78,10 +78,13 @@ parent is no root failed every collection.
 
 No panic was found: 4,000 mangled requests to each of 14 methods caused none. The test sends 50.
 
-**Grafting gives up a little of promise 2.** If a writer forks and both chains are in use, one must give way. Dropping a
-chain means rebuilding from before the fork, at the cost of all that has been settled since. Refusing it leaves honest
-commits that build on it waiting for ever. Applying the rest of the longer chain on top of the shorter keeps every honest
-edit, and all stations reach one root; only, that root can't be recomputed from its log. See [the threat model](../docs/threat-model.md).
+## Found by the checker's clones and twins
+| Bug | Cause | Test |
+|---|---|---|
+| A cloned boat could never sync, and after a split its edits were lost | One of two histories was refused, or laid on the other: see [forked writers](forked-writers.md) | `TestAClonedBoatAndItsOriginalBothSync`, `TestClonesOnBothSidesOfASplitLoseNothing` |
+| After a swap, a boat's head had a commit without one that it built on | The boat's base had another commit with that number, which was taken for it | `TestACommitIsCarriedWithTheBranchThatItBuildsOn` |
+| `history` left out a branch, or failed | Roots from before a fork was known mean different commits by one dot | `TestAClonedBoatAndItsOriginalBothSync` |
+| A boat that carried a stranded run signed with its own key could not sync | Only other members' runs were deferred | `TestABoatSyncsWhileItCarriesAStrandedRunOfItsOwn` |
 
 ## Found by the campaign on `c44600c`, and by the benchmark
 | Bug | Cause | Test |
