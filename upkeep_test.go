@@ -4,6 +4,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -25,6 +26,8 @@ func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
 	f := newFleet(t, 2, 4)
 	f.load(50)
 	builder, receiver := f.stations[0], f.stations[1]
+	receiver.note(scrubKey, scrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.reopen(receiver.options())
 	f.awaitAllCopies()
 
 	// A root that the receiver hasn't heard of yet has a new leaf, and it is shipped other bytes for that.

@@ -134,31 +134,40 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 4, 4)
 	f.load(200)
+	leader := f.stations[0]
+	leader.commit(`{"op":"put","doc":{"occurrenceID":"bare"}}`)
+	leader.sync()
 	f.awaitAllCopies()
-	leader, other := f.stations[0], f.stations[1]
-	segments := must(prolly.Segments(patient, leader.store, leader.workingStation().Head().Top, nil))
-	leaf := segments[slices.IndexFunc(segments, func(s prolly.Subtree) bool {
-		return s.Kind == prolly.Leaf && slices.Contains(leader.book.Roster().Custodians(s.Anchor), other.self.ID())
-	})]
-	// What a faulty builder might ship: a frame that is intact, of the wrong bytes.
-	wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
-	wrong.Hash[0]++
 	forge := forger{fleet: f, root: leader.workingStation().Head()}
-	check(t, other.store.PutFrame(wrong))
-	faults(t, "a wrong hash", must(leader.Verify(WithTimeout(patient, 2*time.Second), forge.with(prolly.Subtree{Anchor: leaf.Anchor, Hash: wrong.Hash, Count: 1, Kind: prolly.Leaf}), ashore)), "incomplete", wrong.Hash.Short(), "damaged")
-
-	other.corrupt(map[chunk.Hash]bool{leaf.Hash: true})
-	faults(t, "a damaged copy", must(leader.Verify(patient, "", VerifyOptions{AllCopies: true})), leaf.Hash.Short(), other.self.ID().String(), "damaged")
+	documents := []byte{byte(index.Documents)}
+	other := f.stations[1+slices.IndexFunc(f.stations[1:], func(s *testPeer) bool {
+		return slices.Contains(leader.book.Roster().Custodians(documents), s.self.ID())
+	})]
+	// plant gives one custodian other bytes for a leaf, and returns a root of just that leaf. Only verify has reason to read it.
+	plant := func(leaf chunk.Hash) string {
+		wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
+		wrong.Hash = leaf
+		check(t, other.store.PutFrame(wrong))
+		segment := prolly.Subtree{Anchor: documents, Hash: leaf, Count: 1, Kind: prolly.Leaf}
+		return forge.name(must(prolly.EditTop(patient, leader.store, forge, chunk.Hash{}, []prolly.Subtree{segment})), forge.root.Log)
+	}
+	key := index.DocKey(nil, []byte("bare")) // which is in no index
+	leaf := prolly.EncodeLeaf([][]byte{key}, [][]byte{must(prolly.Get(patient, leader.db.Shop().Reader, forge.root.Top, key))})
+	oneBadCopy := plant(leaf.Hash)
+	check(t, forge.Put(leaf, chunk.Chunk{}))
+	faults(t, "a damaged copy", must(leader.Verify(patient, oneBadCopy, VerifyOptions{AllCopies: true})), leaf.Hash.Short(), other.self.ID().String(), "damaged")
+	unmatched := chunk.Sum([]byte("nobody has this"))
+	faults(t, "a wrong hash", must(leader.Verify(WithTimeout(patient, 2*time.Second), plant(unmatched), ashore)), "incomplete", unmatched.Short(), "damaged")
 
 	f.drop(other)
 	f.drop(f.stations[1])
-	if r := must(leader.Verify(patient, "", ashore)); !r.OK || r.Records != 200 {
+	if r := must(leader.Verify(patient, "", ashore)); !r.OK || r.Records != 201 {
 		t.Errorf("with two stations down: %+v", r)
 	}
 	if _, err := leader.Verify(hasty, "", VerifyOptions{AllCopies: true}); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("all copies, with two stations down: %v", err)
 	}
-	nowhere := prolly.Subtree{Anchor: leaf.Anchor, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
+	nowhere := prolly.Subtree{Anchor: documents, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
 	if _, err := leader.Verify(WithTimeout(patient, 2*time.Second), forge.with(nowhere), ashore); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), nowhere.Hash.Short()) {
 		t.Errorf("a segment that no station has: %v", err)
 	}

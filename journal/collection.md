@@ -64,6 +64,6 @@ store reported `all_copies` after 2.4 s on loopback. An idle station took 1.4% o
 
 ## Not done
 
-- A collection and the hourly look at custody list every root ever settled. Millions of roots will need an index by time.
+- A collection and the daily look at custody list every root ever settled: see [upkeep](upkeep.md).
 - A tag can't bring back a root that the stations have collected, and a boat that tags one offline is not told.
 - A boat keeps all the commits that it has written or carried.

@@ -35,7 +35,7 @@ type Sweep struct {
 	CacheBytes int64
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
-	// Pause, if not nil, is called often, and holds up no read or write if it waits.
+	// Pause, if not nil, is called often, and holds up no read or write if it waits. Mark then uses one goroutine.
 	Pause func()
 }
 

@@ -78,7 +78,7 @@ func (s *Store) salvageHash(r row) (h Hash) {
 	copy(h[:], r.key[:])
 	var data []byte
 	if !r.isDelta() {
-		data, _ = decodeWhole(nil, rec[headerSize+len(h) : max(int(r.size), headerSize+len(h))])
+		data, _ = decodeWhole(nil, rec[headerSize+len(h):max(int(r.size), headerSize+len(h))])
 	} else if bases, err := s.chain(nil, r.base); err == nil {
 		_, base, _ := s.decodeChain(new(buffer), bases, nil)
 		data, _ = applyDelta(nil, base.Data, rec[headerSize+2*len(h):])

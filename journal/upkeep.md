@@ -1,0 +1,48 @@
+# Upkeep follows what changed, and gives way to calls
+
+**The problem.** Custody and collection were written for four stations and a few hundred segments. At 250 stations of one core,
+48,000 segments and thousands of roots, they would compete with port calls. The first row below came from a profile, and the others
+from reading the code.
+
+| Was | Now |
+|---|---|
+| Learning a root read its whole top tree, to see what was missing: 78% of a bystander's CPU during small calls | It is compared with the head's, level by level |
+| After any failure, each retry looked at every root again | Roots are owed one by one, and only those that failed are tried again. The full look is daily, and not hourly |
+| Looks and collections remembered every version of every segment of the fleet | Only top nodes, and the station's own segments |
+| A station that had fetched anything took stock at once, and each witness then read the name of every root | At most every 10 s, or every minute while it has calls. Witnesses keep the last half hour's roots in memory |
+| A third custodian fetched a segment a second after the round, even if it was still being shipped | It waits up to 10 s while shipments are coming in |
+| After a start, the audit of all marks came before the head | The head comes first. The audit and older roots give way |
+| All stations would collect on passing 2 GB, at about the same time and with nothing to free | Bytes built or shipped don't count as cache. Losing half the free space starts a collection instead |
+| A top tree that couldn't be fetched for 32 s was rebuilt from all commits, even if others had it | Stations must deny having it, the likely holders are asked first, and there must be room |
+| Every idle boat's automatic sync went to the coordinator for a vote: 125 a second from 3,750 boats | The station answers with its head |
+| `status` listed every segment | The count is remembered for each head |
+
+**Giving way.** Upkeep works for 10 ms, and then waits up to 40 while a call, a build, a shipment or a read is being served. Waiting
+for idleness would let a busy station's disk fill. A lower thread priority does nothing where Go has one processor.
+
+**Shipped copies** are read once their station has served no call for 3 s, 64 at a time. Checking on arrival would put that work
+back in the round ([ship or recompute](ship-or-recompute.md)). The list is in memory and bounded; the scrub has the rest.
+
+## Measured
+
+`go run ./tools/upkeepcost`: 30 stations, 20 idle boats, about 50,000 segments of 8 entries. CPU seconds, one run each, on a shared
+and overloaded machine. Between the two builds the rounds and the store's index changed too, so not all of the gain is upkeep's.
+
+| Phase | Median station, 47ea51d | f0c05f2 | Coordinator, 47ea51d | f0c05f2 |
+|---|---|---|---|---|
+| 200 small calls | 14.25 | 1.53 | 44.15 | 4.84 |
+| 30 s idle | 0.43 | 0.52 | 1.21 | 1.43 |
+| `status` | 0.11 | 0.00 | 0.09 | 0.01 |
+| A tenth restart (the busiest station, not the median) | 1.51 | 0.85 | 0.58 | 0.15 |
+| `gc` | 1.27 | 0.72 | 1.24 | 0.80 |
+
+An idle boat took 0.11 s in 30 s on both. With `--stations 90 --roots 1500 --boats 4 --records 200000 --segment-bits 4`, on f0c05f2, the
+median station spent 8 ms on each small call, 0.54 s in 30 s idle, and 4.6 s on `gc`. The busiest spent 3.7 s when a tenth restarted.
+
+## Not done
+
+- A collection still walks the changed top nodes of every retained root, about 3 ms each, and asks every station for its oldest work.
+- A start lists every root, from each witness too. Millions of roots will need an index by time.
+- The idle coordinator's CPU grows with the fleet, through pings: 3.1 s in 30 s with 90 stations.
+- Listing notes by prefix goes through all those written since the index was last saved: a sixth of a bystander's CPU.
+- What giving way does for the time of a call was not measured.
