@@ -108,8 +108,9 @@ func (l *line) pace(sent int64) {
 type startupCheck struct{ last cruise }
 
 type cruise struct {
-	rate         uint64 // BBR's estimate, in bytes a second
-	sent, resent uint64 // bytes so far
+	rate          uint64 // BBR's estimate, in bytes a second
+	sent, resent  uint64 // bytes so far
+	rtt, leastRTT time.Duration
 }
 
 func (s *startupCheck) review(c *net.TCPConn) {
@@ -124,6 +125,42 @@ func (s *startupCheck) doubts(now cruise) bool {
 		return false
 	}
 	s.last = now
-	overflowed := now.resent-last.resent > (now.sent-last.sent)/25
-	return !overflowed
+	return !now.overflowedSince(last)
+}
+
+// A headroomCheck does the same between stations, where what a connection can
+// have changes by the second. In one stage of a round it shares the link with a
+// hundred others, and in the next with two; BBR would take a minute to find out.
+// So data that waits, on a path that shows neither a queue nor overflow, gets a new start-up.
+type headroomCheck struct {
+	since time.Time // data has been waiting, with BBR cruising
+	then  cruise
+}
+
+// headroomTrips is how many round trips a path must have been calm for.
+const headroomTrips = 3
+
+func (h *headroomCheck) review(c *net.TCPConn) {
+	if now, ok := cruising(c); !ok {
+		h.since = time.Time{}
+	} else if h.finds(now, time.Now()) {
+		restartBBR(c)
+	}
+}
+
+func (h *headroomCheck) finds(now cruise, at time.Time) bool {
+	queued := now.rtt > now.leastRTT+now.leastRTT/4+10*time.Millisecond
+	if h.since.IsZero() || queued {
+		h.since, h.then = at, now
+	}
+	if at.Sub(h.since) < max(headroomTrips*now.leastRTT, 2*tick) {
+		return false
+	}
+	h.since = time.Time{}
+	return !now.overflowedSince(h.then)
+}
+
+// overflowedSince reports more loss than a long link has of itself.
+func (now cruise) overflowedSince(then cruise) bool {
+	return now.resent-then.resent > (now.sent-then.sent)/25
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -72,7 +73,10 @@ func cruising(c *net.TCPConn) (now cruise, ok bool) {
 		}
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if ok = err == nil && info.Notsent_bytes > 0; ok {
-			now = cruise{uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo), info.Bytes_sent, info.Bytes_retrans}
+			now = cruise{
+				rate: uint64(bbr.Bw_hi)<<32 | uint64(bbr.Bw_lo), sent: info.Bytes_sent, resent: info.Bytes_retrans,
+				rtt: time.Duration(info.Rtt) * time.Microsecond, leastRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+			}
 		}
 		return err
 	})

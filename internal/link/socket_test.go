@@ -1,6 +1,9 @@
 package link
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestAStartUpIsRepeatedUntilItFindsNoMore(t *testing.T) {
 	var s startupCheck
@@ -16,6 +19,29 @@ func TestAStartUpIsRepeatedUntilItFindsNoMore(t *testing.T) {
 		{cruise{rate: 7700, sent: 40000, resent: 999}, false},
 	} {
 		if s.doubts(step.now) != step.restart {
+			t.Errorf("step %d", i)
+		}
+	}
+}
+
+func TestAShoreLinkStartsAgainOnlyOnAPathThatHasBeenCalm(t *testing.T) {
+	const ms = time.Millisecond
+	var h headroomCheck
+	for i, step := range []struct {
+		at, rtt      time.Duration
+		sent, resent uint64
+		restart      bool
+	}{
+		{0, 205 * ms, 1000, 5, false},
+		{500 * ms, 205 * ms, 2000, 10, false}, // too soon to say
+		{750 * ms, 205 * ms, 3000, 15, true},
+		{2000 * ms, 205 * ms, 4000, 20, false},
+		{2750 * ms, 300 * ms, 5000, 25, false}, // a queue
+		{3000 * ms, 205 * ms, 6000, 30, false},
+		{3500 * ms, 205 * ms, 7000, 300, false}, // overflow
+	} {
+		now := cruise{sent: step.sent, resent: step.resent, rtt: step.rtt, leastRTT: 200 * ms}
+		if h.finds(now, time.Unix(1, 0).Add(step.at)) != step.restart {
 			t.Errorf("step %d", i)
 		}
 	}

@@ -38,6 +38,7 @@ type watch struct {
 	received, sent int64  // as of the last tick
 	arrived        uint64 // by the kernel's count, as of the last silent tick
 	startup        startupCheck
+	headroom       headroomCheck
 	silent, mute   int // ticks with nothing received, and with nothing sent
 }
 
@@ -166,6 +167,8 @@ func (w *watch) count() {
 		l.pace(sent - w.sent)
 		if w.patience == seaPatience && sent != w.sent {
 			w.startup.review(l.tcp)
+		} else if w.patience == shorePatience && sent != w.sent {
+			w.headroom.review(l.tcp)
 		}
 	}
 	w.received, w.sent = received, sent
