@@ -1,12 +1,18 @@
 package attack
 
 import (
+	"context"
+	"errors"
+	"net"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/prolly"
 )
 
@@ -104,5 +110,19 @@ func forgeLoser(to chunk.Hash, bits int) history.Root {
 		if root := history.NewRoot(bits, top, chunk.Hash{}); root.Hash.Compare(to) > 0 {
 			return root
 		}
+	}
+}
+
+func TestAnotherBoatsGarbageIsNotTheCallersBadInput(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, r, l := f.join("boat"), f.rogue("boat"), must(net.Listen("tcp", "127.0.0.1:0"))
+	go r.Node.Serve(l)
+	r.Node.Handle(link.Method{Name: "swap", Least: member.Boat}, func(_ context.Context, s *link.Stream) error {
+		_, err := s.Write([]byte{0xff, 0xff, 0xff, 0xff})
+		return errors.Join(err, s.Flush())
+	})
+	_, err := boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()})
+	if err == nil || errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), "sent a message of") {
+		t.Fatalf("the swap ended with: %v", err)
 	}
 }

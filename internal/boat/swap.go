@@ -40,7 +40,9 @@ func (b Boat) Swap(ctx context.Context, with link.Target) error {
 		return err
 	}
 	defer stream.Close()
-	if err := b.swap(ctx, stream); err != nil {
+	if err := b.swap(ctx, stream); errors.Is(err, op.ErrBadInput) {
+		return fmt.Errorf("swap commits with %s: %v", with, err) // what was bad came from the other boat, and not from the user
+	} else if err != nil {
 		return fmt.Errorf("swap commits with %s: %w", with, err)
 	}
 	b.X.Meet(link.Target{ID: stream.Peer().ID, Addr: with.Addr})
