@@ -21,8 +21,11 @@ block of one edit is 259 bytes against 47 an edit in a block of 1,000 ([edit-blo
 - **Patches drift.** A patch must find its record, so it looks into every sealed pending run: 49 by the end. Medians
   rose from 1.63 to 2.56 ms. Much of that is the machine, as the puts between them rose from 0.71 to 0.92 ms; against
   those, a patch went from 2.3 times a put to 2.8. In a profile, the parts that grow are opening the runs' sorted edits
-  (160 µs a patch on average) and ordering the runs (120 µs). Settling resets both. Keeping one view from commit to commit,
-  with one merged set, would remove them; it is not built.
+  (160 µs a patch on average) and ordering the runs (120 µs). Settling resets both.
+- **A sieve removes most of that.** Each run's sorted edits now get a Bloom filter when one record is first looked up in them.
+  `go test ./internal/atlas -run xxx -bench PatchOver -benchtime 3000x`, three runs each, just before and at the commit that added
+  it: with one pending run a patch takes 78-89 µs before and 75-88 after; with 49 runs, 543-586 before and 181-212 after. What
+  still grows is ordering the runs, about 2.4 µs for each. Keeping one view from commit to commit would remove that; it is not built.
 
 ## What the tests found
 `TestEveryReturnedRootSurvivesEveryFault` fails or tears every write and fsync of a short voyage in turn, in five ways.

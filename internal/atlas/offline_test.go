@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 
@@ -271,4 +272,22 @@ func TestCommitsThatNeitherBoatCanReadAreStillCarried(t *testing.T) {
 		t.Errorf("the other boat holds %v", to.Holdings())
 	}
 	must(to.ask(to.Head(), Query{Filter: west}))
+}
+
+func TestAQueryOverMorePendingEditsThanFitInMemory(t *testing.T) {
+	s := newSea(t, 6)
+	s.memory = 16 << 10
+	p := s.add()
+	var puts, patches []string
+	for n := range 900 {
+		if puts = append(puts, put(fmt.Sprint("r", n), `"scientificName":"old"`)); n%3 > 0 {
+			patches = append(patches, patch(fmt.Sprint("r", n), `"scientificName":"new"`))
+		}
+	}
+	p.commit(puts...)
+	p.settle()
+	p.commit(patches...)
+	if left := must(p.ask(p.Head(), Query{Filter: index.Filter{Species: []string{"old"}}})); len(left) != 300 || len(p.all(p.Head())) != 900 {
+		t.Errorf("%d of 900 records have their old name, want 300", len(left))
+	}
 }

@@ -95,7 +95,7 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 		return err
 	}
 	defer recent.Close()
-	sets := append(slices.Clip(v.sealed), recent)
+	sets := append(v.sealedWith(only), recent)
 	spans := []prolly.Span{{}}
 	if only != nil {
 		spans = spans[:0]
@@ -134,6 +134,18 @@ func (v *view) eachEdited(only prolly.Keys, f func([]edited) error) error {
 		return nil
 	}
 	return f(batch)
+}
+
+// fewKeys is the most for which it pays to ask each run's sieve.
+const fewKeys = 32
+
+// sealedWith lists the sealed edits, less some that have none of the given
+// documents. A long script of commits leaves many runs, and few edit any one record.
+func (v *view) sealedWith(only prolly.Keys) []*sheet.Set {
+	if only == nil || len(only) > fewKeys {
+		return slices.Clip(v.sealed)
+	}
+	return slices.DeleteFunc(slices.Clone(v.sealed), func(s *sheet.Set) bool { return !slices.ContainsFunc(only, s.MayHave) })
 }
 
 // openRows sorts the journal's edits, or just those of the given documents.

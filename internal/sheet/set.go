@@ -45,6 +45,7 @@ func (sh *sheet) release(sp *Space) {
 type Set struct {
 	space       *Space
 	rows, bytes atomic.Int64
+	sieve       sieve
 
 	mu                sync.Mutex
 	sheets            []*sheet
