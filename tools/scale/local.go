@@ -78,8 +78,8 @@ func freePorts(n int) (ports []int, err error) {
 		l, err := net.Listen("tcp", fmt.Sprint(":", port))
 		return err == nil && l.Close() == nil
 	}
-	for port := 20000 + os.Getpid()%4000*2; len(ports) < n; port += 2 {
-		if port > 32000 {
+	for port := 8000 + os.Getpid()%3000*2; len(ports) < n; port += 2 {
+		if port > 16000 {
 			return nil, errors.New("there are too few free ports")
 		}
 		if free(port) && free(port+1) {

@@ -14,6 +14,7 @@ import (
 const (
 	placeTopic   = "places"   // place
 	setupTopic   = "setup"    // layout, under layoutKey
+	servingTopic = "serving"  // the index of a station that has joined
 	scriptTopic  = "scripts"  // script, by take
 	waveTopic    = "waves"    // wave
 	cueTopic     = "cues"     // a time, by take

@@ -35,18 +35,32 @@ func (m *machine) up(ctx context.Context) {
 		if rank < 0 {
 			return nil
 		}
-		if err := m.join(ctx, m.peers[0], stations[rank%elders]); err != nil {
-			return err
+		err := m.join(ctx, m.peers[0], stations[rank%elders])
+		if err == nil {
+			m.post(servingTopic, strconv.Itoa(m.Index), m.Index)
 		}
-		return m.peers[0].await(ctx, func(status fleet.Report) string {
-			if len(status.Peers) < len(stations) {
-				return fmt.Sprintf("knows %d of %d stations", len(status.Peers), len(stations))
-			}
-			return ""
-		})
+		return err
 	})
+	m.step(ctx, "roster", m.Limit, m.awaitRoster)
 	m.step(ctx, "boats", m.Limit, func(ctx context.Context, _ step) error {
 		return m.each(m.allBoats(), func(i int, p *peer) error { return m.join(ctx, p, stations[i%len(stations)]) })
+	})
+}
+
+// awaitRoster waits until a station knows of all that have joined.
+func (m *machine) awaitRoster(ctx context.Context, _ step) error {
+	if !m.Station {
+		return nil
+	}
+	var serving []int
+	if err := m.board.list(ctx, servingTopic, &serving); err != nil {
+		return err
+	}
+	return m.peers[0].await(ctx, func(status fleet.Report) string {
+		if len(status.Peers) < len(serving) {
+			return fmt.Sprintf("knows %d of %d stations", len(status.Peers), len(serving))
+		}
+		return ""
 	})
 }
 
