@@ -1,0 +1,55 @@
+# Climbing to the stand-in fleet
+
+[`tools/scale`](../tools/scale/README.md) is the scenario. This is why it is as it is, and what broke at each step.
+
+## Checking answers that nobody can hold
+The port-call benchmark's oracle keeps every edit in one process, and scans the base for each query. At full size that is 140 million
+edits and 8,000 queries. We first meant each machine to add up its own edits for everyone's queries, which needs the queries sent
+round and spends the fleet's time. Instead boats record only a digest of each answer and the markers at its root, and the judge makes
+all records once, afterwards, anywhere. That needs voyages that never correct the same record, so each gets a **plot**: whole cruises
+on one ground, or stripes of random ids. The price is that large calls never conflict. The probes cover conflicts.
+
+The benchmark's digest is a sum over fields. Summed again over records it would not see two records trade a field, so it is hashed first.
+
+One atlas must take both profiles' edits, so a tenth of the records have random ids. **Scattered corrections therefore fall among a tenth
+of the leaves**, and cost what they would in an atlas of that size.
+
+## The test network
+The machines' kernel has no `netem`, so delay and loss are the network's: each site adds 25, 75, 100 or 150 ms to what it sends, and
+round trips are the sums, inside a site too. Boats get a namespace, NAT and `tbf`.
+
+Packets go through a tunnel that runs on the machine's one core. With 1,500-byte packets, 12 stations sending plain TCP to each other
+got 117 to 137 Mbit/s each way, at 90 to 99% of that core. One flow alone got 144, 120 and 70 Mbit/s at 50, 150 and 300 ms. Over a whole
+run the tunnel took as much of a station's CPU as the station did (115 s and 110 s). **A byte between stations is dearer here than on a real network.**
+
+## One machine: 340 peers
+40 stations, 300 boats and 600,000 records at `c5e1b37`: every phase passed, with 636 answers checked.
+
+With 250 stations joining at once, the founder used 33 s of CPU and sent 105 MB, and stations took each other to be down 369 times. Every change
+of the roster had it ping everyone, and every ping traded whole rosters. Stations now trade only what is news, and a large fleet pings
+once a second regardless: 13 s, 40 MB and 13 times at `bd2ffd4`. One run each, on a busy machine.
+
+    scale local --dir D --machines 270 --stations 250 --records 100000 --phases up
+
+## Twenty machines
+12 stations and 40 boats, 2 million records, bursts of three large calls 40 s apart. One run of each build; machines vary by up to a factor of 2.
+
+| | `94afa11` | `c5e1b37` | `7d51666`, one burst on the same fleet |
+|---|---|---|---|
+| Load, s | 99 | 122 | |
+| Lone call, s (F is 15) | 28 | 37 | |
+| Survey calls in a burst, median / worst, s | 74 / 82 | 89 / 104 | 51 / 52 |
+| Small calls, worst, s | 2.8 | 4.4 | 3.5 |
+| Herd, one query / many, worst, s | 39 / 46 | 17 / 32 | |
+| Four calls through a power loss and a site cut of 50 s | 112 s at worst | **none done in 220 s**; all settled later | |
+
+No answer was wrong. What broke:
+
+- **Rounds are far slower than on one machine**, with stations under half busy. Most of their requests' time is in shipping copies.
+- **A round with a fault in it is done twice.** At `c5e1b37` one round of the four calls took 118 s, and then another of the same runs took 69 s.
+- **`log` fetches every edit** of the commits that it lists: 33 s for 638 commits. `log --writers` now reads only the root's log. Having each
+  boat merge its commits into the last root also worked, but each then asked every station for runs.
+- **`keep`s on one peer wait for each other**: 30 ranges took 22 s at 150 ms. The scenario queries them side by side first.
+- **The checker's judge was wrong here.** It took two roots with the same probes' commits to break promise 2, though they held different voyages.
+  It is now told each settled root's voyages too.
+- 4,000 tokens would have been 4,000 commands, so `invite` has `--count`.
