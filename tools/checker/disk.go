@@ -83,6 +83,17 @@ func resetVolatile() error {
 	return errors.Join(os.MkdirAll(volatile(), 0o700), unix.Mount("tmpfs", volatile(), "tmpfs", 0, "mode=700"))
 }
 
+// forgetVotes removes the note by which a witness knows its disk to be current, as a reboot does.
+func forgetVotes(peer string) error {
+	paths, err := filepath.Glob(filepath.Join(volatile(), "witness-"+peer+"*"))
+	for _, path := range paths {
+		if peer != "" {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
 func volatile() string { return fmt.Sprint("/dev/shm/tidewater-", os.Getuid()) }
 
 // flush makes the checker's own changes durable, lest a later loss of power undo half of them.

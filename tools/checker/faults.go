@@ -253,6 +253,7 @@ func (r *rig) blackOut(m *machine) {
 	m.port.Cut(true)
 	r.crash(m)
 	r.must(m.disk.losePower())
+	r.must(forgetVotes(m.id))
 }
 
 // interrupt strikes while the victim runs a command of upkeep.

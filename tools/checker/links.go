@@ -61,7 +61,7 @@ func (b *blow) halves() {
 	b.note("with %s on the near side", b.victim.name)
 	defer b.part(addresses(far))()
 	b.traffic.Put(b.victim.client, "")
-	b.traffic.Try(b.victim.client, time.Duration(1+b.dice.IntN(4))*traffic.Brief, "sync", "--json")
+	b.traffic.Try(b.victim.client, traffic.Brief, "sync", "--json")
 }
 
 // drop loses the packets that pass the test, for a while.

@@ -49,7 +49,7 @@ func mutants() []mutant {
 			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
 		}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
-			"r.answer(tip, result.fresh)", "r.answer(tip, true)",
+			"r.answer(tip, pedigree, result.fresh)", "r.answer(tip, pedigree, true)",
 		}, "partition,split", []judge.Promise{judge.Fresh}},
 	}
 }

@@ -106,6 +106,7 @@ func (r *rig) found() {
 	_, err := founder.server.Do(r.ctx, "init", fmt.Sprint("--segment-bits=", 4+r.seed%3))
 	r.must(err)
 	r.launch(founder)
+	founder.id = r.traffic.Try(founder.client, traffic.Patient, "status", "--json").Report().Peer
 	r.empty = r.traffic.Survey(founder.client, "the atlas is new")
 	for i := 1; i < r.stations+r.boats && r.ctx.Err() == nil; i++ {
 		if i < r.stations {

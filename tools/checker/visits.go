@@ -58,10 +58,11 @@ func (b *blow) roles() {
 // head must stay where it is meanwhile, whatever it does short of a commit or a sync.
 func (b *blow) atAnchor() {
 	defer b.steady()()
+	other := b.draw(fleet.Boat)[0]
 	boat := b.visitor(fleet.Boat)
 	defer b.discard(boat)
 	b.traffic.Must(boat.client, undisturbed, "sync", "--json")
-	b.traffic.LieAtAnchor(boat.client, b.draw(fleet.Boat)[0].client, b.draw(fleet.Station)[0].client)
+	b.traffic.LieAtAnchor(boat.client, other.client, b.draw(fleet.Station)[0].client)
 	b.traffic.Must(boat.client, undisturbed, "sync", "--json")
 }
 

@@ -47,6 +47,8 @@ type Call struct {
 	MustBeFresh bool `json:"must_be_fresh,omitempty"`
 	// Unmoved is true of a status if nothing since the last may have moved the head.
 	Unmoved bool `json:"unmoved,omitempty"`
+	// Forgetful is true of a history if old roots may have been collected.
+	Forgetful bool `json:"forgetful,omitempty"`
 	// Forged says what is wrong with a hostile member's commit, if anything.
 	Forged string `json:"forged,omitempty"`
 	// Settled is true if a station told a hostile member that this commit is.
@@ -85,7 +87,7 @@ func (c *Call) Operands() []string {
 // A Report is what a command prints with --json.
 type Report struct {
 	Root, Token, Peer, Coordinator string
-	Settled, Fresh, OK             bool
+	Settled, Fresh, OK, Truncated  bool
 	Records, Pending               int
 	AllCopies                      bool `json:"all_copies"`
 	Commits, Changes               []struct{ Message, Root string }

@@ -40,6 +40,9 @@ func (j *judge) checkListing(c *history.Call) {
 			got = with(got, commit)
 		}
 	}
+	if c.Forgetful && j.reports[c].Truncated { // it may end early then, if it says so
+		want, imports = want.And(want, got), min(imports, 0)
+	}
 	if got.Cmp(want) != 0 || imports != 0 {
 		j.fail(Listed, fmt.Sprintf("%s lacks %s and %d imports, and adds %s", c.Args[0], j.names(minus(want, got)), imports, j.names(minus(got, want))), c)
 	}

@@ -148,15 +148,19 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a whole shore isn't fresh": {Fresh, func(s *story) {
 			s.call["second sync"].MustBeFresh, s.call["second sync"].Stdout = true, []string{`{"root":"` + root("S2") + `","settled":true}`}
 		}},
-		"a reserved name is accepted":      {Atomic, exits("commit e", 0)},
-		"an error names the wrong line":    {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
-		"a count is wrong":                 {Snapshot, prints("count", "2")},
-		"a head moves by itself":           {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
-		"the log lacks a commit":           {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
-		"an edit is listed twice":          {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
-		"a peer outgrows its memory":       {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},
-		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
-		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+		"a reserved name is accepted":   {Atomic, exits("commit e", 0)},
+		"an error names the wrong line": {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
+		"a count is wrong":              {Snapshot, prints("count", "2")},
+		"a head moves by itself":        {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
+		"the log lacks a commit":        {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
+		"a history ends early and silently": {Listed, func(s *story) {
+			s.call["history"].Forgetful, s.call["history"].Stdout = true, []string{`{"changes":[{"message":"b"}]}`}
+		}},
+		"a history ends early for no reason": {Listed, prints("history", `{"changes":[{"message":"b"}],"truncated":true}`)},
+		"an edit is listed twice":            {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
+		"a peer outgrows its memory":         {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},
+		"peers end apart":                    {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart":   {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
 		s := honest()
 		lie.tell(s)

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -109,24 +108,30 @@ func (t *Traffic) Finish() {
 	})
 	t.Repair()
 	t.AwaitCopies()
-	d := dice{rand.New(rand.NewPCG(t.Seed, 0))}
 	final := t.Survey(peers[0], healed)
 	if final == "" {
 		return
 	}
 	first, last := peers[0], peers[len(peers)-1]
-	for _, p := range []*Peer{first, last} {
-		t.Must(p, healed, "verify", "--json")
-		t.Must(p, healed, "conflicts", "--root="+final)
-		t.Must(p, healed, "query", "--scan")
-		t.Must(p, healed, "history", d.hotID(), "--json", "--root="+final)
-		for range 4 {
-			t.Must(p, healed, queryAt(final, d.filter())...)
-		}
+	var wg sync.WaitGroup
+	wg.Go(func() { t.examine(first, final); t.readTagged(); t.readRest(first, final) })
+	wg.Go(func() { t.examine(last, final); t.verifyAfar(first, last, final) })
+	wg.Wait()
+}
+
+// examine verifies the final root on one peer, and reads it in every way.
+func (t *Traffic) examine(p *Peer, final string) {
+	d := t.newClient(p).dice
+	t.Must(p, healed, "verify", "--json")
+	t.Must(p, healed, "conflicts", "--root="+final)
+	t.Must(p, healed, "query", "--scan")
+	if hot := t.Must(p, healed, queryAt(final, hotFilter())...).Stdout; len(hot) > 0 {
+		call := &history.Call{Args: []string{"history", idOf(hot[d.skewed(len(hot))]), "--json", "--root=" + final}, Must: healed, Forgetful: t.Forgetful}
+		t.call(p, call, Patient)
 	}
-	t.verifyAfar(first, last, final)
-	t.readTagged()
-	t.readRest(first, final)
+	for range 4 {
+		t.Must(p, healed, queryAt(final, d.filter())...)
+	}
 }
 
 // verifyAfar has the custodians check a root where it lies, and a peer recompute it from its commits.

@@ -49,11 +49,16 @@ type root struct {
 
 // Add makes a peer known. Its client is idle until Drive.
 func (t *Traffic) Add(p *Peer) {
-	name := fnv.New64()
-	name.Write([]byte(p.Disk()))
+	c := t.newClient(p)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.clients = append(t.clients, &client{t: t, peer: p, dice: dice{rand.New(rand.NewPCG(t.Seed, name.Sum64()))}})
+	t.clients = append(t.clients, c)
+}
+
+func (t *Traffic) newClient(p *Peer) *client {
+	name := fnv.New64()
+	name.Write([]byte(p.Disk()))
+	return &client{t: t, peer: p, dice: dice{rand.New(rand.NewPCG(t.Seed, name.Sum64()))}}
 }
 
 // Remove forgets a peer that will never return.
