@@ -44,8 +44,10 @@ func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
 	if got := fresh.all(commit); len(got) != n+1 {
 		t.Fatalf("a commit on the tagged root has %d records", len(got))
 	}
-	if changes := must(f.join("reader").History(patient, idOf(0), head)); len(changes) == 0 {
-		t.Fatal("a record whose older states are collected has no history")
+	for _, p := range []*testPeer{f.join("reader"), f.stations[0]} {
+		if h := must(p.History(patient, idOf(0), head)); len(h.Changes) != 4 || h.Truncated {
+			t.Fatalf("with older roots collected, a record's history has %d of its 4 edits", len(h.Changes))
+		}
 	}
 	if log := must(fresh.Log(patient, "", 0)); len(log) != 5 {
 		t.Fatalf("%d of 5 commits are left", len(log))

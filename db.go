@@ -32,7 +32,7 @@ type DB interface {
 	// Writers lists each writer's latest commit at a root. Unlike Log, it fetches no commits.
 	Writers(ctx context.Context, root string) ([]WriterTip, error)
 	// History lists the edits that a root holds for one record, newest first.
-	History(ctx context.Context, id, root string) ([]Change, error)
+	History(ctx context.Context, id, root string) (History, error)
 
 	// Merge computes the settled root of all that the roots hold. The head stays.
 	Merge(ctx context.Context, roots []string) (string, error)

@@ -247,16 +247,16 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 }
 
 // History implements DB.
-func (p *Peer) History(ctx context.Context, id, root string) ([]Change, error) {
+func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	ctx = fetch.ForReading(ctx)
 	if err := checkID(id); err != nil {
-		return nil, err
+		return History{}, err
 	}
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
-		return nil, err
+		return History{}, err
 	}
-	found, err := p.db.History(ctx, named.Version, id)
+	found, whole, err := p.db.History(ctx, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
@@ -264,7 +264,7 @@ func (p *Peer) History(ctx context.Context, id, root string) ([]Change, error) {
 	for i, c := range found {
 		changes[i] = Change{CommitInfo: commitInfo(c.Logged), Edit: c.Edit.AppendJSON(nil)}
 	}
-	return changes, err
+	return History{Changes: changes, Truncated: !whole}, err
 }
 
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.

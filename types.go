@@ -160,6 +160,14 @@ type Change struct {
 	Edit json.RawMessage `json:"edit"`
 }
 
+// History is the edits of one record, newest first.
+type History struct {
+	Changes []Change `json:"changes"`
+	// Truncated says that older edits may be left out: the roots that lead to them
+	// are collected, and the atlas has too many edits to search them all.
+	Truncated bool `json:"truncated"`
+}
+
 // VerifyOptions choose how a root is checked. Without any, this peer fetches and reads all of it.
 type VerifyOptions struct {
 	Ashore    bool   `json:"ashore,omitempty"`     // the custodians read it instead, where it lies

@@ -142,6 +142,6 @@ that build, and passed 100 of 100 on the sound one.
 | A tag for a root that was already collected seemed to hold (30) | A claim had no answer but success. Each station collects in its own time, so all are now asked | `TestATagThatComesTooLateIsReported` |
 | A query on a full disk exited 1 (15) | Whatever was fetched had to be stored. A read now borrows it | `TestAQueryThatMustFetchNeedsNoDisk` |
 | `query --timeout 500ms` took 4.5 s to exit 3 | Probably this: to explain a failure, a station asked everyone whether the root was collected, with a limit of its own, and so waited for a dead peer's link to be given up. Plans and claims had such limits too. A command may still wait its timeout once for each step: the plan, the fetch, the explanation | `TestAPeerThatDawdlesCannotStretchAStationsTimeout` |
-| `history` on a boat exited 3 once old roots were collected (15) | Only a peer that had collected a root itself knew to stop there | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
+| `history` on a boat exited 3 once old roots were collected, and on a station it silently left edits out (15, 41) | It traced a record through old roots. It now searches the commits, or says that it stops | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
 | Once, with a retention of 1 ms, a station called its own head collected | Probably this: roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it arrived. It is now a second | `TestCollectionIsSafeBesideRoundsAndQueries`, rarely |
 

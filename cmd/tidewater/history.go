@@ -13,20 +13,26 @@ import (
 func (a *app) historyCommand() *cobra.Command {
 	var root string
 	cmd := &cobra.Command{
-		Use:     "history ID",
-		Short:   "Show who changed a record, when and how",
-		Long:    "History lists the edits of one record, newest first, each under its commit.",
+		Use:   "history ID",
+		Short: "Show who changed a record, when and how",
+		Long: `History lists the edits of one record, newest first, each under its commit.
+
+In a large atlas it can't go back beyond the roots that are retained. It then
+says so on stderr, and as "truncated" with --json.`,
 		Example: "  tidewater history haul-7/1",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			changes, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.Change, error) {
+			h, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.History, error) {
 				return db.History(ctx, args[0], root)
 			})
 			if err != nil {
 				return err
 			}
-			return a.report(object{"id": args[0], "changes": list(changes)}, func(w io.Writer) {
-				for _, c := range changes {
+			if h.Truncated {
+				fmt.Fprintln(a.stderr, "Older edits may be left out: the roots that lead to them were collected.")
+			}
+			return a.report(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}, func(w io.Writer) {
+				for _, c := range h.Changes {
 					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)
 				}
 			})

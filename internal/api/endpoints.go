@@ -140,8 +140,8 @@ func (s *server) history(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	changes, err := s.db.History(r.Context(), id, root)
-	return out.result(map[string]any{"changes": list(changes)}, err)
+	h, err := s.db.History(r.Context(), id, root)
+	return out.result(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
 }
 
 func (s *server) conflicts(out *reply, r *http.Request) error {

@@ -109,7 +109,9 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [changes]
-                properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                  truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
         default: *error
   /api/conflicts:
     get:

@@ -79,7 +79,7 @@ func TestFromImportToSettledRoot(t *testing.T) {
 	if log := must(p.Log(ctx, p.Head(), 0)); len(log) != 2 || log[1].Message != "first" || log[1].Hash != imported.Root {
 		t.Errorf("the log is %+v", log)
 	}
-	if trail := must(p.History(ctx, p.Head(), gone)); len(trail) != 2 || trail[1].Hash != imported.Root {
+	if trail, whole, err := p.History(ctx, p.Head(), gone); err != nil || !whole || len(trail) != 2 || trail[1].Hash != imported.Root {
 		t.Errorf("the history of a deleted record is %+v", trail)
 	}
 }
@@ -230,4 +230,21 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 	}
 	same(t, p.all(p.Head()), want)
 	same(t, p.all(history.Settled(p.settle().Hash)), want)
+}
+
+func TestAHistoryThatIsCutShortSaysSo(t *testing.T) {
+	p := newSea(t, 6).add()
+	p.commit(put("a", `"n":1`))
+	first := p.settle()
+	p.commit(patch("a", `"n":2`))
+	p.settle()
+	named, _, err := p.names.Get(first.Hash)
+	check(t, err)
+	must(p.GiveUp(named))
+	if changes, whole, err := p.history(ctx, p.Head(), "a", 2); err != nil || !whole || len(changes) != 2 {
+		t.Errorf("a search found %d of 2 edits, whole %v: %v", len(changes), whole, err)
+	}
+	if changes, whole, err := p.history(ctx, p.Head(), "a", 1); err != nil || whole || len(changes) != 1 {
+		t.Errorf("with too many edits to search it found %d, whole %v: %v", len(changes), whole, err)
+	}
 }

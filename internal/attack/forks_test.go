@@ -94,7 +94,7 @@ func TestAClonedBoatAndItsOriginalBothSync(t *testing.T) {
 	if twin.disputes(result.Root, "first", "second"); result.Conflicts != 1 || result.Carried != 0 {
 		t.Errorf("the clone's sync gave %+v", result)
 	}
-	if changes := must(twin.History(patient, "shared", "")); len(changes) != 3 {
+	if changes := must(twin.History(patient, "shared", "")).Changes; len(changes) != 3 {
 		t.Errorf("the record's history is %+v", changes)
 	}
 	// The original has not heard of the fork. It replaces its own value, and not the other.
@@ -107,7 +107,7 @@ func TestAClonedBoatAndItsOriginalBothSync(t *testing.T) {
 	twin.disputes(root)
 	boat.holds(boat.sync(at).Root, "shared", "pending", "a", "b")
 	reader := f.join("reader")
-	if changes := must(reader.History(patient, "shared", root)); len(changes) != 5 {
+	if changes := must(reader.History(patient, "shared", root)).Changes; len(changes) != 5 {
 		t.Errorf("the record's history is %+v", changes)
 	}
 	for root, ids := range roots {

@@ -98,8 +98,8 @@ func (c *Client) Writers(ctx context.Context, root string) ([]tidewater.WriterTi
 	return call[[]tidewater.WriterTip](ctx, c, "writers", root)
 }
 
-func (c *Client) History(ctx context.Context, id, root string) ([]tidewater.Change, error) {
-	return call[[]tidewater.Change](ctx, c, "history", pair{id, root})
+func (c *Client) History(ctx context.Context, id, root string) (tidewater.History, error) {
+	return call[tidewater.History](ctx, c, "history", pair{id, root})
 }
 
 func (c *Client) Merge(ctx context.Context, roots []string) (string, error) {

@@ -93,7 +93,7 @@ func routes(db tidewater.DB) http.Handler {
 		return db.Log(ctx, a.Root, a.Limit)
 	})
 	handle(mux, "writers", db.Writers)
-	handle(mux, "history", func(ctx context.Context, p pair) ([]tidewater.Change, error) {
+	handle(mux, "history", func(ctx context.Context, p pair) (tidewater.History, error) {
 		return db.History(ctx, p.First, p.Second)
 	})
 

@@ -131,9 +131,10 @@ export class Editor {
 
   async #showHistory() {
     $('#history ol').replaceChildren();
-    const { changes } = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
+    const { changes, truncated } = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
     $('#history ol').replaceChildren(...changes.map(({ time, peer, message, edit }) =>
       el('li', {}, el('div', { className: 'id' }, `${when(time)}, peer ${peer}`), describeEdit(edit), message ? ` (${message})` : '')));
+    if (truncated) $('#history ol').append(el('li', {}, 'Older changes may be left out.'));
     $('#history').scrollIntoView({ block: 'nearest' });
   }
 }

@@ -1,0 +1,198 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// A Change is one commit's edit of one record.
+type Change struct {
+	Logged
+	Edit record.Edit
+}
+
+// maxSearched is the most edits that History reads to find one record's: about 10 MB, on a boat's link.
+const maxSearched = 250_000
+
+// History returns the edits of one record that a version holds, newest first.
+// Once old roots are collected, only a search of every commit finds them all. If
+// that would be too much it returns those that it could trace, and whole is false.
+func (db *DB) History(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
+	return db.history(ctx, version, id, maxSearched)
+}
+
+func (db *DB) history(ctx context.Context, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
+	if changes, whole, err = db.trace(ctx, version, id); whole || err != nil {
+		return changes, whole, err
+	}
+	parts, err := db.allParts(ctx, version)
+	if err != nil {
+		return nil, false, err
+	}
+	var edits uint64
+	for _, run := range history.RunsOf(parts) {
+		edits += min(run.Edits, mostEdits+1)
+	}
+	if edits > mostEdits {
+		return changes, false, nil
+	}
+	changes, err = db.search(ctx, parts, []byte(id))
+	return changes, true, err
+}
+
+// search reads the parts for the edits of one record.
+func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) (changes []Change, err error) {
+	if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
+		return nil, err
+	}
+	for _, p := range parts {
+		edits := map[uint64]record.Edit{}
+		commits, err := db.readLogged(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+			if p.From <= d.Seq && d.Seq <= p.To && bytes.Equal(e.ID, id) {
+				edits[d.Seq] = e.Clone()
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		for seq, e := range edits {
+			changes = append(changes, Change{commits[seq-commits[0].Dot.Seq], e})
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }), nil
+}
+
+// trace follows a record back through its states.
+// A state names the commits whose values it holds, and their parents' states
+// name those before; so the trail ends early at a parent that was collected.
+func (db *DB) trace(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
+	whole = true
+	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
+	base, err := db.base(ctx, version)
+	if err != nil {
+		return nil, false, err
+	}
+	ledger := history.NewLedger(ctx, db.reader, base)
+	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
+		state, err := db.getUnlessCollected(ctx, todo[0], id)
+		if errors.Is(err, ErrCollected) && len(changes) > 0 {
+			whole = false
+			continue
+		} else if err != nil {
+			return nil, false, err
+		}
+		dots, err := db.dots(ctx, todo[0], id, state)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, dot := range dots {
+			// Roots from before a fork was known may mean different commits by one dot.
+			chain, err := ledger.Chain(dot.Writer)
+			on := dotOn{dot: dot}
+			if chain.Forked() {
+				on.branch, err = db.branchOf(ctx, todo[0], dot)
+			}
+			if err != nil {
+				return nil, false, err
+			} else if seen[on] {
+				continue
+			}
+			change, err := db.change(ctx, on, []byte(id))
+			if errors.Is(err, errOtherBranch) && !chain.Forked() {
+				change, err = db.changeOnBranch(ctx, todo[0], dot, []byte(id))
+			}
+			if err != nil {
+				return nil, false, err
+			}
+			if seen[on] = true; !listed[change.Hash] {
+				listed[change.Hash], changes, todo = true, append(changes, change), append(todo, change.parent)
+			}
+		}
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return changes, whole, nil
+}
+
+// getUnlessCollected is Get for a root that may well have been collected ashore,
+// which it finds out without first waiting for the whole timeout.
+func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string) (record.State, error) {
+	state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+	if err = db.Explain(ctx, err, version); errors.Is(err, op.ErrUnreachable) && op.AtMost(ctx, askPatience) != op.Timeout(ctx) {
+		state, err = db.Get(ctx, version, id)
+		err = db.Explain(ctx, err, version)
+	}
+	return state, err
+}
+
+// A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
+type dotOn struct {
+	dot    record.Dot
+	branch history.Tip
+}
+
+// branchOf returns a commit that is or descends from the one that made a dot of a version.
+func (db *DB) branchOf(ctx context.Context, version history.Version, dot record.Dot) (history.Tip, error) {
+	base, err := db.base(ctx, version)
+	if err != nil {
+		return history.Tip{}, err
+	}
+	chain, err := history.NewLedger(ctx, db.reader, base).Chain(dot.Writer)
+	if twig, ok := chain.Commit(dot); ok {
+		return twig, nil
+	} else if dot.Seq > chain.Trunk.Seq {
+		return version.Tip(dot.Writer), err
+	}
+	return chain.Trunk, err
+}
+
+func (db *DB) changeOnBranch(ctx context.Context, version history.Version, dot record.Dot, id []byte) (Change, error) {
+	branch, err := db.branchOf(ctx, version, dot)
+	if err != nil {
+		return Change{}, err
+	}
+	return db.change(ctx, dotOn{dot, branch}, id)
+}
+
+var errOtherBranch = errors.New("other commits with that number")
+
+// change returns what the commit of a dot did to a record.
+func (db *DB) change(ctx context.Context, on dotOn, id []byte) (Change, error) {
+	dot := on.dot
+	want := history.Stretch{Writer: dot.Writer, From: dot.Seq, To: dot.Seq}
+	if dot.Twin = 0; on.branch.Seq > 0 {
+		want = history.StretchTo(dot.Seq-1, on.branch)
+	}
+	runs, err := db.FindRuns(ctx, []history.Stretch{want})
+	if err != nil {
+		return Change{}, err
+	}
+	if parts, _ := history.Cover(runs, dot.Seq-1, on.branch); len(parts) > 0 {
+		runs = []history.Info{parts[0].Info}
+	}
+	for _, info := range runs {
+		var change Change
+		commits, err := db.readLogged(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d == dot && bytes.Equal(e.ID, id) {
+				change.Edit = e.Clone()
+			}
+			return nil
+		})
+		if err != nil {
+			return Change{}, err
+		}
+		if change.Edit.Op != 0 {
+			change.Logged = commits[dot.Seq-commits[0].Dot.Seq]
+			return change, nil
+		}
+	}
+	return Change{}, op.Unreachable("no peer in reach has commit %d of writer %s, only %w", dot.Seq, dot.Writer, errOtherBranch)
+}
