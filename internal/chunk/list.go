@@ -102,7 +102,7 @@ func (l *list) open() (*openList, error) {
 		_ = f.Close() // only read from
 		return nil, err
 	}
-	o := &openList{file: f, tags: b[:2*l.rows], starts: b[2*l.rows : end], pages: make([]atomic.Pointer[page], l.rows/pageRows+1)}
+	o := &openList{file: f, tags: b[:2*l.rows+2], starts: b[2*l.rows : end], pages: make([]atomic.Pointer[page], l.rows/pageRows+1)}
 	l.opened.Store(o)
 	return o, nil
 }
@@ -130,18 +130,36 @@ func (l *list) close() {
 
 func (o *openList) start(bucket int) int { return int(binary.LittleEndian.Uint32(o.starts[4*bucket:])) }
 
-// find fills r with k's row, if the list has one.
-func (l *list) find(k key, r *row) (found bool, err error) {
+// A probe is where in one list a key would be.
+type probe struct {
+	list       *list
+	open       *openList
+	at, end    int
+	tag, atTag uint16 // the key's, and that of row at
+}
+
+// probe reads memory that is seldom in the processor's cache, but doesn't branch
+// on what it reads. So the probes of several lists wait for memory together.
+func (l *list) probe(k key) (probe, error) {
 	o, err := l.open()
 	if err != nil {
-		return false, err
+		return probe{}, err
 	}
 	bucket, tag := l.place(k)
-	for i, end := o.start(bucket), o.start(bucket+1); i < end; i++ {
-		if binary.LittleEndian.Uint16(o.tags[2*i:]) != tag {
+	at := o.start(bucket)
+	return probe{l, o, at, o.start(bucket + 1), tag, o.tag(at)}, nil
+}
+
+// tag may be asked for one row past the last.
+func (o *openList) tag(i int) uint16 { return binary.LittleEndian.Uint16(o.tags[2*i:]) }
+
+// find fills r with k's row, if the list has one.
+func (p *probe) find(k key, r *row) (found bool, err error) {
+	for i, tag := p.at, p.atTag; i < p.end; i, tag = i+1, p.open.tag(i+1) {
+		if tag != p.tag {
 			continue
 		}
-		if err := l.row(o, i, r); err != nil || r.key == k {
+		if err := p.list.row(p.open, i, r); err != nil || r.key == k {
 			return err == nil, err
 		}
 	}

@@ -71,9 +71,17 @@ func (ls *lists) replace(all []*list, lost error) {
 func (ls *lists) get(k key) (entry, error) {
 	ls.mu.RLock()
 	defer ls.mu.RUnlock()
-	var r row
+	probes := make([]probe, 0, 12)
 	for _, l := range slices.Backward(ls.all) {
-		if found, err := l.find(k, &r); found || err != nil {
+		p, err := l.probe(k)
+		if err != nil {
+			return entry{}, err
+		}
+		probes = append(probes, p)
+	}
+	var r row
+	for i := range probes {
+		if found, err := probes[i].find(k, &r); found || err != nil {
 			return r.entry, err
 		}
 	}

@@ -21,6 +21,9 @@ type Job struct {
 	Base  history.Root  // that the tasks start from; needed for documents only
 	Tasks []prolly.Task // in key order
 	Rows  []*sheet.Set  // at least all those in the tasks' spans
+	// Await is nil unless Rows are still arriving. It waits for all those in span, and
+	// returns keys that cover it, whose rows are all there. It is called concurrently.
+	Await func(ctx context.Context, span prolly.Span) (prolly.Span, error)
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
 	Consume bool
 	// Build makes one segment. It is called concurrently.
@@ -104,24 +107,52 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e proll
 		if !ok {
 			return nil
 		}
-		it := sheet.Merge(j.Rows, j.Tasks[i].Span.Lo, j.Tasks[i].Span.Hi)
-		defer it.Close()
-		groups := NewGroups(it)
-		edits, finish := start(groups)
+		rows := &jobRows{Job: j}
+		defer rows.close()
+		edits, finish := start(&rows.groups)
 		defer func() { err = cmp.Or(err, finish()) }()
-		for {
+		for ; ok; i, ok = next() {
+			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
+				return err
+			}
 			segments[i], err = j.Build(ctx, j.Tasks[i], edits)
-			if err = cmp.Or(it.Err(), err); err != nil {
+			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
 				return err
 			}
 			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: progress.finish(i), Total: int64(len(j.Tasks))})
-			if i, ok = next(); !ok {
-				return nil
-			}
-			groups.Seek(j.Tasks[i].Span)
 		}
+		return nil
 	})
 	return segments, err
+}
+
+// jobRows reads a job's rows for one worker.
+type jobRows struct {
+	Job
+	groups Groups
+	held   prolly.Span // the keys whose rows had all arrived when groups began to read
+}
+
+// seek moves on to a later span.
+func (r *jobRows) seek(ctx context.Context, span prolly.Span) (err error) {
+	if r.groups.it != nil && r.held.Covers(span) {
+		r.groups.Seek(span)
+		return nil
+	}
+	if r.Await != nil {
+		if r.held, err = r.Await(ctx, span); err != nil {
+			return err
+		}
+	}
+	r.close()
+	r.groups = Groups{it: sheet.Merge(r.Rows, span.Lo, span.Hi)}
+	return nil
+}
+
+func (r *jobRows) close() {
+	if r.groups.it != nil {
+		r.groups.it.Close()
+	}
 }
 
 // discardEvery is how many segments are built between two discards of their rows.

@@ -29,8 +29,6 @@ var buildMethod = link.Method{Name: "build", MaxBytes: 1 << 30, Idle: link.Forev
 const (
 	// buildPatience is how long a builder waits for old nodes before the round is given up.
 	buildPatience = 4 * time.Second
-	// maxPulls bounds the streams of rows that one builder has open.
-	maxPulls = 256
 )
 
 type buildRequest struct {
@@ -58,12 +56,6 @@ type buildReport struct {
 	// Why the share could not be built, where that is no fault of the builder's:
 	LostSource *member.ID `cbor:",omitempty"`
 	LostData   string     `cbor:",omitempty"`
-}
-
-// A pullError is the failure of a source of rows.
-type pullError struct {
-	holder member.ID
-	error
 }
 
 func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }
@@ -131,10 +123,20 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	pulled := s.shop.Space.NewSet()
 	defer pulled.Close()
 	job := settle.Job{Base: req.Base, Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
-	var grid settle.Grid
+	var remote []source
+	for _, from := range req.Sources {
+		if set, err := s.shared(from.Set); err == nil && from.Holder == s.self {
+			job.Rows = append(job.Rows, set)
+		} else {
+			remote = append(remote, from)
+		}
+	}
+	in := s.pullAll(ctx, remote, spansOf(req.Tasks), pulled)
+	defer in.stop()
+	job.Await = in.await
 
+	var grid settle.Grid
 	g, gatherCtx := errgroup.WithContext(ctx)
-	g.SetLimit(maxPulls)
 	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks) })
 	if len(req.Parts) > 0 && req.Bulk {
 		g.Go(func() (err error) {
@@ -143,27 +145,14 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 		})
 	}
 	g.Go(func() error { return addBlocks(pulled, req.Inline) })
-	spans := spansOf(req.Tasks)
-	for _, from := range req.Sources {
-		if set, err := s.shared(from.Set); err == nil && from.Holder == s.self {
-			job.Rows = append(job.Rows, set)
-			continue
-		}
-		g.Go(func() error {
-			if err := s.pull(gatherCtx, from, spans, pulled); err != nil {
-				return pullError{from.Holder, err}
-			}
-			return nil
-		})
-	}
 	if err := g.Wait(); err != nil {
 		return settle.Outcome{}, err
 	}
 	if req.Bulk {
-		defer func(gathered time.Time) {
+		defer func() {
 			s.log.Info("built", "documents", len(req.Parts) > 0, "segments", len(req.Tasks), "pulled_rows", pulled.Rows(),
-				"gathering", gathered.Sub(began).Round(time.Millisecond), "building", time.Since(gathered).Round(time.Millisecond))
-		}(time.Now())
+				"pulling", in.lastMoved().Sub(began).Round(time.Millisecond), "in_all", time.Since(began).Round(time.Millisecond))
+		}()
 	}
 	if len(req.Parts) == 0 {
 		job.Consume = len(s.others()) == 0 // else they may be pulling the same rows

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -133,14 +132,16 @@ func keysOf(set *sheet.Set) (prolly.Keys, error) {
 
 // A rowReader adds the rows of blocks to a set.
 type rowReader struct {
-	w   *sheet.Writer
-	raw []byte
+	w    *sheet.Writer
+	raw  []byte
+	last []byte // key of the last block; nil if it had none
 }
 
 func (r *rowReader) add(block []byte) (err error) {
 	if r.raw, err = decompressRows(r.raw[:0], block); err != nil {
 		return fmt.Errorf("a block of rows: %w", err)
 	}
+	r.last = nil
 	for in := wire.NewReader(r.raw); in.Len() > 0; {
 		key, value := in.Bytes(), in.Bytes()
 		if in.Err() != nil || len(key) == 0 {
@@ -149,6 +150,7 @@ func (r *rowReader) add(block []byte) (err error) {
 		if err := r.w.Add(key, value); err != nil {
 			return err
 		}
+		r.last = key
 	}
 	return nil
 }
@@ -219,31 +221,6 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 		// Spare whichever kept this block waiting longer: the processors, or the link.
 		if codec = rowsS2; time.Since(packed) > packed.Sub(began) {
 			codec = rowsZstd
-		}
-	}
-}
-
-// pull adds a source's rows in the given spans to into.
-func (s *Station) pull(ctx context.Context, from source, spans prolly.Spans, into *sheet.Set) (err error) {
-	stream, err := s.x.Node.Open(ctx, link.Target{ID: from.Holder}, rowsMethod)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	if err := errors.Join(stream.Queue(rowsRequest{Set: from.Set, Spans: spans}), stream.CloseSend()); err != nil {
-		return err
-	}
-	r := rowReader{w: into.NewWriter()}
-	defer func() { err = errors.Join(err, r.w.Close()) }()
-	for {
-		var block []byte
-		if err := stream.Recv(&block); err == io.EOF {
-			return s.crew.Do(ctx, r.w.Close) // which sorts, and may spill
-		} else if err != nil {
-			return err
-		}
-		if err := s.crew.Do(ctx, func() error { return r.add(block) }); err != nil {
-			return err
 		}
 	}
 }

@@ -1,0 +1,144 @@
+package station
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/sheet"
+)
+
+// maxPulls bounds the streams of rows that one builder has open.
+const maxPulls = 256
+
+// A pullError is the failure of a source of rows.
+type pullError struct {
+	holder member.ID
+	error
+}
+
+// An inflow is the rows that a builder is pulling. Each source sends its own in
+// key order, so the first segments can be built while the rest are on their way.
+type inflow struct {
+	rows  *sheet.Set
+	stop  func() // ends the pulls, and waits for them
+	moved bell
+
+	mu      sync.Mutex
+	reached map[source][]byte // for each that hasn't ended, a key below which all its rows are here
+	last    time.Time         // when any last moved
+	err     error
+}
+
+// pullAll starts to add the sources' rows in the given spans to into.
+func (s *Station) pullAll(ctx context.Context, sources []source, spans prolly.Spans, into *sheet.Set) *inflow {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	in := &inflow{rows: into, stop: func() { cancel(); running.Wait() }, reached: map[source][]byte{}, last: time.Now()}
+	sources = slices.DeleteFunc(sources, func(from source) bool {
+		_, repeated := in.reached[from]
+		in.reached[from] = []byte{0}
+		return repeated
+	})
+	running.Go(func() {
+		g, ctx := errgroup.WithContext(ctx)
+		g.SetLimit(maxPulls)
+		for _, from := range sources {
+			g.Go(func() error {
+				if err := s.pull(ctx, from, spans, in); err != nil {
+					return pullError{from.Holder, err}
+				}
+				in.update(func() { delete(in.reached, from) })
+				return nil
+			})
+		}
+		if err := g.Wait(); err != nil {
+			in.update(func() { in.err = err })
+		}
+	})
+	return in
+}
+
+func (in *inflow) update(f func()) {
+	in.mu.Lock()
+	f()
+	in.last = time.Now()
+	in.mu.Unlock()
+	in.moved.ring()
+}
+
+// await is a settle.Job's Await.
+func (in *inflow) await(ctx context.Context, span prolly.Span) (prolly.Span, error) {
+	for {
+		moved := in.moved.listen()
+		if here, err := in.here(); err != nil || here.Covers(span) {
+			return here, err
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return prolly.Span{}, context.Cause(ctx)
+		}
+	}
+}
+
+// here returns the keys whose rows have all arrived.
+func (in *inflow) here() (here prolly.Span, err error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, key := range in.reached {
+		if here.Hi == nil || bytes.Compare(key, here.Hi) < 0 {
+			here.Hi = key
+		}
+	}
+	return here, in.err
+}
+
+func (in *inflow) lastMoved() time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.last
+}
+
+// pull adds a source's rows in the given spans to the inflow.
+func (s *Station) pull(ctx context.Context, from source, spans prolly.Spans, in *inflow) (err error) {
+	stream, err := s.x.Node.Open(ctx, link.Target{ID: from.Holder}, rowsMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := errors.Join(stream.Queue(rowsRequest{Set: from.Set, Spans: spans}), stream.CloseSend()); err != nil {
+		return err
+	}
+	r := rowReader{w: in.rows.NewWriter()}
+	defer func() { err = errors.Join(err, r.w.Close()) }()
+	// Rows can be read once their writer is closed, which sorts, and may spill. That
+	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks.
+	for blocks, due := 1, 1; ; blocks++ {
+		var block []byte
+		if err := stream.Recv(&block); err == io.EOF {
+			return s.crew.Do(ctx, r.w.Close)
+		} else if err != nil {
+			return err
+		}
+		if err := s.crew.Do(ctx, func() error { return r.add(block) }); err != nil {
+			return err
+		}
+		if blocks >= due && len(r.last) > 0 {
+			if err := s.crew.Do(ctx, r.w.Close); err != nil {
+				return err
+			}
+			r.w, due = in.rows.NewWriter(), 4*due
+			in.update(func() { in.reached[from] = bytes.Clone(r.last) })
+		}
+	}
+}
