@@ -51,6 +51,9 @@ func mutants() []mutant {
 		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
 			"r.answer(tip, pedigree, result.fresh)", "r.answer(tip, pedigree, true)",
 		}, "partition,split", []judge.Promise{judge.Fresh}},
+		{"skip-signature", edit{"tidewater/internal/history/run.go",
+			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
+		}, "hostile", []judge.Promise{judge.Refuses}},
 	}
 }
 
