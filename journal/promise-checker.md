@@ -100,3 +100,50 @@ although the queries had `--timeout=500ms`. That is within what promise 14 check
 
 The bugs are in [bugs-found-by-faults.md](bugs-found-by-faults.md). Every failure of the first campaigns was the second
 one there.
+
+## The rest of the fault model
+
+**Problem.** The campaigns above never met a hostile member, a writer with two histories, several forgetful witnesses, or a record
+that outgrows a leaf. Each was a known exception or had only unit tests, without load or other faults.
+
+**The list, drawn up again** from the documents at 8dc221c before reading the old one, had promises that nothing checked under
+faults: that `fresh` is *true* unless the shore is split or mostly down; that `merge`, `keep` and `--sync manual` leave the head alone;
+the last copy on a boat; readers and used tokens; the limits on records, and the line in an error; `log`, `history`, `--count` and `--stream`;
+700 MiB; a deleted index. They now have checks, and the judge's tests tell it 46 lies.
+
+**Choices.**
+- The hostile member takes over an existing peer's key and address. A new member would be no witness, coordinator or custodian of anything yet.
+  It makes wrong chunks by fetching the true answer and damaging the bytes, so it follows changes of the protocol by itself.
+- New faults come on top of a seed's old ones, from dice of their own. Drawing from one longer list would have made each old fault rarer.
+  The price is time, so a seed plays only one of the seven long trials.
+- A clone gets its note by our putting the file back, and the run stops unless both copies then write as one writer. A mount namespace
+  for each peer would be truer, but would keep the other peers' disks mounted through their loss of power.
+
+**They can fail.** Each is `checker run --seed 1 --rounds 0 --only NAME`, against the product of 8dc221c:
+
+| Fault | What it showed |
+|---|---|
+| `hostile-boat` | Honest boats that had built on one of two twins lost those ancestors (7, 8), and one could no longer sync (15) |
+| `clone` | One copy's `sync` exited 1 for good (15), and `merge` left its commit out (12) |
+| `clone-split` | The same, and other boats' heads lost commits (7, 8) |
+| `amnesia` | 24 roots were wrongly called fresh (10) |
+| `pile-up` | Three of four boats' `sync` never ended (14) |
+| `full-query` (`--rounds 3`, with `pause`) | Queries exited 1 (15) |
+| `late-tag` (seed 4) | `sync` said nothing, and the root was gone |
+| `hostile-station` | Nothing, but stations went from under 100 MiB to as much as 616 |
+
+At 4f8f364 the mutant that skips a run's signature was caught 234 times by its first seed, and the false `fresh` 104 times.
+The other five mutants were not run again.
+
+**What else they found**, as the fixes for those came in:
+
+| Build | Seed | Violation |
+|---|---|---|
+| 94afa11 | any with short retention | `history` on a boat exited 3 once old roots were collected. After a first fix it exited 0, and left most edits out without a word |
+| 94afa11 | 7, 8 | A boat that carried a run which can never settle, signed with its own key, could not sync again |
+| 031e7cf | 1, `clone` | `history` left out the edits of one branch |
+| 0204d7c | 3, `clone` | A commit settled before the branch that it built on, so a root showed a replaced value |
+| 9104a01 | 20 | `verify --commits` on a healed station exited 3, for nine commits that it had written itself and that `log` listed elsewhere |
+
+**Mistakes of our own.** The first `amnesia` could leave all custodians of a segment on the far side, so its commit never settled; that
+split is now the fault `halves`. `history` was asked about a record that nobody had written, and `at-anchor` once drew its own boat as the other one.
