@@ -109,6 +109,7 @@ type coordinator struct {
 type sideJob struct {
 	base     history.Root
 	follows  bool     // base is the last job's root, which the main lane has yet to take
+	spared   bool     // it is a large round, which the tip must not leave behind by adopting a root
 	carried  []*offer // in the tip at its start, but not in base
 	meantime []*offer // applied to the tip since then
 	result   settled

@@ -2,7 +2,6 @@ package station
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tidewater/internal/history"
@@ -58,19 +57,6 @@ func (c *coordinator) mainStep(ctx context.Context) {
 	})
 }
 
-// adopt moves the tip to a root that another coordinator has settled, if that holds all of it.
-func (c *coordinator) adopt(ctx context.Context) {
-	c.mu.Lock()
-	tip := c.tip
-	c.mu.Unlock()
-	for _, head := range c.s.heads.list() {
-		if newer, _ := c.s.supersedes(ctx, head, tip); newer && head != tip {
-			c.update(func() { c.tip, c.frames = head, nil })
-			return
-		}
-	}
-}
-
 func (c *coordinator) sideLane(ctx context.Context) {
 	var merges backoff
 	c.loop(ctx, func(ctx context.Context) {
@@ -117,6 +103,9 @@ func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, 
 // settleSlow settles the first of the side lane's batches that gets anywhere.
 func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
 	for _, batch := range c.slowBatches(c.unapplied(ctx, job.base, requests)) {
+		c.mu.Lock()
+		job.spared = batch[0].isLarge()
+		c.mu.Unlock()
 		outgrown := func() bool { return c.outgrown(ctx, job.base, batch) }
 		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), nil, outgrown)
 		c.report(batch, result, err)
@@ -171,45 +160,4 @@ func edits(requests []*request) (n uint64) {
 		n += r.offer.edits()
 	}
 	return n
-}
-
-// mergeRoots applies the commits that the tip lacks of the station's other
-// heads. Only here and in bringIn does a coordinator handle edits itself.
-func (c *coordinator) mergeRoots(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
-	s, tip, unchanged := c.s, job.base, settled{root: job.base}
-	if len(requests) == 0 && s.Coordinator() != s.self || job.follows {
-		return unchanged, nil
-	}
-	roots := s.heads.list()
-	for _, head := range roots {
-		if newer, err := s.supersedes(ctx, head, tip); err != nil || newer && head != tip {
-			return unchanged, err // the main lane adopts it
-		}
-	}
-	ctx = op.WithTimeout(ctx, buildPatience)
-	var runs []history.Info
-	var failure error
-	for _, root := range roots {
-		held, err := s.kin.Contains(ctx, tip, root)
-		if err == nil && !held {
-			c.update(func() { c.merging = true })
-			var more []history.Info
-			more, err = s.runsBeyond(ctx, tip, root)
-			runs = append(runs, more...)
-		}
-		failure = errors.Join(failure, err)
-	}
-	if len(runs) == 0 {
-		return unchanged, failure
-	}
-	o, release, err := s.offerRuns(ctx, history.Distinct(runs))
-	if err != nil {
-		return unchanged, err
-	}
-	defer release()
-	result, err := s.settle(ctx, tip, []*offer{o}, nil, nil)
-	if err == nil && result.root == tip {
-		err = errors.New("they build on commits that neither has")
-	}
-	return result, err
 }
