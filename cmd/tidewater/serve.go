@@ -19,7 +19,6 @@ import (
 	"tidewater"
 	"tidewater/internal/api"
 	"tidewater/internal/control"
-	"tidewater/internal/op"
 )
 
 type serveFlags struct {
@@ -122,9 +121,6 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		return err
 	}
 	id, role := s.peer.Member()
-	if role == "station" {
-		op.SpareProcessors()
-	}
 	s.ready = []string{bound, "peer=" + id, "role=" + role}
 	if f.metrics != "" {
 		if err := s.serveHTTP("metrics", f.metrics, metricsHandler(s.peer)); err != nil {

@@ -145,7 +145,7 @@ func (m *mangler) stationRequests() map[string]any {
 		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Parts": some(m, m.part), "Unshipped": true},
 		"count": map[int]any{1: some(m, m.subtree), 3: m.selection()},
 		"seek":  map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
-		"rows":  map[string]any{"Set": m.number(), "Spans": some(m, m.span)},
+		"rows":  map[string]any{"Sets": some(m, m.number), "Spans": some(m, m.span)},
 		"relay": map[int]any{2: m.part().Info},
 		"ping":  map[int]any{1: chunk.Hash{}, 2: []history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]},
 		"vote":  map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}},

@@ -18,7 +18,7 @@ func (m *busyMutex) Lock() {
 	if m.TryLock() {
 		return
 	}
-	if min(runtime.GOMAXPROCS(0), runtime.NumCPU()) > 2 {
+	if runtime.GOMAXPROCS(0) > 2 {
 		for range busyTries {
 			if m.TryLock() {
 				return

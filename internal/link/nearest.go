@@ -13,8 +13,10 @@ const (
 	// A connection that has been quiet for staleAfter may have died unseen.
 	staleAfter = 3 * time.Second
 
-	// Nearest starts with firstWave stations, adds as many every waveInterval
-	// and one for each failure, and never tries more than widestRace at once.
+	// Nearest tries one station, then firstWave, adds as many every waveInterval
+	// and one for each failure, and never tries more than widestRace at once. The head start
+	// spreads boats evenly, unless another station is nearer by half of it.
+	headStart    = 350 * time.Millisecond
 	firstWave    = 3
 	waveInterval = 700 * time.Millisecond
 	widestRace   = 12
@@ -105,10 +107,10 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 	race, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult, len(candidates))
-	widen := time.NewTicker(waveInterval)
+	widen := time.NewTicker(headStart)
 	defer widen.Stop()
 	err := op.Unreachable("there is none to try; join one, or give its address")
-	for width, running := firstWave, 0; running > 0 || len(candidates) > 0; {
+	for width, running := 1, 0; running > 0 || len(candidates) > 0; {
 		for ; running < width && len(candidates) > 0; running++ {
 			go func(id member.ID) { results <- n.dialStation(race, id) }(candidates[0])
 			candidates = candidates[1:]
@@ -120,7 +122,8 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 			}
 			running, err = running-1, r.err
 		case <-widen.C:
-			width = min(width+firstWave, widestRace)
+			width = min(width/firstWave*firstWave+firstWave, widestRace)
+			widen.Reset(waveInterval)
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {

@@ -259,10 +259,7 @@ func each(ctx context.Context, n int, worker func(ctx context.Context, next func
 		return drawn - 1, drawn <= n && workCtx.Err() == nil
 	}
 	for range min(n, op.Workers()) {
-		g.Go(func() error {
-			op.GiveWay(ctx)
-			return worker(workCtx, next)
-		})
+		g.Go(func() error { return worker(workCtx, next) })
 	}
 	if err := g.Wait(); err != nil {
 		return err

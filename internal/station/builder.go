@@ -74,10 +74,8 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	if ctx = op.WithTimeout(ctx, buildPatience); req.Bulk {
-		ctx = op.AsBulk(ctx)
-	}
-	y := &yard{s: s, down: req.Down, unshipped: req.Unshipped, couriers: s.newCouriers(shipMethod(req.Bulk))}
+	ctx = op.WithTimeout(ctx, buildPatience)
+	y := &yard{s: s, down: req.Down, bulk: req.Bulk, unshipped: req.Unshipped, couriers: s.newCouriers(shipMethod(req.Bulk))}
 	derived := s.shop.Space.NewSet()
 	defer derived.Close()
 	var report buildReport
@@ -153,6 +151,8 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 			s.log.Info("built", "documents", len(req.Parts) > 0, "segments", len(req.Tasks), "pulled_rows", pulled.Rows(),
 				"pulling", in.lastMoved().Sub(began).Round(time.Millisecond), "in_all", time.Since(began).Round(time.Millisecond))
 		}()
+	} else if len(remote) == 0 {
+		defer s.rota.hurry()()
 	}
 	if len(req.Parts) == 0 {
 		job.Consume = len(s.others()) == 0 // else they may be pulling the same rows

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -32,6 +33,7 @@ var (
 
 const (
 	maxRoundEdits = 32 << 20
+	stationEdits  = 128 << 10
 	maxSmallEdits = 64 << 10
 	firstBackoff  = 500 * time.Millisecond
 	maxBackoff    = 15 * time.Second
@@ -49,7 +51,7 @@ type settleRequest struct {
 	Reader bool `cbor:",omitempty"`
 }
 
-// A settleNotice comes every second until the last, which has a root.
+// A settleNotice comes when what the request is waiting for has changed. The last has a root.
 type settleNotice struct {
 	Waiting     string           `cbor:",omitempty"` // empty while the request is getting somewhere
 	Root        *history.Root    `cbor:",omitempty"`
@@ -67,6 +69,7 @@ type request struct {
 	offer      *offer
 	needs      []need
 	answered   chan settleNotice
+	lackedBy   [2]atomic.Pointer[chunk.Hash] // the latest roots found to lack one of its runs
 
 	// Guarded by the coordinator's mu:
 	waiting   string
@@ -95,8 +98,9 @@ type coordinator struct {
 	changed bell
 
 	mu       sync.Mutex
-	requests []*request             // oldest first
-	expected map[member.ID]expected // uploads that are about to end, by boat
+	requests []*request                 // oldest first
+	offering map[history.Tip][]*request // by the ends of their runs
+	expected map[member.ID]expected     // uploads that are about to end, by boat
 	tip      history.Root
 	frames   []chunk.Frame // written for tip since the last vote
 	spread   time.Time     // when the last vote with any frames began
@@ -118,6 +122,7 @@ type sideJob struct {
 
 func (c *coordinator) init(s *Station) {
 	c.s, c.tip, c.expected = s, s.Head(), map[member.ID]expected{}
+	c.offering = map[history.Tip][]*request{}
 }
 
 func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) error {
@@ -146,7 +151,7 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 			}
 		}()
 	}
-	c.update(func() { c.requests = append(c.requests, r) })
+	c.update(func() { c.add(r) })
 	defer c.update(func() { c.drop(r) })
 	if !req.Reader {
 		c.s.spawn(func(station context.Context) {
@@ -157,7 +162,7 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for {
+	for told := ""; ; {
 		select {
 		case answer := <-r.answered:
 			return stream.Send(answer)
@@ -165,6 +170,10 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 			c.mu.Lock()
 			notice := settleNotice{Waiting: r.waiting}
 			c.mu.Unlock()
+			if notice.Waiting == told {
+				continue
+			}
+			told = notice.Waiting
 			if err := stream.Send(notice); err != nil {
 				return err
 			}
@@ -174,13 +183,23 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 }
 
-// serveInHand reports whether some request that is getting somewhere has offered a writer's commits up to tip.
-func (c *coordinator) serveInHand(_ context.Context, _ member.Member, tip history.Tip) (bool, error) {
+// serveInHand reports, for each tip, whether some request that is getting somewhere has offered a writer's commits up to it.
+func (c *coordinator) serveInHand(_ context.Context, _ member.Member, tips []history.Tip) ([]bool, error) {
+	inHand := make([]bool, len(tips))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.requests, func(r *request) bool {
-		return r.waiting == "" && slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return run.LastTip() == tip })
-	}), nil
+	for i, tip := range tips {
+		inHand[i] = slices.ContainsFunc(c.offering[tip], func(r *request) bool { return r.waiting == "" })
+	}
+	return inHand, nil
+}
+
+// add takes a request in hand, until it is dropped. The caller holds mu.
+func (c *coordinator) add(r *request) {
+	c.requests = append(c.requests, r)
+	for _, tip := range lastTips(r.offer.Runs) {
+		c.offering[tip] = append(c.offering[tip], r)
+	}
 }
 
 func (c *coordinator) update(f func()) {
@@ -191,7 +210,16 @@ func (c *coordinator) update(f func()) {
 }
 
 func (c *coordinator) drop(r *request) {
-	c.requests = slices.DeleteFunc(slices.Clone(c.requests), func(o *request) bool { return o == r })
+	at := slices.Index(c.requests, r)
+	if at < 0 {
+		return
+	}
+	c.requests = slices.Concat(c.requests[:at], c.requests[at+1:]) // the lanes hold on to the old list
+	for _, tip := range lastTips(r.offer.Runs) {
+		if c.offering[tip] = slices.DeleteFunc(c.offering[tip], func(o *request) bool { return o == r }); len(c.offering[tip]) == 0 {
+			delete(c.offering, tip)
+		}
+	}
 }
 
 // loop runs step whenever anything changes, and every so often for those who are backing off.
@@ -214,7 +242,25 @@ func (c *coordinator) loop(ctx context.Context, step func(context.Context)) {
 // unapplied returns the requests with a run that root lacks.
 func (c *coordinator) unapplied(ctx context.Context, root history.Root, requests []*request) []*request {
 	past := history.NewPast(ctx, c.s.shop.Reader, history.Settled(root.Hash))
-	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return c.s.holdsRuns(ctx, root, past, r.offer.Runs) })
+	return slices.DeleteFunc(slices.Clone(requests), func(r *request) bool { return c.applied(ctx, root, past, r) })
+}
+
+// applied reports whether root, whose past is given, holds a request's runs.
+// Thousands may be waiting, and are asked about each time that anything happens.
+func (c *coordinator) applied(ctx context.Context, root history.Root, past *history.Past, r *request) bool {
+	for i := range r.lackedBy {
+		if h := r.lackedBy[i].Load(); h != nil && *h == root.Hash {
+			return false
+		}
+	}
+	if slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return past.Seq(run.Writer) < run.Last }) {
+		if past.Err() == nil {
+			r.lackedBy[1].Store(r.lackedBy[0].Swap(&root.Hash))
+		}
+		return false
+	}
+	lacking, _ := c.s.kin.AtHand().Lacks(ctx, root, lastTips(r.offer.Runs))
+	return len(lacking) == 0
 }
 
 // batch returns the first requests that pick accepts, up to a limit of edits.

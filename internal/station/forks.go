@@ -98,15 +98,6 @@ func lastTips(runs []history.Info) []history.Tip {
 	return tips
 }
 
-// holdsRuns reports whether root is known, from what is at hand, to hold the runs. past is root's.
-func (s *Station) holdsRuns(ctx context.Context, root history.Root, past *history.Past, runs []history.Info) bool {
-	if slices.ContainsFunc(runs, func(run history.Info) bool { return past.Seq(run.Writer) < run.Last }) {
-		return false
-	}
-	lacking, _ := s.kin.AtHand().Lacks(ctx, root, lastTips(runs))
-	return len(lacking) == 0
-}
-
 // holdsBases reports whether the head is known, from what is at hand, to hold the roots that the runs build on.
 func (s *Station) holdsBases(ctx context.Context, runs []history.Info) bool {
 	return !slices.ContainsFunc(basesOf(runs), func(h chunk.Hash) bool {

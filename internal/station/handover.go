@@ -144,9 +144,6 @@ func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
 
 // check validates a run's edits and adds them to the lot, as its blocks reach the store.
 func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
-	if in.bulk {
-		ctx = op.AsBulk(ctx)
-	}
 	w := in.s.shop.NewLotWriter(in.lot)
 	w.Start(h)
 	defer func() { err = cmp.Or(err, w.Close()) }()
@@ -203,7 +200,7 @@ func (in *intake) readBlocks(ctx context.Context, first chunk.Hash, waiting <-ch
 		return 0, err
 	}
 	do := func(step func() error) error {
-		return s.crew.Do(ctx, func() error {
+		return s.rota.do(ctx, in.bulk, func() error {
 			if err := step(); err != nil {
 				return badEdits{err}
 			}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -151,7 +152,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 			s.log.Warn("can't read the inbox", "error", err)
 			continue
 		}
-		groups := s.inbox.overdue(runs)
+		groups := s.notInHand(ctx, s.inbox.overdue(runs))
 		if len(groups) == 0 {
 			continue
 		}
@@ -224,14 +225,37 @@ func (in *inbox) note(runs []history.Info, waiting string) {
 	}
 }
 
-// deliver has one writer's runs settled, unless the coordinator has them in hand.
-func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
-	askCtx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	inHand, err := link.Call[history.Tip, bool](askCtx, s.x.Node, link.Target{ID: s.Coordinator()}, inHandMethod, runs[len(runs)-1].LastTip())
-	if err != nil || inHand {
-		return err
+// notInHand returns the groups of runs that the coordinator says it is not
+// settling. The others count as newly seen.
+func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left [][]history.Info) {
+	if len(groups) == 0 {
+		return nil
 	}
+	tips := make([]history.Tip, len(groups))
+	for i, runs := range groups {
+		tips[i] = runs[len(runs)-1].LastTip()
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	inHand, err := link.Call[[]history.Tip, []bool](ctx, s.x.Node, link.Target{ID: s.Coordinator()}, inHandMethod, tips)
+	if err != nil || len(inHand) != len(tips) {
+		s.log.Warn("can't ask the coordinator after handed-over commits", "error", err)
+		return nil
+	}
+	s.inbox.mu.Lock()
+	defer s.inbox.mu.Unlock()
+	for i, runs := range groups {
+		if inHand[i] {
+			s.inbox.seen[runs[0].Hash] = time.Now()
+		} else {
+			left = append(left, runs)
+		}
+	}
+	return left
+}
+
+// deliver has one writer's runs settled.
+func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
 	o, release, err := s.offerRuns(op.WithTimeout(ctx, buildPatience), runs)
 	if err != nil {
 		return err
@@ -301,13 +325,37 @@ func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req
 			}
 		}()
 	}
-	for {
-		var n settleNotice
-		if err := stream.Recv(&n); err != nil || n.Root != nil {
-			return n, err
+	return s.followRequest(coordinator, stream, note)
+}
+
+// followRequest returns the coordinator's answer. Until then it passes on, every second, what the request is waiting for.
+func (s *Station) followRequest(coordinator member.ID, stream *link.Stream, note func(string)) (settleNotice, error) {
+	var waiting atomic.Pointer[string]
+	var last settleNotice
+	ended := make(chan error, 1)
+	waiting.Store(new(string))
+	go func() {
+		for {
+			var n settleNotice
+			if err := stream.Recv(&n); err != nil || n.Root != nil {
+				last = n
+				ended <- err
+				return
+			}
+			waiting.Store(&n.Waiting)
 		}
-		if note(n.Waiting); n.Waiting != "" && s.Coordinator() != coordinator {
-			return n, errSuperseded
+	}()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-ended:
+			return last, err
+		case <-ticker.C:
+			why := *waiting.Load()
+			if note(why); why != "" && s.Coordinator() != coordinator {
+				return settleNotice{}, errSuperseded
+			}
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -34,8 +33,8 @@ type inflow struct {
 	moved bell
 
 	mu      sync.Mutex
-	reached map[source][]byte // for each that hasn't ended, a key below which all its rows are here
-	last    time.Time         // when any last moved
+	reached map[member.ID][]byte // for each holder that hasn't ended, a key below which all its rows are here
+	last    time.Time            // when any last moved
 	err     error
 }
 
@@ -43,21 +42,21 @@ type inflow struct {
 func (s *Station) pullAll(ctx context.Context, sources []source, spans prolly.Spans, into *sheet.Set) *inflow {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	in := &inflow{rows: into, stop: func() { cancel(); running.Wait() }, reached: map[source][]byte{}, last: time.Now()}
-	sources = slices.DeleteFunc(sources, func(from source) bool {
-		_, repeated := in.reached[from]
-		in.reached[from] = []byte{0}
-		return repeated
-	})
+	in := &inflow{rows: into, stop: func() { cancel(); running.Wait() }, reached: map[member.ID][]byte{}, last: time.Now()}
+	requests := map[member.ID]rowsRequest{}
+	for _, from := range sources {
+		requests[from.Holder] = rowsRequest{Sets: append(requests[from.Holder].Sets, from.Set), Spans: spans}
+		in.reached[from.Holder] = []byte{0}
+	}
 	running.Go(func() {
 		g, ctx := errgroup.WithContext(ctx)
 		g.SetLimit(maxPulls)
-		for _, from := range sources {
+		for holder, req := range requests {
 			g.Go(func() error {
-				if err := s.pull(ctx, from, spans, in); err != nil {
-					return pullError{from.Holder, err}
+				if err := s.pull(ctx, holder, req, in); err != nil {
+					return pullError{holder, err}
 				}
-				in.update(func() { delete(in.reached, from) })
+				in.update(func() { delete(in.reached, holder) })
 				return nil
 			})
 		}
@@ -109,14 +108,14 @@ func (in *inflow) lastMoved() time.Time {
 	return in.last
 }
 
-// pull adds a source's rows in the given spans to the inflow.
-func (s *Station) pull(ctx context.Context, from source, spans prolly.Spans, in *inflow) (err error) {
-	stream, err := s.x.Node.Open(ctx, link.Target{ID: from.Holder}, rowsMethod)
+// pull adds one station's rows to the inflow.
+func (s *Station) pull(ctx context.Context, from member.ID, req rowsRequest, in *inflow) (err error) {
+	stream, err := s.x.Node.Open(ctx, link.Target{ID: from}, rowsMethod)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	if err := errors.Join(stream.Queue(rowsRequest{Set: from.Set, Spans: spans}), stream.CloseSend()); err != nil {
+	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
 	}
 	r := rowReader{w: in.rows.NewWriter()}
@@ -126,15 +125,15 @@ func (s *Station) pull(ctx context.Context, from source, spans prolly.Spans, in 
 	for blocks, due := 1, 1; ; blocks++ {
 		var block []byte
 		if err := stream.Recv(&block); err == io.EOF {
-			return s.crew.Do(ctx, r.w.Close)
+			return s.rota.do(ctx, true, r.w.Close)
 		} else if err != nil {
 			return err
 		}
-		if err := s.crew.Do(ctx, func() error { return r.add(block) }); err != nil {
+		if err := s.rota.do(ctx, true, func() error { return r.add(block) }); err != nil {
 			return err
 		}
 		if blocks >= due && len(r.last) > 0 {
-			if err := s.crew.Do(ctx, r.w.Close); err != nil {
+			if err := s.rota.do(ctx, true, r.w.Close); err != nil {
 				return err
 			}
 			r.w, due = in.rows.NewWriter(), 4*due

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -125,7 +126,7 @@ func (r *request) isLarge() bool { return !r.offer.small() && r.backoff.pause ==
 // slowBatches lists what the side lane might do, in order: the large offers
 // together, and those that have failed before in small companies.
 func (c *coordinator) slowBatches(requests []*request) (batches [][]*request) {
-	due := c.batch(requests, maxRoundEdits, func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied() })
+	due := c.batch(requests, c.roundEdits(), func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied() })
 	largeTurn := 0
 	c.mu.Lock()
 	for len(due) > 0 {
@@ -139,7 +140,7 @@ func (c *coordinator) slowBatches(requests []*request) (batches [][]*request) {
 		batches, due = append(batches, due[:n]), due[n:]
 	}
 	c.mu.Unlock()
-	if large := c.batch(requests, maxRoundEdits, (*request).isLarge); len(large) > 0 && !c.lingers(large) {
+	if large := c.batch(requests, c.roundEdits(), (*request).isLarge); len(large) > 0 && !c.lingers(large) {
 		batches = slices.Insert(batches, largeTurn, large)
 	}
 	return batches
@@ -148,11 +149,21 @@ func (c *coordinator) slowBatches(requests []*request) (batches [][]*request) {
 // outgrown reports whether a large round whose documents are built should start
 // over, as half as much again has arrived. That happens at the start of a burst. Indexes
 // cost several times what documents do, and much of it is the same for one call as for many.
+// But only a few seconds are thrown away, counted from the first call's arrival.
 func (c *coordinator) outgrown(ctx context.Context, base history.Root, batch []*request) bool {
 	c.mu.Lock()
-	requests, large := c.requests, batch[0].isLarge()
+	requests, large := c.requests, batch[0].isLarge() && time.Since(batch[0].arrived) < 2*maxLinger
 	c.mu.Unlock()
-	return large && 2*edits(c.batch(c.unapplied(ctx, base, requests), maxRoundEdits, (*request).isLarge)) >= 3*edits(batch)
+	return large && 2*edits(c.batch(c.unapplied(ctx, base, requests), c.roundEdits(), (*request).isLarge)) >= 3*edits(batch)
+}
+
+// roundEdits is the most that a round takes. All of a builder's rows may arrive before it
+// reads any, and with many sources their streams' windows are no bound on that memory.
+func (c *coordinator) roundEdits() uint64 {
+	if stations := uint64(len(c.s.roster().Stations())); stations > fewPullers/2 {
+		return min(max(stations*stationEdits, maxRoundEdits/8), maxRoundEdits)
+	}
+	return maxRoundEdits
 }
 
 func edits(requests []*request) (n uint64) {

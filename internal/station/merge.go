@@ -72,7 +72,7 @@ func (c *coordinator) takeInStrays(ctx context.Context, tip history.Root) error 
 		return errManyStrays
 	}
 	found := &request{from: s.self, offer: o, answered: make(chan settleNotice, 1)}
-	c.update(func() { c.requests = append(c.requests, found) })
+	c.update(func() { c.add(found) })
 	defer c.update(func() { c.drop(found) })
 	select {
 	case <-found.answered:

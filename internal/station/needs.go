@@ -50,7 +50,7 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need need) error 
 	}
 	defer release()
 	found := &request{from: s.self, offer: o, answered: make(chan settleNotice, 1)}
-	c.update(func() { c.requests, r.bringing = append(c.requests, found), found })
+	c.update(func() { c.add(found); r.bringing = found })
 	defer c.update(func() { c.drop(found); r.bringing = nil })
 	select {
 	case <-found.answered:

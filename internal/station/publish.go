@@ -79,7 +79,7 @@ func (r *request) answer(root history.Root, pedigree history.Pedigree, fresh boo
 
 // satisfied reports whether root holds all that r asks for.
 func (c *coordinator) satisfied(ctx context.Context, root history.Root, past *history.Past, r *request) bool {
-	if !c.s.holdsRuns(ctx, root, past, r.offer.Runs) {
+	if !c.applied(ctx, root, past, r) {
 		return false
 	}
 	for _, need := range r.needs {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -270,6 +271,8 @@ func (r *round) doWithout(builder member.ID, cause error) error {
 // assemble makes the root, once the runs too are on two stations.
 func (r *round) assemble(ctx context.Context, outcome settle.Outcome) (result settled, err error) {
 	result.conflicts = outcome.Conflicts
+	done := sync.OnceFunc(r.s.rota.hurry())
+	defer done()
 	sink := frameSink{r.s, func(f chunk.Frame) { result.frames = append(result.frames, f) }}
 	log, err := r.plan.Log(ctx, r.s.shop.Reader, sink, r.base)
 	if err != nil {
@@ -279,6 +282,7 @@ func (r *round) assemble(ctx context.Context, outcome settle.Outcome) (result se
 	if result.root, err = r.s.shop.Assemble(ctx, sink, r.base, tasks, built, log); err != nil {
 		return settled{}, err
 	}
+	done()
 	deadline := time.After(copyPatience)
 	for _, o := range r.offers {
 		if err := o.awaitCopied(ctx, deadline); err != nil {

@@ -1,12 +1,14 @@
 package station
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -28,9 +30,11 @@ import (
 var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
 
 const (
-	rowBlockBytes = 512 << 10
+	rowBlockBytes = 128 << 10
 	maxRowBlock   = 64 << 20
 	inlineBytes   = 2 << 20
+	// fewPullers may each keep their place in the rows while they wait for their links.
+	fewPullers = 32
 )
 
 // A block of rows starts with its codec. S2 takes a quarter of the time and half as many bytes again.
@@ -57,7 +61,10 @@ type source struct {
 }
 
 // sets is the rows that other stations may pull from this one.
-type sets struct{ byID sync.Map }
+type sets struct {
+	byID    sync.Map
+	pullers atomic.Int32
+}
 
 // share lets others pull from a set until withdraw is called.
 func (s *Station) share(set *sheet.Set) (id uint64, withdraw func()) {
@@ -74,42 +81,63 @@ func (s *Station) shared(id uint64) (*sheet.Set, error) {
 	return set.(*sheet.Set), nil
 }
 
-// A packer reads the rows in some spans of a set, a block at a time. It must be closed.
+// A packer reads the rows in some spans of some sets, a block at a time. It must be closed.
 type packer struct {
-	*sheet.Iter
-	spans      prolly.Spans // after the one being read
+	sets       []*sheet.Set
+	spans      prolly.Spans // that are left; the first is being read, unless rows is nil
+	rows       *sheet.Iter
 	raw, block []byte
-}
-
-func newPacker(set *sheet.Set, spans prolly.Spans) *packer {
-	return &packer{Iter: set.Read(nil, []byte{}), spans: spans}
+	last       []byte // key, in raw
+	held       bool   // rows is at a row that has not been packed
 }
 
 // next returns a block that is valid until the next call, or nil after the last.
 func (p *packer) next(codec byte) ([]byte, error) {
-	for p.raw = p.raw[:0]; len(p.raw) < rowBlockBytes && p.Err() == nil; {
-		if p.Next() {
-			p.raw = wire.AppendBytes(wire.AppendBytes(p.raw, p.Key()), p.Value())
-		} else if len(p.spans) == 0 {
+	if p.rows == nil && len(p.spans) > 0 {
+		p.rows = sheet.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
+	}
+	for p.raw = p.raw[:0]; len(p.spans) > 0; {
+		if p.held = p.held || p.rows.Next(); p.held && len(p.raw) >= rowBlockBytes {
 			break
-		} else {
-			p.Seek(p.spans[0].Lo, p.spans[0].Hi)
-			p.spans = p.spans[1:]
+		} else if p.held {
+			p.raw = wire.AppendBytes(p.raw, p.rows.Key())
+			p.last = p.raw[len(p.raw)-len(p.rows.Key()):]
+			p.raw, p.held = wire.AppendBytes(p.raw, p.rows.Value()), false
+		} else if err := p.rows.Err(); err != nil {
+			return nil, err
+		} else if p.spans = p.spans[1:]; len(p.spans) > 0 {
+			p.rows.Seek(p.spans[0].Lo, p.spans[0].Hi)
 		}
 	}
-	if len(p.raw) == 0 || p.Err() != nil {
-		return nil, p.Err()
+	if len(p.raw) == 0 {
+		return nil, nil
 	}
 	p.block = compressRows(p.block[:0], codec, p.raw)
 	return p.block, nil
+}
+
+// rest frees what reading takes, a block of every sheet, until the next call of
+// next. That then starts from a key, so it can't be done among the rows of one.
+func (p *packer) rest() {
+	if p.held && !bytes.Equal(p.rows.Key(), p.last) {
+		p.spans[0].Lo = slices.Clone(p.rows.Key())
+		p.close()
+	}
+}
+
+func (p *packer) close() {
+	if p.rows != nil {
+		p.rows.Close()
+	}
+	p.rows, p.held, p.raw, p.last = nil, false, nil, nil
 }
 
 var everything = prolly.Spans{{}}
 
 // inlineRows returns the blocks of the rows in the given spans.
 func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
-	p := newPacker(set, spans)
-	defer p.Close()
+	p := packer{sets: []*sheet.Set{set}, spans: spans}
+	defer p.close()
 	for {
 		block, err := p.next(rowsZstd)
 		if block == nil {
@@ -190,7 +218,7 @@ func addBlocks(set *sheet.Set, blocks [][]byte) (err error) {
 }
 
 type rowsRequest struct {
-	Set   uint64
+	Sets  []uint64
 	Spans prolly.Spans
 }
 
@@ -199,20 +227,28 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	set, err := s.shared(req.Set)
-	if err != nil {
-		return err
+	p, codec := packer{spans: req.Spans}, byte(rowsZstd)
+	defer p.close()
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(req.Sets))) {
+		set, err := s.shared(id)
+		if err != nil {
+			return err
+		}
+		p.sets = append(p.sets, set)
 	}
-	p, codec := newPacker(set, req.Spans), byte(rowsZstd)
-	defer p.Close()
+	s.sets.pullers.Add(1)
+	defer s.sets.pullers.Add(-1)
 	if s.isNearby(stream.Peer().ID) {
 		codec = rowsS2
 	}
-	for ctx = op.AsBulk(ctx); ; {
+	for {
 		var block []byte
 		began := time.Now()
-		if err := s.crew.Do(ctx, func() (err error) { block, err = p.next(codec); return err }); block == nil {
+		if err := s.rota.do(ctx, true, func() (err error) { block, err = p.next(codec); return err }); block == nil {
 			return err
+		}
+		if s.sets.pullers.Load() > fewPullers {
+			p.rest()
 		}
 		packed := time.Now()
 		if err := stream.Send(block); err != nil {

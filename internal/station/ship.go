@@ -114,6 +114,7 @@ func (k frameSink) Put(c, like chunk.Chunk) error {
 type yard struct {
 	s         *Station
 	down      []member.ID
+	bulk      bool
 	unshipped bool
 
 	mu       sync.Mutex
@@ -142,6 +143,9 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	y.mu.Unlock()
 	sent := map[chunk.Hash]bool{}
 	sink := frameSink{y.s, func(f chunk.Frame) {
+		if y.bulk {
+			y.s.rota.pause(ctx)
+		}
 		familiar.add(f)
 		if len(strangers.to) > 0 && f.Base.IsZero() {
 			sent[f.Hash] = true

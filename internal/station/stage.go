@@ -125,6 +125,7 @@ func (st *stage) inlineSet() (inputs, *sheet.Set, error) {
 
 // plan works out the segments that the stage's rows touch.
 func (st *stage) plan(ctx context.Context, added, removed [][]byte) error {
+	defer st.s.rota.hurry()()
 	in, inline, err := st.inlineSet()
 	defer inline.Close()
 	if err != nil {
@@ -199,6 +200,7 @@ func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
 	if err != nil || len(assigned) == 0 {
 		return err
 	}
+	defer st.s.rota.hurry()()
 	in, inline, err := st.inlineSet()
 	defer inline.Close()
 	if err != nil {

@@ -52,8 +52,8 @@ type Station struct {
 	custody     custody
 	coordinator coordinator
 	decoded     *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	crew        *op.Crew            // set by Start
-	auditors    chan struct{}       // bounds the segments being verified
+	rota        *rota
+	auditors    chan struct{} // bounds the segments being verified
 	stock       stock
 	collector   collector
 	arrivals    arrivals
@@ -68,6 +68,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.auditors = make(chan struct{}, op.Workers())
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
 	s.dispatch.spare, s.dispatch.last = semaphore.NewWeighted(yardBytes), map[member.ID]*courier{}
+	s.rota = newRota()
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -84,7 +85,6 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.crew = op.NewCrew(s.ctx)
 	s.resumeLife(s.ctx)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)

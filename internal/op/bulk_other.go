@@ -1,7 +1,0 @@
-//go:build !linux
-
-package op
-
-const canLowerPriority = false
-
-func lowerPriority() {}

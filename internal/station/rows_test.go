@@ -1,0 +1,64 @@
+package station
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/prolly"
+	"tidewater/internal/sheet"
+	"tidewater/internal/wire"
+)
+
+func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
+	space, r := sheet.NewSpace(t.TempDir(), 256<<10), rand.New(rand.NewPCG(1, 2))
+	spans := prolly.Spans{{Lo: []byte("1"), Hi: []byte("3")}, {Lo: []byte("4"), Hi: []byte("41")}, {Lo: []byte("7")}}
+	p := packer{spans: slices.Clone(spans)}
+	defer p.close()
+	var want, got []string
+	for range 3 {
+		set := space.NewSet()
+		defer set.Close()
+		w := set.NewWriter()
+		for range 2000 { // of so few keys that blocks often end among the rows of one
+			key, value := fmt.Sprint(1000+3*r.IntN(3000)), fmt.Sprintf("%0600d", r.Uint64())
+			if r.IntN(8) == 0 {
+				key = "7500"
+			}
+			if err := w.Add([]byte(key), []byte(value)); err != nil {
+				t.Fatal(err)
+			}
+			if spans.Overlaps([]byte(key), []byte(key+"\x00")) {
+				want = append(want, key+value)
+			}
+		}
+		if err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+		p.sets = append(p.sets, set)
+	}
+	rested := 0
+	for {
+		block, err := p.next(rowsS2)
+		if err != nil {
+			t.Fatal(err)
+		} else if block == nil {
+			break
+		}
+		if p.rest(); p.rows == nil {
+			rested++
+		}
+		raw, err := decompressRows(nil, block)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for in := wire.NewReader(raw); in.Len() > 0; {
+			got = append(got, string(in.Bytes())+string(in.Bytes()))
+		}
+	}
+	slices.Sort(want)
+	if slices.Sort(got); !slices.Equal(got, want) || rested == 0 {
+		t.Fatalf("got %d rows of %d, with %d rests", len(got), len(want), rested)
+	}
+}
