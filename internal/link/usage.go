@@ -57,16 +57,20 @@ func (n *Node) Quiet(id member.ID) time.Duration {
 	return 0
 }
 
-// count runs one request.
+// count runs one request. One whose stream is reset ends in a panic, and counts as a failure.
 func (h *handler) count(f func() error) error {
 	began := time.Now()
 	h.running.Add(1)
-	defer h.running.Add(-1)
+	failed := true
+	defer func() {
+		h.calls.Add(1)
+		h.nanos.Add(int64(time.Since(began)))
+		if failed {
+			h.failures.Add(1)
+		}
+		h.running.Add(-1)
+	}()
 	err := f()
-	h.calls.Add(1)
-	h.nanos.Add(int64(time.Since(began)))
-	if err != nil {
-		h.failures.Add(1)
-	}
+	failed = err != nil
 	return err
 }
