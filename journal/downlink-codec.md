@@ -80,8 +80,8 @@ ranges take 0.26 to 0.68 D. As stored, the published sets take 1.6 to 2.6 D, so 
 On the survey box they save 1.4 s of link over zstd for 0.3 s more of the station and 0.4 s more of the boat, and CPU
 overlaps the link. The aim for bytes is met; **the aim of 2 µs is missed**, by about half as much again at best to encode,
 and by more where neighbours are unrelated. From the figures above, one station core feeds about 2.3 boats at full speed,
-and beyond about 5 boats a core, frames as stored would finish sooner. Stations don't switch by load: that would give up
-the byte budget on real data. Where the records are small, as in the published sets, the link time saved over zstd about
+and beyond about 5 boats a core, frames as stored would finish sooner. Stations didn't switch by load, as that would give up
+the byte budget on real data; they now do [where a sample shows that it doesn't](herd.md). Where the records are small, as in the published sets, the link time saved over zstd about
 equals the CPU added, and the gain is in bytes alone.
 
 ## Wrong guesses, and what was not built

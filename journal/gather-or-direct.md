@@ -23,3 +23,6 @@ draw: the parallel slow starts make up for the handshakes. Gathering stays for o
 - The station keeps what passes through, so boats that ask for the same area share it.
 
 It costs the stations 4% more traffic here, and one round trip ashore. Stations themselves always ask the custodians, so both ways stay in use.
+
+Queries have since moved to [parcels](herd.md): a station still stands between boat and custodians unless it is busy, but it no longer
+opens, keeps or codes what passes through.

@@ -187,21 +187,28 @@ func (k packing) storedForm(s prolly.Subtree) ([]byte, chunk.Chunk, error) {
 
 var errSampled = errors.New("the sample is large enough")
 
-// storedIsNearlyAsSmall compares the two forms on the parcel's first leaves. Small
-// and repetitive records take many times more as stored, which no boat should pay for.
-func (k packing) storedIsNearlyAsSmall(ctx context.Context) bool {
+// storedIsNearlyAsSmall compares the two forms on the parcel's second batch of
+// leaves, as the first mostly teaches the model. Small and repetitive records
+// take many times more as stored, which no boat should pay for.
+func (k packing) storedIsNearlyAsSmall(ctx context.Context) (nearly bool) {
 	const mostRatio = 2
+	var encoder nodebatch.Encoder
 	var leaves [][]byte
-	size, stored := 0, 0
-	err := k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) {
+	size, stored, taught := 0, 0, false
+	_ = k.walk(ctx, func(s prolly.Subtree) (chunk.Chunk, error) { // the packing will meet any failure again
 		frame, c, err := k.store.Frame(s.Hash)
-		if err == nil && s.Kind == prolly.Leaf {
-			leaves, size, stored = append(leaves, c.Data), size+len(c.Data)+len(c.Hash), stored+len(frame.Body)
+		if err != nil || s.Kind != prolly.Leaf {
+			return c, err
 		}
-		if size >= firstBatchBytes {
+		if leaves, size, stored = append(leaves, c.Data), size+len(c.Data), stored+len(frame.Body); size < firstBatchBytes {
+			return c, nil
+		}
+		if coded := len(encoder.Encode(leaves)); taught {
+			nearly = stored <= mostRatio*coded
 			return c, errSampled
 		}
-		return c, err
+		leaves, size, stored, taught = nil, 0, 0, true
+		return c, nil
 	})
-	return err == errSampled && stored <= mostRatio*len(new(nodebatch.Encoder).Encode(leaves))
+	return nearly
 }

@@ -170,7 +170,7 @@ func TestABusyCustodianIsNotTakenForAStalledOne(t *testing.T) {
 }
 
 func TestWithNoCoreFreeParcelsGoAsStored(t *testing.T) {
-	sh := newShore(t, 4, manySegments, 2*tinyParcel, 1500)
+	sh := newShore(t, 4, manySegments, 4*tinyParcel, 1000)
 	for _, x := range sh.stations {
 		occupy(x.packers.columns)
 	}
