@@ -35,6 +35,8 @@ const (
 	inlineBytes   = 2 << 20
 	// fewPullers may each keep their place in the rows while they wait for their links.
 	fewPullers = 32
+	// bufferedBytes is about what a stream takes before its sender has to wait.
+	bufferedBytes = 512 << 10
 )
 
 // A block of rows starts with its codec. S2 takes a quarter of the time and half as many bytes again.
@@ -241,22 +243,30 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	if s.isNearby(stream.Peer().ID) {
 		codec = rowsS2
 	}
-	for {
+	var packing, sending time.Duration
+	for sent := 0; ; {
 		var block []byte
-		began := time.Now()
-		if err := s.rota.do(ctx, true, func() (err error) { block, err = p.next(codec); return err }); block == nil {
+		err := s.rota.do(ctx, true, func() (err error) {
+			defer func(began time.Time) { packing += time.Since(began) }(time.Now())
+			block, err = p.next(codec)
+			return err
+		})
+		if block == nil {
 			return err
 		}
 		if s.sets.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		packed := time.Now()
+		began := time.Now()
 		if err := stream.Send(block); err != nil {
 			return err
 		}
-		// Spare whichever kept this block waiting longer: the processors, or the link.
-		if codec = rowsS2; time.Since(packed) > packed.Sub(began) {
-			codec = rowsZstd
+		// Once the buffers on the way are full, spare whichever holds the rows up more: the processor, or the link.
+		sending, sent = sending+time.Since(began), sent+len(block)
+		if sent > bufferedBytes {
+			if codec = rowsS2; sending > packing {
+				codec = rowsZstd
+			}
 		}
 	}
 }
