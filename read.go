@@ -37,7 +37,8 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if q.Scan {
 		query.Range = index.Documents
 	}
-	root, err := p.db.Resolve(ctx, q.Root)
+	root, release, err := p.db.ResolveToRead(ctx, q.Root)
+	defer release()
 	if err != nil {
 		return QueryResult{}, err
 	}
@@ -89,7 +90,8 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
-	named, err := p.db.Resolve(ctx, root)
+	named, release, err := p.db.ResolveToRead(ctx, root)
+	defer release()
 	if err != nil {
 		return Record{}, err
 	}
@@ -113,7 +115,8 @@ func checkID(id string) error {
 // Conflicts implements DB.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	ctx = fetch.ForReading(ctx)
-	named, err := p.db.Resolve(ctx, root)
+	named, release, err := p.db.ResolveToRead(ctx, root)
+	defer release()
 	if err != nil {
 		return err
 	}
@@ -252,7 +255,8 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	if err := checkID(id); err != nil {
 		return History{}, err
 	}
-	named, err := p.db.Resolve(ctx, root)
+	named, release, err := p.db.ResolveToRead(ctx, root)
+	defer release()
 	if err != nil {
 		return History{}, err
 	}

@@ -12,7 +12,8 @@ import (
 
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
-	named, err := p.db.Resolve(ctx, root)
+	named, release, err := p.db.ResolveToRead(ctx, root)
+	defer release()
 	if err != nil {
 		return VerifyResult{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 )
 
 // holds is what work under way needs a collection to spare. The zero value is empty.
@@ -65,6 +66,17 @@ func (db *DB) Hold(roots ...chunk.Hash) (release func()) {
 	}
 	count(1)
 	return func() { count(-1) }
+}
+
+// holdHead returns the head, held since before it could expire.
+func (db *DB) holdHead() (head history.Version, release func()) {
+	for {
+		head = db.Head()
+		if release = db.Hold(head.Bases...); slices.Equal(db.Head().Bases, head.Bases) {
+			return head, release
+		}
+		release()
+	}
 }
 
 func (h *holds) held() []chunk.Hash {

@@ -106,6 +106,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if !root.Valid() || root.Bits != db.cfg.Bits {
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
+	defer db.Hold(root.Hash)() // or it could expire just as it becomes the head
 	db.keepMu.Lock()
 	defer db.keepMu.Unlock()
 	old := db.Head()

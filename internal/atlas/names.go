@@ -110,6 +110,18 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 	return db.shared(ctx, named.Version)
 }
 
+// ResolveToRead is Resolve for a root that is about to be read. If that is the head,
+// it is retained until release is called, however soon the head moves on.
+func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
+	if ref != "" {
+		named, err := db.Resolve(ctx, ref)
+		return named, func() {}, err
+	}
+	head, release := db.holdHead()
+	named, err := db.Name(ctx, head)
+	return named, release, err
+}
+
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
