@@ -14,9 +14,46 @@ build: web
 web:
 	@web/fetch-libraries
 
-test: lint test-page
-	go test -race ./...
-	go test ./internal/atlas # under the race detector, its long tests run only a sample
+# make test has to fit in ten minutes on two cores, much of which goes on compiling. So all but
+# the race detector share one build of everything, and work that only computes runs at a low
+# priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
+RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control exchange fetch link member nodebatch sheet station)
+FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside)
+THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
+# The tests of atlas that start goroutines. It would take too long to race the others.
+RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
+# Compiles packages and their tests, and seldom stops to collect garbage.
+COMPILE = GOGC=off GOMEMLIMIT=700MiB go list -export -test -f '{{/* nothing */}}'
+STEPS   = test-set-up test-compile test-race test-fleets test-rest
+
+.PHONY: $(STEPS)
+$(STEPS) lint: export CGO_ENABLED = 0
+$(STEPS) lint: export GOFLAGS := $(shell go env GOFLAGS) -trimpath -tags=pebblegozstd -gcflags=all=-dwarf=false -ldflags=-w
+
+test:
+	@$(MAKE) --no-print-directory -j test-set-up test-compile
+	@$(MAKE) --no-print-directory -j test-race test-fleets test-rest
+
+test-set-up: test-tools
+	@web/fetch-libraries
+
+# Most of what several later steps would each compile. It leaves out the web page, which is being set up.
+test-compile:
+	@$(COMPILE) . ./internal/dwc
+
+test-race:
+	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
+	CGO_ENABLED=1 go test -vet=off -race $(RACED)
+	CGO_ENABLED=1 go test -vet=off -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
+
+# These tests run the binary, so the race detector would see only the tool.
+test-fleets:
+	@$(MAKE) --no-print-directory test-page
+	go test -vet=off $(FLEETS)
+
+test-rest:
+	@nice -n 19 $(MAKE) --no-print-directory lint
+	nice -n 19 go test -vet=off $(THE_REST)
 
 # The web page, in a real browser against real peers.
 test-page: test-tools build
@@ -28,8 +65,8 @@ test-tools:
 lint:
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && [ -z "$$unformatted" ] || \
 		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
-	go vet ./...
-	go tool staticcheck ./...
+	GOGC=400 GOMEMLIMIT=2GiB go vet ./...
+	GOGC=400 GOMEMLIMIT=2GiB go tool staticcheck ./...
 
 demo: build
 	go run ./tools/demo --binary ./tidewater

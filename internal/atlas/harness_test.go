@@ -29,7 +29,7 @@ import (
 var ctx = context.Background()
 
 // sampling reports whether the long tests run only a small part: under -short,
-// or the race detector. make test also runs them whole, without it.
+// or the race detector. make test runs them whole, without it.
 func sampling() bool {
 	info, ok := debug.ReadBuildInfo()
 	return testing.Short() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
