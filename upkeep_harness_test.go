@@ -143,13 +143,15 @@ func (p *testPeer) metric(t testing.TB, name string) (sum float64) {
 // corrupt flips a bit in the stored frames of some chunks. A frame follows its hash.
 func (p *testPeer) corrupt(chunks map[chunk.Hash]bool) {
 	for _, path := range must(filepath.Glob(filepath.Join(p.dir, "store", "*.pack"))) {
-		data := must(os.ReadFile(path))
+		// It is changed in place, as the peer may be appending to it.
+		data, pack := must(os.ReadFile(path)), must(os.OpenFile(path, os.O_WRONLY, 0))
 		for h, doomed := range chunks {
 			// Children are written before the parents that name them.
 			if at := bytes.Index(data, h[:]); doomed && at >= 0 {
-				data[at+len(h)+2] ^= 4
+				at += len(h) + 2
+				must(pack.WriteAt([]byte{data[at] ^ 4}, int64(at)))
 			}
 		}
-		check(p.t, os.WriteFile(path, data, 0o600))
+		check(p.t, pack.Close())
 	}
 }

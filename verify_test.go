@@ -135,36 +135,49 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 	f := newFleet(t, 4, 4)
 	f.load(200)
 	leader := f.stations[0]
-	leader.commit(`{"op":"put","doc":{"occurrenceID":"bare"}}`)
+	documents := []byte{byte(index.Documents)}
+	// The first custodian checks the tree, so only the pass over the other copies comes to this one.
+	other := f.stations[1+slices.IndexFunc(f.stations[1:], func(s *testPeer) bool {
+		return slices.Contains(leader.book.Roster().Custodians(documents)[1:], s.self.ID())
+	})]
+	other.note(scrubKey, scrubPlace{Began: time.Now()}) // or the scrub could find the damage first
+	other.reopen(other.options())
+	leader.commit(`{"op":"put","doc":{"occurrenceID":"bare"}}`, `{"op":"put","doc":{"occurrenceID":"plain"}}`)
 	leader.sync()
 	f.awaitAllCopies()
 	forge := forger{fleet: f, root: leader.workingStation().Head()}
-	documents := []byte{byte(index.Documents)}
-	other := f.stations[1+slices.IndexFunc(f.stations[1:], func(s *testPeer) bool {
-		return slices.Contains(leader.book.Roster().Custodians(documents), s.self.ID())
-	})]
-	// plant gives one custodian other bytes for a leaf, and returns a root of just that leaf. Only verify has reason to read it.
+	// rootOf returns a root of just one leaf, which only verify has reason to read.
+	rootOf := func(leaf chunk.Hash) string {
+		segment := prolly.Subtree{Anchor: documents, Hash: leaf, Count: 1, Kind: prolly.Leaf}
+		return forge.name(must(prolly.EditTop(patient, leader.store, forge, chunk.Hash{}, []prolly.Subtree{segment})), forge.root.Log)
+	}
+	leafOf := func(id string) chunk.Chunk { // of a record that is in no index
+		key := index.DocKey(nil, []byte(id))
+		return prolly.EncodeLeaf([][]byte{key}, [][]byte{must(prolly.Get(patient, leader.db.Shop().Reader, forge.root.Top, key))})
+	}
+	// plant gives one custodian what a faulty builder might ship: a frame that is intact, of the wrong bytes.
 	plant := func(leaf chunk.Hash) string {
 		wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
 		wrong.Hash = leaf
 		check(t, other.store.PutFrame(wrong))
-		segment := prolly.Subtree{Anchor: documents, Hash: leaf, Count: 1, Kind: prolly.Leaf}
-		return forge.name(must(prolly.EditTop(patient, leader.store, forge, chunk.Hash{}, []prolly.Subtree{segment})), forge.root.Log)
+		return rootOf(leaf)
 	}
-	key := index.DocKey(nil, []byte("bare")) // which is in no index
-	leaf := prolly.EncodeLeaf([][]byte{key}, [][]byte{must(prolly.Get(patient, leader.db.Shop().Reader, forge.root.Top, key))})
-	oneBadCopy := plant(leaf.Hash)
-	check(t, forge.Put(leaf, chunk.Chunk{}))
-	faults(t, "a damaged copy", must(leader.Verify(patient, oneBadCopy, VerifyOptions{AllCopies: true})), leaf.Hash.Short(), other.self.ID().String(), "damaged")
+	allCopies, rotten, wrong := VerifyOptions{AllCopies: true}, leafOf("plain"), leafOf("bare")
+	check(t, errors.Join(forge.Put(rotten, chunk.Chunk{}), other.store.Sync()))
+	other.corrupt(map[chunk.Hash]bool{rotten.Hash: true})
+	faults(t, "a flipped bit", must(leader.Verify(patient, rootOf(rotten.Hash), allCopies)), rotten.Hash.Short(), other.self.ID().String(), "damaged")
+	oneBadCopy := plant(wrong.Hash)
+	check(t, forge.Put(wrong, chunk.Chunk{}))
+	faults(t, "a wrong copy", must(leader.Verify(patient, oneBadCopy, allCopies)), wrong.Hash.Short(), other.self.ID().String(), "damaged")
 	unmatched := chunk.Sum([]byte("nobody has this"))
 	faults(t, "a wrong hash", must(leader.Verify(WithTimeout(patient, 2*time.Second), plant(unmatched), ashore)), "incomplete", unmatched.Short(), "damaged")
 
 	f.drop(other)
 	f.drop(f.stations[1])
-	if r := must(leader.Verify(patient, "", ashore)); !r.OK || r.Records != 201 {
+	if r := must(leader.Verify(patient, "", ashore)); !r.OK || r.Records != 202 {
 		t.Errorf("with two stations down: %+v", r)
 	}
-	if _, err := leader.Verify(hasty, "", VerifyOptions{AllCopies: true}); !errors.Is(err, ErrUnreachable) {
+	if _, err := leader.Verify(hasty, "", allCopies); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("all copies, with two stations down: %v", err)
 	}
 	nowhere := prolly.Subtree{Anchor: documents, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}

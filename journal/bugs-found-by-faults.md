@@ -143,5 +143,20 @@ that build, and passed 100 of 100 on the sound one.
 | A query on a full disk exited 1 (15) | Whatever was fetched had to be stored. A read now borrows it | `TestAQueryThatMustFetchNeedsNoDisk` |
 | `query --timeout 500ms` took 4.5 s to exit 3 | Probably this: to explain a failure, a station asked everyone whether the root was collected, with a limit of its own, and so waited for a dead peer's link to be given up. Plans and claims had such limits too. A command may still wait its timeout once for each step: the plan, the fetch, the explanation | `TestAPeerThatDawdlesCannotStretchAStationsTimeout` |
 | `history` on a boat exited 3 once old roots were collected, and on a station it silently left edits out (15, 41) | It traced a record through old roots. It now searches the commits, or says that it stops | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
-| Once, with a retention of 1 ms, a station called its own head collected | Probably this: roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it arrived. It is now a second | `TestCollectionIsSafeBesideRoundsAndQueries`, rarely |
+| Twice, with a retention of 1 ms, a station called its own head collected | Two races. Roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it became the head. And a read held its root only some time after it had taken it from the head. The allowance is now a second, and both hold the root from the start | `TestAReadOfTheHeadOutlastsAnyRetention`; see below |
 
+## A second review of changed tests
+Every test that was changed or removed between `8dc221c` and `4f3ffb8` was read by someone who had changed none of them.
+
+| Test | Finding |
+|---|---|
+| `TestCollectionIsSafeBesideRoundsAndQueries` | Unchanged; the second's allowance cured only one of its two failures. With 100 ms added before a head moves, it failed 1 run of 12 without the allowance and none with it. With 4 s added between resolving the head and reading it, it still failed 5 of 12, and none once reads held the head |
+| `TestAChangeMovesAFewShares` | Groups did make its predecessor false. But it allowed up to twice what is moved, and now allows a tenth more. It fails if bids depend on a station's place in the roster, or without the jump hash |
+| `TestVerifyAshoreFailsOverAndChecksCopies` | The old one did race with mending. The new one had lost the flipped bit, could pass without the pass over the other copies, and still raced with the scrub. With these put right, a build that ignores damage to the other copies fails 8 of 8 |
+| The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` does not |
+| The checker's acceptance of `"truncated": true` | Any history, even an empty one, could be cut short in a run with short retention. Now only beyond the documented 250,000 edits |
+| `TestACallWhoseRoundsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
+| The tests of twins and forks; `TestARecordCannotOutgrowALeaf` | Made false by settling both branches, and by crowded records. Their successors demand more: the exact records, and an audit |
+| `TestAHandOverResumesAtAHolderAfterAnOutage`, `TestIndexDamagedWhileOpen`, the checker's `amnesia` | Stricter than before. `amnesia` had assumed that a side with no custodian of some segment could settle; the split that it gave up is now `halves` |
+| `chunk`'s tests of its cache, and `FuzzEntry` | Their code is gone. `TestListsMatchAModel` and `FuzzList` cover what replaced it |
+| The harnesses' ports; the checker's short run | No check has changed. The short run leaves out only faults that are new |

@@ -14,10 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater"
-
 	"github.com/klauspost/compress/s2"
 
+	"tidewater"
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -35,7 +34,9 @@ import (
 func (f *fleet) enlist() *rogue {
 	r, l := f.rogue("station"), must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Node.Serve(l)
+	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", map[int]any{1: chunk.Hash{}})
+	r.answer("recall", struct{}{})
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", time.Now()))))
 	for _, s := range f.stations {
 		check(f.t, r.ShareRoster(patient, s.target()))

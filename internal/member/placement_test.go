@@ -95,17 +95,22 @@ func TestGroupsAreFewAndEvenAtAnySize(t *testing.T) {
 	}
 }
 
-// A change can't cost less than one station's share.
+// A change can't cost less than one station's share. Nothing here is random, so
+// the limits are a tenth above what a join, a retirement and a replacement move.
 func TestAChangeMovesAFewShares(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	for _, c := range []struct {
-		sizes []int
-		limit float64
-	}{{[]int{7}, 2}, {[]int{5, 5, 5, 5}, 3}, {[]int{50, 50, 50, 50, 51}, 8}} {
+		sizes  []int
+		limits []float64
+	}{
+		{[]int{7}, []float64{1, 1.2, 1.8}},
+		{[]int{5, 5, 5, 5}, []float64{1.8, 2.2, 2.4}},
+		{[]int{50, 50, 50, 50, 51}, []float64{7.4, 4.5, 5.1}},
+	} {
 		r := shore(c.sizes...)
 		oldest, gone := r.active[0], without(r, r.active[0])
 		for change, after := range []*Roster{withNewcomer(r, oldest.Site, dice), gone, withNewcomer(gone, oldest.Site, dice)} {
-			if shares := moved(r, after, 10_000); shares > c.limit {
+			if shares := moved(r, after, 10_000); shares > c.limits[change] {
 				t.Errorf("sites %v: change %d moved %.1f shares", c.sizes, change, shares)
 			}
 		}

@@ -40,12 +40,27 @@ func (j *judge) checkListing(c *history.Call) {
 			got = with(got, commit)
 		}
 	}
-	if c.Forgetful && j.reports[c].Truncated { // it may end early then, if it says so
+	if j.reports[c].Truncated {
+		if !c.Forgetful || len(listed) == 0 || j.editsSent() <= mostSearched {
+			j.fail(Listed, "a history is cut short without cause", c)
+			return
+		}
 		want, imports = want.And(want, got), min(imports, 0)
 	}
 	if got.Cmp(want) != 0 || imports != 0 {
 		j.fail(Listed, fmt.Sprintf("%s lacks %s and %d imports, and adds %s", c.Args[0], j.names(minus(want, got)), imports, j.names(minus(got, want))), c)
 	}
+}
+
+// mostSearched is how many edits an atlas may have before history ends at a collected root; see docs/operations.md.
+const mostSearched = 250_000
+
+// editsSent is the most edits that any root can hold.
+func (j *judge) editsSent() (n int) {
+	for _, c := range j.commits {
+		n += len(c.edits)
+	}
+	return n
 }
 
 // checkCount holds query --count against an answer to the same filter at the same root.
