@@ -26,6 +26,8 @@ type Job struct {
 	Await func(ctx context.Context, span prolly.Span) (prolly.Span, error)
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
 	Consume bool
+	// Sampled asks for a sample of the keys derived.
+	Sampled bool
 	// Build makes one segment. It is called concurrently.
 	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
 }
@@ -36,6 +38,7 @@ type Outcome struct {
 	Cells          Cells    // of the grid, in which indexes change
 	Added, Removed [][]byte // index anchors; ascending
 	Conflicts      []Conflicts
+	Sample         [][]byte // of the changes' keys, if the job asks
 }
 
 // MaxConflictIDs bounds the ids that Conflicts lists.
@@ -51,7 +54,7 @@ type Conflicts struct {
 // Add folds another share of the same stage into o.
 func (o *Outcome) Add(other Outcome) {
 	o.Segments = append(o.Segments, other.Segments...)
-	o.Cells = o.Cells.Union(other.Cells)
+	o.Cells, o.Sample = o.Cells.Union(other.Cells), append(o.Sample, other.Sample...)
 	o.Added = SortKeys(append(o.Added, other.Added...))
 	o.Removed = SortKeys(append(o.Removed, other.Removed...))
 	for _, c := range other.Conflicts {
@@ -75,7 +78,7 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out 
 	var mu sync.Mutex
 	var sum Outcome
 	segments, err := job.run(ctx, "settling documents", func(groups *Groups) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, out: out.NewWriter()}
+		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, sampled: job.Sampled, out: out.NewWriter()}
 		e.emit, e.outcome.Cells = e.change, grid.newCells()
 		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
 			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.emit)
@@ -193,6 +196,8 @@ type documentEdits struct {
 	deriver  index.Deriver
 	emit     func(key, value []byte) error
 	out      *sheet.Writer
+	sampled  bool
+	changes  int
 	outcome  Outcome
 }
 
@@ -215,6 +220,9 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 func (e *documentEdits) change(key, value []byte) error {
 	if e.grid != nil {
 		e.outcome.Cells.set(e.grid.Cell(key))
+	}
+	if e.changes++; e.sampled && e.changes%SampleEvery == 0 {
+		e.outcome.Sample = append(e.outcome.Sample, bytes.Clone(key))
 	}
 	if prolly.IsAnchor(key, e.bits) {
 		list := &e.outcome.Added

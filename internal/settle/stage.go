@@ -26,7 +26,11 @@ type Lot struct {
 
 	mu      sync.Mutex
 	Anchors []Anchor
+	Sample  [][]byte // one key in SampleEvery
 }
+
+// SampleEvery is how many rows a key of a sample stands for. Being prime, it favours none of a document's indexes.
+const SampleEvery = 1021
 
 // An Anchor is a document key that starts a segment once commit Seq of a run is applied.
 type Anchor struct {
@@ -71,6 +75,7 @@ type LotWriter struct {
 	rows     *sheet.Writer
 	run      RunTag
 	key, row []byte
+	added    int
 }
 
 // NewLotWriter returns a writer whose rows are in lot once it is closed.
@@ -87,6 +92,11 @@ func (w *LotWriter) Add(dot record.Dot, e record.Edit) error {
 	if prolly.IsAnchor(w.key, w.bits) {
 		w.lot.mu.Lock()
 		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Run: w.run, Seq: dot.Seq})
+		w.lot.mu.Unlock()
+	}
+	if w.added++; w.added%SampleEvery == 0 {
+		w.lot.mu.Lock()
+		w.lot.Sample = append(w.lot.Sample, bytes.Clone(w.key))
 		w.lot.mu.Unlock()
 	}
 	return w.rows.Add(w.key, w.row)

@@ -120,7 +120,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	began := time.Now()
 	pulled := s.shop.Space.NewSet()
 	defer pulled.Close()
-	job := settle.Job{Base: req.Base, Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Build: y.build}
+	job := settle.Job{Base: req.Base, Tasks: req.Tasks, Rows: []*sheet.Set{pulled}, Sampled: req.Bulk, Build: y.build}
 	var remote []source
 	for _, from := range req.Sources {
 		if set, err := s.shared(from.Set); err == nil && from.Holder == s.self {

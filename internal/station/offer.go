@@ -17,6 +17,7 @@ type offer struct {
 	Runs    []history.Info
 	Anchors []settle.Anchor `cbor:",omitempty"`
 	Cover   prolly.Spans    `cbor:",omitempty"` // where its rows lie, unless they are inline
+	Sample  [][]byte        `cbor:",omitempty"` // of their keys, likewise
 	Source  source
 	Inline  [][]byte `cbor:",omitempty"`
 
@@ -80,7 +81,7 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 	if err != nil {
 		return nil, nil, err
 	}
-	o.Source.Holder = s.self
+	o.Source.Holder, o.Sample = s.self, lot.Sample
 	o.Source.Set, withdraw = s.share(lot.Rows)
 	return o, withdraw, nil
 }

@@ -127,7 +127,7 @@ func (r *round) buildDocuments(ctx context.Context) error {
 		if err := r.loadGrid(ctx); err != nil {
 			return err
 		}
-		in.held = append(in.held, input{o.Source, r.grid.Cells(o.Cover)})
+		in.held = append(in.held, input{o.Source, r.grid.Cells(o.Cover), o.Sample})
 	}
 	r.documents.inputs = func() inputs { return in }
 	if err := r.documents.plan(ctx, settle.NewBatch(ctx, r.s.shop.Reader, r.base, r.plan).Anchors(anchors), nil); err != nil {
@@ -151,7 +151,7 @@ func (r *round) derived() (in inputs) {
 			continue
 		}
 		if in.inline = append(in.inline, sh.report.Inline...); sh.report.Set != 0 {
-			in.held = append(in.held, input{source{sh.builder, sh.report.Set}, sh.report.Outcome.Cells})
+			in.held = append(in.held, input{source{sh.builder, sh.report.Set}, sh.report.Outcome.Cells, sh.report.Outcome.Sample})
 		}
 	}
 	return in

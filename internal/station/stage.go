@@ -2,7 +2,6 @@ package station
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
@@ -24,6 +22,7 @@ type stage struct {
 	builders int          // of each segment. One ships it to the others; several each keep their own
 	inputs   func() inputs
 	tasks    []prolly.Task
+	weights  []int            // of each task: about how many rows it has
 	built    []prolly.Subtree // of each task, once a builder has reported it
 	shares   []*share
 }
@@ -38,6 +37,7 @@ type inputs struct {
 type input struct {
 	source source
 	cells  settle.Cells
+	sample [][]byte
 }
 
 // A share is the tasks that one builder was given at one time.
@@ -145,7 +145,7 @@ func (st *stage) plan(ctx context.Context, added, removed [][]byte) error {
 		}
 	}
 	st.tasks, err = prolly.Plan(ctx, st.s.shop.Reader, st.base.Top, added, removed, either{keys, st.grid.Spans(cells)})
-	st.built = make([]prolly.Subtree, len(st.tasks))
+	st.built, st.weights = make([]prolly.Subtree, len(st.tasks)), weigh(st.tasks, in.held)
 	return err
 }
 
@@ -157,40 +157,6 @@ func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e
 // down lists the stations that this round does without.
 func (r *round) down() []member.ID {
 	return append(slices.DeleteFunc(r.s.others(), func(id member.ID) bool { return !r.s.x.Health.Down(id) }), r.avoid...)
-}
-
-func (st *stage) firstTry() bool { return !st.bulk && len(st.shares) == 0 }
-
-// assign gives each task with too few good shares to the first stations in its anchor's order that are up.
-func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID][]int, error) {
-	roster, assigned := st.s.roster(), map[member.ID][]int{}
-	for t, count := range st.counts(good) {
-		if count >= st.needed() {
-			continue
-		}
-		unfit := func(id member.ID) bool {
-			return slices.Contains(down, id) || slices.ContainsFunc(st.shares, func(sh *share) bool {
-				_, has := slices.BinarySearch(sh.tasks, t)
-				return has && sh.builder == id && good(sh)
-			})
-		}
-		anchor, wanted := st.tasks[t].Span.Lo, st.builders-count
-		order := slices.DeleteFunc(slices.Clone(roster.Custodians(anchor)), unfit)
-		if len(order) < wanted {
-			order = slices.DeleteFunc(roster.Rank(anchor), unfit)
-		}
-		if st.firstTry() && st.builders == 1 && len(order) <= member.Copies {
-			// The work is slight, so what counts is how soon the answer is back.
-			slices.SortStableFunc(order, func(a, b member.ID) int { return cmp.Compare(st.s.distance(a), st.s.distance(b)) })
-		}
-		if count+len(order) < st.needed() {
-			return nil, op.Unreachable("too few stations are up to build and keep segments")
-		}
-		for _, id := range order[:min(wanted, len(order))] {
-			assigned[id] = append(assigned[id], t)
-		}
-	}
-	return assigned, nil
 }
 
 // launch starts builders on the tasks that have too few good shares.
