@@ -147,3 +147,14 @@ The other five mutants were not run again.
 
 **Mistakes of our own.** The first `amnesia` could leave all custodians of a segment on the far side, so its commit never settled; that
 split is now the fault `halves`. `history` was asked about a record that nobody had written, and `at-anchor` once drew its own boat as the other one.
+
+**The first campaigns with them**, by `checker campaign --parallel 4` on 12 cores that others were also using. A seed took 104 to 340 s,
+so the aim of 150 s on 4 cores of its own is probably missed; that was not measured.
+
+| Commit | Seeds | Faults | Commits merged | Failed |
+|---|---|---|---|---|
+| efb6f94 | 200-211 | 473 | 19,655 | 201, 206, 209: a station's first query after its disk filled exited 1, with the error of a write to a pack (15). 210: a boat whose station answered `sync` with garbage exited 1, and tried no other (15) |
+| 31e6923 | 212-219 | 281 | 12,485 | 215: that query again. 218: five syncs that needed segments beyond `halves` outlasted their timeouts by 90 s (14) |
+
+No answer was wrong and nothing was lost. Those three bugs were open when this was written, and so was the failed `verify --commits`
+of seed 20, which these 20 seeds didn't repeat.
