@@ -114,7 +114,9 @@ func (s *Station) custodyLoop(ctx context.Context) {
 	for failures := 0; ; {
 		heads, roster, nudged := s.heads.changed.listen(), s.x.Book.Changed(), s.custody.nudged.listen()
 		pause := stockInterval + rand.N(stockInterval/2) // so that stations fall out of step
-		if err := s.takeCustody(ctx, false); err != nil && ctx.Err() == nil {
+		if err := s.takeCustodyUntil(ctx, roster); errors.Is(err, errRosterChanged) {
+			pause = 0
+		} else if err != nil && ctx.Err() == nil {
 			if failures++; failures&(failures-1) == 0 && failures > 1 {
 				s.log.Warn("this station lacks part of its share", "attempts", failures, "error", err)
 			}
@@ -138,6 +140,27 @@ func (s *Station) custodyLoop(ctx context.Context) {
 			return
 		}
 	}
+}
+
+var errRosterChanged = errors.New("the roster has changed")
+
+// takeCustodyUntil gives up once the roster changes. The first of many stations to
+// join would otherwise go on to fetch the whole atlas, which was its share for a moment.
+func (s *Station) takeCustodyUntil(ctx context.Context, rosterChanged <-chan struct{}) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-rosterChanged:
+			cancel(errRosterChanged)
+		case <-ctx.Done():
+		}
+	}()
+	err := s.takeCustody(ctx, false)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // Repair makes this station hold its share, without trusting what it noted
