@@ -83,10 +83,13 @@ func TestPaddingIsBoundedByTheUploadAndByALimit(t *testing.T) {
 	t.Parallel()
 	const firstStep, limit, rest = 12 << 10, 448 << 10, 8 << 10
 	const edits = 400 // enough to be sent the first step at once
-	f := newFleet(t, 1, 8)
-	station := f.stations[0]
+	station, l := &testPeer{t: t, dir: t.TempDir()}, listen()
+	station.adopt(Init(station.dir, 8, station.options()))
+	// The roster has the long way too, or a boat that dials again would take the short one, over which nothing is padded.
+	addr := delayed(t, l.Addr().String(), 4*time.Millisecond)
+	check(t, station.Serve(l, ServeOptions{Advertise: addr, ManualSync: true}))
 	for _, photos := range []int{0, 15} {
-		boat, addr := &testPeer{t: t, dir: t.TempDir()}, delayed(t, station.addr(), 4*time.Millisecond)
+		boat := &testPeer{t: t, dir: t.TempDir()}
 		boat.adopt(Join(patient, boat.dir, must(station.Invite(patient, "boat")), addr, boat.options()))
 		lines := puts(1000*photos, 1000*photos+edits)
 		for i := range photos {
