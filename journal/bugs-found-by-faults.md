@@ -109,6 +109,19 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
   fails. That counted as progress, so any timeout longer than those eight seconds started again for ever.
 - **Fix:** a304886. **Test:** `TestACallWhoseRoundsKeepFailingRunsOutOfTime`.
 
+## Retries starved a large round
+
+- **Seen:** at 31e6923, seed 218, with the shore in halves: five syncs outlasted their timeouts by 90 s (promise 14).
+- **Cause,** read from the code and consistent with the logs: a first retry went ahead of the large offers, and new small calls kept
+  failing. A large request that had never had its turn counted as getting somewhere, and so did the calls that needed its commits.
+- **Fix:** retries and large rounds take turns. **Test:** none of its own; the checker's `halves` found it once in 19.
+
+## A garbled answer ended a call
+
+- **Seen:** at 31e6923, seed 210: the boat took its own failure to read a hostile station's answer for a refusal, and tried no other (promise 15).
+  A swap likewise exited 2 on the other boat's garbage (promise 14).
+- **Tests:** `TestACallGoesOnElsewhereAfterAGarbledAnswer`, `TestAnotherBoatsGarbageIsNotTheCallersBadInput`.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 

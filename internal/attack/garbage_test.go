@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/recipe"
@@ -280,5 +281,22 @@ func TestACallWhoseRoundsKeepFailingRunsOutOfTime(t *testing.T) {
 	defer cancel()
 	if _, err := boat.Sync(ctx, tidewater.SyncOptions{}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
 		t.Fatalf("the call ended with: %v", err)
+	}
+}
+
+func TestACallGoesOnElsewhereAfterAGarbledAnswer(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.enlist()
+	var asked atomic.Bool
+	r.Node.Handle(link.Method{Name: "sync", Least: member.Reader}, func(_ context.Context, s *link.Stream) error {
+		asked.Store(true)
+		_, err := s.Write([]byte{0, 0, 0, 1, 0x1f})
+		return errors.Join(err, s.Flush())
+	})
+	listed, _ := r.Book.Roster().Station(r.Self.ID())
+	boat := f.join("boat")
+	boat.put("mine")
+	if result := must(boat.Sync(patient, tidewater.SyncOptions{Peer: listed.Addr})); !result.Settled || !asked.Load() {
+		t.Fatalf("the call ended with %+v; the rogue was asked: %v", result, asked.Load())
 	}
 }

@@ -101,7 +101,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 			return true, err
 		}
 		// A link that broke says nothing against the station, which has what was sent so far.
-		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) {
+		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errGarbled) {
 			b.X.Health.Failed(report.Station)
 		}
 		if resuming = true; first != b.X.Self.ID() {
@@ -240,7 +240,10 @@ func (c *call) finish(ctx context.Context, report Report) error {
 // that the call is waiting before another is tried.
 const stuckNotices = 8
 
-var errStuck = errors.New("the station can't get the call settled")
+var (
+	errStuck   = errors.New("the station can't get the call settled")
+	errGarbled = errors.New("the station's answer makes no sense")
+)
 
 // attempt makes the call to one station. Unless it is resuming, it doesn't wait
 // to hear what the station holds before it starts to send.
@@ -276,6 +279,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if err := stream.Recv(&n); err != nil {
 			if cause := context.Cause(ctx); cause != nil {
 				err = cause
+			} else if _, refused := errors.AsType[*link.RemoteError](err); !refused && errors.Is(err, op.ErrBadInput) {
+				err = fmt.Errorf("%w: %v", errGarbled, err)
 			}
 			return exchange.Result{}, err
 		}

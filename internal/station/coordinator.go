@@ -97,16 +97,17 @@ type coordinator struct {
 	s       *Station
 	changed bell
 
-	mu       sync.Mutex
-	requests []*request                 // oldest first
-	offering map[history.Tip][]*request // by the ends of their runs
-	expected map[member.ID]expected     // uploads that are about to end, by boat
-	tip      history.Root
-	frames   []chunk.Frame // written for tip since the last vote
-	spread   time.Time     // when the last vote with any frames began
-	side     *sideJob      // under way
-	ahead    *sideJob      // done, and waiting for the main lane
-	merging  bool          // the side lane is bringing in another coordinator's commits
+	mu           sync.Mutex
+	requests     []*request                 // oldest first
+	offering     map[history.Tip][]*request // by the ends of their runs
+	expected     map[member.ID]expected     // uploads that are about to end, by boat
+	tip          history.Root
+	frames       []chunk.Frame // written for tip since the last vote
+	spread       time.Time     // when the last vote with any frames began
+	side         *sideJob      // under way
+	ahead        *sideJob      // done, and waiting for the main lane
+	lastWasLarge bool          // of the side lane's rounds
+	merging      bool          // the side lane is bringing in another coordinator's commits
 }
 
 // A sideJob is one turn of the side lane.

@@ -105,7 +105,7 @@ func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, 
 func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*request) (settled, error) {
 	for _, batch := range c.slowBatches(c.unapplied(ctx, job.base, requests)) {
 		c.mu.Lock()
-		job.spared = batch[0].isLarge()
+		job.spared, c.lastWasLarge = batch[0].isLarge(), batch[0].isLarge()
 		c.mu.Unlock()
 		outgrown := func() bool { return c.outgrown(ctx, job.base, batch) }
 		result, err := c.s.settle(ctx, job.base, slices.Concat(offersOf(batch), job.carried), nil, outgrown)
@@ -123,21 +123,23 @@ func (c *coordinator) settleSlow(ctx context.Context, job *sideJob, requests []*
 // isLarge reports whether a request belongs in the next large round. The caller holds mu.
 func (r *request) isLarge() bool { return !r.offer.small() && r.backoff.pause == 0 }
 
-// slowBatches lists what the side lane might do, in order: the large offers
-// together, and those that have failed before in small companies.
+// slowBatches lists what the side lane might do, in order: the large offers together,
+// and those that have failed before in small companies, the longest due first.
+// The two kinds take turns at coming first, so that neither can starve the other.
 func (c *coordinator) slowBatches(requests []*request) (batches [][]*request) {
 	due := c.batch(requests, c.roundEdits(), func(r *request) bool { return r.backoff.pause > 0 && r.backoff.due() && r.offer.isCopied() })
-	largeTurn := 0
 	c.mu.Lock()
+	slices.SortStableFunc(due, func(a, b *request) int { return a.backoff.until.Compare(b.backoff.until) })
 	for len(due) > 0 {
 		n := 1
 		for n < len(due) && n < due[0].company && due[n].company == due[0].company {
 			n++
 		}
-		if due[0].backoff.pause == firstBackoff {
-			largeTurn = 1 // a first retry is likely to work: it probably failed for another's sake
-		}
 		batches, due = append(batches, due[:n]), due[n:]
+	}
+	largeTurn := 0
+	if c.lastWasLarge {
+		largeTurn = min(len(batches), 1)
 	}
 	c.mu.Unlock()
 	if large := c.batch(requests, c.roundEdits(), (*request).isLarge); len(large) > 0 && !c.lingers(large) {
