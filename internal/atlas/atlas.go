@@ -64,6 +64,7 @@ type DB struct {
 	locators cache[chunk.Hash] // where kept records are, by id
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
+	unlisted sync.Map          // root hash → the history.Named that a read gave out on a full disk
 
 	holds     holds
 	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 )
@@ -24,7 +25,9 @@ func isHashPrefix(s string) bool {
 }
 
 // Name returns the root hash of v, and makes sure that this peer can resolve it from now on.
+// A read goes on if the disk is too full for that: the name then waits in memory.
 func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error) {
+	db.listUnlisted()
 	named := history.Named{Version: v, Time: time.Now().Unix()}
 	var err error
 	if named.Hash, err = db.hashOf(ctx, v); err != nil {
@@ -39,9 +42,27 @@ func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error
 		named.MadeOf = known.MadeOf
 		return named, err
 	}
+	if err = db.list(named); fetch.MayCarryOn(ctx, err) {
+		db.unlisted.Store(named.Hash, named)
+		return named, nil
+	}
+	return named, err
+}
+
+// list makes a name durable.
+func (db *DB) list(named history.Named) error {
 	var b chunk.Batch
 	db.names.Set(&b, named)
-	return named, db.persist(&b)
+	err := db.persist(&b)
+	if err == nil {
+		db.unlisted.Delete(named.Hash)
+	}
+	return err
+}
+
+// listUnlisted lists the names that a full disk refused, if there is room by now.
+func (db *DB) listUnlisted() {
+	db.unlisted.Range(func(_, named any) bool { return db.store.Room() == nil && db.list(named.(history.Named)) == nil })
 }
 
 func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error) {
@@ -181,6 +202,7 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 		}
 		return nil
 	}
+	db.unlisted.Range(func(_, named any) bool { return add(named.(history.Named)) == nil })
 	if err := db.names.Each(prefix, add); err != nil || len(found) == 1 && found[0].Hash.String() == prefix {
 		return found, err
 	}

@@ -1,8 +1,11 @@
 package atlas
 
 import (
+	"syscall"
 	"testing"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 )
 
@@ -29,5 +32,42 @@ func TestAUnionKeepsItsNameWhenTheBaseMoves(t *testing.T) {
 	}
 	if got := must(boat.Resolve(ctx, "before")).Version; !got.Equal(before.Version) {
 		t.Errorf("the tag stands for %v, want what it keeps: %v", got, before.Version)
+	}
+}
+
+func TestAReadOnAFullDiskNamesConcurrentCommits(t *testing.T) {
+	// With much waiting to be written, the store refuses the name even in memory.
+	for _, unwritten := range []int{0, 512 << 10} {
+		disk := newFaultyDisk(fault{"disk full", syscall.ENOSPC, forever, 0}, forever)
+		failAfter := func(n int) {
+			disk.mu.Lock()
+			defer disk.mu.Unlock()
+			disk.n = n
+		}
+		p := newSea(t, 5).unstarted(disk)
+		check(t, p.start())
+		empty := p.Head()
+		p.commit(put("a", ""))
+		must(p.Commit(ctx, lines(put("b", "")), &empty, ""))
+		var b chunk.Batch
+		b.Set("ballast", make([]byte, unwritten))
+		check(t, p.store.Apply(&b))
+
+		failAfter(0)
+		reading := fetch.ForReading(ctx)
+		head, release, err := p.ResolveToRead(reading, "")
+		release()
+		check(t, err)
+		if known := must(p.Known(reading, head.Hash.String())); len(known) != 1 || len(p.all(head.Version)) != 2 {
+			t.Fatalf("on the full disk, the root stands for %v, and has %v", known, p.all(head.Version))
+		}
+
+		failAfter(forever)
+		p.commit(put("c", ""))
+		must(p.Resolve(ctx, ""))
+		p.restart()
+		if got := p.all(p.at(head.Hash)); len(got) != 2 {
+			t.Errorf("after a restart, the root has %v", got)
+		}
 	}
 }
