@@ -95,6 +95,15 @@ func (r *rig) record() error {
 
 func (r *rig) volumes() string { return filepath.Join(r.dir, "volumes") }
 
+// segmentBits is low, so that few records make many segments. Some seeds
+// have the fewest bits at which boats' queries come in parcels.
+func (r *rig) segmentBits() int {
+	if r.seed >= 7000 && (r.seed-7000)%3 == 0 {
+		return 8
+	}
+	return int(4 + r.seed%3)
+}
+
 func (r *rig) found() {
 	r.must(os.Mkdir(r.volumes(), 0o755))
 	if !r.plain {
@@ -103,7 +112,7 @@ func (r *rig) found() {
 		r.network.SetDistance(r.network.roundTrip)
 	}
 	founder := r.newMachine(fleet.Station, "site0")
-	_, err := founder.server.Do(r.ctx, "init", fmt.Sprint("--segment-bits=", 4+r.seed%3))
+	_, err := founder.server.Do(r.ctx, "init", fmt.Sprint("--segment-bits=", r.segmentBits()))
 	r.must(err)
 	r.launch(founder)
 	founder.id = r.traffic.Try(founder.client, traffic.Patient, "status", "--json").Report().Peer
