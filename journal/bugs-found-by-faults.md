@@ -155,6 +155,7 @@ that build, and passed 100 of 100 on the sound one.
 | A tag for a root that was already collected seemed to hold (30) | A claim had no answer but success. Each station collects in its own time, so all are now asked | `TestATagThatComesTooLateIsReported` |
 | A query on a full disk exited 1 (15) | Whatever was fetched had to be stored. A read now borrows it | `TestAQueryThatMustFetchNeedsNoDisk` |
 | A station's first query after its disk filled still exited 1, in 4 of 20 seeds (15) | A head of concurrent commits is listed when it is first named, and the query failed with that write. The name now waits in memory until there is room | `TestAReadOnAFullDiskNamesConcurrentCommits` |
+| Once, `verify --commits` on a healed station exited 3 for commits that it had written itself (15) | Probably this, which gives the same error: while it waited 4.5 s to find other writers' runs, a collection gave up runs that it had counted as held. Runs now stay shelved during such a fetch | `TestRunsStayShelvedWhileOthersAreFetched` |
 | `query --timeout 500ms` took 4.5 s to exit 3 | Probably this: to explain a failure, a station asked everyone whether the root was collected, with a limit of its own, and so waited for a dead peer's link to be given up. Plans and claims had such limits too. A command may still wait its timeout once for each step: the plan, the fetch, the explanation | `TestAPeerThatDawdlesCannotStretchAStationsTimeout` |
 | `history` on a boat exited 3 once old roots were collected, and on a station it silently left edits out (15, 41) | It traced a record through old roots. It now searches the commits, or says that it stops | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
 | Twice, with a retention of 1 ms, a station called its own head collected | Two races. Roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it became the head. And a read held its root only some time after it had taken it from the head. The allowance is now a second, and both hold the root from the start | `TestAReadOfTheHeadOutlastsAnyRetention`; see below |

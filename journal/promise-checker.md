@@ -157,4 +157,4 @@ so the aim of 150 s on 4 cores of its own is probably missed; that was not measu
 | 31e6923 | 212-219 | 281 | 12,485 | 215: that query again. 218: five syncs that needed segments beyond `halves` outlasted their timeouts by 90 s (14) |
 
 No answer was wrong and nothing was lost. Those three bugs were open when this was written, and so was the failed `verify --commits`
-of seed 20, which these 20 seeds didn't repeat.
+of seed 20, which these 20 seeds didn't repeat. The query and the `verify` have [since been fixed](bugs-found-by-faults.md).

@@ -56,7 +56,12 @@ func (db *DB) MendRuns(ctx context.Context) error {
 }
 
 // Unshelve forgets runs that are safe elsewhere, so that the next collection drops them.
+// While missing runs are being fetched to join those that are here, it leaves them all for a later call.
 func (db *DB) Unshelve(runs []history.Info) error {
+	if !db.shelfMu.TryLock() {
+		return nil
+	}
+	defer db.shelfMu.Unlock()
 	for batch := range slices.Chunk(runs, 1024) {
 		var b chunk.Batch
 		for _, info := range batch {

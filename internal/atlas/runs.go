@@ -33,6 +33,12 @@ func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, 
 	if err != nil || len(lacking) == 0 {
 		return parts, err
 	}
+	// What is here must stay on the shelf while the rest is fetched, so look again once it will.
+	db.shelfMu.RLock()
+	defer db.shelfMu.RUnlock()
+	if parts, lacking, err = db.coverLocally(ctx, base, tips, open); err != nil || len(lacking) == 0 {
+		return parts, err
+	}
 	if !db.reader.Alone() {
 		runs, err := db.cfg.Network.Runs(ctx, lacking)
 		if err != nil {
