@@ -24,11 +24,15 @@ THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./..
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # Compiles packages and their tests, and seldom stops to collect garbage.
 COMPILE = GOGC=off GOMEMLIMIT=700MiB go list -export -test -f '{{/* nothing */}}'
+# Large libraries in which the tests spend little time. Without inlining they compile a third faster.
+SELDOM_RUN = github.com/cockroachdb github.com/parquet-go github.com/getkin github.com/getsentry github.com/gogo github.com/miekg \
+	github.com/prometheus github.com/andybalholm go.yaml.in google.golang.org golang.org/x/tools
 STEPS   = test-set-up test-compile test-race test-fleets test-rest
 
 .PHONY: $(STEPS)
 $(STEPS) lint: export CGO_ENABLED = 0
-$(STEPS) lint: export GOFLAGS := $(shell go env GOFLAGS) -trimpath -tags=pebblegozstd -gcflags=all=-dwarf=false -ldflags=-w
+$(STEPS) lint: export GOFLAGS := $(shell go env GOFLAGS) -trimpath -tags=pebblegozstd -ldflags=-w -gcflags=all=-dwarf=false \
+	$(foreach library,$(SELDOM_RUN),'-gcflags=$(library)/...=-dwarf=false -l')
 
 test:
 	@$(MAKE) --no-print-directory -j test-set-up test-compile
