@@ -2,7 +2,8 @@
 
 In a burst, a port call waits for station CPU. `perf` on the stations showed about 45% of it in `internal/chunk`: looking
 chunks up, compressing, searching for deltas and decompressing. `prolly`'s and `index`'s own code was too little to matter,
-and they are unchanged. [storage.md](storage.md) has the design that this started from.
+and they are unchanged. [storage.md](storage.md) has the design that this started from, and
+[scattered-edits.md](scattered-edits.md) what later replaced the cache and its proofs.
 
 The machine was shared, under a load average of 30-70 on 32 cores, without hardware counters. Runs of much the same code
 differed by 20% in CPU time, so each pair below ran side by side. Each is a single run: trust bytes and shares more than seconds.
