@@ -11,7 +11,7 @@ had left about 130 µs a leaf. `perf` on `tidewater merge` at 10 million records
 | Allocating, before the cache misses that new memory brings | 5% | 6% | 7% |
 | Compressing; searching for deltas | 5%; 4% | 1%; 1% | 5%; 4% |
 
-The stations' stores fitted the cache in front of Pebble, and the one peer's didn't.
+The stations' stores fitted the cache in front of Pebble, and the one peer's didn't. The first two columns are of a build with cgo, which Pebble allocates through.
 
 ## Result
 On an otherwise idle machine, one run each. Other changes lie between these commits too.
@@ -85,7 +85,7 @@ three: up to 7.6 GB, where 2.9 were due. A station now starts over when the rost
 
 ## What is left
 - A burst writes 8 GB in under 20 s, and this disk takes 500 to 700 MB/s. On one machine the disk is nearly as tight as the processors.
-- Of the nodes that 600,000 edits wrote into 10 million records, 6% were whole, and they were 42% of the bytes. A leaf whose
+- Of the nodes that 600,000 edits wrote into 10 million records, 6% were whole, and they were 41% of the bytes. A leaf whose
   boundary has moved is made of two old ones, and a delta has one base. Not tried: two bases, or choosing the larger part.
 - Import gained nothing. An eighth of its CPU is merging scratch files a second time.
 - Ruled out by arithmetic only: leaves of 16, which would have a quarter fewer bytes to decode in such a burst, and a third more chunks to find and ship.
