@@ -171,7 +171,7 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 | The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` does not |
 | The checker's acceptance of `"truncated": true` | Any history, even an empty one, could be cut short in a run with short retention. Now only beyond the documented 250,000 edits |
 | `TestACallWhoseRoundsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
-| `TestPaddingIsBoundedByTheUploadAndByALimit` | After a stall its boat dialled again, by the roster's address and so past the delay, and rightly got no padding. The roster now has the delayed address. With the process stopped at random, 61 runs of 480 had failed, and none does |
+| `TestPaddingIsBoundedByTheUploadAndByALimit` | After a stall its boat dialled again, by the roster's address and so past the delay, and rightly got no padding. The roster now has the delayed address. With the process stopped at random it failed often, and now passes 480 runs of 480 |
 | `TestACircleOfReferralsIsBroken` | It failed once at `31e6923`, where a request whose stream was reset went uncounted. Since `6914897` counts those, 700 runs of 700 passed |
 | The tests of twins and forks; `TestARecordCannotOutgrowALeaf` | Made false by settling both branches, and by crowded records. Their successors demand more: the exact records, and an audit |
 | `TestAHandOverResumesAtAHolderAfterAnOutage`, `TestIndexDamagedWhileOpen`, the checker's `amnesia` | Stricter than before. `amnesia` had assumed that a side with no custodian of some segment could settle; the split that it gave up is now `halves` |
