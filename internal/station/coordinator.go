@@ -118,6 +118,7 @@ type sideJob struct {
 	carried  []*offer // in the tip at its start, but not in base
 	meantime []*offer // applied to the tip since then
 	result   settled
+	abandon  context.CancelCauseFunc
 	taken    chan struct{} // closed once the main lane is done with result
 }
 
@@ -291,7 +292,7 @@ func offersOf(requests []*request) (offers []*offer) {
 // be any one's fault they are retried a quarter at a time, and in the end alone,
 // so that one which can't settle holds up no other.
 func (c *coordinator) report(batch []*request, result settled, err error) {
-	if err != nil && err != errOutgrown && c.s.ctx.Err() == nil {
+	if err != nil && err != errOutgrown && !errors.Is(err, errSuperseded) && c.s.ctx.Err() == nil {
 		c.s.log.Warn("a round failed", "requests", len(batch), "error", err)
 	}
 	lost, holderLost := errors.AsType[holderLost](err)

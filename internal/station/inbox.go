@@ -31,6 +31,8 @@ const (
 	maxDeliveries = 16
 	// maxLongShots is the same for runs whose past is not ashore. Anyone can make those, so they have slots of their own.
 	maxLongShots = 4
+	// maxMoves is how often a request leaves a coordinator only because there is a better one.
+	maxMoves = 3
 	// stuckPatience is how long sorted edits are held for a request that gets nowhere.
 	stuckPatience = 2 * time.Minute
 )
@@ -279,9 +281,14 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 		s.inbox.note(req.Offer.Runs, waiting)
 		progress(waiting)
 	}
-	for {
+	for moves := 0; ; {
 		coordinator := s.Coordinator()
-		answer, err := s.askCoordinator(ctx, coordinator, req, copied, note)
+		answer, err := s.askCoordinator(ctx, coordinator, req, copied, func(waiting string) (stay bool) {
+			note(waiting)
+			now := s.Coordinator()
+			// A request that is getting somewhere leaves only a stand-in, for a station that is back.
+			return now == coordinator || waiting == "" && (moves >= maxMoves || !s.outranks(now, coordinator))
+		})
 		if err == nil && answer.Spreading {
 			s.awaitFrames(ctx, *answer.Root)
 		}
@@ -292,7 +299,9 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 		if err == nil || ctx.Err() != nil || errors.Is(err, link.ErrTooLarge) {
 			return answer, err
 		}
-		if !errors.Is(err, errSuperseded) {
+		if errors.Is(err, errSuperseded) {
+			moves++
+		} else {
 			s.x.Health.Failed(coordinator)
 			note(err.Error())
 		}
@@ -304,7 +313,7 @@ func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan s
 
 var errSuperseded = errors.New("another station coordinates now")
 
-func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req settleRequest, copied <-chan struct{}, note func(string)) (settleNotice, error) {
+func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req settleRequest, copied <-chan struct{}, stay func(waiting string) bool) (settleNotice, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	req.Copying = copied != nil
@@ -325,11 +334,11 @@ func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req
 			}
 		}()
 	}
-	return s.followRequest(coordinator, stream, note)
+	return followRequest(stream, stay)
 }
 
-// followRequest returns the coordinator's answer. Until then it passes on, every second, what the request is waiting for.
-func (s *Station) followRequest(coordinator member.ID, stream *link.Stream, note func(string)) (settleNotice, error) {
+// followRequest returns the coordinator's answer. Until then it tells stay, every second, what the request is waiting for.
+func followRequest(stream *link.Stream, stay func(waiting string) bool) (settleNotice, error) {
 	var waiting atomic.Pointer[string]
 	var last settleNotice
 	ended := make(chan error, 1)
@@ -352,8 +361,7 @@ func (s *Station) followRequest(coordinator member.ID, stream *link.Stream, note
 		case err := <-ended:
 			return last, err
 		case <-ticker.C:
-			why := *waiting.Load()
-			if note(why); why != "" && s.Coordinator() != coordinator {
+			if !stay(*waiting.Load()) {
 				return settleNotice{}, errSuperseded
 			}
 		}

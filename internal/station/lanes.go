@@ -81,10 +81,12 @@ func (c *coordinator) onTheSide(ctx context.Context, work func(context.Context, 
 	if last != nil {
 		job.base, job.follows, job.carried = last.result.root, true, last.meantime
 	}
-	c.side = job
+	workCtx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	c.side, job.abandon = job, abandon
 	c.mu.Unlock()
 	var err error
-	job.result, err = work(ctx, job, requests)
+	job.result, err = work(workCtx, job, requests)
 	progressed := err == nil && job.result.root != job.base
 	if progressed && last != nil {
 		select {

@@ -31,6 +31,19 @@ func (c *coordinator) adopt(ctx context.Context) {
 	}
 }
 
+// abdicateLoop ends the round of a station that no longer coordinates, once those who
+// asked for it have gone to the one that does. Two rounds would slow each other, and
+// then the one's edits would have to be applied again to the other's root.
+func (c *coordinator) abdicateLoop(ctx context.Context) {
+	c.loop(ctx, func(context.Context) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.side != nil && len(c.requests) == 0 && c.s.Coordinator() != c.s.self {
+			c.side.abandon(errSuperseded)
+		}
+	})
+}
+
 func (c *coordinator) strayLoop(ctx context.Context) { c.loop(ctx, c.strayStep) }
 
 // strayStep has the main lane apply the commits of other roots while the side lane is

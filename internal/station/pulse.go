@@ -85,6 +85,11 @@ func (s *Station) succession() []member.ID {
 	return append(ids, s.self) // a retired station still has its inbox to deliver
 }
 
+func (s *Station) outranks(a, b member.ID) bool {
+	line := s.succession()
+	return slices.Index(line, a) < slices.Index(line, b)
+}
+
 // Coordinator returns the station that this one takes to be coordinating.
 func (s *Station) Coordinator() member.ID {
 	ids := s.succession()

@@ -115,7 +115,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	for _, loop := range []func(context.Context){
 		s.pulseLoop, s.feedLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
 		s.arrivalsLoop,
-		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.strayLoop, s.coordinator.publishLoop,
+		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.strayLoop, s.coordinator.abdicateLoop, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)
 	}
