@@ -122,6 +122,19 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
   A swap likewise exited 2 on the other boat's garbage (promise 14).
 - **Tests:** `TestACallGoesOnElsewhereAfterAGarbledAnswer`, `TestAnotherBoatsGarbageIsNotTheCallersBadInput`.
 
+## A deferred writer wedged the boat that carried it
+
+- **Seen:** at 151088d, seed 7003: a boat's every sync and query exited 1 for good, with "builds on commits that this root does not hold" (promise 15).
+- **Cause:** a station deferred a writer's later, carried commits. The boat then took all of that writer's commits out of its head,
+  though its own built on the earlier ones. Giving up a refused writer had the same flaw.
+- **Test:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`.
+
+## A silent coordinator held a call for ever
+
+- **Seen:** at 151088d, seed 7007: a hostile coordinator answered pings, and never a request to settle (promise 14).
+- **Cause:** 1b746b2 spared the coordinator its notice a second for each request, and had the asking station say "working" by itself, without end.
+- **Fix:** a notice every 8 s, and 16 s without one is a failure. **Test:** `TestARequestLeavesACoordinatorThatSaysNothing`.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 

@@ -335,7 +335,7 @@ func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, ch
 }
 
 // SetAside takes other peers' writers out of the head, and carries their commits instead.
-func (db *DB) SetAside(writers []record.Writer) error {
+func (db *DB) SetAside(ctx context.Context, writers []record.Writer) (err error) {
 	if len(writers) == 0 {
 		return nil
 	}
@@ -343,9 +343,36 @@ func (db *DB) SetAside(writers []record.Writer) error {
 	defer db.writeMu.Unlock()
 	next := db.state
 	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) && t != next.Own.Tip }
-	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), aside)
+	if next.Head, err = db.without(ctx, next.Head, aside); err != nil {
+		return err
+	}
 	next.Carried = db.outermost(next.Head, Holdings{Head: db.state.Head, Carried: next.Carried}.Tips())
 	return db.save(new(chunk.Batch), next)
+}
+
+// without returns a head less the commits that lead to some of its tips. Those that
+// the rest build on stay, or the head could be neither read nor settled. The caller holds writeMu.
+func (db *DB) without(ctx context.Context, head history.Version, goes func(history.Tip) bool) (history.Version, error) {
+	pending, _, err := db.aboard(ctx, Holdings{Head: head}, db.open)
+	if err != nil {
+		return head, err
+	}
+	leaving := map[record.Writer]uint64{} // from this commit on
+	for _, p := range pending {
+		if from, known := leaving[p.Writer]; goes(head.Tip(p.Writer)) && (!known || p.From < from) {
+			leaving[p.Writer] = p.From
+		}
+	}
+	var needed []history.Tip
+	for _, p := range pending {
+		for _, t := range p.Parent.Tips {
+			if from, leaves := leaving[t.Writer]; leaves && t.Seq >= from && leaving[p.Writer] == 0 {
+				needed = append(needed, t)
+			}
+		}
+	}
+	head.Tips = slices.DeleteFunc(slices.Clone(head.Tips), goes)
+	return head.With(needed...), nil
 }
 
 // Disown gives up the pending and carried commits of another peer's writer,
@@ -366,7 +393,9 @@ func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
 	db.writeMu.Lock()
 	defer db.writeMu.Unlock()
 	next, theirs := db.state, func(t history.Tip) bool { return t.Writer == w }
-	next.Head.Tips = slices.DeleteFunc(slices.Clone(next.Head.Tips), theirs)
+	if next.Head, err = db.without(ctx, next.Head, theirs); err != nil {
+		return false, err
+	}
 	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
 	return true, db.save(new(chunk.Batch), next)
 }

@@ -291,3 +291,26 @@ func TestAQueryOverMorePendingEditsThanFitInMemory(t *testing.T) {
 		t.Errorf("%d of 900 records have their old name, want 300", len(left))
 	}
 }
+
+func TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn(t *testing.T) {
+	for _, disown := range []bool{false, true} {
+		station, boats := port(t, 2)
+		boat, other := boats[0], boats[1]
+		other.commit(patch(idOf(1), `"x":"early"`))
+		writer := other.Head().Tips[0].Writer
+		swap(other, boat)
+		boat.commit(patch(idOf(3), `"x":"own"`)) // on the other's commit
+		other.online(func() { check(t, other.Advance(ctx, station.settle(other.Head()))) })
+		other.commit(patch(idOf(1), `"x":"late"`))
+		swap(other, boat) // carried, as its base is newer
+
+		// A station defers the writer, as it lacks that base, or refuses its later commit.
+		if disown {
+			must(boat.Disown(ctx, writer))
+		} else {
+			check(t, boat.SetAside(ctx, []record.Writer{writer}))
+		}
+		agrees(t, boat, station, west)
+		boat.online(func() { check(t, boat.Advance(ctx, station.settle(boat.Head()))) })
+	}
+}

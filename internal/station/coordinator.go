@@ -33,6 +33,7 @@ var (
 
 const (
 	maxRoundEdits = 32 << 20
+	noticeTicks   = 8
 	stationEdits  = 128 << 10
 	maxSmallEdits = 64 << 10
 	firstBackoff  = 500 * time.Millisecond
@@ -51,7 +52,8 @@ type settleRequest struct {
 	Reader bool `cbor:",omitempty"`
 }
 
-// A settleNotice comes when what the request is waiting for has changed. The last has a root.
+// A settleNotice comes when what the request is waiting for has changed, and anyway every
+// noticeTicks seconds: one a second would keep a coordinator with thousands busy. The last has a root.
 type settleNotice struct {
 	Waiting     string           `cbor:",omitempty"` // empty while the request is getting somewhere
 	Root        *history.Root    `cbor:",omitempty"`
@@ -164,7 +166,7 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for told := ""; ; {
+	for told, ticks := "", 0; ; {
 		select {
 		case answer := <-r.answered:
 			return stream.Send(answer)
@@ -172,7 +174,7 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 			c.mu.Lock()
 			notice := settleNotice{Waiting: r.waiting}
 			c.mu.Unlock()
-			if notice.Waiting == told {
+			if ticks++; notice.Waiting == told && ticks%noticeTicks != 0 {
 				continue
 			}
 			told = notice.Waiting

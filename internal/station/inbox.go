@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -334,36 +333,45 @@ func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req
 			}
 		}()
 	}
-	return followRequest(stream, stay)
+	return followRequest(stream.Recv, time.Second, stay)
 }
 
-// followRequest returns the coordinator's answer. Until then it tells stay, every second, what the request is waiting for.
-func followRequest(stream *link.Stream, stay func(waiting string) bool) (settleNotice, error) {
-	var waiting atomic.Pointer[string]
-	var last settleNotice
-	ended := make(chan error, 1)
-	waiting.Store(new(string))
+// followRequest returns the coordinator's answer. Until then it tells stay, every tick, what the request is waiting for.
+func followRequest(recv func(any) error, tick time.Duration, stay func(waiting string) bool) (settleNotice, error) {
+	type heard struct {
+		settleNotice
+		err error
+	}
+	notices, left := make(chan heard), make(chan struct{})
+	defer close(left)
 	go func() {
 		for {
-			var n settleNotice
-			if err := stream.Recv(&n); err != nil || n.Root != nil {
-				last = n
-				ended <- err
+			var h heard
+			h.err = recv(&h.settleNotice)
+			select {
+			case notices <- h:
+			case <-left:
 				return
 			}
-			waiting.Store(&n.Waiting)
+			if h.err != nil {
+				return
+			}
 		}
 	}()
-	ticker := time.NewTicker(time.Second)
+	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for {
+	for waiting, silent := "", 0; silent < 2*noticeTicks; {
 		select {
-		case err := <-ended:
-			return last, err
+		case h := <-notices:
+			if h.err != nil || h.Root != nil {
+				return h.settleNotice, h.err
+			}
+			waiting, silent = h.Waiting, 0
 		case <-ticker.C:
-			if !stay(*waiting.Load()) {
+			if silent++; !stay(waiting) {
 				return settleNotice{}, errSuperseded
 			}
 		}
 	}
+	return settleNotice{}, op.Unreachable("the coordinator has stopped answering")
 }
