@@ -275,19 +275,18 @@ func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i
 	}
 }
 
-// copyHolders returns the other stations that should get a copy of what lies
-// under key, so that it is on the first three that are up.
-func (s *Station) copyHolders(key []byte, down []member.ID) (ids []member.ID) {
+// copyHolders returns the other stations that should get a copy of what lies under
+// key: its custodians that are up, and then stand-ins until it is on so many stations.
+func (s *Station) copyHolders(key []byte, down []member.ID, atLeast int) (ids []member.ID) {
 	up := 0
-	for id := range s.roster().Order(key) {
-		if id != s.self && (s.x.Health.Down(id) || slices.Contains(down, id)) {
-			continue
-		}
-		if id != s.self {
-			ids = append(ids, id)
-		}
-		if up++; up == member.Copies {
+	for i, id := range s.roster().Rank(key) {
+		if i >= member.Copies && up >= atLeast {
 			break
+		}
+		if id == s.self {
+			up++
+		} else if !s.x.Health.Down(id) && !slices.Contains(down, id) {
+			ids, up = append(ids, id), up+1
 		}
 	}
 	return ids

@@ -133,7 +133,7 @@ func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
 		in.couriers, in.holders = in.s.newCouriers(relayMethod(in.bulk)), map[record.Writer][]member.ID{}
 	}
 	if _, ok := in.holders[w]; !ok {
-		in.holders[w] = in.s.copyHolders(w[:], nil)
+		in.holders[w] = in.s.copyHolders(w[:], nil, member.Copies)
 	}
 	return func(c chunk.Chunk) {
 		for _, id := range in.holders[w] {

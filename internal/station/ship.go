@@ -123,18 +123,22 @@ type yard struct {
 	holders  [][]member.ID // of each
 }
 
+// holdersOf returns where a segment is shipped. A stand-in needs all of it for the
+// sake of a few changed leaves, so there is one only if it would otherwise lack a second copy.
+func (y *yard) holdersOf(anchor []byte) []member.ID { return y.s.copyHolders(anchor, y.down, 2) }
+
 // build is a settle.Job's Build.
 func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	// A station that had the old segments gets what changes, as it is written.
 	// One that is new to this part of the tree gets all of it afterwards.
 	var holders []member.ID
 	if !y.unshipped {
-		holders = y.s.copyHolders(t.Span.Lo, y.down)
+		holders = y.holdersOf(t.Span.Lo)
 	}
 	var familiar, strangers crate
 	y.mu.Lock()
 	for _, id := range holders {
-		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.s.copyHolders(old.Anchor, y.down), id) }) {
+		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.holdersOf(old.Anchor), id) }) {
 			strangers.to = append(strangers.to, y.couriers.to(id))
 		} else {
 			familiar.to = append(familiar.to, y.couriers.to(id))
