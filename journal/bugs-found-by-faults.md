@@ -127,7 +127,8 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Seen:** at 151088d, seed 7003: a boat's every sync and query exited 1 for good, with "builds on commits that this root does not hold" (promise 15).
 - **Cause:** a station deferred a writer's later, carried commits. The boat then took all of that writer's commits out of its head,
   though its own built on the earlier ones. Giving up a refused writer had the same flaw.
-- **Test:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`.
+  The first fix still shrank the head for a moment where nothing built on them (promise 8), as a reviewer saw.
+- **Tests:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`, `TestDeferringACarriedRunDoesNotShrinkTheHead`.
 
 ## A silent coordinator held a call for ever
 

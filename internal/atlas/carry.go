@@ -334,15 +334,25 @@ func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, ch
 	return joined, db.fetchPriors(ctx, joined) == nil
 }
 
-// SetAside takes other peers' writers out of the head, and carries their commits instead.
-func (db *DB) SetAside(ctx context.Context, writers []record.Writer) (err error) {
+// SetAside takes other peers' writers out of the head, and carries their commits
+// instead. It leaves a writer whose pending commits are in root: only carried ones were deferred.
+func (db *DB) SetAside(ctx context.Context, writers []record.Writer, root history.Root) (err error) {
 	if len(writers) == 0 {
 		return nil
+	}
+	settled := map[record.Writer]history.Tip{}
+	for _, w := range writers {
+		if settled[w], err = root.Tip(ctx, db.reader, w); err != nil {
+			return err
+		}
 	}
 	db.writeMu.Lock()
 	defer db.writeMu.Unlock()
 	next := db.state
-	aside := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) && t != next.Own.Tip }
+	aside := func(t history.Tip) bool {
+		ashore, deferred := settled[t.Writer]
+		return deferred && ashore.Seq < t.Seq && t != next.Own.Tip
+	}
 	if next.Head, err = db.without(ctx, next.Head, aside); err != nil {
 		return err
 	}

@@ -308,9 +308,26 @@ func TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn(t *testing.T) {
 		if disown {
 			must(boat.Disown(ctx, writer))
 		} else {
-			check(t, boat.SetAside(ctx, []record.Writer{writer}))
+			check(t, boat.SetAside(ctx, []record.Writer{writer}, boat.Empty()))
 		}
 		agrees(t, boat, station, west)
 		boat.online(func() { check(t, boat.Advance(ctx, station.settle(boat.Head()))) })
+	}
+}
+
+func TestDeferringACarriedRunDoesNotShrinkTheHead(t *testing.T) {
+	station, boats := port(t, 2)
+	boat, other := boats[0], boats[1]
+	other.commit(patch(idOf(1), `"x":"early"`))
+	writer := other.Head().Tips[0].Writer
+	swap(other, boat)
+	var root history.Root
+	other.online(func() { root = station.settle(other.Head()); check(t, other.Advance(ctx, root)) })
+	other.commit(patch(idOf(1), `"x":"late"`))
+	swap(other, boat) // carried, as its base is newer
+	before := boat.Head()
+	boat.online(func() { check(t, boat.SetAside(ctx, []record.Writer{writer}, root)) })
+	if after := boat.Head(); !after.Equal(before) {
+		t.Errorf("the head had %d tips, and has %d", len(before.Tips), len(after.Tips))
 	}
 }
