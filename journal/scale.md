@@ -53,3 +53,34 @@ No answer was wrong. What broke:
 - **The checker's judge was wrong here.** It took two roots with the same probes' commits to break promise 2, though they held different voyages.
   It is now told each settled root's voyages too.
 - 4,000 tokens would have been 4,000 commands, so `invite` has `--count`.
+
+## A hundred machines
+26 stations, 370 boats and 20 million records. One run of each build. [docs/scale.md](../docs/scale.md) has the figures that stood in the end.
+
+**The first load never finished a round** (`4f8f364`), and was stopped after six minutes.
+
+| Seen | Cause | Change, in `1b746b2` |
+|---|---|---|
+| The nearest site's stations had 40 boats each, against a mean of 14 | A boat took the first of three stations to answer | Its own first choice has a head start of 350 ms |
+| The coordinator spent 63% of its core collecting garbage | 561 streams of rows, one for each offer and builder, each with a megabyte or so | One stream between two stations; smaller blocks; a round is limited by the number of stations |
+| Four rounds were thrown away after their documents | More had arrived each time | Only in the first 8 s |
+| Hundreds of notices and questions a second at the coordinator | One for each waiting request, and one for each relayed run | Notices on change, and one question for each station |
+
+**Then the load took 425 s**, with stations about half idle. In one stage the builders had from 52,000 to 425,000 rows. Segments'
+sizes vary as widely as their mean, and each went to its first custodian. Now a sample of the keys weighs them, and each goes to the
+least loaded of its three (`4bd11a4`): 45,000 to 84,000 rows in a stage of the calls. The two are different workloads, so the gain in time is not known.
+
+We also had a connection between stations restart BBR when data waits on a calm path, as one that shared the link with 25 others
+keeps that rate when they end. It is reasoned, and was never run without.
+
+**Calls are bound by the stations' cores.** During the bursts the station had a quarter of its core, the tunnel another quarter, the host
+took 12%, and 28% was idle between stages. The profile is flat. Ten calls a minute is about all that 26 such stations can take.
+
+**Faults made calls take minutes.** Of 20 calls through a power loss and a site cut, 15 had not ended after 270 s.
+
+- After the heal, three coordinators each went on with the requests that they had. They slowed each other, and then the true one applied
+  the others' 3 million edits again. A request now leaves a stand-in when the station before it is back, and the stand-in ends its round (`84d1782`).
+  Then 10 of 20 had not ended, and there was one coordinator.
+- A round with a site down took 100 s and more. Each segment with a custodian there was given to a stand-in, which fetched all of
+  it, and scattered calls touch every segment. So a blip copied a quarter of the atlas. Now two custodians are enough (`5443211`). This was not run again at this size.
+- The test network left one station cut off from one site after the first heal. Each round then lost up to a minute finding that out; nothing remembers it.
