@@ -158,3 +158,47 @@ so the aim of 150 s on 4 cores of its own is probably missed; that was not measu
 
 No answer was wrong and nothing was lost. Those three bugs were open when this was written, and so was the failed `verify --commits`
 of seed 20, which these 20 seeds didn't repeat. The query and the `verify` have [since been fixed](bugs-found-by-faults.md).
+
+## An independent campaign, which failed
+
+Run by someone who wrote neither the product nor the checker, as root on one machine of 32 cores, with a load of 30 to 70:
+`checker campaign --first 7001 --seeds 56 --parallel 7`, and then `--first 7101 --seeds 52 --parallel 8`. No seed was run twice.
+
+| Commit | Seeds | Faults | Commits merged | Failed |
+|---|---|---|---|---|
+| 151088d | 7001-7056 | 2,120 | 86,504 | **7003, 7007, 7056** |
+| f04d9da | 7101-7122 | 814 | 33,261 | none |
+
+| Seed | Promise | What happened |
+|---|---|---|
+| 7003 | 15 | After two swaps and a call at a station that had been cut off, every `sync` of a boat, and every query of its head, exited 1. The run ended there, so it also had no final root (16). A unit test that defers the other boat's writer gave the same error |
+| 7007 | 14 | In `hostile-station`, with the coordinator hostile, a `sync` hung for 94 s, although its commits had settled within 18 s |
+| 7056 | 14 | The same trial, again with the coordinator, and three syncs hung. Probably the same cause |
+
+No answer was wrong and nothing was lost. At 151088d, 332,078 calls were answered, and 119.6 million records and 7.7 million conflicts were
+compared with the model; 248 answers and 497,479 records could not be. All 1,422 forged commits were refused. 14 commits merged although their
+call had failed. Among honest members no peer used more than 571 MiB. Half the seeds took under 150 s, and the longest 299.
+
+f04d9da [fixes both causes](bugs-found-by-faults.md). **Its campaign is not a full one**: it was stopped once the product had changed again
+(5443211, aa545a4). The histories of the eight seeds that were under way, 7123-7130, broke no promise as far as they went. It played
+`hostile-station` only three times, where 2 of 8 had failed before, and the first bug had shown in 1 seed of 56. So the regression tests say more about
+those fixes than these seeds do.
+
+At 5443211, `make mutants` caught all seven broken builds, each by its first seed:
+
+| Mutant | Violations that count | The first is of promise |
+|---|---|---|
+| `skip-journal-fsync` | 122 | 8 |
+| `skip-pack-fsync` | 186 | 8 |
+| `drop-concurrent-value` | 17 | 5 |
+| `skip-index-update` | 143 | 3 |
+| `cut-answer-short` | 18 | 3 |
+| `stale-as-fresh` | 113 | 10 |
+| `skip-signature` | 448 | 27 |
+
+The same person reviewed two changes to tests, against builds that were broken on purpose:
+
+| Change | Finding |
+|---|---|
+| The judge's `History.Foreign` (4c487d1) | As strict. The checker's own runs never set it. In `tools/scale` it tells roots apart only by the voyages that their markers show; made to tell all roots apart, it fails that tool's test. One gap: a settled root that a probe first sees in a query, after a `sync` that failed, may not have its voyages read, and is then not compared with those that have |
+| The message in `TestAWrongShippedCopyIsFoundAndMendedUnread` (fe4475f, 795abcf) | As strict: it ships the same wrong frame, and fails if arrivals are not checked at all. But its segment is one leaf, so it passes if only segments are checked, and not frames. It also passes if the check doesn't call `Damaged`, and it sends nothing among the compressed deltas |
