@@ -144,7 +144,7 @@ func (m *mangler) readerRequests() map[string]any {
 
 func (m *mangler) stationRequests() map[string]any {
 	return map[string]any{
-		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Parts": some(m, m.part), "Unshipped": true},
+		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Grid": m.root, "Parts": some(m, m.part), "Unshipped": true},
 		"count": map[int]any{1: some(m, m.subtree), 3: m.selection()},
 		"seek":  map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
 		"rows":  map[string]any{"Sets": some(m, m.number), "Spans": some(m, m.span)},

@@ -43,7 +43,10 @@ type buildRequest struct {
 	MayDecline bool `cbor:",omitempty"`
 
 	// For documents only:
-	Base   history.Root
+	Base history.Root
+	// Grid is the root by whose cells changes are reported. It is one that has been
+	// spread, as Base may not have: every builder would then fetch it from the coordinator.
+	Grid   history.Root
 	Parts  []history.Part  `cbor:",omitempty"`
 	Repair *history.Repair `cbor:",omitempty"`
 }
@@ -138,7 +141,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks) })
 	if len(req.Parts) > 0 && req.Bulk {
 		g.Go(func() (err error) {
-			grid, err = s.gridOf(gatherCtx, req.Base, coordinator)
+			grid, err = s.gridOf(gatherCtx, req.Grid, coordinator)
 			return err
 		})
 	}
@@ -164,7 +167,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 		return outcome, err
 	}
 	// A few small patches have changed large records, so the coordinator won't see the rows after all.
-	if grid, err = s.gridOf(ctx, req.Base, coordinator); err != nil {
+	if grid, err = s.gridOf(ctx, req.Grid, coordinator); err != nil {
 		return outcome, err
 	}
 	cover, err := grid.Cover(derived)
@@ -177,12 +180,15 @@ func (req buildRequest) inlines(derived *sheet.Set) bool {
 	return derived.Rows() == 0 || !req.Bulk && derived.Bytes() <= 4*inlineBytes
 }
 
-// gridOf returns the grid of a round's base, which may be too new to have reached this station.
-func (s *Station) gridOf(ctx context.Context, base history.Root, coordinator member.ID) (settle.Grid, error) {
-	if err := s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(base.Top), fetch.Top, s.topSources(coordinator)...); err != nil {
+// gridOf returns the grid of a root that may still be on its way to this station.
+func (s *Station) gridOf(ctx context.Context, root history.Root, coordinator member.ID) (settle.Grid, error) {
+	if !s.feed.source().IsZero() {
+		s.awaitFrames(ctx, root)
+	}
+	if err := s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.topSources(coordinator)...); err != nil {
 		return nil, err
 	}
-	return s.shop.Grid(ctx, base)
+	return s.shop.Grid(ctx, root)
 }
 
 func (s *Station) holdsOld(t prolly.Task) bool {

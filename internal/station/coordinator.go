@@ -306,7 +306,11 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 		switch {
 		case holderLost && !isLost(r), errors.Is(err, errOutgrown), errors.Is(err, errNotCopied) && r.offer.isCopied():
 		case err != nil:
-			r.waiting, r.company = err.Error(), (len(batch)+3)/4
+			// A boat that is told to wait soon leaves, and its edits with it, which fails the
+			// next round too. So a large call is told only once it has failed on its own.
+			if r.company = (len(batch) + 3) / 4; r.offer.small() || len(batch) == 1 {
+				r.waiting = err.Error()
+			}
 			r.backoff.failed()
 		case slices.Contains(result.postponed, r.offer):
 			r.backoff.failed() // which makes it the side lane's

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/sheet"
 )
@@ -53,7 +55,7 @@ func (s *Station) pullAll(ctx context.Context, sources []source, spans prolly.Sp
 		g.SetLimit(maxPulls)
 		for holder, req := range requests {
 			g.Go(func() error {
-				if err := s.pull(ctx, holder, req, in); err != nil {
+				if err := s.pullOrRepeat(ctx, holder, req, in); err != nil {
 					return pullError{holder, err}
 				}
 				in.update(func() { delete(in.reached, holder) })
@@ -108,6 +110,16 @@ func (in *inflow) lastMoved() time.Time {
 	return in.last
 }
 
+// pullOrRepeat is pull, but tries once more if the stream is cut. Among 62,000 pairs of stations
+// some always are, and a round must not do without a station for that. A row that comes twice does no harm.
+func (s *Station) pullOrRepeat(ctx context.Context, from member.ID, req rowsRequest, in *inflow) error {
+	err := s.pull(ctx, from, req, in)
+	if _, answered := errors.AsType[*link.RemoteError](err); answered || !errors.Is(err, op.ErrUnreachable) || ctx.Err() != nil || len(s.others()) <= smallFleet {
+		return err
+	}
+	return s.pull(ctx, from, req, in)
+}
+
 // pull adds one station's rows to the inflow.
 func (s *Station) pull(ctx context.Context, from member.ID, req rowsRequest, in *inflow) (err error) {
 	stream, err := s.x.Node.Open(ctx, link.Target{ID: from}, rowsMethod)
@@ -137,7 +149,9 @@ func (s *Station) pull(ctx context.Context, from member.ID, req rowsRequest, in 
 				return err
 			}
 			r.w, due = in.rows.NewWriter(), 4*due
-			in.update(func() { in.reached[from] = bytes.Clone(r.last) })
+			in.update(func() {
+				in.reached[from] = bytes.Clone(slices.MaxFunc([][]byte{in.reached[from], r.last}, bytes.Compare))
+			})
 		}
 	}
 }

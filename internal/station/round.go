@@ -48,7 +48,7 @@ func (e holderLost) Error() string {
 type round struct {
 	s      *Station
 	base   history.Root
-	grid   settle.Grid // of base, once rows that are not inline need it
+	grid   settle.Grid // of documents.request.Grid, once rows that are not inline need it
 	plan   history.Plan
 	offers []*offer
 	bulk   bool
@@ -75,7 +75,7 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers, hurried
 	defer release()
 	r := &round{s: s, base: base, plan: chosen.Plan, offers: offers, events: make(chan event, 1024)}
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
-	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Parts: chosen.Parts, Repair: chosen.Repair}}
+	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Grid: s.Head(), Parts: chosen.Parts, Repair: chosen.Repair}}
 	r.indexes = stage{round: r, builders: 1}
 
 	began := time.Now()
@@ -103,7 +103,7 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers, hurried
 
 func (r *round) loadGrid(ctx context.Context) (err error) {
 	if r.grid == nil {
-		r.grid, err = r.s.shop.Grid(ctx, r.base)
+		r.grid, err = r.s.shop.Grid(ctx, r.documents.request.Grid)
 	}
 	return err
 }
