@@ -84,3 +84,27 @@ took 12%, and 28% was idle between stages. The profile is flat. Ten calls a minu
 - A round with a site down took 100 s and more. Each segment with a custodian there was given to a stand-in, which fetched all of
   it, and scattered calls touch every segment. So a blip copied a quarter of the atlas. Now two custodians are enough (`5443211`). This was not run again at this size.
 - The test network left one station cut off from one site after the first heal. Each round then lost up to a minute finding that out; nothing remembers it.
+
+## 250 stations
+The step before the full size: its stations and records, with a tenth of its boats. It failed in the load, twice.
+
+At `5443211` the second round settled 32 million edits in 167 s. The third failed after 7 s, with "no peer in reach has chunk", and so did the
+rest, mostly for a holder of edits that a builder could not reach. In between, stations were 90% idle. We read three causes from the code, and changed them in `11f8728`:
+
+- A round that follows another builds on a root that has not been spread. All 250 builders then fetched its top tree from the coordinator, for the grid.
+  They now use the grid of the last root that was.
+- One cut stream among 62,000 pairs of stations made the round do without a station. A pull is now tried twice.
+- After a failure every boat was told that it was waiting. It left after 8 s, its edits with it, and that failed the next round.
+
+**That was not enough.** After a restart on `11f8728`, one round of a million edits ended in five minutes. A profile of the coordinator then showed:
+
+| Seen | Cause |
+|---|---|
+| 62% of its CPU in the collector, with 408 MB live | 1,461 waiting requests, for 370 boats. Each holds its decoded offer, its stream's buffers and its goroutines. The holders of relayed runs had probably asked too |
+| 18% comparing logs | `bringInNeeds` goes on checking each request's roots for as long as it waits, though they were found held the first time |
+| Dozens of builders reset their connections at once | Most likely it had been silent for 4.5 s |
+| A round of 60 requests again failed with "no peer in reach has chunk" | **Not explained.** A builder waits only 4 s for an old node, and this network delays packets between machines that have not spoken for 30 s. A copy that was really missing has not been ruled out |
+
+What to do next, in order: explain that last line, with many processes on one machine; admit only a round or two's worth of offers to the coordinator, and
+let the rest wait at their stations; stop checking needs that are met; give the coordinator no share of the building in a large fleet; and let a round
+drop one offer without failing.
