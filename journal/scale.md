@@ -103,8 +103,8 @@ rest, mostly for a holder of edits that a builder could not reach. In between, s
 | 62% of its CPU in the collector, with 408 MB live | 1,461 waiting requests, for 370 boats. Each holds its decoded offer, its stream's buffers and its goroutines. The holders of relayed runs had probably asked too |
 | 18% comparing logs | `bringInNeeds` goes on checking each request's roots for as long as it waits, though they were found held the first time |
 | Dozens of builders reset their connections at once | Most likely it had been silent for 4.5 s |
-| A round of 60 requests again failed with "no peer in reach has chunk" | **Not explained.** A builder waits only 4 s for an old node, and this network delays packets between machines that have not spoken for 30 s. A copy that was really missing has not been ruled out |
+| A round of 60 requests again failed with "no peer in reach has chunk" | **Not explained.** A builder waits only 4 s for an old node, and this network delays packets between machines that have not spoken for 30 s. It did not come back with 40 stations on one machine, in two loads of many rounds each. A copy that was really missing has not been ruled out |
 
-What to do next, in order: explain that last line, with many processes on one machine; admit only a round or two's worth of offers to the coordinator, and
+What to do next, in order: explain that last line, by logging what the chunk is; admit only a round or two's worth of offers to the coordinator, and
 let the rest wait at their stations; stop checking needs that are met; give the coordinator no share of the building in a large fleet; and let a round
 drop one offer without failing.
