@@ -33,14 +33,17 @@ func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried
 	if c.Plan, putOff, err = s.kin.AtHand().Plan(ctx, base, offered); err != nil {
 		return c, err
 	}
-	left := map[chunk.Hash]bool{}
+	mustRead := false
 	for _, r := range putOff {
 		if o := holder[r.Hash]; slices.Contains(hurried, o) {
-			left[r.Hash], c.postponed = true, appendNew(c.postponed, o)
+			c.postponed = appendNew(c.postponed, o)
+		} else {
+			mustRead = true
 		}
 	}
-	if len(left) < len(putOff) {
-		offered = slices.DeleteFunc(offered, func(p history.Part) bool { return left[p.Hash] })
+	if mustRead && len(c.postponed) > 0 {
+		return s.chooseWithout(ctx, base, offers, hurried, c.postponed)
+	} else if mustRead {
 		c.Plan, _, err = s.kin.Plan(ctx, base, offered)
 	}
 	if err == nil && c.Repair != nil && len(c.Repair.Void) > 0 {
@@ -52,6 +55,15 @@ func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried
 		c.used = appendNew(c.used, holder[c.Parts[i].Hash])
 		c.Parts[i].Marks = nil // builders have no use for them
 	}
+	return c, err
+}
+
+// chooseWithout is choose once some offers are postponed. They go whole: their other runs may build on
+// the branch that is put off, and beside another branch with its numbers would be settled with a void claim.
+func (s *Station) chooseWithout(ctx context.Context, base history.Root, offers, hurried, postponed []*offer) (choice, error) {
+	rest := slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool { return slices.Contains(postponed, o) })
+	c, err := s.choose(ctx, base, rest, hurried)
+	c.postponed = append(postponed, c.postponed...)
 	return c, err
 }
 
