@@ -174,6 +174,20 @@ that build, and passed 100 of 100 on the sound one.
 | `history` on a boat exited 3 once old roots were collected, and on a station it silently left edits out (15, 41) | It traced a record through old roots. It now searches the commits, or says that it stops | `TestOldRootsGoUnlessTaggedOnAnyPeer` |
 | Twice, with a retention of 1 ms, a station called its own head collected | Two races. Roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it became the head. And a read held its root only some time after it had taken it from the head. The allowance is now a second, and both hold the root from the start | `TestAReadOfTheHeadOutlastsAnyRetention`; see below |
 
+## A commit was settled before the clone's branch that it built on
+Seed 8010 of the campaign on `aa545a4` broke promise 7. A clone had used `commit --root` on its own branch, which starts a new
+writer, and called just after its original, as a partition healed. Fresh roots held that commit without six of its ancestors, until
+the branch was settled in the next round. Nothing was lost.
+
+The coordinator's log shows the main lane applying 21 runs again to a root from the side lane, with two new ones. `choose` saw
+two branches, and postponed the clone's, as it must in that lane. But it took out only that writer's runs, and planned the rest in full
+for the sake of the original's. The new writer's parent was then there by number, so its claim was found void. A postponed offer now leaves
+such a plan whole. `TestACommitIsPostponedWithTheBranchThatItBuildsOn` makes that choice, and failed with the void claim before.
+The seed doesn't fix the timing, so that test is the evidence, and not a second run.
+
+Inboxes deliver a writer at a time, so they can still part a commit from such a branch. Waiting for any claimed commit would
+let a false claim hold up honest ones ([forked writers](forked-writers.md)). That is a [known exception](../docs/promises.md#known-exceptions).
+
 ## A second review of changed tests
 Every test that was changed or removed between `8dc221c` and `a0881a8` was read by someone who had changed none of them.
 
