@@ -188,6 +188,10 @@ The seed doesn't fix the timing, so that test is the evidence, and not a second 
 Inboxes deliver a writer at a time, so they can still part a commit from such a branch. Waiting for any claimed commit would
 let a false claim hold up honest ones ([forked writers](forked-writers.md)). That is a [known exception](../docs/promises.md#known-exceptions).
 
+With the fix, `checker run --rounds 0 --trials 2 --only clone,clone-split` passed with seeds 9101, 9102 and 9104, and **failed with 9103**
+(promises 7 and 8, eight times each). That was the older exception, which is on the boat and is not fixed: during the split, the original
+used `commit --root` on the other side's settled root, whose branch was shorter than that of its own base. Its pending heads then lacked three commits of the clone.
+
 ## A second review of changed tests
 Every test that was changed or removed between `8dc221c` and `a0881a8` was read by someone who had changed none of them.
 
