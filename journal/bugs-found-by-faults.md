@@ -136,6 +136,12 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Cause:** 1b746b2 spared the coordinator its notice a second for each request, and had the asking station say "working" by itself, without end.
 - **Fix:** a notice every 8 s, and 16 s without one is a failure. **Test:** `TestARequestLeavesACoordinatorThatSaysNothing`.
 
+## Open: a wiped station was still checking its share after 90 s
+
+- **Seen:** at 5443211, seed 8040 (promise 17), with a short retention. A station with an empty disk was restarted as it refilled. It had the
+  newest root, logged no failure, and said "checking its share" until the checker gave up. A station that lost power on the 100 machines said the same after 2 minutes.
+- **Suspected, not reproduced:** `takeOlder` goes through all old roots before it asks which have been collected meanwhile, and each 16 of those cost 5 s.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 
