@@ -144,6 +144,10 @@ func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m
 // askAllTimeout bounds a question to many, some of whom are sure to be away.
 const askAllTimeout = 5 * time.Second
 
+// relayTimeout bounds what a station does with its boats to answer such a question.
+// It must end well before the asker gives up, or one silent boat hides what the others said.
+const relayTimeout = askAllTimeout / 2
+
 func targets(ids []member.ID) []link.Target {
 	to := make([]link.Target, len(ids))
 	for i, id := range ids {

@@ -119,7 +119,7 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 	if len(todo) == 0 || ctx.Err() != nil {
 		return todo
 	}
-	if todo = j.fromBoats(ctx, todo); len(todo) == 0 {
+	if todo = j.fromBoats(ctx, todo, askAllTimeout); len(todo) == 0 {
 		return nil
 	}
 	found := j.seek(ctx, todo)
@@ -239,10 +239,13 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 
 // fromBoats asks the boats that attend this station, and returns what is left.
 // Those that promise and don't deliver go last next time, however fast they promise.
-func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree) []prolly.Subtree {
+// It waits no longer than patience to hear who holds anything.
+func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, patience time.Duration) []prolly.Subtree {
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	var holders []member.ID
 	trusted := 0
-	askAll(ctx, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), func(boat link.Target, holds bool) bool {
+	askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
 		}
@@ -307,9 +310,9 @@ func (x *Exchange) serveSeek(ctx context.Context, _ member.Member, req walkReque
 	missing, err := fetch.Missing(ctx, x.Store, w.From, j.sel, w.Depth)
 	if err == nil && len(missing) > 0 {
 		// In time for the asker's next pass, if not for this one.
-		ctx, cancel := context.WithTimeout(ctx, askAllTimeout/2)
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
-		j.fromBoats(ctx, missing)
+		j.fromBoats(ctx, missing, relayTimeout/2) // a silent boat must leave time to fetch from the others
 	}
 	return holdsAny(), err
 }

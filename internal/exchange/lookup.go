@@ -28,6 +28,14 @@ const (
 	everyone
 )
 
+// limit bounds a search of this reach on another's behalf. Only a station that is asking many asks for itsBoats.
+func (r reach) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r == itsBoats {
+		return context.WithTimeout(ctx, relayTimeout)
+	}
+	return context.WithCancel(ctx)
+}
+
 type runsRequest struct {
 	Want  []history.Stretch
 	Reach reach
@@ -66,6 +74,8 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	if err != nil || req.Reach == itself || !x.isStation() {
 		return held, err
 	}
+	ctx, cancel := req.Reach.limit(ctx)
+	defer cancel()
 	return append(held, x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)...), nil
 }
 
@@ -134,6 +144,8 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	if err != nil || len(found) > 0 || req.Reach == itself || !x.isStation() {
 		return found, err
 	}
+	ctx, cancel := req.Reach.limit(ctx)
+	defer cancel()
 	return x.locate(ctx, req.Prefix, req.Reach), nil
 }
 
