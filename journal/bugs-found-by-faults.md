@@ -142,6 +142,20 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
   newest root, logged no failure, and said "checking its share" until the checker gave up. A station that lost power on the 100 machines said the same after 2 minutes.
 - **Suspected, not reproduced:** `takeOlder` goes through all old roots before it asks which have been collected meanwhile, and each 16 of those cost 5 s.
 
+## A silent boat hid another boat's root
+
+- **Seen:** in seed 8039, once: a station's `query --root` exited 3 after 5.06 s, "no peer in reach knows a root", while the
+  boat that held the root was up at another station (promise 15). A reader had vanished a second before.
+- **Cause:** a station gave the others 5 s to answer, and each of those gave its boats 5 s. One silent boat, whose link is given
+  up only after 10 s, thus held back what the others had said until the asker had gone. `runs` had the same two waits, and
+  `seek` spent all its time waiting for the silent boat and had none left to fetch. That the reader attended the boat's
+  station is inferred, as it isn't logged: the wait fits, and a dead station costs only 4.5 s. Sixteen short runs of
+  `--only roles,at-anchor` did not show it again before the fix.
+- **Fix:** a station that asks its boats for another stops after 2.5 s, and `seek` keeps half of that for fetching.
+- **Tests:** `TestASilentBoatDoesNotHideAnothersRoot`, `TestASilentBoatDoesNotHideAnothersChunks`. Both failed every time before. `runs` has none.
+- **Still open:** a station asks for a root only once, where a boat asks until its timeout. So it misses a boat that is between
+  two stations just then.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 
