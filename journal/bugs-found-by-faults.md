@@ -156,6 +156,15 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Still open:** a station asks for a root only once, where a boat asks until its timeout. So it misses a boat that is between
   two stations just then.
 
+## A clone's tag was withdrawn by its twin (open)
+
+- **Seen:** at 11f8728, seed 8124, with short retention: a boat tagged a root and synced, and at the end of the run its query of
+  that root waited 130 s and exited 1, "was collected" (promise 30; the checker counts it under 15). No commit was lost.
+- **Cause,** from the history and the code, not reproduced: the boat's folder was a copy of another's, so the two were one
+  member. The stations keep one claim for each member, and a new one replaces it (`station/claims.go`). The twin tagged another
+  root 37 s later, and so withdrew the first. A peer claims again only when its own tags change, so the boat never noticed.
+- **Not fixed.** Claims need to be kept for each folder, or to name what they add and remove.
+
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.
 
