@@ -204,7 +204,7 @@ that build, and passed 100 of 100 on the sound one.
 | Twice, with a retention of 1 ms, a station called its own head collected | Two races. Roots' times are in whole seconds, and the allowance for that was no longer than the retention, so a root could expire as it became the head. And a read held its root only some time after it had taken it from the head. The allowance is now a second, and both hold the root from the start | `TestAReadOfTheHeadOutlastsAnyRetention`; see below |
 
 ## A commit was settled before the clone's branch that it built on
-Seed 8010 of the campaign on `aa545a4` broke promise 7. A clone had used `commit --root` on its own branch, which starts a new
+Seed 8010 of the campaign on `5443211` broke promise 7. A clone had used `commit --root` on its own branch, which starts a new
 writer, and called just after its original, as a partition healed. Fresh roots held that commit without six of its ancestors, until
 the branch was settled in the next round. Nothing was lost.
 

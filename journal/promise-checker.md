@@ -202,3 +202,37 @@ The same person reviewed two changes to tests, against builds that were broken o
 |---|---|
 | The judge's `History.Foreign` (4c487d1) | As strict. The checker's own runs never set it. In `tools/scale` it tells roots apart only by the voyages that their markers show; made to tell all roots apart, it fails that tool's test. One gap: a settled root that a probe first sees in a query, after a `sync` that failed, may not have its voyages read, and is then not compared with those that have |
 | The message in `TestAWrongShippedCopyIsFoundAndMendedUnread` (fe4475f, 795abcf) | As strict: it ships the same wrong frame, and fails if arrivals are not checked at all. But its segment is one leaf, so it passes if only segments are checked, and not frames. It also passes if the check doesn't call `Damaged`, and it sends nothing among the compressed deltas |
+
+## A second independent check, which also failed
+
+Again by someone who wrote neither the product nor the checker. Machine n of ten, with 8 cores each, ran
+`checker campaign --first $((8001 + 6*n)) --seeds 6 --parallel 2` as root, and then the same from 8101 on a newer commit. No seed was run twice.
+
+| Commit | Seeds | Faults | Commits merged | Calls answered | Records checked | Answers that could not be | Failed |
+|---|---|---|---|---|---|---|---|
+| 5443211 | 8001-8060 | 2,244 | 87,066 | 340,035 | 117.0 million | 294 | **8010, 8039, 8040** |
+| 11f8728 | 8101-8160 | 2,303 | 96,646 | 367,912 | 141.6 million | 315 | **8124, 8130, 8137, 8152** |
+
+| Seed | Promise | What happened |
+|---|---|---|
+| 8010 | 7 | In `clone`, for about a second, settled and fresh roots held a commit without the branch that it built on. 77b0478 is meant to fix that |
+| 8039 | 15 | A station's query exited 3 for a root that a boat in reach held. 1bb95d1 is meant to fix that |
+| 8040 | 17 | A station with an empty disk was still checking its share 90 s after the last fault. The run ended there, so it had no final root (16) |
+| 8124 | 15 | A tagged root was collected, against promise 30: the boat's clone had tagged another, which withdrew the claim |
+| 8130, 8137 | 7, 8 | In `clone-split`, after `commit --root` on the other side's settled root, the head lacked that side's branch for a moment; once on a boat and once on a station |
+| 8152 | 14, 15, 17 | In `amnesia` all three forgetful witnesses drew an empty store. That destroyed every copy of some segments and of some commits' runs, so copies never became whole, and calls failed or hung |
+
+The last is beyond [the bounds](../docs/promises.md#what-no-one-promises), and so a fault of the checker: `forget` must not empty three stores
+at once. That was not yet changed when this was written. The others are in [bugs-found-by-faults.md](bugs-found-by-faults.md).
+**These campaigns say nothing about the fixes that came after 11f8728.**
+
+Power was also cut [on separate machines](../tools/checker/README.md#on-separate-machines): six of two cores, in three sites, each with a
+station and a boat, driven for about seven minutes at `--pace 300ms`. It struck one machine, two, or all. There was no added delay, no
+partition and no setting of clocks.
+
+| Commit | Machines that lost power (times all at once) | Commits merged | Records checked | Violations |
+|---|---|---|---|---|
+| 5443211 | 31 (2) | 4,499 | 20.3 million | none |
+| 11f8728 | 30 (2) | 4,327 | 19.4 million | none |
+
+Every answer could be checked, and no log has a panic. Once more, no commit merged although its call had failed.
