@@ -212,6 +212,7 @@ Again by someone who wrote neither the product nor the checker. Machine n of ten
 |---|---|---|---|---|---|---|---|
 | 5443211 | 8001-8060 | 2,244 | 87,066 | 340,035 | 117.0 million | 294 | **8010, 8039, 8040** |
 | 11f8728 | 8101-8160 | 2,303 | 96,646 | 367,912 | 141.6 million | 315 | **8124, 8130, 8137, 8152** |
+| 7ceebd8 | 9201-9227 | 1,025 | 41,482 | 158,453 | 56.1 million | 98 | none |
 
 | Seed | Promise | What happened |
 |---|---|---|
@@ -224,7 +225,10 @@ Again by someone who wrote neither the product nor the checker. Machine n of ten
 
 The last is beyond [the bounds](../docs/promises.md#what-no-one-promises), and so a fault of the checker: `forget` must not empty three stores
 at once. That was not yet changed when this was written. The others are in [bugs-found-by-faults.md](bugs-found-by-faults.md).
-**These campaigns say nothing about the fixes that came after 11f8728.**
+**Only the row for 7ceebd8 has the fixes that came after 11f8728** (77b0478, 1bb95d1), **and it is not a full campaign.** Another person who wrote
+none of the code ran it on one machine of 32 cores (`--first 9201 --seeds 32 --parallel 8`), and stopped it at a deadline. Seeds 9228-9232 were
+under way and are not counted. Their histories broke no promise as far as they went, except that four had no final root yet (16). The 27 seeds played `clone` three
+times and `clone-split` four, and the bugs that those fixes are for had each shown in 1 seed of 120. So this does not show that they, or the others, are gone.
 
 Power was also cut [on separate machines](../tools/checker/README.md#on-separate-machines): six of two cores, in three sites, each with a
 station and a boat, driven for about seven minutes at `--pace 300ms`. It struck one machine, two, or all. There was no added delay, no
