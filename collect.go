@@ -3,9 +3,6 @@ package tidewater
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -18,8 +15,6 @@ import (
 const (
 	limitsKey    = "upkeep/limits"
 	collectedKey = "upkeep/collected" // the store's size after the last collection, and its growth by custody since
-	claimedKey   = "upkeep/claimed"   // the tagged roots, as the shore last accepted them
-	lateKey      = "upkeep/late"      // those of them that it had collected by then
 
 	// maxCollectInterval is how often a peer collects that is given nothing new.
 	maxCollectInterval = 6 * time.Hour
@@ -197,49 +192,4 @@ func (p *Peer) trimCache() {
 	if _, err := p.Collect(p.ctx); err != nil {
 		p.log.Warn("the cache was not trimmed", "error", err)
 	}
-}
-
-// unclaimed returns the tagged roots, and whether the shore was last told of others.
-func (p *Peer) unclaimed() (roots []chunk.Hash, differ bool) {
-	roots, err := p.db.Tagged()
-	claimed, _, claimedErr := history.ReadNote[[]chunk.Hash](p.store, claimedKey)
-	return roots, errors.Join(err, claimedErr) == nil && !slices.Equal(roots, claimed)
-}
-
-// claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
-func (p *Peer) claimTags(ctx context.Context) {
-	p.upkeep.claiming.Lock()
-	defer p.upkeep.claiming.Unlock()
-	roots, differ := p.unclaimed()
-	local := p.workingStation() != nil
-	if !differ || p.isOnlyStation() && !local {
-		return
-	}
-	late, err := p.x.Claim(ctx, roots, local)
-	if err != nil {
-		p.log.Debug("the stations don't know of the tags yet", "error", err)
-		return
-	}
-	p.note(lateKey, late)
-	p.note(claimedKey, roots)
-}
-
-// lateTags returns, in order, the tags that reached the stations after they had collected their roots.
-func (p *Peer) lateTags() (names []string) {
-	late, _, _ := history.ReadNote[[]chunk.Hash](p.store, lateKey)
-	if len(late) == 0 {
-		return nil
-	}
-	tags, _ := p.db.Tags()
-	for name, root := range tags {
-		if slices.ContainsFunc(atlas.RootsUnder(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-func lateTagError(name string) error {
-	return fmt.Errorf("tag %q came too late: its root %w ashore, and can't be relied on; delete the tag, or move it to a newer root", name, ErrCollected)
 }

@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -110,78 +109,6 @@ func checkID(id string) error {
 		return op.BadInput("an id has from 1 to %d bytes", record.MaxID)
 	}
 	return nil
-}
-
-// Conflicts implements DB.
-func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
-	ctx = fetch.ForReading(ctx)
-	named, release, err := p.db.ResolveToRead(ctx, root)
-	defer release()
-	if err != nil {
-		return err
-	}
-	out := bufio.NewWriterSize(w, outputBytes)
-	encoder := newEncoder(out)
-	_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, func(key []byte, state record.State) error {
-		if state.Crowded() {
-			return p.writeCrowded(ctx, named.Version, string(index.ID(key)), out)
-		}
-		for _, c := range state.Conflicts() {
-			if err := encoder.Encode(newConflict(index.ID(key), c)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return p.explain(ctx, err, named.Version)
-	}
-	return out.Flush()
-}
-
-// writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id string, out *bufio.Writer) error {
-	var buf bytes.Buffer
-	encoder := newEncoder(&buf)
-	write := func(prefix string, v any, cut string) error {
-		buf.Reset()
-		buf.WriteString(prefix)
-		if err := encoder.Encode(v); err != nil {
-			return err
-		}
-		_, err := out.Write(bytes.TrimSuffix(buf.Bytes(), []byte(cut+"\n")))
-		return err
-	}
-	var current, end string // the field whose line is open, and what closes that
-	err := p.db.EachConflict(ctx, version, id, func(field string, v record.Value) error {
-		separator := ","
-		if end == "" || field != current {
-			if err := write(end, Conflict{ID: id, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
-				return err
-			}
-			current, end, separator = field, "]}\n", ""
-		}
-		return write(separator, newConflictValue(v), "")
-	})
-	if err == nil {
-		_, err = out.WriteString(end)
-	}
-	return err
-}
-
-func newConflictValue(v record.Value) ConflictValue {
-	return ConflictValue{Value: v.JSON, Writer: v.Dot.Writer.String(), Time: dotTime(v.Dot)}
-}
-
-func newConflict(id []byte, c record.Conflict) Conflict {
-	conflict := Conflict{ID: string(id), Field: c.Field}
-	for _, v := range slices.Backward(c.Values) {
-		conflict.Values = append(conflict.Values, newConflictValue(v))
-	}
-	if c.Field == record.DeletedField { // the edit is shown, however old: "false" sorts before "true"
-		slices.SortStableFunc(conflict.Values, func(a, b ConflictValue) int { return slices.Compare(a.Value, b.Value) })
-	}
-	return conflict
 }
 
 // dotTime returns a commit's time, as near as JSON can say it: a writer's clock may be anything.

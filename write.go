@@ -1,16 +1,13 @@
 package tidewater
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 
 	"tidewater/internal/history"
 	"tidewater/internal/op"
-	"tidewater/internal/record"
 )
 
 // Commit implements DB.
@@ -67,41 +64,6 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	return result, nil
 }
 
-// Resolve implements DB.
-func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
-	head := p.db.Head()
-	found := false
-	err := p.db.EachConflict(ctx, head, r.ID, func(field string, _ record.Value) error {
-		found = found || field == r.Field
-		return nil
-	})
-	if err != nil {
-		return CommitResult{}, err
-	}
-	if !found {
-		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
-	}
-	edit := map[string]any{"op": "patch", "id": r.ID}
-	switch value := string(bytes.TrimSpace(r.Value)); {
-	case r.Field != record.DeletedField:
-		edit["set"] = map[string]json.RawMessage{r.Field: r.Value}
-	case value == "true":
-		edit["op"] = "delete"
-	case value != "false":
-		return CommitResult{}, op.BadInput("%s must be true, to delete the record, or false, to keep it", record.DeletedField)
-	}
-	var line bytes.Buffer
-	if err := newEncoder(&line).Encode(edit); err != nil {
-		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
-	}
-	w, err := p.db.Commit(ctx, &line, &head, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
-	if err != nil {
-		return CommitResult{}, err
-	}
-	p.noteWrite()
-	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
-}
-
 // newEncoder writes JSON that leaves values as they went in.
 func newEncoder(w io.Writer) *json.Encoder {
 	e := json.NewEncoder(w)
@@ -135,28 +97,4 @@ func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version
 		versions[i] = named.Version
 	}
 	return versions, nil
-}
-
-// Tag implements DB.
-func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
-	named, err := p.db.Resolve(ctx, root)
-	if err != nil {
-		return "", err
-	}
-	if err := p.db.Tag(name, named); err != nil {
-		return "", err
-	}
-	if p.claimTags(ctx); slices.Contains(p.lateTags(), name) {
-		return "", lateTagError(name)
-	}
-	return named.Hash.String(), nil
-}
-
-// Untag implements DB.
-func (p *Peer) Untag(ctx context.Context, name string) error {
-	err := p.db.Untag(name)
-	if err == nil {
-		p.claimTags(ctx)
-	}
-	return err
 }
