@@ -23,7 +23,7 @@ func TestBoatsSwapCommitsServeChunksAndCarryThemAshore(t *testing.T) {
 	a.commit(patch(1, `"count":1`), put(1000))
 	b.commit(patch(19, `"count":2`), remove(18))
 	swapped := a.syncWith(b.addr())
-	if theirs := must(b.Status(patient)); swapped.Settled || swapped.Root != theirs.Root || theirs.Pending != 2 {
+	if theirs := must(b.Status(patient)); swapped.Settled || swapped.Commits != 1 || swapped.Edits != 2 || swapped.Root != theirs.Root || theirs.Pending != 2 {
 		t.Errorf("after a swap, one boat says %+v, and the other %+v", swapped, theirs)
 	}
 	seen := must(a.ask(patient, Query{Filter: east})) // from the other boat's kept area

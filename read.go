@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -75,12 +76,15 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	return result, p.explain(ctx, err, root.Version)
 }
 
-// explain says so if a read failed because the stations have collected its root.
+// explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
 func (p *Peer) explain(ctx context.Context, err error, versions ...history.Version) error {
-	if err == nil || !p.online() {
-		return err
+	switch {
+	case err != nil && p.online():
+		return p.db.Explain(ctx, err, versions...)
+	case errors.Is(err, ErrUnreachable) && !p.isStation():
+		return fmt.Errorf("part of the answer is not aboard; ask within a kept area, or try again in port (%w)", err)
 	}
-	return p.db.Explain(ctx, err, versions...)
+	return err
 }
 
 // Get implements DB.

@@ -152,7 +152,7 @@ func (p *Peer) swapAtSea() {
 			continue
 		}
 		for _, boat := range p.x.Neighbours(p.ctx) {
-			if err := p.boat.Swap(p.ctx, boat); err != nil && p.ctx.Err() == nil {
+			if _, err := p.boat.Swap(p.ctx, boat); err != nil && p.ctx.Err() == nil {
 				p.log.Debug("no swap with a boat nearby", "error", err)
 			}
 		}

@@ -84,7 +84,8 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	default:
 		result.Peer = peer.ID.String()
 		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
-			err := p.boat.Swap(op.WithProgress(ctx, func(Progress) { advanced() }), link.Target{ID: peer.ID, Addr: with.Addr})
+			given, err := p.boat.Swap(op.WithProgress(ctx, func(Progress) { advanced() }), link.Target{ID: peer.ID, Addr: with.Addr})
+			result.Commits, result.Edits = given.Commits, given.Edits
 			return !errors.Is(err, op.ErrUnreachable), err
 		})
 	}

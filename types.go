@@ -210,7 +210,7 @@ type SyncResult struct {
 	Fresh         bool     `json:"fresh"`   // it holds every earlier fresh sync
 	Carried       int64    `json:"carried"` // commits aboard that the head doesn't hold yet
 	Peer          string   `json:"peer"`
-	Commits       int64    `json:"commits"` // handed over
+	Commits       int64    `json:"commits"` // handed over, or given to a boat
 	Edits         int64    `json:"edits"`
 	SentBytes     int64    `json:"sent_bytes"`
 	ReceivedBytes int64    `json:"received_bytes"`

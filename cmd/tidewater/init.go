@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +20,8 @@ atlas key. Back the folder up: only that key can invite and revoke members.`,
 		Example: "  tidewater init --dir ./harbour",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if cmd.Flags().Changed("segment-bits") && segmentBits < 1 {
-				return op.BadInput("--segment-bits must be at least 1")
+			if cmd.Flags().Changed("segment-bits") && segmentBits == 0 { // which Init would take for the default
+				return op.BadInput("--segment-bits can't be 0; leave it out for the default, %d", tidewater.DefaultSegmentBits)
 			}
 			status, err := a.setUp(func(context.Context) (*tidewater.Peer, error) {
 				return tidewater.Init(a.dir, segmentBits, a.options())
@@ -32,7 +33,7 @@ atlas key. Back the folder up: only that key can invite and revoke members.`,
 			return a.reportLine(object{"root": status.Root, "peer": status.Peer, "atlas": status.Atlas}, "%s", status.Root)
 		},
 	}
-	cmd.Flags().IntVar(&segmentBits, "segment-bits", 0, "one key in 2^`N` starts a segment; fixed for the life of the atlas")
+	cmd.Flags().IntVar(&segmentBits, "segment-bits", 0, "one key in 2^`N` starts a segment; fixed for the life of the atlas (default "+strconv.Itoa(tidewater.DefaultSegmentBits)+")")
 	return cmd
 }
 

@@ -42,7 +42,10 @@ func run(args []string) int {
 	a.note("tidewater: %v", err)
 	switch {
 	case !a.began:
-		a.note("Run '%s --help' for usage.", cmd.CommandPath())
+		if cmd.HasParent() {
+			a.note("Usage: %s", cmd.UseLine())
+		}
+		a.note("Run '%s --help' for more.", cmd.CommandPath())
 		return exitBadInput
 	case errors.Is(err, tidewater.ErrBadInput):
 		return exitBadInput

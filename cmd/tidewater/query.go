@@ -92,7 +92,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 		p := r.Plan
 		a.note("index: %s", p.Index)
 		a.note("read: %s, %d of them leaves, with %d entries; %s", count(p.Nodes, "node"), p.Leaves, p.Entries, count(p.PendingEdits, "pending edit"))
-		a.note("fetched: %s, %s", count(p.Fetched, "node"), size(p.FetchedBytes))
+		a.note("fetched: %s, %s uncompressed", count(p.Fetched, "node"), size(p.FetchedBytes))
 		a.note("matched: %s", count(r.Records, "record"))
 	}
 	return nil

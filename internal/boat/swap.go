@@ -31,25 +31,32 @@ type swapItem struct {
 }
 
 // Serve starts answering other boats.
-func (b Boat) Serve() { b.X.Node.Handle(swapMethod, b.swap) }
-
-// Swap leaves this boat and another with each other's commits.
-func (b Boat) Swap(ctx context.Context, with link.Target) error {
-	stream, err := b.X.Node.Open(ctx, with, swapMethod)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	if err := b.swap(ctx, stream); errors.Is(err, op.ErrBadInput) {
-		return fmt.Errorf("swap commits with %s: %v", with, err) // what was bad came from the other boat, and not from the user
-	} else if err != nil {
-		return fmt.Errorf("swap commits with %s: %w", with, err)
-	}
-	b.X.Meet(link.Target{ID: stream.Peer().ID, Addr: with.Addr})
-	return nil
+func (b Boat) Serve() {
+	b.X.Node.Handle(swapMethod, func(ctx context.Context, stream *link.Stream) error {
+		return b.swap(ctx, stream, new(Given))
+	})
 }
 
-func (b Boat) swap(ctx context.Context, stream *link.Stream) error {
+// Given counts what the other boat lacked, and was sent.
+type Given struct{ Commits, Edits int64 }
+
+// Swap leaves this boat and another with each other's commits.
+func (b Boat) Swap(ctx context.Context, with link.Target) (given Given, err error) {
+	stream, err := b.X.Node.Open(ctx, with, swapMethod)
+	if err != nil {
+		return given, err
+	}
+	defer stream.Close()
+	if err := b.swap(ctx, stream, &given); errors.Is(err, op.ErrBadInput) {
+		return given, fmt.Errorf("swap commits with %s: %v", with, err) // what was bad came from the other boat, and not from the user
+	} else if err != nil {
+		return given, fmt.Errorf("swap commits with %s: %w", with, err)
+	}
+	b.X.Meet(link.Target{ID: stream.Peer().ID, Addr: with.Addr})
+	return given, nil
+}
+
+func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error {
 	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
 		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
 	}
@@ -78,7 +85,7 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream) error {
 		}
 		return err
 	}
-	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs.Holdings)) })
+	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs.Holdings, given)) })
 	g.Go(func() (err error) {
 		parcel, err = b.receiveParcel(ctx, stream)
 		return abandon(err)
@@ -95,12 +102,16 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream) error {
 	return stream.Recv(new(bool))
 }
 
-func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings) error {
+func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) error {
 	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
 		return stream.Queue(swapItem{Hash: c.Hash, Frame: chunk.Pack(c, chunk.Chunk{}).Body})
 	})
 	if err != nil {
 		return err
+	}
+	for _, run := range parcel.Runs {
+		given.Commits += int64(run.Last - run.First + 1)
+		given.Edits += int64(run.Edits)
 	}
 	return stream.Send(swapItem{Parcel: &parcel})
 }

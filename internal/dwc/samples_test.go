@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -100,7 +101,7 @@ func BenchmarkNDJSON(b *testing.B) {
 	const copies = 20
 	var text strings.Builder
 	for i := range copies {
-		text.WriteString(strings.ReplaceAll(strings.Join(lines, "\n")+"\n", "ipt.iobis.org", "copy"+thousands(int64(i))))
+		text.WriteString(strings.ReplaceAll(strings.Join(lines, "\n")+"\n", "ipt.iobis.org", "copy"+strconv.Itoa(i)))
 	}
 	report := func(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*copies*len(lines)), "ns/record")

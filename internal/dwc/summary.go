@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 )
 
 // A Summary says what an import found in its file.
@@ -134,21 +135,16 @@ func (s *Summary) check(o object, at place) {
 // String is the summary as people read it.
 func (s Summary) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "Of %s records checked, %s lack a usable place and %s a usable date.\n",
-		thousands(s.Checked), thousands(s.NoPlace), thousands(s.NoDate))
+	fmt.Fprintf(&b, "Records checked: %s", humanize.Comma(s.Checked))
+	if s.Checked > 0 && s.NoPlace == 0 && s.NoDate == 0 {
+		b.WriteString(", each with a usable place and date")
+	}
+	b.WriteByte('\n')
 	for _, n := range s.Notes {
-		fmt.Fprintf(&b, "%s: %s\n", n.Meaning, thousands(n.Count))
+		fmt.Fprintf(&b, "%s: %s\n", n.Meaning, humanize.Comma(n.Count))
 		for _, example := range n.Examples {
 			fmt.Fprintf(&b, "    %s\n", example)
 		}
 	}
 	return b.String()
-}
-
-func thousands(n int64) string {
-	s := strconv.FormatInt(n, 10)
-	for i := len(s) - 3; i > 0; i -= 3 {
-		s = s[:i] + "," + s[i:]
-	}
-	return s
 }

@@ -123,12 +123,20 @@ func (i *Identity) Save(dir string) error {
 	return writeFile(path, binary.AppendVarint(slices.Concat(i.atlas[:], i.key.Seed(), i.credential), i.redeemed))
 }
 
+// notAMember is a folder without an identity.
+type notAMember string
+
+func (dir notAMember) Error() string {
+	return string(dir) + " is not part of an atlas; run init or join first, or name another folder with --dir"
+}
+func (notAMember) Unwrap() error { return fs.ErrNotExist }
+
 // Load reads the identity in dir. The error matches fs.ErrNotExist if there is none.
 func Load(dir string) (*Identity, error) {
 	path := filepath.Join(dir, identityFile)
 	b, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not part of an atlas; run init or join first (%w)", dir, fs.ErrNotExist)
+		return nil, notAMember(dir)
 	} else if err != nil {
 		return nil, err
 	}

@@ -147,10 +147,6 @@ func (r *Roster) Encode() []byte {
 	return b
 }
 
-// DecodeRoster reads and verifies what Encode wrote. That takes three
-// signatures a station: with a roster at hand, use MergeEncoded.
-func DecodeRoster(atlas ID, b []byte) (*Roster, error) { return NewRoster(atlas).MergeEncoded(b) }
-
 // MergeEncoded merges an encoded roster, verifying only the statements that are news.
 func (r *Roster) MergeEncoded(b []byte) (*Roster, error) {
 	if chunk.Sum(b) == r.digest {

@@ -71,7 +71,7 @@ func TestNoByteOfARosterCanBeForged(t *testing.T) {
 			t.Errorf("changing byte %d changed the roster", i)
 		}
 	}
-	if _, err := DecodeRoster(found(t).Atlas(), encoded); err == nil {
+	if _, err := decodeRoster(found(t).Atlas(), encoded); err == nil {
 		t.Error("another atlas accepted the roster")
 	}
 }
@@ -124,7 +124,7 @@ func TestRevokingAMemberBarsItsToken(t *testing.T) {
 		if role == Boat {
 			r = r.WithBarred(m.Credential())
 		}
-		r = must(DecodeRoster(founder.Atlas(), r.Merge(usurper).Encode()))
+		r = must(decodeRoster(founder.Atlas(), r.Merge(usurper).Encode()))
 		if !r.Revoked(m.Member()) || !r.Revoked(again.Member()) || r.Revoked(founder.Member()) || len(r.Stations()) > 0 {
 			t.Errorf("%s: the member and its token, and nobody else, must be revoked", role)
 		}
@@ -169,13 +169,15 @@ func TestBookIsDurableAndTellsOfChanges(t *testing.T) {
 	}
 }
 
+func decodeRoster(atlas ID, b []byte) (*Roster, error) { return NewRoster(atlas).MergeEncoded(b) }
+
 func FuzzDecodeRoster(f *testing.F) {
 	founder := found(f)
 	for _, r := range story(founder) {
 		f.Add(r.Encode())
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if r, err := DecodeRoster(founder.Atlas(), b); err == nil && !bytes.Equal(r.Encode(), b) {
+		if r, err := decodeRoster(founder.Atlas(), b); err == nil && !bytes.Equal(r.Encode(), b) {
 			t.Fatal("accepted bytes that are not canonical")
 		}
 	})
@@ -195,7 +197,7 @@ func BenchmarkRoster(b *testing.B) {
 		name string
 		f    func()
 	}{
-		{"DecodeCold", func() { must(DecodeRoster(r.atlas, encoded)) }},
+		{"DecodeCold", func() { must(decodeRoster(r.atlas, encoded)) }},
 		{"OpenBook", func() { must(OpenBook(dir, r.atlas)) }},
 		{"MergeOneNew", func() { must(old.MergeEncoded(encoded)) }},
 		{"MergeStale", func() { must(r.MergeEncoded(stale)) }},
