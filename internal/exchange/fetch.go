@@ -38,6 +38,7 @@ type job struct {
 	advanced func()
 	stall    time.Duration
 	plain    bool // parcels have gone wrong
+	glancing bool // only the likely holders are asked, once
 
 	mu    sync.Mutex
 	cause error // why a source last failed
@@ -46,10 +47,25 @@ type job struct {
 
 // Fetch implements fetch.Remote.
 func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	return x.fetch(ctx, w, got, false)
+}
+
+// Glancing returns a station's reader for what may well be nowhere. It asks only
+// the likely holders, and only once, so a miss costs no wait and no search of the fleet.
+func (x *Exchange) Glancing() fetch.Reader { return fetch.Reader{Store: x.Store, Remote: glance{x}} }
+
+type glance struct{ *Exchange }
+
+func (g glance) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	return g.fetch(ctx, w, got, true)
+}
+
+func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk), glancing bool) error {
 	j, err := x.newJob(w, got)
 	if err != nil {
 		return err
 	}
+	j.glancing = glancing
 	todo := w.From
 	return Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
 		j.advanced = advanced
@@ -70,10 +86,18 @@ func (x *Exchange) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		case j.fatal != nil || len(todo) == 0:
 			return true, j.fatal
 		case err == nil:
-			err = errors.New("no peer in reach has chunk " + todo[0].Hash.Short())
+			err = j.lacks(todo[0])
 		}
-		return done, err
+		return done || glancing, err
 	})
+}
+
+// lacks tells a chunk that every source denied having from one whose holder may just have failed to send it.
+func (j *job) lacks(s prolly.Subtree) error {
+	if j.cause != nil {
+		return op.Unreachable("no peer in reach has sent chunk %s, and a source failed: %v", s.Hash.Short(), j.cause)
+	}
+	return op.Unreachable("no peer in reach has chunk %s", s.Hash.Short())
 }
 
 func (x *Exchange) newJob(w fetch.Want, got func(chunk.Chunk)) (*job, error) {
@@ -102,10 +126,10 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 			}
 		}
 		if len(tops) > 0 {
-			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall}
+			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall, glancing: j.glancing}
 			top.want.Depth = fetch.Top
 			if left := top.fromCustodians(ctx, tops); len(left) > 0 {
-				j.fatal = top.fatal
+				j.fatal, j.cause = top.fatal, top.cause
 				return todo
 			}
 			below, err := fetch.Missing(ctx, j.x.Store, tops, j.sel, j.want.Depth)
@@ -116,7 +140,9 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 		}
 	}
 	todo = j.inTurn(ctx, todo, j.holders)
-	if len(todo) == 0 || ctx.Err() != nil {
+	// A search involves every station and boat, so a fleet that is merely busy must not start on thousands.
+	busy := j.stall == custodianStall && errors.Is(j.cause, errStalled)
+	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
 		return todo
 	}
 	if todo = j.fromBoats(ctx, todo, askAllTimeout); len(todo) == 0 {
@@ -131,7 +157,8 @@ func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
 	return subtrees
 }
 
-// holders lists the stations likeliest to hold what lies under an anchor.
+// holders lists the stations likeliest to hold what lies under an anchor. Those that
+// have failed lately come last if their links are alive, as they may only have been busy.
 func (j *job) holders(anchor []byte) []member.ID {
 	roster, self := j.x.Book.Roster(), j.x.Self.ID()
 	var ids []member.ID
@@ -141,14 +168,18 @@ func (j *job) holders(anchor []byte) []member.ID {
 	if anchor == nil {
 		ids, anchor = append(ids, roster.Witnesses()...), self[:]
 	}
-	ranked := roster.Rank(anchor)
-	seen := map[member.ID]bool{self: true}
-	ids = slices.DeleteFunc(append(ids, ranked[:min(len(ranked), likelyHolders)]...), func(id member.ID) bool {
-		skip := seen[id] || j.x.Health.Down(id)
+	most := len(ids) + likelyHolders
+	for id := range roster.Order(anchor) {
+		if ids = append(ids, id); len(ids) == most {
+			break
+		}
+	}
+	seen, node := map[member.ID]bool{self: true}, j.x.Node
+	return j.x.Health.UpFirst(slices.DeleteFunc(ids, func(id member.ID) bool {
+		skip := seen[id] || j.x.Health.Down(id) && (!node.Connected(id) || node.Silence(id) > custodianStall)
 		seen[id] = true
 		return skip
-	})
-	return ids
+	}))
 }
 
 // inTurn asks each subtree's first candidate, all at once; whatever one doesn't

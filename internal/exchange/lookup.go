@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,7 +11,6 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 )
 
 var (
@@ -118,14 +118,16 @@ type locateRequest struct {
 	Reach  reach
 }
 
-// Locate implements atlas.Network. It fails only if nobody could be asked.
+// Locate implements atlas.Network. It goes on asking until somebody knows such a
+// root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
-	if x.isStation() {
-		waitCtx, patience := op.Wait(ctx)
-		defer patience.End()
-		return x.locate(waitCtx, prefix, everyone), context.Cause(ctx)
-	}
 	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
+		if x.isStation() {
+			if found = x.locate(ctx, prefix, everyone); len(found) == 0 {
+				return false, errors.New("no peer in reach knows it")
+			}
+			return true, nil
+		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			var err error
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})

@@ -3,7 +3,9 @@ package exchange
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -58,5 +60,47 @@ func TestASilentBoatDoesNotHideAnothersChunks(t *testing.T) {
 	j := must(asker.newJob(fetch.Want{Select: documents}, nil))
 	if left := j.fromCustodians(patient, []prolly.Subtree{only}); len(left) > 0 || !asker.Store.Has(only.Hash) {
 		t.Errorf("a pass over everyone left %d subtrees that a boat holds: %v", len(left), j.cause)
+	}
+}
+
+// askedRoots is a library that knows nothing, and counts the questions.
+type askedRoots struct {
+	roots
+	asked *atomic.Int64
+}
+
+func (r askedRoots) Known(context.Context, string) ([]history.Named, error) {
+	r.asked.Add(1)
+	return nil, nil
+}
+
+func TestAStationGoesOnLookingForARootUntilItsBoatAttends(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	asker, host, holder, root := sh.stations[0], sh.stations[1], sh.join(member.Boat), chunk.Hash{1}
+	var asked atomic.Int64
+	host.library, holder.library = askedRoots{asked: &asked}, roots{{Hash: root}}
+	go func() {
+		for asked.Load() < 2 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		holder.Node.Attend(t.Context(), host.Self.ID())
+	}()
+	if found, err := asker.Locate(patient, root.String()); err != nil || len(found) != 1 {
+		t.Errorf("found %v: %v", found, err)
+	}
+}
+
+func TestAHolderThatWasBusyIsAskedAgainBeforeTheWholeFleet(t *testing.T) {
+	sh := newShore(t, 7, 1, 1, 1)
+	asker := sh.strangers()[0]
+	for _, id := range sh.book.Roster().Custodians(sh.segments[0].Anchor) {
+		must(asker.Node.Connect(patient, link.Target{ID: id}))
+		asker.Health.Failed(id)
+	}
+	if err := asker.Fetch(patient, fetch.Want{From: sh.segments, Select: documents}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if n := sh.served(sh.stations, seekMethod); n > 0 {
+		t.Errorf("%d stations were searched", n)
 	}
 }
