@@ -296,3 +296,49 @@ func TestMetricsCountCallsAndRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestARefillDoesNotSearchForTheLogsOfCollectedRoots(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	keeper, wiped := f.stations[0], f.stations[1]
+	head := keeper.workingStation().Head()
+	var b chunk.Batch
+	for i := range 40 {
+		root := history.NewRoot(head.Bits, head.Top, chunk.Hash{byte(i), 1})
+		check(t, keeper.store.Put(root.Chunk(), chunk.Chunk{}))
+		history.Names{Store: keeper.store}.Set(&b, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Collected: true})
+	}
+	f.awaitAllCopies()
+	check(t, keeper.store.Apply(&b))
+	searches := keeper.served("seek")
+	wiped.reopen(Options{}, wiped.wipe)
+	f.awaitAllCopies()
+	if n := keeper.served("seek") - searches; n > 0 {
+		t.Errorf("the refill waited for %d searches", n)
+	}
+}
+
+// The trees of an old root vanish when the others collect it, which a station that is refilling can't know.
+func TestARefillSearchesOnlyOnceForARootWhoseSegmentsAreGone(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	keeper, wiped := f.stations[0], f.stations[1]
+	gone := make([]prolly.Subtree, 200)
+	for i := range gone {
+		gone[i] = prolly.Subtree{Anchor: []byte{'x', byte(i)}, Hash: chunk.Hash{byte(i), 1}, Count: 1, Kind: prolly.Leaf}
+	}
+	forge := forger{fleet: f, root: keeper.workingStation().Head()}
+	forge.name(must(prolly.EditTop(patient, keeper.store, forge, forge.root.Top, gone)), forge.root.Log)
+	searches := keeper.served("seek")
+	wiped.reopen(Options{}, wiped.wipe)
+	eventually(t, "the first look ended", func() bool {
+		return strings.Contains(strings.Join(must(wiped.Status(patient)).Waiting, "\n"), "lacks part of its share")
+	})
+	// A search is at most 9 passes, and the next look may have begun its own.
+	if n := keeper.served("seek") - searches; n > 18 {
+		t.Errorf("the look made %d passes over the fleet", n)
+	}
+}

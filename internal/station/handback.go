@@ -96,7 +96,7 @@ func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause fun
 		if err != nil {
 			return sur, nil, err
 		}
-		segments, _, err := s.segmentsUnder(ctx, history.Tree(root.Top), listed, held)
+		segments, _, err := s.segmentsUnder(ctx, s.shop.Reader, history.Tree(root.Top), listed, held)
 		if err != nil {
 			return sur, nil, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
 		}

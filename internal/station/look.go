@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,9 @@ const (
 	repairBatch = 32
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
+	// maxVainSearches is how many searches may fail in one look before it makes do with the likely holders.
+	// Each takes repairPatience, and a station that refills may hear of hundreds of roots that are being collected.
+	maxVainSearches = rootsAtOnce
 	// olderTurn is how long a look goes on with older roots while a new head waits.
 	olderTurn = 2 * time.Second
 	// shipPatience is how long after a round its segments may still be on their way here.
@@ -39,6 +43,7 @@ type look struct {
 	urgent    bool // somebody is waiting for it
 	head      history.Root
 	rosterWas chunk.Hash
+	vain      atomic.Int32 // searches that have failed
 
 	mu   sync.Mutex
 	gaps []gap
@@ -117,24 +122,25 @@ func (l *look) takeHeads(ctx context.Context) (failure error) {
 }
 
 // takeOlder sees to the roots that are owed. It gives way to calls, and leaves off for a new head.
-func (l *look) takeOlder(ctx context.Context) (failure error) {
+func (l *look) takeOlder(ctx context.Context) error {
 	l.custody.mu.Lock()
 	owed := slices.Collect(maps.Keys(l.custody.owed))
 	l.custody.mu.Unlock()
 	owed = slices.DeleteFunc(owed, func(h chunk.Hash) bool { return slices.ContainsFunc(l.gaps, func(g gap) bool { return g.root == h }) })
+	var g errgroup.Group
+	g.SetLimit(rootsAtOnce)
 	began := time.Now()
-	for batch := range slices.Chunk(owed, rootsAtOnce) {
-		var g errgroup.Group
-		batchBegan := time.Now()
-		for _, h := range batch {
-			g.Go(func() error { return l.takeOwed(ctx, h) })
-		}
-		failure = cmp.Or(failure, g.Wait(), l.giveWay(ctx, min(upkeepRest*time.Since(batchBegan), olderTurn)))
+	for _, h := range owed {
+		g.Go(func() error {
+			rootBegan := time.Now()
+			err := l.takeOwed(ctx, h)
+			return cmp.Or(err, l.giveWay(ctx, min(upkeepRest*time.Since(rootBegan), olderTurn)))
+		})
 		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && l.Head() != l.head {
 			break
 		}
 	}
-	return failure
+	return g.Wait()
 }
 
 // takeOwed sees to one root, which stays owed if that fails.
@@ -149,7 +155,7 @@ func (l *look) takeOwed(ctx context.Context, h chunk.Hash) error {
 	}
 	if named.Collected {
 		// Only a late commit on that root needs its log, and the boat that made the commit has it too.
-		_, _, _ = l.listLacking(ctx, h, false)
+		_, _, _ = l.listLacking(ctx, l.x.Glancing(), h, false)
 		if c.failed.has(h) {
 			c.needs(full) // other roots may have left to this one the segments that they share
 		}
@@ -176,8 +182,8 @@ func (s *Station) eachShoreRoot(f func(history.Named) error) error {
 
 // listLacking makes the store hold a root's chunk and log and, if asked, its top
 // tree. It returns the segments to fetch that no other root has listed, and all that it has added to seen.
-func (l *look) listLacking(ctx context.Context, h chunk.Hash, withTop bool) ([]prolly.Subtree, []chunk.Hash, error) {
-	root, err := history.LoadRoot(ctx, l.shop.Reader, h)
+func (l *look) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash, withTop bool) ([]prolly.Subtree, []chunk.Hash, error) {
+	root, err := history.LoadRoot(ctx, from, h)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -185,7 +191,7 @@ func (l *look) listLacking(ctx context.Context, h chunk.Hash, withTop bool) ([]p
 	if withTop {
 		trees = append(trees, history.Tree(root.Top)...)
 	}
-	segments, added, err := l.segmentsUnder(ctx, trees, l.custody.seen, func(seg prolly.Subtree) bool {
+	segments, added, err := l.segmentsUnder(ctx, from, trees, l.custody.seen, func(seg prolly.Subtree) bool {
 		return l.inCustody(seg.Anchor) && !l.holdsWhole(seg.Hash)
 	})
 	if err != nil {
@@ -197,7 +203,7 @@ func (l *look) listLacking(ctx context.Context, h chunk.Hash, withTop bool) ([]p
 // segmentsUnder walks top trees and logs, fetching what the store lacks of them,
 // and returns the wanted ones of the segments that they list. It skips the nodes
 // and segments in seen, and adds the other nodes and the wanted segments.
-func (s *Station) segmentsUnder(ctx context.Context, trees []prolly.Subtree, seen *hashSet, wanted func(prolly.Subtree) bool) (segments []prolly.Subtree, added []chunk.Hash, err error) {
+func (s *Station) segmentsUnder(ctx context.Context, from fetch.Reader, trees []prolly.Subtree, seen *hashSet, wanted func(prolly.Subtree) bool) (segments []prolly.Subtree, added []chunk.Hash, err error) {
 	enter := func(sub prolly.Subtree) bool {
 		if sub.Anchor != nil && !wanted(sub) || !seen.add(sub.Hash) {
 			return false
@@ -212,13 +218,17 @@ func (s *Station) segmentsUnder(ctx context.Context, trees []prolly.Subtree, see
 	if stations := s.roster().Stations(); len(stations) > smallFleet {
 		hint = [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}
 	}
-	err = prolly.Walk(ctx, s.shop.Reader.Source(nil, hint...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	err = prolly.Walk(ctx, from.Source(nil, hint...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
 	return segments, added, err
 }
 
 // takeShare makes the store hold this station's share of a root.
 func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (failure error) {
-	segments, added, failure := l.listLacking(ctx, h, true)
+	segments, added, failure := l.listLacking(ctx, l.x.Glancing(), h, true)
+	failure = l.searchAfter(failure, h, func() (err error) {
+		segments, added, err = l.listLacking(ctx, l.shop.Reader, h, true)
+		return err
+	})
 	// Fetching what is being shipped would cost both ends several times as much, in the middle of a burst.
 	for len(segments) > 0 && time.Since(settled) < shipPatience && l.serving("ship", "build") && op.Sleep(ctx, custodyDelay/4) == nil {
 		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return l.holdsWhole(seg.Hash) })
@@ -226,12 +236,8 @@ func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (
 	if len(segments) > 0 && h == l.head.Hash {
 		l.custody.wantStock(soon) // it has been out of touch, and may have missed whole roots
 	}
-	var lacking []prolly.Subtree
-	for batch := range slices.Chunk(segments, repairBatch) {
-		left, err := l.takeSegments(ctx, batch)
-		lacking, failure = append(lacking, left...), cmp.Or(failure, err)
-	}
-	if failure == nil {
+	lacking, err := l.takeSegments(ctx, h, segments)
+	if failure = cmp.Or(failure, err); failure == nil {
 		return nil
 	}
 	l.custody.seen.remove(added)
@@ -243,18 +249,66 @@ func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (
 	return fmt.Errorf("root %s: %w", h.Short(), failure)
 }
 
-// takeSegments fetches and marks some segments, and returns those that it could not get.
-func (s *Station) takeSegments(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+// searchAfter runs search if the likely holders of part of a root have left a failure, and returns what remains of that.
+func (l *look) searchAfter(failure error, root chunk.Hash, search func() error) error {
+	if !errors.Is(failure, op.ErrUnreachable) || l.vain.Load() >= maxVainSearches {
+		return failure
+	}
+	if named, _, _ := (history.Names{Store: l.store}).Get(root); named.Collected {
+		return failure
+	}
+	if failure = search(); failure != nil {
+		l.vain.Add(1)
+	}
+	return failure
+}
+
+// takeSegments fetches and marks some segments of a root, and returns those that it could
+// not get. It first takes all that the likely holders have, so that what is lost holds up nothing else.
+func (l *look) takeSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+	for batch := range slices.Chunk(segments, repairBatch) {
+		left, err := l.takeBatch(ctx, l.x.Glancing(), batch)
+		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			return lacking, err
+		}
+		failure = cmp.Or(failure, err)
+	}
+	failure = l.searchAfter(failure, root, func() (err error) {
+		// The search ends at the first batch that fails, so the next look must begin with another.
+		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
+		for len(lacking) > 0 && err == nil {
+			var left []prolly.Subtree
+			n := min(len(lacking), repairBatch)
+			left, err = l.takeBatch(ctx, l.shop.Reader, lacking[:n])
+			lacking = append(lacking[n:], left...)
+		}
+		return err
+	})
+	slices.SortFunc(lacking, compareAnchors)
+	return lacking, failure
+}
+
+// takeBatch fetches and marks a few segments, and returns those that it could not get.
+func (s *Station) takeBatch(ctx context.Context, from fetch.Reader, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
 	defer s.db.Work()()
-	if failure = s.complete(ctx, segments); failure != nil {
-		local := fetch.Reader{Store: s.store}
-		segments = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool {
-			if local.Secure(ctx, fetch.Want{From: []prolly.Subtree{seg}}) == nil {
+	segments = slices.SortedFunc(slices.Values(segments), compareAnchors)
+	local := fetch.Reader{Store: s.store}
+	// The inner nodes show which leaves are here already, as parts of older versions.
+	for _, depth := range []fetch.Depth{fetch.Inner, fetch.Leaves} {
+		err := from.Secure(ctx, fetch.Want{From: segments, Depth: depth})
+		if failure = cmp.Or(failure, err); err == nil {
+			continue
+		}
+		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
+			if local.Secure(ctx, fetch.Want{From: []prolly.Subtree{seg}, Depth: depth}) == nil {
 				return false
 			}
 			lacking = append(lacking, seg)
 			return true
 		})
+	}
+	if len(segments) == 0 {
+		return lacking, failure
 	}
 	s.metrics.taken.Add(float64(len(segments)))
 	return lacking, cmp.Or(s.markWhole(segments), failure)
@@ -289,42 +343,4 @@ func (s *Station) takeRuns(ctx context.Context, since, head history.Root) error 
 		}
 	}
 	return s.db.Shelve(ctx, runs)
-}
-
-// A hashSet is safe for concurrent use. The zero value is empty.
-type hashSet struct {
-	mu     sync.Mutex
-	hashes map[chunk.Hash]bool
-}
-
-// add reports whether h is new.
-func (s *hashSet) add(h chunk.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.hashes == nil {
-		s.hashes = map[chunk.Hash]bool{}
-	}
-	before := len(s.hashes)
-	s.hashes[h] = true
-	return len(s.hashes) > before
-}
-
-func (s *hashSet) has(h chunk.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.hashes[h]
-}
-
-func (s *hashSet) remove(hashes []chunk.Hash) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, h := range hashes {
-		delete(s.hashes, h)
-	}
-}
-
-func (s *hashSet) len() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.hashes)
 }

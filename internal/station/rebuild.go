@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -48,19 +50,23 @@ func (s *Station) makeUpFor(ctx context.Context, gaps []gap, urgent bool) (bool,
 }
 
 func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
-	var collected []history.Named
 	wanted, err := s.wanted(ctx)
-	for _, g := range gaps {
-		if err != nil || slices.Contains(wanted, g.root) {
-			continue
-		}
-		if errors.Is(s.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
-			var named history.Named
-			named, _, err = history.Names{Store: s.store}.Get(g.root)
-			collected = append(collected, named)
-		}
+	if err != nil {
+		return 0, err
 	}
-	if err != nil || len(collected) == 0 {
+	collected := make([]history.Named, len(gaps))
+	var asking errgroup.Group
+	asking.SetLimit(rootsAtOnce)
+	for i, g := range gaps {
+		asking.Go(func() (err error) {
+			if !slices.Contains(wanted, g.root) && errors.Is(s.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
+				collected[i], _, err = history.Names{Store: s.store}.Get(g.root)
+			}
+			return err
+		})
+	}
+	err = asking.Wait()
+	if collected = slices.DeleteFunc(collected, func(n history.Named) bool { return n.Hash.IsZero() }); err != nil || len(collected) == 0 {
 		return 0, err
 	}
 	return s.db.GiveUp(collected...)
