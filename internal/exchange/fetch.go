@@ -260,7 +260,10 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 		return
 	}
 	j.cause = err
-	if _, answered := errors.AsType[*link.RemoteError](err); !answered {
+	_, ashore := j.x.Book.Roster().Station(from.ID)
+	if _, answered := errors.AsType[*link.RemoteError](err); errors.Is(err, errStalled) && ashore && j.x.isStation() {
+		j.x.Health.noteStall(from.ID)
+	} else if !answered {
 		j.x.Health.Failed(from.ID)
 	}
 	if !errors.Is(err, op.ErrUnreachable) {

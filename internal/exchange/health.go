@@ -16,11 +16,29 @@ const suspicion = 8 * time.Second
 // Health is this peer's guess at who is down. It only decides whom to ask
 // first: nothing that must be right depends on it.
 type Health struct {
-	mu     sync.Mutex
-	failed map[member.ID]time.Time
+	mu      sync.Mutex
+	failed  map[member.ID]time.Time
+	stalled map[member.ID]time.Time
 }
 
-func newHealth() *Health { return &Health{failed: map[member.ID]time.Time{}} }
+func newHealth() *Health {
+	return &Health{failed: map[member.ID]time.Time{}, stalled: map[member.ID]time.Time{}}
+}
+
+// noteStall notes that id was slow to send what it was asked for. It may only be busy, so
+// it is asked last for a while, but it still coordinates, builds and is given its copies.
+func (h *Health) noteStall(id member.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stalled[id] = time.Now()
+}
+
+// doubtful reports whether id has failed or stalled lately.
+func (h *Health) doubtful(id member.ID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Since(h.failed[id]) < suspicion || time.Since(h.stalled[id]) < suspicion
+}
 
 // Failed notes that id could not be reached, or answered wrongly.
 func (h *Health) Failed(id member.ID) {
@@ -44,11 +62,11 @@ func (h *Health) Down(id member.ID) bool {
 	return ok && time.Since(at) < suspicion
 }
 
-// UpFirst moves the peers that are down to the end of ids, and keeps the order otherwise.
+// UpFirst moves the peers that are down or slow to the end of ids, and keeps the order otherwise.
 func (h *Health) UpFirst(ids []member.ID) []member.ID {
 	var down []member.ID
 	up := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool {
-		if !h.Down(id) {
+		if !h.doubtful(id) {
 			return false
 		}
 		down = append(down, id)

@@ -3,6 +3,7 @@ package station
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"tidewater/internal/member"
@@ -51,6 +52,9 @@ func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID
 	cost := func(id member.ID) int { return 0 }
 	if st.bulk {
 		cost = func(id member.ID) int { return load[id] }
+		if st.s.inLargeFleet() {
+			load[st.s.self] = math.MaxInt / 2 // everyone is waiting for the coordinator's core
+		}
 	} else if st.firstTry() && st.builders == 1 {
 		cost = func(id member.ID) int {
 			if _, known := distance[id]; !known {

@@ -29,7 +29,18 @@ var buildMethod = link.Method{Name: "build", MaxBytes: 1 << 30, Idle: link.Forev
 const (
 	// buildPatience is how long a builder waits for old nodes before the round is given up.
 	buildPatience = 4 * time.Second
+	// crowdPatience is the same for a large round in a large fleet. There some source is always
+	// slow, being at work on the same round, and hundreds of shares would be thrown away for it.
+	crowdPatience = 30 * time.Second
 )
+
+// patience is how long a round's work waits for other stations.
+func (s *Station) patience(bulk bool) time.Duration {
+	if bulk && s.inLargeFleet() {
+		return crowdPatience
+	}
+	return buildPatience
+}
 
 type buildRequest struct {
 	Tasks   []prolly.Task
@@ -77,7 +88,7 @@ func (s *Station) serveBuild(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	ctx = op.WithTimeout(ctx, buildPatience)
+	ctx = op.WithTimeout(ctx, s.patience(req.Bulk))
 	y := &yard{s: s, down: req.Down, bulk: req.Bulk, unshipped: req.Unshipped, couriers: s.newCouriers(shipMethod(req.Bulk))}
 	derived := s.shop.Space.NewSet()
 	defer derived.Close()

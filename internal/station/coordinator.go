@@ -26,10 +26,7 @@ import (
 // the small offers of the meantime. A root depends only on its set of commits,
 // so that is all a rebase takes.
 
-var (
-	settleMethod = link.Method{Name: "settle", MaxConcurrent: 4096, MaxBytes: 1 << 30, Idle: link.Forever}
-	inHandMethod = link.Method{Name: "in-hand"}
-)
+var settleMethod = link.Method{Name: "settle", MaxConcurrent: 4096, MaxBytes: 1 << 30, Idle: link.Forever}
 
 const (
 	maxRoundEdits = 32 << 20
@@ -102,6 +99,7 @@ type coordinator struct {
 	mu           sync.Mutex
 	requests     []*request                 // oldest first
 	offering     map[history.Tip][]*request // by the ends of their runs
+	errands      errands
 	expected     map[member.ID]expected     // uploads that are about to end, by boat
 	tip          history.Root
 	frames       []chunk.Frame // written for tip since the last vote
@@ -187,17 +185,6 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 	}
 }
 
-// serveInHand reports, for each tip, whether some request that is getting somewhere has offered a writer's commits up to it.
-func (c *coordinator) serveInHand(_ context.Context, _ member.Member, tips []history.Tip) ([]bool, error) {
-	inHand := make([]bool, len(tips))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, tip := range tips {
-		inHand[i] = slices.ContainsFunc(c.offering[tip], func(r *request) bool { return r.waiting == "" })
-	}
-	return inHand, nil
-}
-
 // add takes a request in hand, until it is dropped. The caller holds mu.
 func (c *coordinator) add(r *request) {
 	c.requests = append(c.requests, r)
@@ -273,10 +260,17 @@ func (c *coordinator) batch(requests []*request, limit uint64, pick func(*reques
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var edits uint64
+	taken := map[chunk.Hash]bool{} // a run may be offered by each of its holders
 	for _, stuck := range []bool{false, true} {
 		for _, r := range requests {
-			if (r.waiting != "") == stuck && pick(r) && (len(batch) == 0 || edits+r.offer.edits() <= limit) {
-				batch, edits = append(batch, r), edits+r.offer.edits()
+			if (r.waiting != "") != stuck || !pick(r) {
+				continue
+			}
+			if more := r.offer.editsBeyond(taken); len(batch) == 0 || edits+more <= limit {
+				batch, edits = append(batch, r), edits+more
+				for _, run := range r.offer.Runs {
+					taken[run.Hash] = true
+				}
 			}
 		}
 	}

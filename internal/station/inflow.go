@@ -21,6 +21,9 @@ import (
 // maxPulls bounds the streams of rows that one builder has open.
 const maxPulls = 256
 
+// maxPullTries bounds the streams for one holder's rows.
+const maxPullTries = 4
+
 // A pullError is the failure of a source of rows.
 type pullError struct {
 	holder member.ID
@@ -55,7 +58,7 @@ func (s *Station) pullAll(ctx context.Context, sources []source, spans prolly.Sp
 		g.SetLimit(maxPulls)
 		for holder, req := range requests {
 			g.Go(func() error {
-				if err := s.pullOrRepeat(ctx, holder, req, in); err != nil {
+				if err := s.pullPatiently(ctx, holder, req, in); err != nil {
 					return pullError{holder, err}
 				}
 				in.update(func() { delete(in.reached, holder) })
@@ -110,14 +113,33 @@ func (in *inflow) lastMoved() time.Time {
 	return in.last
 }
 
-// pullOrRepeat is pull, but tries once more if the stream is cut. Among 62,000 pairs of stations
-// some always are, and a round must not do without a station for that. A row that comes twice does no harm.
-func (s *Station) pullOrRepeat(ctx context.Context, from member.ID, req rowsRequest, in *inflow) error {
-	err := s.pull(ctx, from, req, in)
-	if _, answered := errors.AsType[*link.RemoteError](err); answered || !errors.Is(err, op.ErrUnreachable) || ctx.Err() != nil || len(s.others()) <= smallFleet {
-		return err
+// pullPatiently is pull, but in a large fleet it goes on from where it was if the stream is cut, unless
+// the holder is down. Among 62,000 pairs of stations some always are cut, and doing without a
+// station for that costs the round as much time again. A row that comes twice does no harm.
+func (s *Station) pullPatiently(ctx context.Context, from member.ID, req rowsRequest, in *inflow) error {
+	for tries := 1; ; tries++ {
+		err := s.pull(ctx, from, req, in)
+		_, answered := errors.AsType[*link.RemoteError](err)
+		if answered || !errors.Is(err, op.ErrUnreachable) || !s.inLargeFleet() || tries == maxPullTries || s.isReportedDown(from) {
+			return err
+		}
+		if err := op.Sleep(ctx, pulseInterval); err != nil {
+			return err
+		}
+		req.Spans = in.rest(from, req.Spans)
 	}
-	return s.pull(ctx, from, req, in)
+}
+
+// rest returns the part of spans in which a holder may still have rows.
+func (in *inflow) rest(holder member.ID, spans prolly.Spans) prolly.Spans {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	reached := in.reached[holder]
+	spans = slices.DeleteFunc(slices.Clone(spans), func(s prolly.Span) bool { return len(s.Hi) > 0 && bytes.Compare(s.Hi, reached) <= 0 })
+	if len(spans) > 0 && bytes.Compare(spans[0].Lo, reached) < 0 {
+		spans[0].Lo = reached
+	}
+	return spans
 }
 
 // pull adds one station's rows to the inflow.

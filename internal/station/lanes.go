@@ -172,7 +172,7 @@ func (c *coordinator) roundEdits() uint64 {
 
 func edits(requests []*request) (n uint64) {
 	for _, r := range requests {
-		n += r.offer.edits()
+		n += r.offer.editsBeyond(nil)
 	}
 	return n
 }

@@ -17,18 +17,22 @@ import (
 // needsDelay leaves time for a root that another station has as its head to be heard of.
 const needsDelay = time.Second
 
-// bringInNeeds works on r's needs until ctx ends.
+// bringInNeeds works on r's needs until each is in the tip or a head, which only ever grow.
 func (c *coordinator) bringInNeeds(ctx context.Context, r *request) {
-	for pause := needsDelay; op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxBackoff) {
-		for _, need := range r.needs {
-			if err := c.bringIn(ctx, r, need); err != nil && ctx.Err() == nil {
-				c.s.log.Warn("can't bring in the commits of a root that a call builds on", "root", need.Hash.Short(), "error", err)
+	unmet := slices.Clone(r.needs)
+	for pause := needsDelay; len(unmet) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxBackoff) {
+		unmet = slices.DeleteFunc(unmet, func(n need) bool {
+			met, err := c.bringIn(ctx, r, n)
+			if err != nil && ctx.Err() == nil {
+				c.s.log.Warn("can't bring in the commits of a root that a call builds on", "root", n.Hash.Short(), "error", err)
 			}
-		}
+			return met
+		})
 	}
 }
 
-func (c *coordinator) bringIn(ctx context.Context, r *request, need need) error {
+// bringIn reports whether a need is met already. If not, it has the root's commits settled.
+func (c *coordinator) bringIn(ctx context.Context, r *request, need need) (met bool, err error) {
 	s := c.s
 	defer s.db.Work()()
 	ctx = op.WithTimeout(ctx, buildPatience)
@@ -37,16 +41,16 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need need) error 
 	c.mu.Unlock()
 	for _, root := range append(slices.Clip(s.heads.list()), tip) {
 		if held, err := s.reaches(ctx, s.kin, root, need); held || err != nil {
-			return err
+			return held, err
 		}
 	}
 	runs, err := s.runsBeyond(ctx, tip, need.Root)
 	if err != nil {
-		return err
+		return false, err
 	}
 	o, release, err := s.offerRuns(ctx, runs)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer release()
 	found := &request{from: s.self, offer: o, answered: make(chan settleNotice, 1)}
@@ -56,7 +60,7 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need need) error 
 	case <-found.answered:
 	case <-ctx.Done():
 	}
-	return nil
+	return false, nil
 }
 
 // runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.

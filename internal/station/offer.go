@@ -60,9 +60,12 @@ var errNotCopied = errors.New("commits of this round have not reached a second s
 // small reports whether the offer's rows came with it.
 func (o *offer) small() bool { return o.Source.Set == 0 }
 
-func (o *offer) edits() (n uint64) {
+// editsBeyond counts the edits of its runs, other than those given.
+func (o *offer) editsBeyond(runs map[chunk.Hash]bool) (n uint64) {
 	for _, r := range o.Runs {
-		n += r.Edits
+		if !runs[r.Hash] {
+			n += r.Edits
+		}
 	}
 	return n
 }

@@ -213,9 +213,12 @@ func (s *Station) startSubmission(call context.Context, req settleRequest, relea
 		defer close(sub.ended)
 		defer release()
 		defer cancel()
+		moving := time.Now()
 		sub.answer, sub.err = s.submit(ctx, req, sub.copied, func(why string) {
-			if why != "" && call.Err() != nil {
-				cancel()
+			if why == "" {
+				moving = time.Now()
+			} else if call.Err() != nil && (req.Offer.small() || time.Since(moving) > s.patience(true)) {
+				cancel() // but not for a cut stream: a round may be pulling its rows
 			}
 			select {
 			case sub.waiting <- why:

@@ -72,6 +72,12 @@ func (p *pulse) lastFrom(id member.ID) ping {
 	return p.last[id]
 }
 
+// isReportedDown reports whether the coordinator of a large fleet, which hears from everyone, takes a station to be down.
+func (s *Station) isReportedDown(id member.ID) bool {
+	coordinator := s.Coordinator()
+	return coordinator == s.self && s.x.Health.Down(id) || slices.Contains(s.pulse.lastFrom(coordinator).Down, id)
+}
+
 // succession lists the stations in the order in which they take over as coordinator.
 func (s *Station) succession() []member.ID {
 	roster := s.roster()

@@ -29,7 +29,7 @@ const (
 	// takes three times the work, and saves the round trip of shipping them.
 	recomputeEdits = 8 << 10
 	// A round that hears nothing for silencePatience, and a second more for every
-	// slowestEdits edits, does without the builders that it is waiting for.
+	// slowestEdits edits of one builder's, does without the builders that it is waiting for.
 	silencePatience = 15 * time.Second
 	slowestEdits    = 5000
 )
@@ -196,11 +196,17 @@ func (r *round) await(ctx context.Context) error {
 			err = r.heed(<-r.events)
 		}
 		return err
-	case <-time.After(silencePatience + time.Duration(r.edits()/slowestEdits)*time.Second):
+	case <-time.After(r.silence()):
 		return r.doWithoutSilent()
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// silence is how long the round waits to hear from any builder. In a large fleet each has a small part of the edits.
+func (r *round) silence() time.Duration {
+	parts := max(uint64(len(r.s.roster().Stations()))/(smallFleet/2), 1)
+	return max(silencePatience, 2*r.s.patience(r.bulk)) + time.Duration(r.edits()/parts/slowestEdits)*time.Second
 }
 
 // heed takes in one thing that a builder says, or its failure.

@@ -220,7 +220,7 @@ const maxOrphans = 16 << 10
 
 func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	defer s.db.Work()()
-	ctx, builder := op.WithTimeout(ctx, buildPatience), stream.Peer().ID
+	ctx, builder := op.WithTimeout(ctx, s.patience(true)), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
 	var frames []chunk.Hash

@@ -145,6 +145,8 @@ func (s *Station) persist(b *chunk.Batch) error {
 // needsCopy reports whether data must be on a second station before it counts as safe.
 func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
 
+func (s *Station) inLargeFleet() bool { return len(s.roster().Stations()) > smallFleet+1 }
+
 func (s *Station) others() (ids []member.ID) {
 	for _, e := range s.roster().Stations() {
 		if e.ID != s.self {
