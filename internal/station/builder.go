@@ -149,7 +149,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 
 	var grid settle.Grid
 	g, gatherCtx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks) })
+	g.Go(func() error { return s.holdOld(gatherCtx, req.Tasks, req.Down) })
 	if len(req.Parts) > 0 && req.Bulk {
 		g.Go(func() (err error) {
 			grid, err = s.gridOf(gatherCtx, req.Grid, coordinator)
@@ -220,12 +220,16 @@ func (s *Station) decline(tasks []prolly.Task) (taken []prolly.Task, declined []
 }
 
 // holdOld fetches the parts of old segments that the tasks need and this station lacks.
-func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task) error {
+func (s *Station) holdOld(ctx context.Context, tasks []prolly.Task, down []member.ID) error {
 	tasks = slices.DeleteFunc(slices.Clone(tasks), s.holdsOld)
 	if len(tasks) == 0 {
 		return nil
 	}
 	old, spans := settle.OldSegments(tasks), index.Selection{Spans: spansOf(tasks)}
+	isUp := func(id member.ID) bool { return !slices.Contains(down, id) }
+	if slices.ContainsFunc(old, func(seg prolly.Subtree) bool { return !slices.ContainsFunc(s.roster().Custodians(seg.Anchor), isUp) }) {
+		ctx = op.WithTimeout(ctx, buildPatience) // nobody is likely to have it, however long we wait
+	}
 	// A custodian that is merely a round behind has nearly every leaf. If it
 	// fetched whole segments, it would fall further behind, and slow its sources too.
 	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.inCustody(seg.Anchor) })

@@ -74,6 +74,7 @@ type request struct {
 	waiting   string
 	backoff   backoff
 	company   int // the most requests that may be retried together, this one among them
+	absent    int // how many stations were down when its round last failed
 	conflicts settle.Outcome
 	bringing  *request  // the commits of a root that it needs
 	staleAt   time.Time // when to stop trying for a fresh root
@@ -294,6 +295,7 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 	lost, holderLost := errors.AsType[holderLost](err)
 	isLost := func(r *request) bool { return r.offer.Source.Holder == lost.holder }
 	holderLost = holderLost && slices.ContainsFunc(batch, isLost)
+	absent := len(c.s.down())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, r := range batch {
@@ -305,8 +307,10 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 			if r.company = (len(batch) + 3) / 4; r.offer.small() || len(batch) == 1 {
 				r.waiting = err.Error()
 			}
+			r.absent = absent
 			r.backoff.failed()
 		case slices.Contains(result.postponed, r.offer):
+			r.absent = 0
 			r.backoff.failed() // which makes it the side lane's
 			c.changed.ring()
 		case slices.Contains(result.offers, r.offer):
@@ -316,6 +320,20 @@ func (c *coordinator) report(batch []*request, result settled, err error) {
 			if r.backoff.pause > 0 {
 				r.backoff.failed()
 			}
+		}
+	}
+}
+
+// forgive forgets the failures of requests that may have been for want of stations which are now back.
+// An outage splits a crowd down to single requests, and it must not then be settled a round for each.
+func (c *coordinator) forgive() {
+	absent := len(c.s.down())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.requests {
+		if r.backoff.pause > 0 && absent < r.absent {
+			r.waiting, r.backoff, r.absent = "", backoff{}, 0
+			c.changed.ring()
 		}
 	}
 }

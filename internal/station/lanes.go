@@ -14,6 +14,7 @@ func (c *coordinator) mainLane(ctx context.Context) { c.loop(ctx, c.mainStep) }
 func (c *coordinator) mainStep(ctx context.Context) {
 	defer c.s.db.Work()()
 	c.adopt(ctx)
+	c.forgive()
 	c.mu.Lock()
 	tip, ahead, requests := c.tip, c.ahead, c.requests
 	base, again := tip, []*offer(nil)

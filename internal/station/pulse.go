@@ -72,6 +72,11 @@ func (p *pulse) lastFrom(id member.ID) ping {
 	return p.last[id]
 }
 
+// down lists the stations that seem to be down.
+func (s *Station) down() []member.ID {
+	return slices.DeleteFunc(s.others(), func(id member.ID) bool { return !s.x.Health.Down(id) })
+}
+
 // isReportedDown reports whether the coordinator of a large fleet, which hears from everyone, takes a station to be down.
 func (s *Station) isReportedDown(id member.ID) bool {
 	coordinator := s.Coordinator()
@@ -139,7 +144,7 @@ func (s *Station) ownPing() ping {
 		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
 	}
 	if others := s.others(); len(others) > smallFleet && s.Coordinator() == s.self {
-		p.Down = slices.DeleteFunc(slices.Clone(others), func(id member.ID) bool { return !s.x.Health.Down(id) })
+		p.Down = s.down()
 		p.AllWhole = p.CaughtUp && len(s.incomplete(others)) == 0
 	}
 	return p

@@ -155,9 +155,7 @@ type either [2]prolly.Selector
 func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
 
 // down lists the stations that this round does without.
-func (r *round) down() []member.ID {
-	return append(slices.DeleteFunc(r.s.others(), func(id member.ID) bool { return !r.s.x.Health.Down(id) }), r.avoid...)
-}
+func (r *round) down() []member.ID { return append(r.s.down(), r.avoid...) }
 
 // launch starts builders on the tasks that have too few good shares.
 func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
