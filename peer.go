@@ -141,7 +141,7 @@ func Open(dir string, o Options) (*Peer, error) {
 
 func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1), syncer: newSyncer()}
+	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1)}
 	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: !p.isStation(), Log: o.Log})
 	if errors.Is(err, chunk.ErrLocked) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrBusy)

@@ -15,7 +15,7 @@ import (
 
 // A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
 type syncer struct {
-	turn     chan struct{}
+	turn     op.Turn
 	progress atomic.Pointer[Progress]
 	broken   atomic.Bool // the last sync failed, so a station may hold part of the upload
 
@@ -23,8 +23,6 @@ type syncer struct {
 	giveWay  context.CancelFunc // of the automatic sync under way
 	awaiting int                // users' syncs, waiting or under way
 }
-
-func newSyncer() syncer { return syncer{turn: make(chan struct{}, 1)} }
 
 // begin waits for the turn, and returns the context to sync under.
 func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, end func(), err error) {
@@ -47,18 +45,16 @@ func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, 
 			s.awaiting--
 		}
 	}
-	select {
-	case s.turn <- struct{}{}:
-	case <-ctx.Done():
+	if ctx, err = s.turn.Take(ctx); err != nil {
 		leave()
-		return nil, nil, context.Cause(ctx)
+		return nil, nil, err
 	}
 	s.progress.Store(&Progress{Stage: "calling"})
 	ctx = op.WithProgress(ctx, func(p Progress) {
 		s.progress.Store(&p)
 		op.Report(outer, p)
 	})
-	return ctx, func() { s.progress.Store(nil); <-s.turn; leave() }, nil
+	return ctx, func() { s.progress.Store(nil); s.turn.Unlock(); leave() }, nil
 }
 
 // Sync implements DB.

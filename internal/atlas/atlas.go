@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/op"
 	"tidewater/internal/recipe"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
@@ -72,10 +73,10 @@ type DB struct {
 	// shelfMu is shared by those that count on runs staying shelved. Nobody waits to hold it alone.
 	shelfMu sync.RWMutex
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
-	keepMu sync.Mutex
+	keepMu op.Turn
 	// writeMu is held from choosing a commit's parent until the head holds the
 	// commit, and by whatever else changes state or open.
-	writeMu    sync.Mutex
+	writeMu    op.Turn
 	journal    *chunk.Journal
 	continuity *continuity
 
@@ -160,6 +161,18 @@ func (db *DB) Close() error {
 	return db.journal.Close()
 }
 
+// takeBothTurns takes keepMu and writeMu. unlock may be called more than once.
+func (db *DB) takeBothTurns(ctx context.Context) (_ context.Context, unlock func(), err error) {
+	if ctx, err = db.keepMu.Take(ctx); err != nil {
+		return ctx, nil, err
+	}
+	if ctx, err = db.writeMu.Take(ctx); err != nil {
+		db.keepMu.Unlock()
+		return ctx, nil, err
+	}
+	return ctx, sync.OnceFunc(func() { db.writeMu.Unlock(); db.keepMu.Unlock() }), nil
+}
+
 // save makes b and s durable, and s current. The caller holds writeMu.
 func (db *DB) save(b *chunk.Batch, s state) error {
 	b.Set(stateKey, history.Marshal(s))
@@ -201,7 +214,7 @@ func (db *DB) Head() history.Version {
 // are merged by diffing their trees; pending commits are then applied.
 func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.Root, error) {
 	defer db.Work()()
-	if err := db.Seal(); err != nil {
+	if err := db.sealInTurn(ctx); err != nil {
 		return history.Root{}, err
 	}
 	var tips []history.Tip

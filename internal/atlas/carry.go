@@ -33,9 +33,11 @@ func (db *DB) Holdings() Holdings {
 
 // Outgoing returns this peer's holdings, sealed, and the runs that make them up.
 func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
-	db.writeMu.Lock()
+	ctx, err := db.writeMu.Take(ctx)
+	if err != nil {
+		return Holdings{}, nil, err
+	}
 	h := db.Holdings()
-	var err error
 	if db.open != nil {
 		err = db.seal()
 	}
@@ -237,14 +239,15 @@ const atSea = 500 * time.Millisecond
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
 // head if they can be read over its base; the others are carried.
 func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
-	ctx = op.WithTimeout(ctx, atSea)
-	if err := db.Shelve(ctx, parcel.Runs); err != nil {
+	if err := db.Shelve(op.WithTimeout(ctx, atSea), parcel.Runs); err != nil {
 		return err
 	}
-	db.keepMu.Lock()
-	defer db.keepMu.Unlock()
-	db.writeMu.Lock()
-	defer db.writeMu.Unlock()
+	ctx, unlock, err := db.takeBothTurns(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	ctx = op.WithTimeout(ctx, atSea)
 	next := db.state
 	base, err := db.base(ctx, next.Head)
 	if err != nil {
@@ -346,7 +349,9 @@ func (db *DB) SetAside(ctx context.Context, writers []record.Writer, root histor
 			return err
 		}
 	}
-	db.writeMu.Lock()
+	if ctx, err = db.writeMu.Take(ctx); err != nil {
+		return err
+	}
 	defer db.writeMu.Unlock()
 	next := db.state
 	aside := func(t history.Tip) bool {
@@ -400,7 +405,9 @@ func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
 			return false, err
 		}
 	}
-	db.writeMu.Lock()
+	if ctx, err = db.writeMu.Take(ctx); err != nil {
+		return false, err
+	}
 	defer db.writeMu.Unlock()
 	next, theirs := db.state, func(t history.Tip) bool { return t.Writer == w }
 	if next.Head, err = db.without(ctx, next.Head, theirs); err != nil {

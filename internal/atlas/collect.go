@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -35,9 +34,10 @@ func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 	// A station that loses that race fetches them again.
 	unlock := func() {}
 	if !db.cfg.Ashore {
-		db.keepMu.Lock()
-		db.writeMu.Lock()
-		unlock = sync.OnceFunc(func() { db.writeMu.Unlock(); db.keepMu.Unlock() })
+		var err error
+		if ctx, unlock, err = db.takeBothTurns(ctx); err != nil {
+			return chunk.CollectStats{}, err
+		}
 	}
 	defer unlock()
 	// Work that ended before now has written its notes, and mark will read them.

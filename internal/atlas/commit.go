@@ -64,14 +64,17 @@ func (db *DB) write(ctx context.Context, r io.Reader, on *history.Version, messa
 		}
 	}
 
-	db.writeMu.Lock()
+	ctx, err := db.writeMu.Take(ctx)
+	if err != nil {
+		return Written{}, err
+	}
 	defer db.writeMu.Unlock()
 	defer db.Work()()
 	if f.parent = db.state.Head; on != nil {
 		f.parent = *on
 	}
 	w := Written{Lines: f.in.byID.Rows()}
-	err := f.fold(ctx)
+	err = f.fold(ctx)
 	switch w.Edits = f.in.edits; {
 	case err != nil:
 	case importing && w.Edits == 0:

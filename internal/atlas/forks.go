@@ -46,7 +46,7 @@ func (l library) Hashes(ctx context.Context, run history.Info) ([]chunk.Hash, er
 // Gather returns the commits up to tips, of any branches, that base lacks. It
 // fetches and shelves any run that this peer doesn't hold.
 func (db *DB) Gather(ctx context.Context, base history.Root, tips []history.Tip) (parts []history.Part, err error) {
-	if err := db.Seal(); err != nil {
+	if err := db.sealInTurn(ctx); err != nil {
 		return nil, err
 	}
 	if tips, err = db.kin.Lacks(ctx, base, tips); err != nil {

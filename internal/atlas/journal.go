@@ -200,11 +200,15 @@ func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce hist
 }
 
 // Seal turns the journal's commits into a run, so that other peers can have them.
-func (db *DB) Seal() error {
+func (db *DB) Seal() error { return db.sealInTurn(context.Background()) }
+
+func (db *DB) sealInTurn(ctx context.Context) error {
 	if _, open := db.snapshot(); open == nil {
 		return nil
 	}
-	db.writeMu.Lock()
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return err
+	}
 	defer db.writeMu.Unlock()
 	return db.seal()
 }

@@ -48,7 +48,10 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (uint64, error) 
 // Keep fetches a filter's data and holds it from now on. It returns the version
 // that it read, and how many records match there.
 func (db *DB) Keep(ctx context.Context, filter index.Filter) (history.Version, int64, error) {
-	db.keepMu.Lock()
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return history.Version{}, 0, err
+	}
 	defer db.keepMu.Unlock()
 	head := db.Head()
 	var records int64
@@ -64,7 +67,10 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter) (history.Version, i
 // Release stops keeping a filter, or all of them if it is nil, and returns how
 // many. Records with pending edits stay pinned.
 func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
-	db.keepMu.Lock()
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return 0, err
+	}
 	defer db.keepMu.Unlock()
 	kept, err := db.Kept()
 	if err != nil {
@@ -83,7 +89,9 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 	for _, k := range kept {
 		b.Delete(keepKey(k.Filter))
 	}
-	db.writeMu.Lock()
+	if ctx, err = db.writeMu.Take(ctx); err != nil {
+		return 0, err
+	}
 	defer db.writeMu.Unlock()
 	if err := db.pin(ctx, &b); err != nil {
 		return 0, err
@@ -107,7 +115,13 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 		return fmt.Errorf("%s is not a root of this atlas", root.Hash.Short())
 	}
 	defer db.Hold(root.Hash)() // or it could expire just as it becomes the head
-	db.keepMu.Lock()
+	if slices.Contains(db.Head().Bases, root.Hash) {
+		return nil // without queueing behind a refresh
+	}
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
 	defer db.keepMu.Unlock()
 	old := db.Head()
 	if slices.Contains(old.Bases, root.Hash) {
@@ -132,17 +146,21 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if len(bases) > 1 {
 		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
 	}
-	db.writeMu.Lock()
-	err = db.checkBranches(ctx, root, held)
-	db.writeMu.Unlock()
+	inTurn, err := db.writeMu.Take(ctx)
 	if err != nil {
+		return err
+	}
+	err = db.checkBranches(inTurn, root, held)
+	if db.writeMu.Unlock(); err != nil {
 		return err
 	}
 	if err := db.refreshKept(ctx, old, root); err != nil {
 		return err
 	}
 
-	db.writeMu.Lock()
+	if ctx, err = db.writeMu.Take(ctx); err != nil {
+		return err
+	}
 	defer db.writeMu.Unlock()
 	next, err := db.advanced(ctx, root, held)
 	if err != nil {

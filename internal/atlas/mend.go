@@ -76,7 +76,10 @@ func (db *DB) Unshelve(runs []history.Info) error {
 
 // MendKept fetches whatever is damaged or missing of what this peer needs offline.
 func (db *DB) MendKept(ctx context.Context) error {
-	db.keepMu.Lock()
+	ctx, err := db.keepMu.Take(ctx)
+	if err != nil {
+		return err
+	}
 	defer db.keepMu.Unlock()
 	head := db.Head()
 	base, err := db.base(ctx, head)

@@ -25,7 +25,7 @@ type Check func(ctx context.Context, base history.Root, report *Report) error
 // Verify checks that a version's pending commits are what their authors signed,
 // and makes the given checks of its base. It fails only if a check can't be made.
 func (db *DB) Verify(ctx context.Context, version history.Version, checks ...Check) (report Report, err error) {
-	if err := db.Seal(); err != nil {
+	if err := db.sealInTurn(ctx); err != nil {
 		return report, err
 	}
 	defer db.Hold(version.Bases...)()

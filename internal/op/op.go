@@ -69,13 +69,13 @@ type timeoutKey struct{}
 // WithTimeout sets how long the context's operations wait for peers without
 // getting anywhere. It is not a deadline: work that advances may take longer.
 func WithTimeout(ctx context.Context, d time.Duration) context.Context {
-	return context.WithValue(ctx, timeoutKey{}, d)
+	return context.WithValue(ctx, timeoutKey{}, timeout{full: d})
 }
 
-// Timeout returns what WithTimeout set, or 0.
+// Timeout returns what WithTimeout set, less what was lost waiting for a Turn; or 0.
 func Timeout(ctx context.Context) time.Duration {
-	d, _ := ctx.Value(timeoutKey{}).(time.Duration)
-	return d
+	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	return t.left()
 }
 
 // AtMost returns the shorter of d and the operation's timeout, for a wait that has a limit of its own.
@@ -92,6 +92,7 @@ type Patience struct {
 	limit  time.Duration
 	ended  atomic.Bool
 	cancel context.CancelCauseFunc
+	holder *holder // of the turns under which it waits
 }
 
 // Wait returns a context that is cancelled, with ErrUnreachable as its cause,
@@ -103,6 +104,10 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	p := &Patience{limit: later, cancel: cancel}
+	p.holder, _ = ctx.Value(holderKey{}).(*holder)
+	for h := p.holder; h != nil; h = h.outer {
+		h.waits.Add(1)
+	}
 	p.timer = time.AfterFunc(first, func() { cancel(ErrUnreachable) })
 	return ctx, p
 }
@@ -112,11 +117,18 @@ func (p *Patience) Advanced() {
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
+	for h := p.holder; h != nil; h = h.outer {
+		h.advances.Add(1)
+	}
 }
 
 // End releases the watch and cancels its context.
 func (p *Patience) End() {
-	p.ended.Store(true)
+	if !p.ended.Swap(true) {
+		for h := p.holder; h != nil; h = h.outer {
+			h.waits.Add(-1)
+		}
+	}
 	p.timer.Stop()
 	p.cancel(context.Canceled)
 }

@@ -22,7 +22,7 @@ import (
 const maxGrace = 10 * time.Minute
 
 type collector struct {
-	running   sync.Mutex
+	running   op.Turn
 	leases    sync.Map // member.ID → when its last call ended
 	entrusted atomic.Int64
 
@@ -48,7 +48,9 @@ func (c *collector) entrust(f chunk.Frame) { c.entrusted.Add(int64(len(f.Body) +
 // Collect lets roots expire, hands back what is not this station's to keep, and
 // frees the disk of both. It needs most witnesses to answer.
 func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheBytes int64) (stats chunk.CollectStats, err error) {
-	s.collector.running.Lock()
+	if ctx, err = s.collector.running.Take(ctx); err != nil {
+		return stats, err
+	}
 	defer s.collector.running.Unlock()
 	ctx = op.WithTimeout(ctx, repairPatience)
 	everyone := slices.SortedFunc(slices.Values(append(s.others(), s.recordKeepers()...)), member.ID.Compare)

@@ -35,7 +35,7 @@ const (
 type custody struct {
 	nudged bell
 
-	looking  sync.Mutex   // guards what follows
+	looking  op.Turn      // guards what follows
 	seen     *hashSet     // nodes of top trees and logs that earlier looks dealt with
 	runsOf   history.Root // its share of this root's runs is held
 	failed   hashSet      // owed roots that a look has failed at
@@ -172,7 +172,10 @@ func (s *Station) Repair(ctx context.Context) error {
 
 // takeCustody looks at this station's share, and again whenever it has rebuilt or given up a root.
 func (s *Station) takeCustody(ctx context.Context, urgent bool) error {
-	s.custody.looking.Lock()
+	ctx, err := s.custody.looking.Take(ctx)
+	if err != nil {
+		return err
+	}
 	defer s.custody.looking.Unlock()
 	ctx = op.WithTimeout(ctx, repairPatience)
 	for {

@@ -1,0 +1,35 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestACallBehindOneThatWaitsForPeersEndsByItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(100)
+	boat := f.join("boat")
+	f.cutOff(true)
+	commit := func(ctx context.Context, edit string) error {
+		_, err := boat.Commit(ctx, strings.NewReader(edit), CommitOptions{})
+		return err
+	}
+	ctx, cancel := context.WithCancel(patient)
+	ahead := make(chan error, 2)
+	defer func() { cancel(); <-ahead; <-ahead }()
+	go func() { ahead <- commit(ctx, patch(1, `"count":1`)) }() // of a record that is not aboard
+	eventually(t, "a put gave up behind the patch", func() bool {
+		return errors.Is(commit(hasty, put(1000)), ErrUnreachable) || len(ahead) > 0
+	})
+	go func() { _, err := boat.Sync(ctx, SyncOptions{}); ahead <- err }()
+	eventually(t, "a sync queued behind it", func() bool { return boat.syncer.progress.Load() != nil || len(ahead) > 0 })
+
+	_, syncErr := boat.Sync(hasty, SyncOptions{})
+	_, collectErr := boat.Collect(hasty)
+	if !errors.Is(syncErr, ErrUnreachable) || !errors.Is(collectErr, ErrUnreachable) || len(ahead) > 0 {
+		t.Errorf("%d calls ahead of them had to end before sync said %v, and gc %v", len(ahead), syncErr, collectErr)
+	}
+}
