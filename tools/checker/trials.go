@@ -56,16 +56,24 @@ func (b *blow) snapshot(m *machine) (path string) {
 }
 
 // forget takes stations down together, and returns a function that brings each back with its
-// snapshot or, one time in four, an empty store.
+// snapshot or, one time in four, an empty store. Copies are in different sites, so stores are
+// emptied in all sites but one at most: nothing is promised once every copy is destroyed.
 func (b *blow) forget(snapshots map[*machine]string) (back func()) {
 	for m := range snapshots {
 		b.crash(m)
+	}
+	intact := map[string]bool{} // the sites in which no store has been emptied
+	for _, m := range b.machines {
+		if m.server.Role == fleet.Station {
+			intact[m.server.Site] = true
+		}
 	}
 	for _, m := range b.machines {
 		if path, ok := snapshots[m]; ok {
 			b.note("%s", m.name)
 			b.must(errors.Join(m.disk.restore(path), os.RemoveAll(path)))
-			if b.dice.IntN(4) == 0 {
+			if last := len(intact) == 1 && intact[m.server.Site]; b.dice.IntN(4) == 0 && !last {
+				delete(intact, m.server.Site)
 				b.must(errors.Join(os.RemoveAll(m.disk.store()), m.disk.flush()))
 			}
 			m.losses++
