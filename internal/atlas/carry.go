@@ -106,6 +106,13 @@ func (db *DB) carriedParts(ctx context.Context, base *history.Ledger, tip histor
 	return parts, err
 }
 
+// Without returns h as if it had nothing of some writers.
+func (h Holdings) Without(writers []record.Writer) Holdings {
+	theirs := func(t history.Tip) bool { return slices.Contains(writers, t.Writer) }
+	h.Head.Tips, h.Carried = slices.DeleteFunc(slices.Clone(h.Head.Tips), theirs), slices.DeleteFunc(slices.Clone(h.Carried), theirs)
+	return h
+}
+
 // A Backlog counts what is not settled.
 type Backlog struct{ Pending, PendingEdits, Carried int64 }
 
@@ -248,6 +255,11 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	}
 	defer unlock()
 	ctx = op.WithTimeout(ctx, atSea)
+	if db.open != nil { // proof is read from the shelf
+		if err := db.seal(); err != nil {
+			return err
+		}
+	}
 	next := db.state
 	base, err := db.base(ctx, next.Head)
 	if err != nil {
@@ -264,19 +276,16 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 	}
 
 	checked, ledger := map[chunk.Hash]error{}, history.NewLedger(ctx, db.reader, base)
-	for _, tip := range slices.Concat(next.Carried, parcel.Tips) {
-		chain, err := ledger.Chain(tip.Writer)
-		if err != nil {
-			return err
-		}
-		if settled, _ := chain.Holds(tip); settled || db.inHead(next.Head, tip) {
+	unsettled, _ := db.kin.Lacks(ctx, base, slices.Concat(next.Carried, parcel.Tips)) // if in doubt, they are carried
+	for _, tip := range unsettled {
+		if db.inHead(next.Head, tip) {
 			continue
 		}
 		parts, err := db.carriedParts(ctx, ledger, tip, db.open)
 		if err != nil {
 			return err
 		}
-		// A tip without its run is settled already, or could never be handed over.
+		// A tip without its run is settled already, or was [DB.Missed], or could never be handed over.
 		if len(parts) == 0 {
 			continue
 		}
@@ -284,14 +293,37 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		if !slices.Contains(next.Carried, tip) && (db.shop.CheckEnd(ctx, last) != nil || db.checkBases(ctx, parts, checked) != nil) {
 			continue
 		}
-		if head, ok := db.readableWith(ctx, next.Head, last.Parent.With(tip), checked); ok && head.Tip(tip.Writer) == tip {
+		if head, ok := db.readableWith(ctx, next.Head, last, checked); ok {
 			next.Head = head
 		} else {
-			next.Carried = slices.Concat(next.Carried, []history.Tip{tip}, db.unprovenAboard(ctx, ledger, last, checked))
+			next.Carried = append(slices.Clip(next.Carried), tip)
 		}
 	}
 	next.Carried = db.outermost(next.Head, next.Carried)
 	return db.save(new(chunk.Batch), next)
+}
+
+// Missed returns the writers of which an unpacked parcel names a commit that this peer has not got,
+// since the sender took one of this peer's for its descendant. It is on another branch, and must be asked for.
+func (db *DB) Missed(ctx context.Context, parcel Parcel) (writers []record.Writer, err error) {
+	s, open := db.snapshot()
+	ours := byWriter(Holdings{Head: s.Head, Carried: s.Carried}.Tips())
+	var missed []history.Tip
+	for _, t := range parcel.Tips {
+		if slices.ContainsFunc(ours[t.Writer], func(o history.Tip) bool { return o.Seq > t.Seq }) &&
+			!slices.ContainsFunc(ours[t.Writer], func(o history.Tip) bool { leads, _ := db.leadsTo(t, o, open); return leads }) {
+			missed = append(missed, t)
+		}
+	}
+	base, err := history.LoadRoot(ctx, db.reader, s.Head.Bases[0])
+	if err != nil {
+		return nil, err
+	}
+	missed, _ = db.kin.AtHand().Lacks(ctx, base, missed) // if in doubt, it is asked for
+	for _, t := range missed {
+		writers = append(writers, t.Writer)
+	}
+	return writers, nil
 }
 
 // inHead reports whether tip is one of a head's pending commits. The caller holds writeMu.
@@ -311,116 +343,18 @@ func (db *DB) outermost(head history.Version, carried []history.Tip) []history.T
 	})
 }
 
-// readableWith returns head joined with another peer's version, if that can be
+// readableWith returns head joined with another peer's commit, if that can be
 // read offline and a station would take commits that build on it.
-func (db *DB) readableWith(ctx context.Context, head, theirs history.Version, checked map[chunk.Hash]error) (history.Version, bool) {
+func (db *DB) readableWith(ctx context.Context, head history.Version, last history.Part, checked map[chunk.Hash]error) (history.Version, bool) {
+	tip := last.EndTip()
+	theirs := last.Parent.With(tip)
 	joined, err := history.Join(ctx, db.reader, head, theirs)
-	if err != nil || !slices.Equal(joined.Bases, head.Bases) {
+	if err != nil || !slices.Equal(joined.Bases, head.Bases) || joined.Tip(tip.Writer) != tip {
 		return head, false
 	}
-	base, err := db.base(ctx, joined)
-	if err != nil {
-		return head, false
-	}
-	for _, tip := range joined.Tips {
-		if slices.Contains(head.Tips, tip) {
-			continue
-		}
-		parts, err := db.cover(ctx, base, []history.Tip{tip}, db.open)
-		if err != nil || len(parts) > 0 && db.shop.CheckEnd(ctx, parts[len(parts)-1]) != nil || db.checkBases(ctx, parts, checked) != nil {
-			return head, false
-		}
-	}
-	if _, err := db.join(ctx, head, theirs); err != nil || len(db.unproven(history.NewLedger(ctx, db.reader, base), theirs.Tips)) > 0 {
+	added, err := db.proveJoin(ctx, head, theirs, joined)
+	if err != nil || db.checkBases(ctx, added, checked) != nil {
 		return head, false
 	}
 	return joined, db.fetchPriors(ctx, joined) == nil
-}
-
-// SetAside takes other peers' writers out of the head, and carries their commits
-// instead. It leaves a writer whose pending commits are in root: only carried ones were deferred.
-func (db *DB) SetAside(ctx context.Context, writers []record.Writer, root history.Root) (err error) {
-	if len(writers) == 0 {
-		return nil
-	}
-	settled := map[record.Writer]history.Tip{}
-	for _, w := range writers {
-		if settled[w], err = root.Tip(ctx, db.reader, w); err != nil {
-			return err
-		}
-	}
-	if ctx, err = db.writeMu.Take(ctx); err != nil {
-		return err
-	}
-	defer db.writeMu.Unlock()
-	next := db.state
-	aside := func(t history.Tip) bool {
-		ashore, deferred := settled[t.Writer]
-		return deferred && ashore.Seq < t.Seq && t != next.Own.Tip
-	}
-	if next.Head, err = db.without(ctx, next.Head, aside); err != nil {
-		return err
-	}
-	next.Carried = db.outermost(next.Head, Holdings{Head: db.state.Head, Carried: next.Carried}.Tips())
-	return db.save(new(chunk.Batch), next)
-}
-
-// without returns a head less the commits that lead to some of its tips. Those that
-// the rest build on stay, or the head could be neither read nor settled. The caller holds writeMu.
-func (db *DB) without(ctx context.Context, head history.Version, goes func(history.Tip) bool) (history.Version, error) {
-	pending, _, err := db.aboard(ctx, Holdings{Head: head}, db.open)
-	if err != nil {
-		return head, err
-	}
-	leaving := map[record.Writer]uint64{} // from this commit on
-	for _, p := range pending {
-		if from, known := leaving[p.Writer]; goes(head.Tip(p.Writer)) && (!known || p.From < from) {
-			leaving[p.Writer] = p.From
-		}
-	}
-	var needed []history.Tip
-	for _, p := range pending {
-		for _, t := range p.Parent.Tips {
-			if from, leaves := leaving[t.Writer]; leaves && t.Seq >= from && leaving[p.Writer] == 0 {
-				needed = append(needed, t)
-			}
-		}
-	}
-	head.Tips = slices.DeleteFunc(slices.Clone(head.Tips), goes)
-	return head.With(needed...), nil
-}
-
-// Disown gives up the pending and carried commits of another peer's writer,
-// which stations refuse. It reports false, and keeps them, if this peer wrote them.
-func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
-	_, parts, err := db.Outgoing(ctx)
-	if err != nil {
-		return false, err
-	}
-	for _, p := range parts {
-		if p.Writer != w {
-			continue
-		}
-		if run, err := db.loadRun(ctx, p.Info); err != nil || run.Author == db.cfg.Signer.PublicKey() {
-			return false, err
-		}
-	}
-	if ctx, err = db.writeMu.Take(ctx); err != nil {
-		return false, err
-	}
-	defer db.writeMu.Unlock()
-	next, theirs := db.state, func(t history.Tip) bool { return t.Writer == w }
-	if next.Head, err = db.without(ctx, next.Head, theirs); err != nil {
-		return false, err
-	}
-	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
-	return true, db.save(new(chunk.Batch), next)
-}
-
-func (db *DB) loadRun(ctx context.Context, info history.Info) (*history.Run, error) {
-	c, err := chunk.GetOne(ctx, db.reader.Source(info.Writer[:]), info.Hash)
-	if err != nil {
-		return nil, err
-	}
-	return history.DecodeRun(c)
 }

@@ -1,7 +1,6 @@
 package atlas
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/op"
-	"tidewater/internal/record"
 )
 
 // Only a settled root can hold both branches of a writer that has forked. In a
@@ -27,7 +24,25 @@ func (db *DB) Kin() history.Kin { return db.kin }
 // library is the history.Library of a DB. It never seals, so it may be used under writeMu.
 type library struct{ *DB }
 
-func (l library) Describe(ctx context.Context, want []history.Stretch) (held []history.Info, err error) {
+// Describe checks what only a boat says. A false description could pass for proof of a commit that was never made.
+func (l library) Describe(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
+	held, err := l.shelved(want)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := l.withRemoteRuns(ctx, want, held)
+	isHearsay := func(r history.Info) bool { return r.Hearsay }
+	if err != nil || !slices.ContainsFunc(runs, isHearsay) {
+		return runs, err
+	}
+	if err := l.Shelve(ctx, slices.DeleteFunc(slices.Clone(runs), func(r history.Info) bool { return !r.Hearsay })); err != nil {
+		return nil, err
+	}
+	held, err = l.shelved(want)
+	return append(held, slices.DeleteFunc(runs, isHearsay)...), err
+}
+
+func (l library) shelved(want []history.Stretch) (held []history.Info, err error) {
 	for _, stretch := range want {
 		runs, err := l.shelf.Runs(stretch)
 		if err != nil {
@@ -35,7 +50,7 @@ func (l library) Describe(ctx context.Context, want []history.Stretch) (held []h
 		}
 		held = append(held, runs...)
 	}
-	return l.withRemoteRuns(ctx, want, held)
+	return held, nil
 }
 
 func (l library) Hashes(ctx context.Context, run history.Info) ([]chunk.Hash, error) {
@@ -100,27 +115,6 @@ func (db *DB) partWays(a, b history.Tip, open *openRun) bool {
 	return known && !leads
 }
 
-// unproven returns the tips whose numbers a base has reached, but that neither
-// its log nor the runs on this peer show it to hold. The caller holds writeMu.
-func (db *DB) unproven(base *history.Ledger, tips []history.Tip) []history.Tip {
-	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool {
-		chain, err := base.Chain(t.Writer)
-		held, sure := chain.Holds(t)
-		if !sure {
-			held, _ = db.leadsTo(t, chain.Trunk, db.open)
-		}
-		return err == nil && (held || !chain.Forked() && t.Seq > chain.Trunk.Seq)
-	})
-}
-
-// unprovenAboard returns the unproven commits that a part builds on, if they can be carried with it.
-func (db *DB) unprovenAboard(ctx context.Context, base *history.Ledger, p history.Part, checked map[chunk.Hash]error) []history.Tip {
-	return slices.DeleteFunc(db.unproven(base, p.Parent.Tips), func(t history.Tip) bool {
-		parts, err := db.carriedParts(ctx, base, t, db.open)
-		return err != nil || len(parts) == 0 || db.shop.CheckEnd(ctx, parts[len(parts)-1]) != nil || db.checkBases(ctx, parts, checked) != nil
-	})
-}
-
 // planTips returns how base comes to hold the commits up to tips.
 func (db *DB) planTips(ctx context.Context, base history.Root, tips []history.Tip) (history.Plan, error) {
 	offered, err := db.Gather(ctx, base, tips)
@@ -172,47 +166,6 @@ func (db *DB) mergeRoots(ctx context.Context, a, b history.Root) (history.Root, 
 	return db.shop.Apply(ctx, a, plan)
 }
 
-// join is history.Join for the head and another version, whose pending runs are on
-// this peer. It fails where that would drop a branch, or lay one over another. The caller holds writeMu.
-func (db *DB) join(ctx context.Context, head, other history.Version) (history.Version, error) {
-	joined, err := history.Join(ctx, db.reader, head, other)
-	if err != nil {
-		return head, err
-	}
-	forked := func(w record.Writer) error {
-		return op.BadInput("writer %s has forked, and that root has another branch than this peer's head; sync, and commit on a root that has both", w)
-	}
-	for _, tip := range other.Tips {
-		if db.partWays(tip, head.Tip(tip.Writer), db.open) {
-			return head, forked(tip.Writer)
-		}
-	}
-	for _, h := range joined.Bases {
-		base, err := history.LoadRoot(ctx, db.reader, h)
-		if err != nil {
-			return head, err
-		}
-		// What has not met this base before must follow on from it, or be in it.
-		fresh := head.Tips
-		if slices.Contains(head.Bases, h) {
-			fresh = slices.DeleteFunc(slices.Clone(joined.Tips), func(t history.Tip) bool { return head.Tip(t.Writer) == t })
-		}
-		ledger := history.NewLedger(ctx, db.reader, base)
-		for _, tip := range other.Tips {
-			chain, err := ledger.Chain(tip.Writer)
-			if held, _ := chain.Holds(tip); err != nil || !held && (chain.Forked() || tip.Seq == chain.Trunk.Seq) {
-				return head, cmp.Or(err, forked(tip.Writer))
-			}
-		}
-		if astray, err := db.astray(ctx, base, fresh, db.open); err != nil {
-			return head, err
-		} else if len(astray) > 0 {
-			return head, forked(astray[0].Writer)
-		}
-	}
-	return joined, nil
-}
-
 // astray returns those of the tips that root neither holds, nor is followed by in a line.
 func (db *DB) astray(ctx context.Context, root history.Root, tips []history.Tip, open *openRun) ([]history.Tip, error) {
 	var others []history.Tip
@@ -231,19 +184,11 @@ func (db *DB) astray(ctx context.Context, root history.Root, tips []history.Tip,
 
 // checkBranches fails unless root can be the base of the head's pending commits. The caller holds writeMu.
 func (db *DB) checkBranches(ctx context.Context, root history.Root, held []history.Tip) error {
-	astray, err := db.astray(ctx, root, without(db.state.Head.Tips, held), db.open)
+	astray, err := db.astray(ctx, root, history.WithoutTips(db.state.Head.Tips, held), db.open)
 	if err != nil || len(astray) == 0 {
 		return err
 	}
 	// The next commit starts a new writer, or this one might add to its branch as fast as that is handed over.
 	db.continuity.claim(db.state.Own.Tip)
 	return fmt.Errorf("root %s %w of writer %s than this peer does; sync again", root.Hash.Short(), ErrForked, astray[0].Writer)
-}
-
-func without(tips, others []history.Tip) []history.Tip {
-	drop := make(map[history.Tip]bool, len(others))
-	for _, t := range others {
-		drop[t] = true
-	}
-	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool { return drop[t] })
 }

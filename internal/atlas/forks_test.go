@@ -25,6 +25,9 @@ type commitSet uint64
 
 func (s commitSet) has(n int) bool { return s&(1<<n) != 0 }
 
+// neverMade stands for the commit that a false claim names.
+const neverMade commitSet = 1 << 63
+
 // A sagaCommit is a commit, with the truth about it kept as sets and not as numbers.
 type sagaCommit struct {
 	history.Tip
@@ -109,8 +112,8 @@ func (s *saga) start() (r sagaRun, line commitSet) {
 		case own && c.Seq >= r.run.First && s.rng.IntN(4) > 0:
 			r.run.First, r.run.Prev, line = c.Seq+1, c.Hash, c.line
 		case own || r.run.Parent.Seq(c.Writer) > 0 || s.rng.IntN(3) > 0:
-		case s.rng.IntN(16) == 0:
-			r.run.Parent = r.run.Parent.With(history.Tip{Writer: c.Writer, Seq: c.Seq, Hash: chunk.Hash{1}})
+		case s.rng.IntN(48) == 0:
+			r.run.Parent, r.claims = r.run.Parent.With(history.Tip{Writer: c.Writer, Seq: c.Seq, Hash: chunk.Hash{1}}), r.claims|neverMade
 		default:
 			r.run.Parent, r.claims = r.run.Parent.With(c.Tip), r.claims|1<<n
 		}
@@ -169,7 +172,7 @@ func (s *saga) records(set commitSet) map[string]model.Record {
 	past := map[int]commitSet{}
 	for _, m := range s.each(set) {
 		past[m] = s.commits[m].line &^ (1 << m)
-		for _, claim := range s.each(s.commits[m].claims & set) {
+		for _, claim := range s.each(s.commits[m].claims) {
 			if s.commits[claim].Writer != s.commits[m].Writer {
 				past[m] |= s.commits[claim].line
 			}
@@ -201,8 +204,21 @@ func (s *saga) records(set commitSet) map[string]model.Record {
 	return records
 }
 
-// note checks that root is the one root of its set, and has the model's records.
+// founded returns those of the commits whose whole past is among them.
+func (s *saga) founded(set commitSet) commitSet {
+	for _, n := range s.each(set) { // a commit's past was made before it
+		if (s.commits[n].line|s.commits[n].claims)&^set != 0 {
+			set &^= 1 << n
+		}
+	}
+	return set
+}
+
+// note checks that root is the one root of its set, lacks no ancestor, and has the model's records.
 func (s *saga) note(p *peer, set commitSet, root history.Root, how string) {
+	if orphans := set &^ s.founded(set); orphans != 0 {
+		s.fail("commits %b, by %s, have %b without their ancestors", set, how, orphans)
+	}
 	if known, ok := s.roots[set]; ok {
 		if known != root {
 			s.fail("commits %b gave root %s before, and %s by %s", set, known.Hash.Short(), root.Hash.Short(), how)
@@ -245,11 +261,10 @@ func (s *saga) offer(set commitSet, runs []sagaRun) commitSet {
 	}
 	if r := plan.Repair; r != nil {
 		s.tally["forks"] += len(r.Chains)
-		s.tally["void claims"] += len(r.Void)
-		for _, d := range r.Doubts {
-			if d.From == 0 {
-				s.tally["claims that came true"]++
-			}
+	}
+	for _, r := range runs {
+		if awaited := r.claims &^ set; awaited != 0 && awaited&neverMade == 0 && len(s.twins(set, s.each(awaited)[0])) > 0 {
+			s.tally["claims on another branch"]++
 		}
 	}
 	s.note(p, set, must(p.shop.Apply(ctx, base, plan)), "applying")
@@ -277,7 +292,7 @@ func (s *saga) play() {
 		s.offer(pick(s.rng, s.sets), s.runs[len(s.runs)-1:])
 		s.merge(pick(s.rng, s.sets), pick(s.rng, s.sets))
 	}
-	all := commitSet(1)<<len(s.commits) - 1
+	all := s.founded(commitSet(1)<<len(s.commits) - 1)
 	for _, from := range []commitSet{0, pick(s.rng, s.sets), pick(s.rng, s.sets)} {
 		if got := s.offer(from, s.runs); got != all {
 			s.fail("of commits %b, only %b settled on %b", all, got, from)
@@ -304,7 +319,7 @@ func TestRandomForks(t *testing.T) {
 		sea.close()
 	}
 	t.Log(tally)
-	for _, what := range []string{"forks", "void claims", "claims that came true", "merges by applying", "merges by diffing"} {
+	for _, what := range []string{"forks", "claims on another branch", "merges by applying", "merges by diffing"} {
 		if tally[what] == 0 {
 			t.Errorf("the histories had no %s, so they show little", what)
 		}

@@ -152,7 +152,7 @@ func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (b
 func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
 	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
 	if o := db.open; o == nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
-		!o.version().Equal(parent) || !db.continuity.claim(o.info.LastTip()) {
+		!o.version().Equal(parent) || db.state.Head.Tip(o.info.Writer) != o.info.LastTip() || !db.continuity.claim(o.info.LastTip()) {
 		if err := db.seal(); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -189,12 +189,11 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 func (db *DB) withCommit(ctx context.Context, parent history.Version, nonce history.Nonce, tip history.Tip) (state, error) {
 	next := db.state
 	next.Own = own{Nonce: nonce, Tip: tip}
-	if parent.Equal(next.Head) {
-		next.Head = parent.With(tip)
-		return next, nil
-	}
 	var err error
-	next.Head, err = db.join(ctx, next.Head, parent)
+	// The head holds the journal's commits. Any other parent's are on the shelf, as the journal has been sealed.
+	if !parent.Equal(next.Head) && db.open == nil {
+		next.Head, err = db.join(ctx, next.Head, parent)
+	}
 	next.Head = next.Head.With(tip)
 	return next, err
 }

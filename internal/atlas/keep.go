@@ -162,7 +162,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 		return err
 	}
 	defer db.writeMu.Unlock()
-	next, err := db.advanced(ctx, root, held)
+	next, err := db.advanced(ctx, old, root, held)
 	if err != nil {
 		return err
 	}
@@ -175,14 +175,15 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if err := db.names.Renew(&b, old.Bases...); err != nil {
 		return err
 	}
+	noteOutgrown(&b, old.Bases...)
 	if len(next.Head.Tips) == 0 {
 		b.Delete(pinsKey)
 	}
 	return db.save(&b, next)
 }
 
-// advanced returns the state with root as its base. The caller holds writeMu.
-func (db *DB) advanced(ctx context.Context, root history.Root, held []history.Tip) (state, error) {
+// advanced returns the state with root as its base. root holds the bases of was, an earlier head. The caller holds writeMu.
+func (db *DB) advanced(ctx context.Context, was history.Version, root history.Root, held []history.Tip) (state, error) {
 	next := db.state
 	if err := db.checkBranches(ctx, root, held); err != nil {
 		return next, err
@@ -192,10 +193,15 @@ func (db *DB) advanced(ctx context.Context, root history.Root, held []history.Ti
 		return next, err
 	}
 	next.Earlier = append([]chunk.Hash{old.Top}, next.Earlier[:min(len(next.Earlier), earlierBases-1)]...)
-	if next.Head, err = history.Join(ctx, db.reader, next.Head, history.Settled(root.Hash)); err != nil {
+	if slices.Equal(next.Head.Bases, was.Bases) {
+		next.Head, err = history.Join(ctx, db.reader, next.Head, history.Settled(root.Hash))
+	} else if err = db.seal(); err == nil { // a commit has brought another base meanwhile
+		next.Head, err = db.join(ctx, next.Head, history.Settled(root.Hash))
+	}
+	if err != nil {
 		return next, err
 	}
-	next.Carried, _ = db.kin.AtHand().Lacks(ctx, root, without(next.Carried, held)) // if in doubt, they are carried on
+	next.Carried, _ = db.kin.AtHand().Lacks(ctx, root, history.WithoutTips(next.Carried, held)) // if in doubt, they are carried on
 	if db.cfg.Ashore {
 		return next, nil
 	}

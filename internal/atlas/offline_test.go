@@ -62,8 +62,14 @@ func agrees(t *testing.T, boat, station *peer, filter index.Filter) {
 }
 
 func swap(from, to *peer) {
-	parcel := must(from.Pack(ctx, to.Holdings(), func(c chunk.Chunk) error { return to.store.Put(c, chunk.Chunk{}) }))
-	check(to.sea.t, to.Unpack(ctx, parcel))
+	var missed []record.Writer
+	for again := true; again; again = len(missed) > 0 {
+		parcel := must(from.Pack(ctx, to.Holdings().Without(missed), func(c chunk.Chunk) error { return to.store.Put(c, chunk.Chunk{}) }))
+		if check(to.sea.t, to.Unpack(ctx, parcel)); missed != nil {
+			return
+		}
+		missed = must(to.Missed(ctx, parcel))
+	}
 }
 
 func TestAKeptAreaWorksOffline(t *testing.T) {
@@ -293,41 +299,17 @@ func TestAQueryOverMorePendingEditsThanFitInMemory(t *testing.T) {
 }
 
 func TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn(t *testing.T) {
-	for _, disown := range []bool{false, true} {
-		station, boats := port(t, 2)
-		boat, other := boats[0], boats[1]
-		other.commit(patch(idOf(1), `"x":"early"`))
-		writer := other.Head().Tips[0].Writer
-		swap(other, boat)
-		boat.commit(patch(idOf(3), `"x":"own"`)) // on the other's commit
-		other.online(func() { check(t, other.Advance(ctx, station.settle(other.Head()))) })
-		other.commit(patch(idOf(1), `"x":"late"`))
-		swap(other, boat) // carried, as its base is newer
-
-		// A station defers the writer, as it lacks that base, or refuses its later commit.
-		if disown {
-			must(boat.Disown(ctx, writer))
-		} else {
-			check(t, boat.SetAside(ctx, []record.Writer{writer}, boat.Empty()))
-		}
-		agrees(t, boat, station, west)
-		boat.online(func() { check(t, boat.Advance(ctx, station.settle(boat.Head()))) })
-	}
-}
-
-func TestDeferringACarriedRunDoesNotShrinkTheHead(t *testing.T) {
 	station, boats := port(t, 2)
 	boat, other := boats[0], boats[1]
 	other.commit(patch(idOf(1), `"x":"early"`))
 	writer := other.Head().Tips[0].Writer
 	swap(other, boat)
-	var root history.Root
-	other.online(func() { root = station.settle(other.Head()); check(t, other.Advance(ctx, root)) })
+	boat.commit(patch(idOf(3), `"x":"own"`)) // on the other's commit
+	other.online(func() { check(t, other.Advance(ctx, station.settle(other.Head()))) })
 	other.commit(patch(idOf(1), `"x":"late"`))
 	swap(other, boat) // carried, as its base is newer
-	before := boat.Head()
-	boat.online(func() { check(t, boat.SetAside(ctx, []record.Writer{writer}, root)) })
-	if after := boat.Head(); !after.Equal(before) {
-		t.Errorf("the head had %d tips, and has %d", len(before.Tips), len(after.Tips))
-	}
+
+	must(boat.Disown(ctx, writer)) // a station refuses its later commit
+	agrees(t, boat, station, west)
+	boat.online(func() { check(t, boat.Advance(ctx, station.settle(boat.Head()))) })
 }

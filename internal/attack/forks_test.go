@@ -2,7 +2,9 @@ package attack
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"tidewater"
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 )
@@ -235,17 +238,144 @@ func TestAPeerMergesTwoBranchesAsStationsDo(t *testing.T) {
 	f.audit()
 }
 
-// A commit that names one which the stations lack replaces nothing of it, until that one comes.
-func TestACommitMayComeBeforeABranchThatItHadSeen(t *testing.T) {
+// Inboxes deliver a writer at a time, so a commit may reach the coordinator apart from its branch.
+func TestACommitWaitsForTheBranchThatItHadSeen(t *testing.T) {
 	f := newFleet(t, 2)
-	r, at := f.rogue("boat"), f.stations[1]
+	r, at, boat := f.rogue("boat"), f.stations[1], f.join("boat")
 	shown := r.start(r.empty, "shown")
-	withheld := r.twin(shown, "x")
+	withheld := r.twin(shown, "ancestor")
 	must(r.call(at, r.empty, shown))
-	must(r.call(at, r.empty, r.start(r.empty.With(withheld.LastTip()), "x"), r.start(r.empty.With(history.Tip{Writer: shown.Writer, Seq: 1, Hash: chunk.Hash{1}}), "y")))
-	f.audit()
+	unmade := history.Tip{Writer: shown.Writer, Seq: 1, Hash: chunk.Hash{1}}
+	r.jam(at, r.empty, r.start(r.empty.With(withheld.LastTip()), "child"), r.start(r.empty.With(unmade), "orphan"))
+	boat.put("honest")
+	boat.holds(boat.sync(at).Root, "shown", "honest")
 	must(r.call(at, r.empty, withheld))
+	eventually(t, "the commit followed its branch", func() bool { return slices.Contains(must(at.ids(patient, "")), "child") })
+	boat.holds(boat.sync(at).Root, "shown", "honest", "ancestor", "child")
 	f.audit()
+}
+
+// splitClones settles a short branch on one side of a split, and a longer one on the other. That side is up at the end.
+func splitClones(f *fleet, short, long *peer) (shortRoot string) {
+	boat := f.join("boat")
+	boat.put("shared")
+	twin, remind := boat.clone()
+	call := func(at *peer, boats ...*peer) (root string) {
+		for _, p := range boats {
+			root = must(p.Sync(patient, tidewater.SyncOptions{Peer: at.addr})).Root
+		}
+		return root
+	}
+	f.alone(f.stations[:2], func() {
+		boat.put("short")
+		shortRoot = call(f.stations[0], boat, short)
+		must(short.Keep(patient, tidewater.Filter{}))
+	})
+	f.alone(f.stations[2:], func() {
+		remind()
+		twin.put("long")
+		twin.put("longer")
+		call(f.stations[2], twin, long)
+		must(long.Keep(patient, tidewater.Filter{}))
+	})
+	return shortRoot
+}
+
+// By numbers alone, the root with the longer branch holds the other.
+func TestALongerBranchDoesNotPassForAShorter(t *testing.T) {
+	f := newFleet(t, 4)
+	short, long := f.join("boat").serve(), f.join("boat")
+	shortRoot := splitClones(f, short, long)
+	if result, err := short.Sync(tidewater.WithTimeout(patient, time.Second), tidewater.SyncOptions{Peer: f.stations[2].addr}); err == nil {
+		short.holds(result.Root, "shared", "short", "long", "longer")
+	}
+	short.put("on short")
+	must(long.Sync(patient, tidewater.SyncOptions{Peer: short.addr}))
+	long.holds("", "shared", "long", "longer")
+	f.heal()
+	_, err := long.Commit(patient, strings.NewReader(putLine("x")), tidewater.CommitOptions{Parent: shortRoot})
+	if !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("a commit on the other branch gave %v", err)
+	}
+	long.holds("", "shared", "long", "longer")
+	long.sync(f.stations[0])
+	must(long.Commit(patient, strings.NewReader(putLine("x")), tidewater.CommitOptions{Parent: shortRoot}))
+	long.holds("", "shared", "short", "on short", "long", "longer", "x")
+}
+
+// A log can't show that the newer base holds the older, as a third writer has gone on between them.
+func TestABoatAtSeaReadsCommitsOnABaseThatItNeverHad(t *testing.T) {
+	f := newFleet(t, 1)
+	at, third, older, newer, last := f.stations[0], f.join("boat"), f.join("boat"), f.join("boat"), f.join("boat")
+	for i, p := range []*peer{older, newer, last} {
+		third.put(fmt.Sprint(i))
+		third.sync(at)
+		p.sync(at)
+		must(p.Keep(patient, tidewater.Filter{}))
+	}
+	f.alone(nil, func() {
+		older.put("at sea")
+		must(older.reopen().Sync(patient, tidewater.SyncOptions{Peer: newer.reopen().serve().addr}))
+		newer.holds("", "0", "1", "at sea")
+		must(last.Sync(patient, tidewater.SyncOptions{Peer: newer.addr}))
+		last.holds("", "0", "1", "2", "at sea")
+	})
+}
+
+func TestASwapBringsAShorterBranch(t *testing.T) {
+	f := newFleet(t, 1)
+	r, carrier, other := f.rogue("boat"), f.join("boat").serve(), f.join("boat").serve()
+	long := r.start(r.empty, "long")
+	longer, short := r.follow(long, "longer"), r.twin(long, "short")
+	r.swap(carrier, tipsOf(longer), []signed{long, longer})
+	r.swap(other, tipsOf(short), []signed{short})
+	must(carrier.Sync(patient, tidewater.SyncOptions{Peer: other.addr}))
+	check(t, other.Close())
+	carrier.holds(carrier.sync(f.stations[0]).Root, "long", "longer", "short")
+}
+
+// To defer it would take it out of the caller's head, which must only grow.
+func TestAPendingCommitIsNeverDeferred(t *testing.T) {
+	f := newFleet(t, 1)
+	caller, author := f.rogue("boat"), f.rogue("boat")
+	if result, err := caller.call(f.stations[0], caller.empty, author.start(author.empty.With(never()))); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("the call gave %+v, %v", result, err)
+	}
+}
+
+func TestARevokedBranchIsTakenIfACommitBuildsOnIt(t *testing.T) {
+	f := newFleet(t, 1)
+	r, boat := f.rogue("boat"), f.join("boat").serve()
+	long := r.start(r.empty, "long")
+	short := r.twin(long, "short")
+	must(r.call(f.stations[0], r.empty, long, r.follow(long, "longer")))
+	r.swap(boat, tipsOf(short), []signed{short})
+	boat.put("own")
+	check(t, f.stations[0].Revoke(patient, r.Self.ID().Hex()))
+	boat.holds(boat.sync(f.stations[0]).Root, "long", "longer", "short", "own")
+}
+
+// Stations would wait for ever for the commit that was never made, and so for all that the boat wrote afterwards.
+func TestABoatsWordIsNoProofOfAnAncestor(t *testing.T) {
+	f := newFleet(t, 1)
+	r, boat, l := f.rogue("boat"), f.join("boat").serve(), must(net.Listen("tcp", "127.0.0.1:0"))
+	go r.Node.Serve(l)
+	a := r.start(r.empty, "a")
+	b := r.follow(a, "b")
+	must(r.call(f.stations[0], r.empty, a, b))
+	boat.sync(f.stations[0])
+	must(boat.Keep(patient, tidewater.Filter{}))
+	b.Prev = chunk.Hash{1}
+	base := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(b.PrevTip())))
+	bait := r.start(base, "bait")
+	r.runs = []history.Info{b.Info}
+	r.vouchers = []*exchange.Voucher{r.Vouch(base.Bases[0], history.Pedigree{Own: history.Stamp{Line: 1, N: 1}, Holds: []history.Stamp{{Line: 1, N: 1}}}),
+		r.Vouch(must(chunk.ParseHash(must(boat.Status(patient)).Root)), history.Pedigree{Holds: []history.Stamp{{Line: 1, N: 2}}})}
+	f.alone(nil, func() {
+		_, _ = boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()}) // they have met
+		r.swap(boat, tipsOf(bait), []signed{bait}, base.Bases[0], must(history.LoadRoot(patient, r.Store, base.Bases[0])).Log)
+		boat.holds("", "a", "b")
+	})
 }
 
 // The carrier's base has another commit with the number of one that it is given a commit on.

@@ -27,6 +27,8 @@ type rogue struct {
 	empty history.Version
 	key   *member.Identity // that it signs runs with
 
+	vouchers []*exchange.Voucher // that it shows in a swap
+
 	mu     sync.Mutex
 	runs   []history.Info
 	claims []history.Named       // its answer to every question about a root
@@ -214,9 +216,10 @@ func (r *rogue) jam(at *peer, head history.Version, runs ...signed) {
 // Whether the boat says that it took them is of no interest.
 func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chunk.Hash) {
 	type item struct {
-		Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
-		Frame  []byte        `cbor:"2,keyasint,omitempty"`
-		Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
+		Hash    chunk.Hash        `cbor:"1,keyasint,omitzero"`
+		Frame   []byte            `cbor:"2,keyasint,omitempty"`
+		Parcel  *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
+		Voucher *exchange.Voucher `cbor:"4,keyasint,omitempty"`
 	}
 	t := r.f.t
 	stream := must(r.Node.Open(patient, with.target(), link.Method{Name: "swap"}))
@@ -228,6 +231,9 @@ func (r *rogue) swap(with *peer, tips []history.Tip, runs []signed, more ...chun
 	}
 	for _, c := range chunks {
 		check(t, stream.Queue(item{Hash: c.Hash, Frame: chunk.Raw(c).Body}))
+	}
+	for _, v := range r.vouchers {
+		check(t, stream.Queue(item{Voucher: v}))
 	}
 	check(t, stream.Queue(item{Parcel: &parcel}))
 	check(t, stream.Send(true))

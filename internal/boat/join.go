@@ -39,6 +39,9 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if !result.Root.Valid() {
 		return fmt.Errorf("%s answered with something that is no root", addr)
 	}
+	if err := b.keepVoucher(result.Voucher); err != nil {
+		return err
+	}
 	return b.DB.Advance(ctx, result.Root)
 }
 

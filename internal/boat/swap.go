@@ -9,13 +9,16 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // In a swap both boats do the same at once: say what they hold, send what the
-// other lacks, take in what came, and say that it is on disk.
+// other lacks, take in what came, and say that it is on disk and whether it was
+// all. If a fork hid some commits from either, they do it once more.
 var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2, MaxBytes: 64 << 30}
 
 type swapHello struct {
@@ -23,11 +26,12 @@ type swapHello struct {
 	Roster   []byte
 }
 
-// A swapItem is a chunk, or the parcel that the chunks before it belong to.
+// A swapItem is a chunk, a voucher, or the parcel that the chunks before it belong to.
 type swapItem struct {
-	Hash   chunk.Hash    `cbor:"1,keyasint,omitzero"`
-	Frame  []byte        `cbor:"2,keyasint,omitempty"`
-	Parcel *atlas.Parcel `cbor:"3,keyasint,omitempty"`
+	Hash    chunk.Hash        `cbor:"1,keyasint,omitzero"`
+	Frame   []byte            `cbor:"2,keyasint,omitempty"`
+	Parcel  *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
+	Voucher *exchange.Voucher `cbor:"4,keyasint,omitempty"`
 }
 
 // Serve starts answering other boats.
@@ -60,22 +64,49 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
 		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
 	}
-	if err := stream.Send(swapHello{Holdings: b.DB.Holdings(), Roster: b.X.Book.Roster().Encode()}); err != nil {
-		return err
+	var missed []record.Writer
+	for range 2 {
+		theirs, err := b.greet(stream, b.DB.Holdings().Without(missed))
+		if err != nil {
+			return err
+		}
+		if missed, err = b.trade(ctx, stream, theirs, given); err != nil {
+			return err
+		}
+		if err := stream.Send(len(missed) == 0); err != nil {
+			return err
+		}
+		var whole bool
+		if err := stream.Recv(&whole); err != nil || whole && len(missed) == 0 {
+			return err
+		}
 	}
+	return nil
+}
+
+// greet tells the other boat what not to send, and returns what it holds.
+func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
+	if err := stream.Send(swapHello{Holdings: ours, Roster: b.X.Book.Roster().Encode()}); err != nil {
+		return theirs.Holdings, err
+	}
 	if err := stream.Recv(&theirs); err != nil {
-		return err
+		return theirs.Holdings, err
 	}
 	if !theirs.Holdings.Head.WellFormed() {
-		return op.BadInput("the other boat's head is malformed")
+		return theirs.Holdings, op.BadInput("the other boat's head is malformed")
 	}
 	if _, err := b.X.Book.MergeEncoded(theirs.Roster); err != nil {
-		return err
+		return theirs.Holdings, err
 	}
 	if err := b.X.Book.Roster().Admit(stream.Peer()); err != nil {
-		return errors.Join(err, link.ErrDenied)
+		return theirs.Holdings, errors.Join(err, link.ErrDenied)
 	}
+	return theirs.Holdings, nil
+}
+
+// trade sends a parcel and takes one in.
+func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) (missed []record.Writer, err error) {
 	defer b.DB.Work()()
 	var parcel atlas.Parcel
 	var g errgroup.Group
@@ -85,21 +116,18 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 		}
 		return err
 	}
-	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs.Holdings, given)) })
+	g.Go(func() error { return abandon(b.sendParcel(ctx, stream, theirs, given)) })
 	g.Go(func() (err error) {
 		parcel, err = b.receiveParcel(ctx, stream)
 		return abandon(err)
 	})
 	if err := g.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := b.DB.Unpack(ctx, parcel); err != nil {
-		return err
+		return nil, err
 	}
-	if err := stream.Send(true); err != nil {
-		return err
-	}
-	return stream.Recv(new(bool))
+	return b.DB.Missed(ctx, parcel)
 }
 
 func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) error {
@@ -112,6 +140,15 @@ func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.
 	for _, run := range parcel.Runs {
 		given.Commits += int64(run.Last - run.First + 1)
 		given.Edits += int64(run.Edits)
+	}
+	vouchers, err := b.vouchersUnder(parcel.Runs)
+	if err != nil {
+		return err
+	}
+	for _, v := range vouchers {
+		if err := stream.Queue(swapItem{Voucher: &v}); err != nil {
+			return err
+		}
 	}
 	return stream.Send(swapItem{Parcel: &parcel})
 }
@@ -129,6 +166,12 @@ func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Par
 				}
 			}
 			return *item.Parcel, nil
+		}
+		if item.Voucher != nil {
+			if err := b.keepVoucher(item.Voucher); err != nil {
+				return atlas.Parcel{}, err
+			}
+			continue
 		}
 		frame := chunk.Frame{Hash: item.Hash, Body: item.Frame}
 		if _, err := chunk.Unpack(frame); err != nil {

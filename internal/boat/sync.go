@@ -203,7 +203,7 @@ func (c *call) finish(ctx context.Context, report Report) error {
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
 		return fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
-	if err := c.DB.SetAside(ctx, report.Deferred, root); err != nil {
+	if err := c.keepVoucher(report.Voucher); err != nil {
 		return err
 	}
 	var refusal error

@@ -54,12 +54,12 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 		if x.isStation() {
 			return covered(x.findRuns(ctx, want, everyone))
 		}
-		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, runsRequest{Want: want, Reach: everyone})
 			if err != nil {
 				return false, err
 			}
-			return covered(found)
+			return covered(describedBy(station, found))
 		})
 	})
 	return runs, err
@@ -67,6 +67,14 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 
 func wellFormed(runs []history.Info) []history.Info {
 	return slices.DeleteFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
+}
+
+// describedBy marks runs as hearsay unless a station described them.
+func describedBy(station bool, runs []history.Info) []history.Info {
+	for i := range runs {
+		runs[i].Hearsay = runs[i].Hearsay || !station
+	}
+	return runs
 }
 
 func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
@@ -86,10 +94,11 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 		if len(want) == 0 {
 			return
 		}
-		askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: want, Reach: r}, func(_ link.Target, found []history.Info) bool {
+		askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: want, Reach: r}, func(from link.Target, found []history.Info) bool {
+			_, station := x.Book.Roster().Station(from.ID)
 			mu.Lock()
 			defer mu.Unlock()
-			runs = append(runs, wellFormed(found)...)
+			runs = append(runs, describedBy(station, wellFormed(found))...)
 			return len(history.Uncovered(want, runs)) == 0
 		})
 	}

@@ -62,12 +62,13 @@ type Held struct {
 // Result ends a port call, or answers a join.
 type Result struct {
 	Root        history.Root
+	Voucher     *Voucher  `cbor:",omitempty"` // for the root
 	Fresh       bool      `cbor:",omitempty"`
 	Conflicts   int64     `cbor:",omitempty"`
 	ConflictIDs []string  `cbor:",omitempty"`
 	Refused     []Refusal `cbor:",omitempty"`
 	Roster      []byte    `cbor:",omitempty"` // if the boat's differs
-	// Deferred lists writers, carried or other members', with commits that were not taken over,
+	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
 }

@@ -21,9 +21,8 @@ import (
 // fork on. Those entries follow all the writers', in a log's annex, which is
 // empty in an atlas without forks.
 const (
-	annex       = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff" // nobody can make a writer with this id
-	twigPrefix  = annex + "\x01"
-	doubtPrefix = annex + "\x02"
+	annex      = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff" // nobody can make a writer with this id
+	twigPrefix = annex + "\x01"
 )
 
 func inAnnex(key []byte) bool { return bytes.HasPrefix(key, []byte(annex)) }
@@ -49,6 +48,15 @@ func compareTips(a, b Tip) int {
 // DistinctTips returns the tips of all the lists in order, each once. A writer may have several.
 func DistinctTips(lists ...[]Tip) []Tip {
 	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(lists...)), compareTips))
+}
+
+// WithoutTips returns those of the tips that are not among the others.
+func WithoutTips(tips, others []Tip) []Tip {
+	drop := make(map[Tip]bool, len(others))
+	for _, t := range others {
+		drop[t] = true
+	}
+	return slices.DeleteFunc(slices.Clone(tips), func(t Tip) bool { return drop[t] })
 }
 
 // newChain returns the chain of a trunk and any commits that descend from it.
@@ -153,29 +161,6 @@ func decodeTwig(key, value []byte) (t Twig, err error) {
 	return t, nil
 }
 
-// A Doubt says that a writer's commit From is its first with a void claim; see [Repair].
-type Doubt struct {
-	Writer record.Writer
-	From   uint64 // 0 if it has none any more
-}
-
-func (d Doubt) change() prolly.Change {
-	c := prolly.Change{Key: append([]byte(doubtPrefix), d.Writer[:]...)}
-	if d.From > 0 {
-		c.Value = binary.AppendUvarint(nil, d.From)
-	}
-	return c
-}
-
-func decodeDoubt(key, value []byte) (d Doubt, err error) {
-	k, v := wire.NewReader(key[len(doubtPrefix):]), wire.NewReader(value)
-	k.Fill(d.Writer[:])
-	if d.From = v.Uvarint(); k.Close() != nil || v.Close() != nil || d.From == 0 {
-		return d, fmt.Errorf("log entry of a void claim: %w", wire.ErrMalformed)
-	}
-	return d, nil
-}
-
 // A Ledger reads a root's log a writer at a time, and remembers. It is safe for concurrent use.
 type Ledger struct {
 	ctx    context.Context
@@ -252,15 +237,6 @@ func (l *Ledger) chainTo(last Tip) (Chain, error) {
 	return c, nil
 }
 
-func (l *Ledger) doubts() (map[record.Writer]uint64, error) {
-	doubts := map[record.Writer]uint64{}
-	return doubts, l.scan(doubtPrefix, func(key, value []byte) error {
-		d, err := decodeDoubt(key, value)
-		doubts[d.Writer] = d.From
-		return err
-	})
-}
-
 // DiffChains calls f for each writer whose commits in a and b differ. It costs
 // the size of the difference, and of the forks of those writers.
 func DiffChains(ctx context.Context, src chunk.Source, a, b Root, f func(inA, inB Chain) error) error {
@@ -307,7 +283,7 @@ func (r Root) Ends(ctx context.Context, src chunk.Source) (tips []Tip, err error
 	return tips, err
 }
 
-// showsFork reports whether the logs of a and b, taken together, have a fork or a void claim that one of them lacks.
+// showsFork reports whether the logs of a and b, taken together, have a fork that one of them lacks.
 func showsFork(ctx context.Context, src chunk.Source, a, b Root) (bool, error) {
 	err := diffEntries(ctx, src, a, b, func(inA, inB Tip) error {
 		if inA.Seq == inB.Seq {

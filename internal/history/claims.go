@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -8,70 +9,12 @@ import (
 	"tidewater/internal/record"
 )
 
-// judgeClaims finds the void claims of the new parts and, if a fork has grown, of all commits that had any.
-func (p *planner) judgeClaims(parts []Part) error {
-	var before, after map[record.Writer]uint64
-	var err error
-	if len(p.repair.Chains) > 0 {
-		if before, err = p.ledger.doubts(); err != nil {
-			return err
-		}
-		doubted, err := p.doubted(before)
-		if err != nil {
-			return err
-		}
-		parts, p.repair.Again = slices.Concat(parts, doubted), append(p.repair.Again, doubted...)
-	}
-	claimants, err := p.findVoid(parts)
-	if err != nil || len(claimants)+len(before) == 0 {
-		return err
-	}
-	if after = map[record.Writer]uint64{}; before == nil {
-		if before, err = p.ledger.doubts(); err != nil {
-			return err
-		}
-		maps.Copy(after, before)
-	}
-	for _, part := range claimants {
-		if p.library == nil {
-			p.putOff[part.Hash] = true
-		} else if from, ok := after[part.Writer]; !ok || part.First < from {
-			after[part.Writer] = part.First
-		}
-	}
-	for w := range before {
-		if _, ok := after[w]; !ok {
-			after[w] = 0
-		}
-	}
-	for w, from := range after {
-		if from != before[w] {
-			p.repair.Doubts = append(p.repair.Doubts, Doubt{Writer: w, From: from})
-		}
-	}
-	return nil
-}
+// A commit's parent claims commits by hash: its tips, and those that its bases' logs name.
+// No root or head takes a commit without proof that it holds every one of them.
+// Reaching their numbers is not enough, as those may be of another branch.
 
-// doubted returns the base's commits from each doubt on.
-func (p *planner) doubted(doubts map[record.Writer]uint64) (all []Part, err error) {
-	for w, from := range doubts {
-		c, err := p.ledger.Chain(w)
-		if err != nil {
-			return nil, err
-		}
-		for _, end := range c.Ends() {
-			parts, err := p.fetch(p.ctx, from-1, end)
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, parts...)
-		}
-	}
-	return all, nil
-}
-
-// findVoid lists the parts' void claims in the repair, and returns the parts that make them.
-func (p *planner) findVoid(parts []Part) (claimants []Part, err error) {
+// unfounded returns the parts with a claim that the plan's root is not proved to meet.
+func (p *planner) unfounded(parts []Part) ([]Part, error) {
 	ofBase, named := map[chunk.Hash][]Tip{}, map[Tip]bool{}
 	name := func(tips []Tip) {
 		for _, t := range tips {
@@ -84,42 +27,62 @@ func (p *planner) findVoid(parts []Part) (claimants []Part, err error) {
 			if _, ok := ofBase[h]; ok {
 				continue
 			}
-			if ofBase[h], err = p.claimsOf(h); err != nil {
+			claims, err := p.Claims(p.ctx, p.base, h)
+			if err != nil {
 				return nil, err
 			}
-			name(ofBase[h])
+			ofBase[h] = claims
+			name(claims)
 		}
 	}
-	void, err := p.lacking(slices.Collect(maps.Keys(named)))
-	if err != nil || len(void) == 0 {
+	lacking, err := p.lacking(slices.Collect(maps.Keys(named)))
+	if err != nil || len(lacking) == 0 {
 		return nil, err
 	}
-	for _, part := range parts {
-		// Of its own writer, a commit has seen the commits before it, whatever its parent says.
-		isVoid := func(t Tip) bool { return void[t] && t.Writer != part.Writer }
-		if slices.ContainsFunc(part.Parent.Tips, isVoid) ||
-			slices.ContainsFunc(part.Parent.Bases, func(h chunk.Hash) bool { return slices.ContainsFunc(ofBase[h], isVoid) }) {
-			claimants = append(claimants, part)
-		}
-	}
-	if len(claimants) > 0 {
-		p.repair.Void = slices.SortedFunc(maps.Keys(void), compareTips)
-	}
-	return claimants, nil
+	isLacking := func(t Tip) bool { return lacking[t] }
+	return slices.DeleteFunc(slices.Clone(parts), func(part Part) bool {
+		return !slices.ContainsFunc(part.Parent.Tips, isLacking) &&
+			!slices.ContainsFunc(part.Parent.Bases, func(h chunk.Hash) bool { return slices.ContainsFunc(ofBase[h], isLacking) })
+	}), nil
 }
 
-// claimsOf returns the commits that a root's log names, but for those that the base is known to hold.
-func (p *planner) claimsOf(h chunk.Hash) (claims []Tip, err error) {
-	if p.Pedigrees.prove(p.base.Hash, h) {
+// Claims returns the commits that the log of root h names, less some that base is known to hold.
+func (k Kin) Claims(ctx context.Context, base Root, h chunk.Hash) (claims []Tip, err error) {
+	if k.Pedigrees.prove(base.Hash, h) {
 		return nil, nil
 	}
-	root, err := LoadRoot(p.ctx, p.src, h)
+	root, err := LoadRoot(ctx, k.src, h)
 	if err != nil {
 		return nil, err
 	}
-	err = DiffChains(p.ctx, p.src, p.base, root, func(_, theirs Chain) error {
+	err = DiffChains(ctx, k.src, base, root, func(_, theirs Chain) error {
 		claims = append(claims, theirs.claims()...)
 		return nil
 	})
 	return claims, err
+}
+
+// VersionLacks is [Kin.Lacks] for a version, each of whose tips follows on from its bases in a line.
+func (k Kin) VersionLacks(ctx context.Context, v Version, tips []Tip) (lacking []Tip, err error) {
+	var pending, settled []Tip
+	for _, t := range tips {
+		if v.Seq(t.Writer) > 0 {
+			pending = append(pending, t)
+		} else {
+			settled = append(settled, t)
+		}
+	}
+	if lacking, err = k.lacks(ctx, func(w record.Writer) (Chain, error) { return Chain{Trunk: v.Tip(w)}, nil }, pending); err != nil {
+		return tips, err
+	}
+	for _, h := range v.Bases {
+		base, err := LoadRoot(ctx, k.src, h)
+		if err == nil {
+			settled, err = k.Lacks(ctx, base, settled)
+		}
+		if err != nil {
+			return tips, err
+		}
+	}
+	return append(lacking, settled...), nil
 }

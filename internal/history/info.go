@@ -26,6 +26,8 @@ type Info struct {
 	Edits       uint64
 	Time        int64  // of its latest commit
 	Marks       []byte // the start of each commit's hash
+	// Hearsay marks a description that came from a peer other than a station.
+	Hearsay bool `cbor:",omitempty"`
 }
 
 // NewInfo describes the run with chunk hash h, whose commits have the given hashes.

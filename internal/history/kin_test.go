@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/chunk"
-	"tidewater/internal/prolly"
 )
 
 // Stations compare roots at every vote, and must not need runs for that.
@@ -71,18 +70,12 @@ func (l oneRun) Hashes(context.Context, Info) (hashes []chunk.Hash, _ error) {
 }
 
 func FuzzAnnexEntry(f *testing.F) {
-	twig, doubt := Twig{Tip: tip(1, 2)}.change(), Doubt{From: 300}.change()
+	twig := Twig{Tip: tip(1, 2)}.change()
 	f.Add(twig.Key[len(twigPrefix):], twig.Value)
-	f.Add(doubt.Key[len(doubtPrefix):], doubt.Value)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		same := func(c prolly.Change, err error) {
-			if err == nil && (!bytes.Equal(c.Key[len(twigPrefix):], key) || !bytes.Equal(c.Value, value)) {
-				t.Fatalf("%x: %x is written back as %x", key, value, c)
-			}
-		}
 		twig, err := decodeTwig(append([]byte(twigPrefix), key...), value)
-		same(twig.change(), err)
-		doubt, err := decodeDoubt(append([]byte(doubtPrefix), key...), value)
-		same(doubt.change(), err)
+		if c := twig.change(); err == nil && (!bytes.Equal(c.Key[len(twigPrefix):], key) || !bytes.Equal(c.Value, value)) {
+			t.Fatalf("%x: %x is written back as %x", key, value, c)
+		}
 	})
 }

@@ -19,19 +19,9 @@ type Plan struct {
 }
 
 // A Repair is what else a plan must do, for its root to depend on the set of commits alone.
-//
-// A commit's parent claims some commits of each writer, by hash. A claim is void
-// while the root has other commits under that number, but not the one claimed.
-// The claimant can't wait for it, as a boat may have been given a false claim at
-// sea and have built on it. So a void claim replaces nothing, and the log keeps
-// a [Doubt]. If the claimed commit ever comes, that is a fork.
 type Repair struct {
 	Chains []Chain // of the forked writers that grow, as they will be
-	// Again is commits that the root holds, whose records must be gone over:
-	// their dots are renumbered, or their claims may have come true.
-	Again  []Part
-	Void   []Tip
-	Doubts []Doubt // that change
+	Again  []Part  // commits that the root holds, whose records must be gone over as their dots are renumbered
 }
 
 // All returns the parts whose edits are needed: the new ones, and then any others.
@@ -58,14 +48,11 @@ func (p Plan) Log(ctx context.Context, src chunk.Source, sink chunk.Sink, base R
 			changes = append(changes, t.change())
 		}
 	}
-	for _, d := range p.Repair.Doubts {
-		changes = append(changes, d.change())
-	}
 	return base.editLog(ctx, src, sink, slices.Collect(maps.Values(last)), changes)
 }
 
-// Plan picks from the offered commits those that base lacks, and whose past is
-// there by number. An offered part stands for its run up to its end. A Kin that
+// Plan picks from the offered commits those that base lacks, and whose whole past
+// is in base or among them. An offered part stands for its run up to its end. A Kin that
 // is [Kin.AtHand] puts off the runs that would take a repair, or other runs to judge.
 func (k Kin) Plan(ctx context.Context, base Root, offered []Part) (plan Plan, putOff []Info, err error) {
 	for _, p := range offered {
@@ -74,15 +61,15 @@ func (k Kin) Plan(ctx context.Context, base Root, offered []Part) (plan Plan, pu
 	ledger := NewLedger(ctx, k.src, base)
 	for {
 		p := planner{Kin: k, ctx: ctx, base: base, ledger: ledger, follows: map[chunk.Hash]chunk.Hash{},
-			grown: map[record.Writer]Chain{}, commits: map[chunk.Hash][]Twig{}, putOff: map[chunk.Hash]bool{}}
-		if plan, err = p.plan(offered); err != nil || len(p.putOff) == 0 {
+			grown: map[record.Writer]Chain{}, commits: map[chunk.Hash][]Twig{}, leftOut: map[chunk.Hash]bool{}}
+		if plan, err = p.plan(offered); err != nil || len(p.leftOut) == 0 {
 			return plan, putOff, err
 		}
 		offered = slices.DeleteFunc(slices.Clone(offered), func(part Part) bool {
-			if p.putOff[part.Hash] {
+			if p.leftOut[part.Hash] && k.library == nil {
 				putOff = append(putOff, part.Info)
 			}
-			return p.putOff[part.Hash]
+			return p.leftOut[part.Hash]
 		})
 	}
 }
@@ -96,7 +83,7 @@ type planner struct {
 	follows map[chunk.Hash]chunk.Hash // for a run of a writer that may have forked, the run that brings the commit before its part
 	commits map[chunk.Hash][]Twig     // and the commits of its part
 	grown   map[record.Writer]Chain   // as they will be
-	putOff  map[chunk.Hash]bool
+	leftOut map[chunk.Hash]bool       // runs without which the plan must be made again
 	repair  Repair
 }
 
@@ -113,13 +100,14 @@ func (p *planner) plan(offered []Part) (plan Plan, err error) {
 			return plan, err
 		}
 	}
-	if err := p.judgeClaims(plan.Parts); err != nil {
-		return plan, err
+	unfounded, err := p.unfounded(plan.Parts)
+	for _, part := range unfounded {
+		p.leftOut[part.Hash] = true
 	}
-	if len(p.repair.Chains)+len(p.repair.Void) > 0 {
+	if len(p.repair.Chains) > 0 {
 		plan.Repair = &p.repair
 	}
-	return plan, nil
+	return plan, err
 }
 
 // groupParts returns each writer's parts, by where they start and then longest first.
@@ -170,7 +158,7 @@ func (p *planner) pick(offered []Part) (parts []Part, err error) {
 		picked, ok := inLine(c, own)
 		if !ok && p.library == nil {
 			for _, part := range own {
-				p.putOff[part.Hash] = true
+				p.leftOut[part.Hash] = true
 			}
 		} else if !ok {
 			if picked, err = p.branches(c, own); err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // A Sight answers "had this commit of a plan seen that dot?", for dots as they
-// are in the plan's root. Unless the dot's writer has forked or a claim is void,
+// are in the plan's root. Unless the dot's writer has forked,
 // that is a question of numbers. It is safe for concurrent use, and like a
 // [Past] it keeps its failures: nothing counts until Err has returned nil.
 type Sight struct {
@@ -20,7 +20,6 @@ type Sight struct {
 	base   *Ledger
 	parts  []Part
 	pasts  []*Past
-	void   map[Tip]bool
 	grown  map[record.Writer]*tree
 	twigs  [][]int // for each part of a grown writer, its commits; -1 for one in the trunk
 	forked func() bool
@@ -43,10 +42,7 @@ func NewSight(ctx context.Context, src chunk.Source, base Root, plan Plan) *Sigh
 	if plan.Repair == nil {
 		return s
 	}
-	s.void, s.grown, s.twigs = map[Tip]bool{}, map[record.Writer]*tree{}, make([][]int, len(s.parts))
-	for _, t := range plan.Repair.Void {
-		s.void[t] = true
-	}
+	s.grown, s.twigs = map[record.Writer]*tree{}, make([][]int, len(s.parts))
 	for _, c := range plan.Repair.Chains {
 		old, err := s.base.Chain(c.Trunk.Writer)
 		s.fail(err)
@@ -136,7 +132,7 @@ type viewpoint struct {
 	writer record.Writer
 }
 
-// seen is the true claims of one part on one writer.
+// seen is the claims of one part on one writer.
 type seen struct {
 	trunk uint64 // the number of the last that is no twig
 	twigs []int  // the starts of the others, ascending
@@ -156,7 +152,7 @@ func (s *Sight) claimed(part int, w record.Writer) *seen {
 	for _, claim := range claims {
 		if i, ok := t.find(claim); ok {
 			found.twigs = append(found.twigs, t.start[i])
-		} else if !s.void[claim] && (!t.Forked() || claim.Seq <= t.Trunk.Seq) {
+		} else {
 			found.trunk = max(found.trunk, claim.Seq)
 		}
 	}

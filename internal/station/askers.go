@@ -45,7 +45,7 @@ func (s *Station) holdsAll(ctx context.Context, head history.Root, bases []chunk
 		if err != nil {
 			return false
 		}
-		if held, _ := head.Contains(ctx, s.store, base); !held {
+		if held, _ := s.kin.AtHand().Contains(ctx, head, base); !held {
 			return false
 		}
 	}

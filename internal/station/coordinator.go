@@ -41,7 +41,6 @@ const (
 type settleRequest struct {
 	Offer offer
 	Needs []chunk.Hash
-	Truly int       // how many of the needs, from the first, the boat stands on; see reaches
 	Boat  member.ID // whose call this is, if anyone's
 	// Copying says that the runs are still on their way to a second station. A second message says when they are there.
 	Copying bool
@@ -66,7 +65,7 @@ type request struct {
 	from, boat member.ID
 	arrived    time.Time
 	offer      *offer
-	needs      []need
+	needs      []history.Root
 	answered   chan settleNotice
 	lackedBy   [2]atomic.Pointer[chunk.Hash] // the latest roots found to lack one of its runs
 
@@ -137,14 +136,12 @@ func (c *coordinator) serveSettle(ctx context.Context, stream *link.Stream) erro
 		return op.BadInput("an offered run is malformed")
 	}
 	r := &request{from: stream.Peer().ID, boat: req.Boat, arrived: time.Now(), offer: &req.Offer, answered: make(chan settleNotice, 1)}
-	for i, h := range req.Needs {
+	for _, h := range req.Needs {
 		root, err := c.s.holdBase(op.WithTimeout(ctx, learnPatience), h, r.from)
 		if err != nil {
 			return err
 		}
-		if r.needs = append(r.needs, need{root, i < req.Truly}); i < req.Truly {
-			r.offer.awaits = append(r.offer.awaits, root)
-		}
+		r.needs = append(r.needs, root)
 	}
 	if req.Copying {
 		r.offer.copied = make(chan struct{})

@@ -46,11 +46,6 @@ func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried
 	} else if mustRead {
 		c.Plan, _, err = s.kin.Plan(ctx, base, offered)
 	}
-	if err == nil && c.Repair != nil && len(c.Repair.Void) > 0 {
-		if rest := slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool { return s.isEarly(ctx, base, o) }); len(rest) < len(offers) {
-			return s.choose(ctx, base, rest, hurried)
-		}
-	}
 	for i := range c.Parts {
 		c.used = appendNew(c.used, holder[c.Parts[i].Hash])
 		c.Parts[i].Marks = nil // builders have no use for them
@@ -58,26 +53,12 @@ func (s *Station) choose(ctx context.Context, base history.Root, offers, hurried
 	return c, err
 }
 
-// chooseWithout is choose once some offers are postponed. They go whole: their other runs may build on
-// the branch that is put off, and beside another branch with its numbers would be settled with a void claim.
+// chooseWithout is choose once some offers are postponed. They go whole, as their other runs mostly build on what is put off.
 func (s *Station) chooseWithout(ctx context.Context, base history.Root, offers, hurried, postponed []*offer) (choice, error) {
 	rest := slices.DeleteFunc(slices.Clone(offers), func(o *offer) bool { return slices.Contains(postponed, o) })
 	c, err := s.choose(ctx, base, rest, hurried)
 	c.postponed = append(postponed, c.postponed...)
 	return c, err
-}
-
-// isEarly reports whether an offer should wait rather than have a claim found
-// void, as base lacks commits that are known to exist. They may be the ones claimed.
-func (s *Station) isEarly(ctx context.Context, base history.Root, o *offer) bool {
-	roots := o.awaits
-	if heads := s.heads.list(); len(roots) > 0 && len(heads) > 1 {
-		roots = slices.Concat(roots, heads)
-	}
-	return slices.ContainsFunc(roots, func(root history.Root) bool {
-		held, _ := s.kin.Contains(ctx, base, root)
-		return !held
-	})
 }
 
 func appendNew(offers []*offer, o *offer) []*offer {
@@ -119,61 +100,4 @@ func (s *Station) holdsBases(ctx context.Context, runs []history.Info) bool {
 		}
 		return !held
 	})
-}
-
-// reaches reports whether root holds a root that a request needs. One that the
-// boat stands on must truly be in it. One that a commit only builds on may be made
-// up, and it is enough that root has commits with the same numbers: see [history.Repair].
-func (s *Station) reaches(ctx context.Context, kin history.Kin, root history.Root, n need) (bool, error) {
-	if held, err := kin.Contains(ctx, root, n.Root); held || n.truly {
-		return held, err
-	}
-	beyond, err := history.Beyond(ctx, s.shop.Reader, root, n.Root)
-	return err == nil && len(beyond) == 0, err
-}
-
-// A need is a root whose commits a request wants in its answer.
-type need struct {
-	history.Root
-	truly bool
-}
-
-// unrooted returns the runs that follow a commit which is neither in the roots nor in another of the runs.
-func (s *Station) unrooted(ctx context.Context, roots []chunk.Hash, runs []history.Info) (map[chunk.Hash]bool, error) {
-	var before []history.Tip
-	brought := map[history.Tip]bool{}
-	for _, r := range runs {
-		brought[r.LastTip()] = true
-	}
-	for _, r := range runs {
-		if !brought[r.PrevTip()] {
-			before = append(before, r.PrevTip())
-		}
-	}
-	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
-		if err != nil {
-			return nil, err
-		}
-		before, _ = s.kin.Lacks(ctx, root, before) // what can't be proved is lacking
-	}
-	unrooted := map[chunk.Hash]bool{}
-	if len(before) == 0 {
-		return unrooted, nil
-	}
-	lacking := map[history.Tip]bool{}
-	for _, t := range before {
-		lacking[t] = true
-	}
-	for _, own := range history.ByWriter(runs) {
-		for i, r := range own {
-			prev := r.PrevTip()
-			brings := func(o history.Info) bool {
-				return !unrooted[o.Hash] && o.First <= prev.Seq && prev.Seq <= o.Last && o.Agrees(prev) &&
-					s.shop.CheckEnd(ctx, history.Part{Info: o, From: o.First, To: prev.Seq, End: prev.Hash}) == nil
-			}
-			unrooted[r.Hash] = (lacking[prev] || brought[prev]) && !slices.ContainsFunc(own[:i], brings)
-		}
-	}
-	return unrooted, nil
 }

@@ -64,7 +64,7 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if !slices.Equal(c.postponed, []*offer{clone, carrier}) {
 		t.Errorf("%d offers are postponed; want the clone's and the carrier's", len(c.postponed))
 	}
-	if c, err = s.choose(t.Context(), base, all, nil); err != nil || len(c.Parts) != 5 || len(c.Repair.Void) > 0 {
-		t.Errorf("the side lane takes %d runs, with the repair %+v: %v; want all 5, and no void claim", len(c.Parts), c.Repair, err)
+	if c, err = s.choose(t.Context(), base, all, nil); err != nil || len(c.Parts) != 5 {
+		t.Errorf("the side lane takes %d runs, with the repair %+v: %v; want all 5", len(c.Parts), c.Repair, err)
 	}
 }

@@ -157,7 +157,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 		if len(groups) == 0 {
 			continue
 		}
-		stranded, _, _ := s.stranded(ctx, s.Head(), nil, runs) // it only picks the slots
+		stranded, _, _ := s.stranded(ctx, s.Head(), nil, runs, func(history.Info) bool { return true }) // it only picks the slots
 		for _, group := range groups {
 			slots := deliveries
 			if stranded[group[0].Hash] || !s.holdsBases(ctx, group) {
@@ -262,7 +262,7 @@ func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
 		return err
 	}
 	defer release()
-	_, err = s.submit(ctx, settleRequest{Offer: *o, Needs: basesOf(runs), Truly: len(basesOf(runs))}, nil, func(string) {})
+	_, err = s.submit(ctx, settleRequest{Offer: *o, Needs: basesOf(runs)}, nil, func(string) {})
 	return err
 }
 

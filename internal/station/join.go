@@ -51,7 +51,8 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
 	s.awaitCaughtUp(ctx, votePatience)
-	return stream.Queue(exchange.Result{Root: s.Head(), Roster: s.roster().Encode()})
+	head := s.Head()
+	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
 }
 
 func (s *Station) up(ids []member.ID) (up []member.ID) {

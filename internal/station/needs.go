@@ -17,11 +17,11 @@ import (
 // needsDelay leaves time for a root that another station has as its head to be heard of.
 const needsDelay = time.Second
 
-// bringInNeeds works on r's needs until each is in the tip or a head, which only ever grow.
+// bringInNeeds works on r's needs until each is proved to be in the tip, which only ever grows.
 func (c *coordinator) bringInNeeds(ctx context.Context, r *request) {
 	unmet := slices.Clone(r.needs)
 	for pause := needsDelay; len(unmet) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxBackoff) {
-		unmet = slices.DeleteFunc(unmet, func(n need) bool {
+		unmet = slices.DeleteFunc(unmet, func(n history.Root) bool {
 			met, err := c.bringIn(ctx, r, n)
 			if err != nil && ctx.Err() == nil {
 				c.s.log.Warn("can't bring in the commits of a root that a call builds on", "root", n.Hash.Short(), "error", err)
@@ -32,19 +32,19 @@ func (c *coordinator) bringInNeeds(ctx context.Context, r *request) {
 }
 
 // bringIn reports whether a need is met already. If not, it has the root's commits settled.
-func (c *coordinator) bringIn(ctx context.Context, r *request, need need) (met bool, err error) {
+func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root) (met bool, err error) {
 	s := c.s
 	defer s.db.Work()()
 	ctx = op.WithTimeout(ctx, buildPatience)
 	c.mu.Lock()
 	tip := c.tip
 	c.mu.Unlock()
-	for _, root := range append(slices.Clip(s.heads.list()), tip) {
-		if held, err := s.reaches(ctx, s.kin, root, need); held || err != nil {
-			return held, err
+	for _, root := range append([]history.Root{tip}, s.heads.list()...) {
+		if held, err := s.kin.Contains(ctx, root, need); held || err != nil {
+			return held && root == tip, err
 		}
 	}
-	runs, err := s.runsBeyond(ctx, tip, need.Root)
+	runs, err := s.runsBeyond(ctx, tip, need)
 	if err != nil {
 		return false, err
 	}

@@ -21,9 +21,6 @@ type offer struct {
 	Source  source
 	Inline  [][]byte `cbor:",omitempty"`
 
-	// awaits is roots, other than the base of a round, in which a commit that the runs name may yet come.
-	awaits []history.Root
-
 	// A round may start while the runs are still on their way to a second
 	// station, but not end. This is closed once they are there; nil if they were.
 	copied chan struct{}

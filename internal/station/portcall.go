@@ -74,6 +74,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := c.sendLog(ctx, result.Root); err != nil {
 		return err
 	}
+	if !slices.Contains(c.hello.Bases, result.Root.Hash) {
+		result.Voucher = s.x.Vouch(result.Root.Hash, s.kin.Pedigrees.Of(result.Root.Hash))
+	}
 	if roster := s.roster(); roster.Digest() != c.hello.Roster {
 		result.Roster = roster.Encode()
 	}
@@ -166,8 +169,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	}
 	runs := v.accepted
 	result.Refused, result.Deferred = v.refused, v.deferred
-	req := settleRequest{Needs: slices.Concat(held, slices.DeleteFunc(basesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) })),
-		Truly: len(held), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
+	req := settleRequest{Needs: basesOf(runs, held...), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
 	o, withdraw, err := s.newOffer(ctx, in.lot, runs)
 	if err != nil {
 		return result, err

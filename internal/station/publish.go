@@ -83,7 +83,11 @@ func (c *coordinator) satisfied(ctx context.Context, root history.Root, past *hi
 		return false
 	}
 	for _, need := range r.needs {
-		if held, _ := c.s.reaches(ctx, c.s.kin.AtHand(), root, need); !held {
+		// No root holds a run without the roots that it builds on.
+		if slices.ContainsFunc(r.offer.Runs, func(run history.Info) bool { return slices.Contains(run.Parent.Bases, need.Hash) }) {
+			continue
+		}
+		if held, _ := c.s.kin.AtHand().Contains(ctx, root, need); !held {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if r.waiting = "it builds on a root whose commits can't be reached"; c.merging {

@@ -1,0 +1,42 @@
+package boat
+
+import (
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+)
+
+const voucherPrefix = "voucher/"
+
+// keepVoucher takes in a voucher, if there is one that can be believed. Losing it
+// only means that some commits are carried which could have been read.
+func (b Boat) keepVoucher(v *exchange.Voucher) error {
+	if v == nil || !b.X.Believes(*v) {
+		return nil
+	}
+	var batch chunk.Batch
+	pedigrees := b.DB.Kin().Pedigrees
+	pedigrees.Add(v.Root, v.Pedigree)
+	pedigrees.Save(&batch, v.Root)
+	batch.Set(voucherPrefix+v.Root.String(), history.Marshal(v))
+	return b.X.Store.Apply(&batch)
+}
+
+// vouchersUnder returns those that this boat has for the roots that the runs build on.
+func (b Boat) vouchersUnder(runs []history.Info) (vouchers []exchange.Voucher, err error) {
+	seen := map[chunk.Hash]bool{}
+	for _, r := range runs {
+		for _, h := range r.Parent.Bases {
+			if seen[h] {
+				continue
+			}
+			seen[h] = true
+			if v, ok, err := history.ReadNote[exchange.Voucher](b.X.Store, voucherPrefix+h.String()); err != nil {
+				return nil, err
+			} else if ok {
+				vouchers = append(vouchers, v)
+			}
+		}
+	}
+	return vouchers, nil
+}
