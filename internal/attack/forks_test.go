@@ -303,6 +303,16 @@ func TestALongerBranchDoesNotPassForAShorter(t *testing.T) {
 	long.holds("", "shared", "short", "on short", "long", "longer", "x")
 }
 
+// Calls without runs share one request for a root, unless they stand on commits that the head lacks.
+func TestAnIdleCallKeepsItsShorterBranch(t *testing.T) {
+	f := newFleet(t, 1)
+	r := f.rogue("boat").attend()
+	long := r.start(r.empty, "long")
+	must(r.call(f.stations[0], r.empty, long, r.follow(long, "longer")))
+	base := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(r.twin(long, "short").LastTip())))
+	f.stations[0].holds(must(r.call(f.stations[0], base)).Root.Hash.String(), "long", "longer", "short")
+}
+
 // A log can't show that the newer base holds the older, as a third writer has gone on between them.
 func TestABoatAtSeaReadsCommitsOnABaseThatItNeverHad(t *testing.T) {
 	f := newFleet(t, 1)
