@@ -85,4 +85,14 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	if r := idler.sync(); !r.Fresh {
 		t.Errorf("a sync that was asked for is not fresh: %+v", r)
 	}
+
+	// Scattered edits change nearly every node of the top tree. Those that list segments need only be held.
+	boat.commit(puts(6000, 6300)...)
+	boat.sync()
+	scattered, before := station.workingStation().Head().Top, idler.store.Stats().ChunksRead
+	check(t, reader.RefreshBeside(patient, history.Tree(top), history.Tree(scattered), fetch.Top))
+	if read := idler.store.Stats().ChunksRead - before; read > nodes/2 {
+		t.Errorf("taking in a top tree that has changed all over read %d nodes, and it has about %d", read, nodes)
+	}
+	must(prolly.Segments(patient, idler.store, scattered, nil))
 }

@@ -161,7 +161,8 @@ func (r Reader) Refresh(ctx context.Context, from []prolly.Subtree, sel prolly.S
 }
 
 // RefreshBeside is Refresh of a whole tree, for a store that holds another
-// version of it whole. It reads only the nodes in which the two differ.
+// version of it whole. It reads only the nodes in which the two differ, and of
+// those only the ones with children to fetch: nearly all of a top tree has none.
 func (r Reader) RefreshBeside(ctx context.Context, held, from []prolly.Subtree, depth Depth, hint ...[32]byte) error {
 	for len(from) > 0 {
 		held, from = without(held, from), without(from, held)
@@ -188,7 +189,8 @@ func without(a, b []prolly.Subtree) []prolly.Subtree {
 
 // below returns the children of some nodes, as far as depth reaches.
 func below(ctx context.Context, src chunk.Source, nodes []prolly.Subtree, depth Depth) (children []prolly.Subtree, err error) {
-	err = prolly.Walk(ctx, src, nodes, nil, nil, func(s prolly.Subtree, n *prolly.Node) error {
+	hasAny := func(s prolly.Subtree) bool { return depth != Top || s.Kind != prolly.Top || s.Level != 1 }
+	err = prolly.Walk(ctx, src, nodes, nil, hasAny, func(s prolly.Subtree, n *prolly.Node) error {
 		children = append(children, slices.DeleteFunc(n.Children(s), func(child prolly.Subtree) bool { return !depth.Reaches(child) })...)
 		return prolly.SkipChildren
 	})

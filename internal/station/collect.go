@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,13 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 	if err != nil {
 		return stats, err
 	}
+	// Only a collection needs these top trees. In a burst, hundreds would fetch them from the coordinator.
+	for tip, holder := range inv.unnamed {
+		if s.holdTop(ctx, tip, holder) != nil {
+			delete(inv.unnamed, tip)
+			inv.behind = true
+		}
+	}
 	if !inv.everyone {
 		retention = max(retention, maxGrace) // one that is silent may be in the middle of a round
 	}
@@ -77,7 +85,7 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 	return s.db.Collect(ctx, atlas.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause,
 		Trees: func(ctx context.Context, m atlas.Marker, retained []history.Root) error {
-			return s.markTrees(ctx, m, append(retained, inv.unnamed...), cached)
+			return s.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), cached)
 		},
 	})
 }
@@ -89,7 +97,7 @@ func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration,
 	if err != nil {
 		return nil, err
 	}
-	for _, root := range inv.unnamed {
+	for root := range inv.unnamed {
 		roots = append(roots, root.Hash)
 	}
 	sur, listed, err := s.findSurplus(ctx, roots, pause)

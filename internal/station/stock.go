@@ -113,7 +113,7 @@ type inventory struct {
 	everyone  bool      // answered
 	behind    bool      // there are roots whose top trees this station could not take in
 	wanted    []chunk.Hash
-	unnamed   []history.Root // coordinators' tips that aren't published
+	unnamed   map[history.Root]member.ID // coordinators' tips that aren't published, and whose they are
 }
 
 // recordKeepers returns the other stations that get every root, claim and token.
@@ -165,18 +165,13 @@ func (s *Station) takeStock(ctx context.Context, from []member.ID) (inventory, e
 	if !s.isMajority(func(id member.ID) bool { _, ok := reports[id]; return ok }) {
 		return inventory{}, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained")
 	}
-	inv := inventory{everyone: len(reports) > len(from)}
+	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	var busy time.Duration
 	for id, r := range reports {
 		busy, inv.wanted = max(busy, r.Busy), append(append(inv.wanted, r.Wanted...), r.Tip.Hash)
 		inv.behind = inv.behind || r.unstored
-		if _, named, _ := (history.Names{Store: s.store}).Get(r.Tip.Hash); named || slices.Contains(inv.unnamed, r.Tip) {
-			continue
-		}
-		if s.holdTop(ctx, r.Tip, id) == nil {
-			inv.unnamed = append(inv.unnamed, r.Tip)
-		} else {
-			inv.behind = true
+		if _, named, _ := (history.Names{Store: s.store}).Get(r.Tip.Hash); !named {
+			inv.unnamed[r.Tip] = id
 		}
 	}
 	inv.busySince = began.Add(-busy)
