@@ -136,11 +136,36 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Cause:** 1b746b2 spared the coordinator its notice a second for each request, and had the asking station say "working" by itself, without end.
 - **Fix:** a notice every 8 s, and 16 s without one is a failure. **Test:** `TestARequestLeavesACoordinatorThatSaysNothing`.
 
-## Open: a wiped station was still checking its share after 90 s
+## A wiped station was still checking its share after 90 s
 
 - **Seen:** at 5443211, seed 8040 (promise 17), with a short retention. A station with an empty disk was restarted as it refilled. It had the
-  newest root, logged no failure, and said "checking its share" until the checker gave up. A station that lost power on the 100 machines said the same after 2 minutes.
-- **Suspected, not reproduced:** `takeOlder` goes through all old roots before it asks which have been collected meanwhile, and each 16 of those cost 5 s.
+  newest root, logged no failure, and said "checking its share" until the checker gave up.
+- **Cause:** a refill hears of roots that the others are about to collect, or whose logs nobody has. Each fetch for one waited its full 5 s: once
+  for each 32 segments of a root, and once for each 16 roots, one after the other, and only the end of the look reported or gave up anything.
+  The failed run logged none of this, so which of the two it met is not known. The seed passed when it was run again with logging, but showed
+  two looks held up for 10 and 15 s by such roots. The tests below, with 200 segments gone from one root and with 40 lost logs, took 37 and 18 s at 1d64da7.
+- **Fix:** a look first takes what the likely holders have, asking once. It then searches once for a root's remainder, not at all for a collected
+  root, and for no more roots after 16 searches have failed. Roots no longer wait for the slowest of their batch.
+- **Tests:** `TestARefillSearchesOnlyOnceForARootWhoseSegmentsAreGone`, `TestARefillDoesNotSearchForTheLogsOfCollectedRoots`.
+
+## Calls hung behind a call that was waiting for peers
+
+- **Seen:** at 11f8728, seed 8152 (promise 14), after every copy of some data had been destroyed: a `commit` with a timeout of 2 s ran for 92 s, and a `sync` with one of 90 s for 180 s.
+- **Cause:** another commit on that boat waited its 90 s for lost commits while it held the lock for writing, and no wait for a lock had a timeout.
+  The `sync` queued for those 90 s, and then spent its own on a kept area. Any outage could have done the same.
+- **Fix:** the locks that are held while waiting for peers are now `op.Turn`s. Whoever queues behind a holder that gets nowhere gives up by its own timeout,
+  and if its turn does come, has only the rest of that. Behind a holder that is working, such as a long import, it waits as before.
+- **Tests:** `TestACallBehindOneThatWaitsForPeersEndsByItsOwnTimeout`, and those of `internal/op`.
+- **The loss itself** could not have been made up for: rebuilding needs every commit, and after a search of all stations and boats some were nowhere.
+  The checker no longer empties stores in all three sites at once (e21481c).
+
+## A busy holder looked like a missing copy
+
+- **Seen:** in the code, while looking for the cause of "no peer in reach has chunk" at [250 stations](scale.md).
+- **Cause:** a source that was silent for 1.5 s was left out for 8 s, which is longer than a builder waits. Each further pass searched every station
+  and boat instead, and the error didn't say that a holder had failed.
+- **Fix:** it is asked last, the first such pass searches nobody, and the error names the failure.
+- **Tests:** `TestCustodiansThatStallOnceAreNeitherDownNorACauseToSearch`, `TestAHolderThatWasBusyIsAskedAgainBeforeTheWholeFleet`.
 
 ## A silent boat hid another boat's root
 
@@ -153,8 +178,8 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
   `--only roles,at-anchor` did not show it again before the fix.
 - **Fix:** a station that asks its boats for another stops after 2.5 s, and `seek` keeps half of that for fetching.
 - **Tests:** `TestASilentBoatDoesNotHideAnothersRoot`, `TestASilentBoatDoesNotHideAnothersChunks`. Both failed every time before. `runs` has none.
-- **Still open:** a station asks for a root only once, where a boat asks until its timeout. So it misses a boat that is between
-  two stations just then.
+- **Also:** a station asked for a root only once, and so missed a boat that was between two stations just then. It now asks until its timeout,
+  as a boat does: `TestAStationGoesOnLookingForARootUntilItsBoatAttends`.
 
 ## A clone's tag was withdrawn by its twin (open)
 

@@ -40,9 +40,7 @@ A retired one counts as heard, or a lost majority could never be replaced.
 | One returns to a folder and a memo that it had left | false until it has caught up | `TestAMemoThatWasLeftBehind…`, with three |
 | Two are retired while a third is down | false until it returns | `TestFewerWitnesses…` |
 
-The rows with "false" fall short of "fresh unless the shore is split or mostly down". We see no way round: a rebooted witness looks
-exactly like one on an old disk, and a wrong `true` is the worse fault. `status` names the stations that are waited for. Calls are
-held back for up to 10 s while a witness's doubt is new, and after that for 2 s.
+`status` names the stations that are waited for. Calls are held back for up to 10 s while a witness's doubt is new, and after that for 2 s.
 
 What remains: if **every** witness that saved a root loses it, it is found only if another station that has it answers then; in a fleet
 of over 24, only three are asked. And a witness that misses two changes of the witnesses may not learn of the set in between, so
@@ -50,3 +48,15 @@ change one at a time. Commits are not lost either way, as they are in two inboxe
 
 Handing over takes two stations, even if only one is up. We considered going on with one, as the boat keeps its commits. But
 the boat's head would then stand on a root that a single lost disk could take away.
+
+## Why a reboot counts as down
+In the rows with "false" most stations may be running, so we looked for a rule that says "true" there. There is none. Take two histories:
+
+1. Witnesses D and E are cut off. A, B and C call a root fresh, as they must with two down. Then A and B go down, C comes back on yesterday's disk, and D and E return.
+2. No root was settled. The same stations go down and return, and C merely lost power.
+
+C, D and E hold the same bytes in both, and hear the same. "Fresh" is wrong in the first, so it can't be said in the second. Each such row is this
+one: the witnesses that are down and those that can't prove their disks make a majority, which may have been a root's only one. The rule says "false" in no other case.
+
+More witnesses only move the line, as all those that are up may reboot together. Leases would let D and E vouch for a time in which they
+were not cut off, but a root's safety would then rest on clocks, and a paused machine could make a stale root fresh. A counter in tamper-proof hardware would do, where there is one.

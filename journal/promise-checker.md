@@ -224,7 +224,7 @@ Again by someone who wrote neither the product nor the checker. Machine n of ten
 | 8152 | 14, 15, 17 | In `amnesia` all three forgetful witnesses drew an empty store. That destroyed every copy of some segments and of some commits' runs, so copies never became whole, and calls failed or hung |
 
 The last is beyond [the bounds](../docs/promises.md#what-no-one-promises), and so a fault of the checker: `forget` must not empty three stores
-at once. That was not yet changed when this was written. The others are in [bugs-found-by-faults.md](bugs-found-by-faults.md).
+at once, and since e21481c it doesn't. Its hung calls were the product's fault. The others are in [bugs-found-by-faults.md](bugs-found-by-faults.md).
 **Only the row for 7ceebd8 has the fixes that came after 11f8728** (77b0478, 1bb95d1), **and it is not a full campaign.** Another person who wrote
 none of the code ran it on one machine of 32 cores (`--first 9201 --seeds 32 --parallel 8`), and stopped it at a deadline. Seeds 9228-9232 were
 under way and are not counted. Their histories broke no promise as far as they went, except that four had no final root yet (16). The 27 seeds played `clone` three

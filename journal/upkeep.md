@@ -39,10 +39,33 @@ and overloaded machine. Between the two builds the rounds and the store's index 
 An idle boat took 0.11 s in 30 s on both. With `--stations 90 --roots 1500 --boats 4 --records 200000 --segment-bits 4`, on f0c05f2, the
 median station spent 8 ms on each small call, 0.54 s in 30 s idle, and 4.6 s on `gc`. The busiest spent 3.7 s when a tenth restarted.
 
+## With a full-size top tree
+    scale local --dir D --machines 46 --stations 30 --segment-bits 4 --records 200000 --load-over 5s --ageing 3000 \
+        --calls 0 --small 0 --fault-calls 0 --edits 1000 --results 1000 --phases up,load,calls,idle
+
+That is 50,000 segments, and 3,000 commits in 30 s. One run of each build on an overloaded machine; the shares are from 8 s of profile.
+
+| | e21481c | b03e6e2 |
+|---|---|---|
+| Taking in top trees, share of a bystander's CPU | 40% | 13% |
+| Custody's looks, the same | 17% | 22% |
+| A mean station's CPU for the 3,000 commits, s | 14.2 | 11.6 |
+| Idle afterwards, share of a core | 1.8% | 1.3% |
+
+A round of scattered commits changes most of the top tree. Each station read the old and the new version of every changed node, on the way to
+its vote or its answer, to find children to fetch. The nodes that list segments have none, and are now only looked up; the next look reads them.
+
+Taking stock also fetched the coordinator's unpublished top tree, which only a collection needs. And a coordinator or witness now counts as busy while it settles or votes.
+
+**Checking shipped copies ends.** It was suspected of taking a third of a core for long after a load. With `--stations 6 --machines 12 --records 2400000 --idle 100s`
+at affef26, a station held 1.2 GB; the one that we looked at had checked 260,000 frames, and was idle 45 s after the load. A mean station spent 7 CPU-seconds in
+those 100 s, against 23 for the load. The list is bounded at twice as many frames, and it stops within 64 of them when a call arrives, so we left it.
+
 ## Not done
 
 - A collection still walks the changed top nodes of every retained root, about 3 ms each, and asks every station for its oldest work.
 - A start lists every root, from each witness too. Millions of roots will need an index by time.
 - The idle coordinator's CPU grows with the fleet, through pings: 3.1 s in 30 s with 90 stations.
+- A third custodian that is still being shipped a segment 10 s after its round fetches it as well.
 - Listing notes by prefix goes through all those written since the index was last saved: a sixth of a bystander's CPU.
 - What giving way does for the time of a call was not measured.

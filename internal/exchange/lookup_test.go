@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -102,5 +103,25 @@ func TestAHolderThatWasBusyIsAskedAgainBeforeTheWholeFleet(t *testing.T) {
 	}
 	if n := sh.served(sh.stations, seekMethod); n > 0 {
 		t.Errorf("%d stations were searched", n)
+	}
+}
+
+func TestCustodiansThatStallOnceAreNeitherDownNorACauseToSearch(t *testing.T) {
+	sh := newShore(t, 7, 1, 1, 1)
+	asker, custodians := sh.strangers()[0], sh.book.Roster().Custodians(sh.segments[0].Anchor)
+	for _, id := range custodians {
+		var asked atomic.Bool
+		sh.station(id).Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+			if !asked.Swap(true) {
+				<-ctx.Done()
+			}
+			return sh.station(id).serveWalk(ctx, s)
+		})
+	}
+	if err := asker.Fetch(patient, fetch.Want{From: sh.segments, Select: documents}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if n := sh.served(sh.stations, seekMethod); n > 0 || slices.ContainsFunc(custodians, asker.Health.Down) {
+		t.Errorf("%d stations were searched, or a custodian is taken to be down", n)
 	}
 }
