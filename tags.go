@@ -4,17 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 )
 
 const (
-	claimedKey = "upkeep/claimed" // the tagged roots, as the shore last accepted them
-	lateKey    = "upkeep/late"    // those of them that it had collected by then
+	claimedKey = "upkeep/claimed" // the tags, as the shore last accepted them
+	lateKey    = "upkeep/late"    // those of their roots that it had collected by then
+
+	// renewInterval is how often tags are claimed again, in case a copy of this folder has withdrawn one.
+	renewInterval = 24 * time.Hour
 )
+
+type claimed struct {
+	IDs  []string
+	Time time.Time
+}
 
 // Tag implements DB.
 func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
@@ -40,29 +51,39 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 	return err
 }
 
-// unclaimed returns the tagged roots, and whether the shore was last told of others.
-func (p *Peer) unclaimed() (roots []chunk.Hash, differ bool) {
-	roots, err := p.db.Tagged()
-	claimed, _, claimedErr := history.ReadNote[[]chunk.Hash](p.store, claimedKey)
-	return roots, errors.Join(err, claimedErr) == nil && !slices.Equal(roots, claimed)
+// unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.
+func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
+	var err error
+	claim.Tags, claim.Withdrawn, err = p.db.TagClaims()
+	last, _, lastErr := history.ReadNote[claimed](p.store, claimedKey)
+	if errors.Join(err, lastErr) != nil {
+		return claim, false, false
+	}
+	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
+	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() > renewInterval
 }
 
 // claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
 func (p *Peer) claimTags(ctx context.Context) {
 	p.upkeep.claiming.Lock()
 	defer p.upkeep.claiming.Unlock()
-	roots, differ := p.unclaimed()
-	local := p.workingStation() != nil
-	if !differ || p.isOnlyStation() && !local {
-		return
+	for range 2 { // a tag that a copy has withdrawn gets a new id, to be claimed at once
+		claim, _, due := p.unclaimed()
+		local := p.workingStation() != nil
+		if !due || p.isOnlyStation() && !local {
+			return
+		}
+		answer, err := p.x.Claim(ctx, claim, local)
+		if err == nil {
+			err = p.db.Withdrawn(append(claim.Withdrawn, answer.Withdrawn...))
+		}
+		if err != nil {
+			p.log.Debug("the stations don't know of the tags yet", "error", err)
+			return
+		}
+		p.note(lateKey, answer.Late)
+		p.note(claimedKey, claimed{IDs: slices.Sorted(maps.Keys(claim.Tags)), Time: time.Now()})
 	}
-	late, err := p.x.Claim(ctx, roots, local)
-	if err != nil {
-		p.log.Debug("the stations don't know of the tags yet", "error", err)
-		return
-	}
-	p.note(lateKey, late)
-	p.note(claimedKey, roots)
 }
 
 // lateTags returns, in order, the tags that reached the stations after they had collected their roots.

@@ -81,7 +81,7 @@ func (p *Peer) troubles() []string {
 	p.upkeep.mu.Lock()
 	lines := slices.Sorted(maps.Values(p.upkeep.troubles))
 	p.upkeep.mu.Unlock()
-	if _, differ := p.unclaimed(); differ && !p.isOnlyStation() {
+	if _, differ, _ := p.unclaimed(); differ && !p.isOnlyStation() {
 		lines = append(lines, "the stations have not heard of the latest tags; the next sync tells them")
 	}
 	for _, name := range p.lateTags() {

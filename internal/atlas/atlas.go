@@ -70,6 +70,8 @@ type DB struct {
 	holds     holds
 	refreshes atomic.Int64 // of kept areas; a locator made before one may be incomplete
 
+	tagMu sync.Mutex // held to change tags
+
 	// shelfMu is shared by those that count on runs staying shelved. Nobody waits to hold it alone.
 	shelfMu sync.RWMutex
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.

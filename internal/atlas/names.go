@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,8 +13,6 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 )
-
-const tagPrefix = "tag/"
 
 // minPrefix is the fewest hex digits that may stand for a root.
 const minPrefix = 4
@@ -259,36 +256,4 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 		return found, nil
 	}
 	return nil, err
-}
-
-// Tag gives a root a name on this peer.
-func (db *DB) Tag(name string, root history.Named) error {
-	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) {
-		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
-	}
-	var b chunk.Batch
-	b.Set(tagPrefix+name, history.Marshal(root))
-	return db.persist(&b)
-}
-
-// Untag removes a tag.
-func (db *DB) Untag(name string) error {
-	if _, ok, err := db.store.Meta(tagPrefix + name); err != nil {
-		return err
-	} else if !ok {
-		return op.BadInput("there is no tag %q", name)
-	}
-	var b chunk.Batch
-	b.Delete(tagPrefix + name)
-	return db.persist(&b)
-}
-
-// Tags returns every tag's root.
-func (db *DB) Tags() (map[string]history.Named, error) {
-	tags := map[string]history.Named{}
-	err := history.ScanNotes(db.store, tagPrefix, func(key string, root history.Named) error {
-		tags[strings.TrimPrefix(key, tagPrefix)] = root
-		return nil
-	})
-	return tags, err
 }

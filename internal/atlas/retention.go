@@ -92,20 +92,19 @@ func RootsUnder(named history.Named) []chunk.Hash {
 	return slices.Concat(named.Version.Bases, named.MadeOf.Bases)
 }
 
-// Tagged returns, in order, the settled roots under this peer's tags.
-func (db *DB) Tagged() (roots []chunk.Hash, err error) {
+// tagged returns the settled roots under this peer's tags.
+func (db *DB) tagged() (roots []chunk.Hash, err error) {
 	tags, err := db.Tags()
 	for _, named := range tags {
 		roots = append(roots, RootsUnder(named)...)
 	}
-	slices.SortFunc(roots, chunk.Hash.Compare)
-	return slices.Compact(roots), err
+	return roots, err
 }
 
 // InUse returns the settled roots that this peer retains whatever their age: those
 // under its head, its pending and carried commits, its tags and reads under way.
 func (db *DB) InUse(ctx context.Context) ([]chunk.Hash, error) {
-	roots, err := db.Tagged()
+	roots, err := db.tagged()
 	if err != nil {
 		return nil, err
 	}

@@ -10,22 +10,33 @@ import (
 	"tidewater/internal/op"
 )
 
-// ClaimMethod tells the shore all the settled roots under the caller's tags, in place of those told before.
-var ClaimMethod = link.Method{Name: "claim", Least: member.Reader, MaxConcurrent: 1, MaxBytes: 1 << 20}
+// ClaimMethod tells the shore of the caller's tags.
+var ClaimMethod = link.Method{Name: "claim", Least: member.Reader, MaxConcurrent: 1, MaxBytes: 2 << 20}
+
+// A Claim adds to what the shore knows of one member's tags, which are known by their ids.
+type Claim struct {
+	Tags      map[string][]chunk.Hash // the settled roots under each
+	Withdrawn []string
+}
+
+// A ClaimAnswer says what the shore can't do for a claim.
+type ClaimAnswer struct {
+	Late      []chunk.Hash // roots that some station has collected already
+	Withdrawn []string     // tags that another copy of the member has withdrawn
+}
 
 // ClaimPatience bounds a claim, so that tagging at sea doesn't hang.
 const ClaimPatience = 4 * time.Second
 
 // Claim asks the stations to retain roots. With local, it asks through this peer's own station.
-// It returns those for which the claim came too late, as some station has collected them.
-func (x *Exchange) Claim(ctx context.Context, roots []chunk.Hash, local bool) (late []chunk.Hash, err error) {
+func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer ClaimAnswer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, ClaimPatience))
 	defer cancel()
 	to := x.Self.ID()
 	if !local {
 		if to, err = x.Nearest(ctx); err != nil {
-			return nil, err
+			return answer, err
 		}
 	}
-	return link.Call[[]chunk.Hash, []chunk.Hash](ctx, x.Node, link.Target{ID: to}, ClaimMethod, roots)
+	return link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: to}, ClaimMethod, claim)
 }

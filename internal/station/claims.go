@@ -1,7 +1,9 @@
 package station
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,57 +20,114 @@ import (
 // have it, and no station lets a root expire without hearing from most witnesses.
 var claimsMethod = link.Method{Name: "claims"}
 
-const claimPrefix = "station/claim/"
+const (
+	claimPrefix = "station/claim/"
+	// These bound what one member can make stations store.
+	maxClaimedRoots = 1 << 15
+	maxWithdrawn    = 1 << 12
+	maxTagID        = 32
+)
 
-// A claim is all the roots that one member wants retained.
+// A claim is the tags of one member, by id. Several copies of its folder may be in use, so
+// claims only add up: none lets go of a tag by leaving it out, but only by withdrawing it.
 type claim struct {
-	Member  member.Member
-	Version int64
-	Roots   []chunk.Hash
+	Member    member.Member
+	Tags      map[string][]chunk.Hash
+	Withdrawn map[string]int64 // and when
 }
 
-// serveClaim returns those of the roots that some station has collected already.
-// Each collects in its own time, so all that are up are asked.
-func (s *Station) serveClaim(ctx context.Context, from member.Member, roots []chunk.Hash) ([]chunk.Hash, error) {
-	old, _, err := history.ReadNote[claim](s.store, claimPrefix+from.ID.Hex())
-	if err != nil {
-		return nil, err
+// with returns the sum of two claims of one member. It forgets the oldest
+// withdrawals, which at worst lets a station that missed one keep a root for ever.
+func (c claim) with(o claim) claim {
+	sum := claim{Member: o.Member, Tags: map[string][]chunk.Hash{}, Withdrawn: map[string]int64{}}
+	for _, part := range []claim{o, c} {
+		maps.Copy(sum.Tags, part.Tags)
+		for id, at := range part.Withdrawn {
+			sum.Withdrawn[id] = max(sum.Withdrawn[id], at)
+		}
 	}
-	claims := []claim{{Member: from, Version: max(time.Now().UnixMicro(), old.Version+1), Roots: roots}}
-	late, err := s.serveClaims(ctx, from, claims)
+	for id := range sum.Withdrawn {
+		delete(sum.Tags, id)
+	}
+	newestFirst := slices.SortedFunc(maps.Keys(sum.Withdrawn), func(a, b string) int {
+		return cmp.Or(cmp.Compare(sum.Withdrawn[b], sum.Withdrawn[a]), cmp.Compare(a, b))
+	})
+	for _, id := range newestFirst[min(len(newestFirst), maxWithdrawn):] {
+		delete(sum.Withdrawn, id)
+	}
+	return sum
+}
+
+func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
+
+func (s *Station) claimOf(id member.ID) (claim, error) {
+	c, _, err := history.ReadNote[claim](s.store, claimPrefix+id.Hex())
+	return c, err
+}
+
+// newClaim checks what a member asks for.
+func (s *Station) newClaim(from member.Member, asked exchange.Claim) (claim, error) {
+	c := claim{Member: from, Tags: asked.Tags, Withdrawn: map[string]int64{}}
+	for _, id := range asked.Withdrawn {
+		c.Withdrawn[id] = time.Now().Unix()
+	}
+	if slices.ContainsFunc(slices.AppendSeq(asked.Withdrawn, maps.Keys(c.Tags)), func(id string) bool { return len(id) > maxTagID }) {
+		return c, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
+	}
+	old, err := s.claimOf(from.ID)
+	if sum := old.with(c); max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
+		return c, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
+	}
+	return c, err
+}
+
+// serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are asked.
+func (s *Station) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+	c, err := s.newClaim(from, asked)
+	if err == nil {
+		answer, err = s.serveClaims(ctx, from, c)
+	}
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
 	defer cancel()
 	to := append(slices.DeleteFunc(slices.Clone(s.others()), s.x.Health.Down), s.recordKeepers()...)
 	slices.SortFunc(to, member.ID.Compare)
-	answers := askEach[[]claim, []chunk.Hash](ctx, s, slices.Compact(to), claimsMethod, claims)
+	answers := askEach[claim, exchange.ClaimAnswer](ctx, s, slices.Compact(to), claimsMethod, c)
 	if !s.isMajority(func(id member.ID) bool { _, ok := answers[id]; return ok }) {
-		return nil, op.Unreachable("most witnesses don't answer")
+		return answer, op.Unreachable("most witnesses don't answer")
 	}
-	for _, collected := range answers {
-		late = append(late, collected...)
+	for _, a := range answers {
+		answer.Late, answer.Withdrawn = append(answer.Late, a.Late...), append(answer.Withdrawn, a.Withdrawn...)
 	}
-	slices.SortFunc(late, chunk.Hash.Compare)
-	return slices.Compact(late), nil
+	slices.SortFunc(answer.Late, chunk.Hash.Compare)
+	slices.Sort(answer.Withdrawn)
+	return exchange.ClaimAnswer{Late: slices.Compact(answer.Late), Withdrawn: slices.Compact(answer.Withdrawn)}, nil
 }
 
-// serveClaims saves claims, and returns those of their roots that this station has collected. It will collect no others.
-func (s *Station) serveClaims(_ context.Context, _ member.Member, claims []claim) (late []chunk.Hash, err error) {
-	if err := s.mergeClaims(claims); err != nil {
-		return nil, err
+// serveClaims saves a claim. This station will collect none of its roots, but for those that the answer excepts.
+func (s *Station) serveClaims(_ context.Context, _ member.Member, c claim) (answer exchange.ClaimAnswer, err error) {
+	if err := s.mergeClaims([]claim{c}); err != nil {
+		return answer, err
 	}
-	for _, c := range claims {
-		for _, root := range c.Roots {
-			if named, _, err := (history.Names{Store: s.store}).Get(root); err != nil {
-				return nil, err
-			} else if named.Collected {
-				late = append(late, root)
-			}
+	saved, err := s.claimOf(c.Member.ID)
+	if err != nil {
+		return answer, err
+	}
+	for id := range c.Tags {
+		if _, stands := saved.Tags[id]; !stands {
+			answer.Withdrawn = append(answer.Withdrawn, id)
 		}
 	}
-	return late, nil
+	for _, root := range c.roots() {
+		if named, _, err := (history.Names{Store: s.store}).Get(root); err != nil {
+			return answer, err
+		} else if named.Collected {
+			answer.Late = append(answer.Late, root)
+		}
+	}
+	return answer, nil
 }
 
 // expire gives up the old roots that are neither wanted nor claimed. No claim
@@ -83,17 +142,18 @@ func (s *Station) expire(ctx context.Context, retention time.Duration, wanted []
 	return err
 }
 
-// mergeClaims keeps the latest claim of each member, durably.
+// mergeClaims adds claims of different members to those that are here, durably.
 func (s *Station) mergeClaims(claims []claim) error {
 	s.records.Lock()
 	defer s.records.Unlock()
 	var b chunk.Batch
 	for _, c := range claims {
-		key := claimPrefix + c.Member.ID.Hex()
-		if old, _, err := history.ReadNote[claim](s.store, key); err != nil {
+		old, err := s.claimOf(c.Member.ID)
+		if err != nil {
 			return err
-		} else if old.Version < c.Version {
-			b.Set(key, history.Marshal(c))
+		}
+		if sum := old.with(c); !maps.Equal(sum.Withdrawn, old.Withdrawn) || !maps.EqualFunc(sum.Tags, old.Tags, slices.Equal) {
+			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
 		}
 	}
 	return s.persist(&b)
@@ -112,7 +172,7 @@ func (s *Station) claims() (claims []claim, err error) {
 func (s *Station) claimed() (roots []chunk.Hash, err error) {
 	claims, err := s.claims()
 	for _, c := range claims {
-		roots = append(roots, c.Roots...)
+		roots = append(roots, c.roots()...)
 	}
 	return roots, err
 }

@@ -100,7 +100,7 @@ type coordinator struct {
 	requests     []*request                 // oldest first
 	offering     map[history.Tip][]*request // by the ends of their runs
 	errands      errands
-	expected     map[member.ID]expected     // uploads that are about to end, by boat
+	expected     map[member.ID]expected // uploads that are about to end, by boat
 	tip          history.Root
 	frames       []chunk.Frame // written for tip since the last vote
 	spread       time.Time     // when the last vote with any frames began

@@ -1,0 +1,116 @@
+package atlas
+
+import (
+	"crypto/rand"
+	"regexp"
+	"strings"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+)
+
+const (
+	tagPrefix       = "tag/"
+	withdrawnPrefix = "untagged/" // the ids of removed tags, until the shore has heard
+)
+
+type tag struct {
+	history.Named
+	// ID stands for one act of tagging. Copies of a folder are one member, so the
+	// shore lets go of a root by this, which only those that had the tag know.
+	ID string
+}
+
+// Tag gives a root a name on this peer.
+func (db *DB) Tag(name string, root history.Named) error {
+	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) {
+		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
+	}
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	if _, err := db.withdraw(&b, name); err != nil {
+		return err
+	}
+	b.Set(tagPrefix+name, history.Marshal(tag{root, rand.Text()}))
+	return db.persist(&b)
+}
+
+// Untag removes a tag.
+func (db *DB) Untag(name string) error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	if ok, err := db.withdraw(&b, name); err != nil {
+		return err
+	} else if !ok {
+		return op.BadInput("there is no tag %q", name)
+	}
+	b.Delete(tagPrefix + name)
+	return db.persist(&b)
+}
+
+// withdraw notes, as part of b, that a tag goes, and reports whether there is one.
+func (db *DB) withdraw(b *chunk.Batch, name string) (bool, error) {
+	old, ok, err := history.ReadNote[tag](db.store, tagPrefix+name)
+	if ok {
+		b.Set(withdrawnPrefix+old.ID, history.Marshal(old.ID))
+	}
+	return ok, err
+}
+
+// Tags returns every tag's root.
+func (db *DB) Tags() (map[string]history.Named, error) {
+	tags := map[string]history.Named{}
+	err := history.ScanNotes(db.store, tagPrefix, func(key string, t tag) error {
+		tags[strings.TrimPrefix(key, tagPrefix)] = t.Named
+		return nil
+	})
+	return tags, err
+}
+
+// TagClaims returns, by id, the settled roots under each tag, and the removed tags that the shore has not heard of.
+func (db *DB) TagClaims() (roots map[string][]chunk.Hash, withdrawn []string, err error) {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	roots = map[string][]chunk.Hash{}
+	err = history.ScanNotes(db.store, tagPrefix, func(_ string, t tag) error {
+		roots[t.ID] = RootsUnder(t.Named)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	err = history.ScanNotes(db.store, withdrawnPrefix, func(_, id string) error {
+		withdrawn = append(withdrawn, id)
+		return nil
+	})
+	return roots, withdrawn, err
+}
+
+// Withdrawn takes note that the shore has withdrawn some tags' ids. If such a tag
+// is still here, another copy of this folder removed it, and it gets a new id.
+func (db *DB) Withdrawn(ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	gone := map[string]bool{}
+	for _, id := range ids {
+		gone[id] = true
+		b.Delete(withdrawnPrefix + id)
+	}
+	err := history.ScanNotes(db.store, tagPrefix, func(key string, t tag) error {
+		if gone[t.ID] {
+			b.Set(key, history.Marshal(tag{t.Named, rand.Text()}))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return db.persist(&b)
+}
