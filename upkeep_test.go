@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/prolly"
-	"tidewater/internal/wire"
 )
 
 // served returns how many requests of a method p has been asked.
@@ -38,13 +37,14 @@ func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
 		Frames  []byte
 		Segment *prolly.Subtree
 		Old     []chunk.Hash
-		Deltas  []byte
 	}
 	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
 	check(t, builder.store.Put(leaf, chunk.Chunk{}))
 	stream := must(builder.node.Open(patient, link.Target{ID: receiver.self.ID()}, link.Method{Name: "ship"}))
 	defer stream.Close()
-	check(t, stream.Send(shipped{Frames: wire.AppendBytes(append(leaf.Hash[:], 0), wrong.Body)}))
+	var frames chunk.Bundle
+	frames.Add(chunk.Frame{Hash: leaf.Hash, Body: wrong.Body})
+	check(t, stream.Send(shipped{Frames: frames.Seal()}))
 	check(t, stream.Send(shipped{Segment: &segment}))
 	check(t, stream.CloseSend())
 	must(io.Copy(io.Discard, stream))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"tidewater/internal/rowpack"
 	"tidewater/internal/wire"
 )
 
@@ -20,6 +21,7 @@ const (
 	codecRaw   = 0 // the data
 	codecZstd  = 1 // the data's length, then a Zstandard frame
 	codecDelta = 2 // see delta.go
+	codecRows  = 3 // rowpack's streams
 )
 
 // Below this size, compression can't pay for its own header.
@@ -69,7 +71,7 @@ func (f Frame) check() error {
 	switch {
 	case len(f.Body) > MaxSize+1:
 		return fmt.Errorf("chunk %s is larger than the limit of %d bytes", f.Hash.Short(), MaxSize)
-	case len(f.Body) == 0, f.Body[0] > codecDelta, (f.Body[0] == codecDelta) == f.Base.IsZero():
+	case len(f.Body) == 0, f.Body[0] > codecRows, (f.Body[0] == codecDelta) == f.Base.IsZero():
 		return fmt.Errorf("the frame of chunk %s: %w", f.Hash.Short(), wire.ErrMalformed)
 	}
 	return nil
@@ -82,6 +84,7 @@ type buffer struct{ b []byte }
 // garbage, and empty themselves when the process is idle.
 var (
 	buffers  = sync.Pool{New: func() any { return new(buffer) }}
+	streams  = sync.Pool{New: func() any { return new(rowpack.Streams) }}
 	encoders = sync.Pool{New: func() any {
 		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)))
@@ -168,6 +171,9 @@ func chooseBase(c, like Chunk) (base Chunk, limit int) {
 // appendWhole fills dst, which is empty, with a self-contained body.
 func appendWhole(dst, data []byte) []byte {
 	if len(data) >= minCompressible {
+		if body, ok := appendRows(dst, data); ok {
+			return body
+		}
 		enc := encoders.Get().(*zstd.Encoder)
 		dst = enc.EncodeAll(data, binary.AppendUvarint(append(dst, codecZstd), uint64(len(data))))
 		encoders.Put(enc)
@@ -178,12 +184,26 @@ func appendWhole(dst, data []byte) []byte {
 	return append(append(dst[:0], codecRaw), data...)
 }
 
+// appendRows packs a leaf of records, unless most of what is left is text. Only a search would find what that repeats.
+func appendRows(dst, data []byte) (body []byte, ok bool) {
+	s := streams.Get().(*rowpack.Streams)
+	defer streams.Put(s)
+	if s.Reset(); !s.Pack(data) || len(s.Text) > s.Len()*3/5 || s.Len() > len(data)*7/8 {
+		return nil, false
+	}
+	return s.Append(append(dst, codecRows)), true
+}
+
 // decodeWhole returns the data of a self-contained body, in dst's memory if that is enough.
 func decodeWhole(dst, body []byte) ([]byte, error) {
 	r := wire.NewReader(body)
 	switch codec := r.Byte(); {
 	case r.Err() == nil && codec == codecRaw && r.Len() <= MaxSize:
 		return append(fit(dst, r.Len()), r.Rest()...), nil
+	case codec == codecRows:
+		if s, err := rowpack.Parse(r.Rest()); err == nil {
+			return rowpack.Unpack(dst, s)
+		}
 	case codec == codecZstd:
 		if size := r.Uvarint(); r.Err() == nil && size <= MaxSize {
 			return decompress(dst, r.Rest(), int(size))

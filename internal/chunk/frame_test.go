@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,8 @@ func TestPackChoosesTheCodec(t *testing.T) {
 		"empty":             {New(nil), leaf, codecRaw},
 		"noise":             {New(noise(r, 500)), Chunk{}, codecRaw},
 		"rows":              {leaf, Chunk{}, codecZstd},
+		"records":           {recordLeaf(r, ""), Chunk{}, codecRows},
+		"wordy records":     {recordLeaf(r, strings.Repeat(" and so on", 9)), Chunk{}, codecZstd},
 		"like itself":       {leaf, leaf, codecZstd},
 		"like another leaf": {testLeaf(r, 32), leaf, codecZstd},
 		"edited":            {edited(r, leaf), leaf, codecDelta},

@@ -100,9 +100,15 @@ type Step struct {
 	Edit record.Edit
 }
 
+// appendRow gives a row the outline of a state, a head and then fields, by which it is packed for a link.
 func appendRow(dst []byte, run RunTag, dot record.Dot, e record.Edit) []byte {
-	dst = binary.AppendVarint(binary.AppendUvarint(append(dst, run[:]...), dot.Seq), dot.Time)
-	return append(append(dst, byte(e.Op)), e.Fields...)
+	start := len(dst)
+	dst = binary.AppendVarint(binary.AppendUvarint(append(append(dst, 0), run[:]...), dot.Seq), dot.Time)
+	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
+		dst[start] = byte(n << 2)
+	}
+	dst[start] |= byte(e.Op)
+	return append(dst, e.Fields...)
 }
 
 // Steps appends the batch's edits among a document's rows, in causal order. Of
@@ -111,9 +117,10 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	for _, row := range rows {
 		in, s := wire.NewReader(row), Step{}
 		var run RunTag
+		op := record.Op(in.Byte() & 3)
 		in.Fill(run[:])
 		s.Dot.Seq, s.Dot.Time = in.Uvarint(), in.Varint()
-		s.Edit = record.Edit{Op: record.Op(in.Byte()), ID: id, Fields: in.Rest()}
+		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}
 		if err := in.Close(); err != nil {
 			return nil, fmt.Errorf("an edit of %q: %w", id, err)
 		}

@@ -4,22 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/sheet"
-	"tidewater/internal/wire"
 )
 
 // Sorted rows are what moves between the stages of a round: edits to the
@@ -30,30 +24,10 @@ import (
 var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
 
 const (
-	rowBlockBytes = 128 << 10
-	maxRowBlock   = 64 << 20
+	rowBlockBytes = 384 << 10
 	inlineBytes   = 2 << 20
 	// fewPullers may each keep their place in the rows while they wait for their links.
 	fewPullers = 32
-	// bufferedBytes is about what a stream takes before its sender has to wait.
-	bufferedBytes = 512 << 10
-)
-
-// A block of rows starts with its codec. S2 takes a quarter of the time and half as many bytes again.
-const (
-	rowsZstd = iota + 1
-	rowsS2
-)
-
-var (
-	rowEncoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(rowBlockBytes))
-		return e
-	}}
-	rowDecoders = sync.Pool{New: func() any {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxRowBlock))
-		return d
-	}}
 )
 
 // A source is a set of rows that a station holds.
@@ -85,36 +59,37 @@ func (s *Station) shared(id uint64) (*sheet.Set, error) {
 
 // A packer reads the rows in some spans of some sets, a block at a time. It must be closed.
 type packer struct {
-	sets       []*sheet.Set
-	spans      prolly.Spans // that are left; the first is being read, unless rows is nil
-	rows       *sheet.Iter
-	raw, block []byte
-	last       []byte // key, in raw
-	held       bool   // rows is at a row that has not been packed
+	sets  []*sheet.Set
+	spans prolly.Spans // that are left; the first is being read, unless rows is nil
+	rows  *sheet.Iter
+	block []byte
+	last  []byte // key that was packed
+	held  bool   // rows is at a row that has not been packed
 }
 
 // next returns a block that is valid until the next call, or nil after the last.
-func (p *packer) next(codec byte) ([]byte, error) {
+func (p *packer) next() ([]byte, error) {
 	if p.rows == nil && len(p.spans) > 0 {
 		p.rows = sheet.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
 	}
-	for p.raw = p.raw[:0]; len(p.spans) > 0; {
-		if p.held = p.held || p.rows.Next(); p.held && len(p.raw) >= rowBlockBytes {
+	d := newDraftBlock()
+	defer d.release()
+	for len(p.spans) > 0 {
+		if p.held = p.held || p.rows.Next(); p.held && len(d.rows) >= rowBlockBytes {
 			break
 		} else if p.held {
-			p.raw = wire.AppendBytes(p.raw, p.rows.Key())
-			p.last = p.raw[len(p.raw)-len(p.rows.Key()):]
-			p.raw, p.held = wire.AppendBytes(p.raw, p.rows.Value()), false
+			d.add(p.rows.Key(), p.rows.Value())
+			p.held = false
 		} else if err := p.rows.Err(); err != nil {
 			return nil, err
 		} else if p.spans = p.spans[1:]; len(p.spans) > 0 {
 			p.rows.Seek(p.spans[0].Lo, p.spans[0].Hi)
 		}
 	}
-	if len(p.raw) == 0 {
+	if d.empty() {
 		return nil, nil
 	}
-	p.block = compressRows(p.block[:0], codec, p.raw)
+	p.block, p.last = d.seal(p.block[:0]), append(p.last[:0], d.last...)
 	return p.block, nil
 }
 
@@ -131,7 +106,7 @@ func (p *packer) close() {
 	if p.rows != nil {
 		p.rows.Close()
 	}
-	p.rows, p.held, p.raw, p.last = nil, false, nil, nil
+	p.rows, p.held = nil, false
 }
 
 var everything = prolly.Spans{{}}
@@ -141,7 +116,7 @@ func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error)
 	p := packer{sets: []*sheet.Set{set}, spans: spans}
 	defer p.close()
 	for {
-		block, err := p.next(rowsZstd)
+		block, err := p.next()
 		if block == nil {
 			return blocks, err
 		}
@@ -163,50 +138,15 @@ func keysOf(set *sheet.Set) (prolly.Keys, error) {
 // A rowReader adds the rows of blocks to a set.
 type rowReader struct {
 	w    *sheet.Writer
-	raw  []byte
-	last []byte // key of the last block; nil if it had none
+	last []byte // key of the last block; empty if it had none
 }
 
-func (r *rowReader) add(block []byte) (err error) {
-	if r.raw, err = decompressRows(r.raw[:0], block); err != nil {
-		return fmt.Errorf("a block of rows: %w", err)
-	}
-	r.last = nil
-	for in := wire.NewReader(r.raw); in.Len() > 0; {
-		key, value := in.Bytes(), in.Bytes()
-		if in.Err() != nil || len(key) == 0 {
-			return fmt.Errorf("a block of rows: %w", wire.ErrMalformed)
-		}
-		if err := r.w.Add(key, value); err != nil {
-			return err
-		}
-		r.last = key
-	}
-	return nil
-}
-
-func compressRows(dst []byte, codec byte, raw []byte) []byte {
-	if dst = append(dst, codec); codec == rowsZstd {
-		e := rowEncoders.Get().(*zstd.Encoder)
-		defer rowEncoders.Put(e)
-		return e.EncodeAll(raw, dst)
-	}
-	dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
-	return dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], raw))]
-}
-
-func decompressRows(dst, block []byte) ([]byte, error) {
-	if len(block) > 0 && block[0] == rowsZstd {
-		d := rowDecoders.Get().(*zstd.Decoder)
-		defer rowDecoders.Put(d)
-		return d.DecodeAll(block[1:], dst)
-	}
-	if len(block) > 0 && block[0] == rowsS2 {
-		if n, err := s2.DecodedLen(block[1:]); err == nil && n <= maxRowBlock {
-			return s2.Decode(dst[:cap(dst)], block[1:])
-		}
-	}
-	return nil, wire.ErrMalformed
+func (r *rowReader) add(block []byte) error {
+	r.last = r.last[:0]
+	return eachRow(block, func(key, value []byte) error {
+		r.last = append(r.last[:0], key...)
+		return r.w.Add(key, value)
+	})
 }
 
 func addBlocks(set *sheet.Set, blocks [][]byte) (err error) {
@@ -229,7 +169,7 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	p, codec := packer{spans: req.Spans}, byte(rowsZstd)
+	p := packer{spans: req.Spans}
 	defer p.close()
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(req.Sets))) {
 		set, err := s.shared(id)
@@ -240,15 +180,10 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	}
 	s.sets.pullers.Add(1)
 	defer s.sets.pullers.Add(-1)
-	if s.isNearby(stream.Peer().ID) {
-		codec = rowsS2
-	}
-	var packing, sending time.Duration
-	for sent := 0; ; {
+	for {
 		var block []byte
 		err := s.rota.do(ctx, true, func() (err error) {
-			defer func(began time.Time) { packing += time.Since(began) }(time.Now())
-			block, err = p.next(codec)
+			block, err = p.next()
 			return err
 		})
 		if block == nil {
@@ -257,16 +192,8 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 		if s.sets.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		began := time.Now()
 		if err := stream.Send(block); err != nil {
 			return err
-		}
-		// Once the buffers on the way are full, spare whichever holds the rows up more: the processor, or the link.
-		sending, sent = sending+time.Since(began), sent+len(block)
-		if sent > bufferedBytes {
-			if codec = rowsS2; sending > packing {
-				codec = rowsZstd
-			}
 		}
 	}
 }

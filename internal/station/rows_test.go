@@ -8,7 +8,6 @@ import (
 
 	"tidewater/internal/prolly"
 	"tidewater/internal/sheet"
-	"tidewater/internal/wire"
 )
 
 func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
@@ -40,7 +39,7 @@ func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
 	}
 	rested := 0
 	for {
-		block, err := p.next(rowsS2)
+		block, err := p.next()
 		if err != nil {
 			t.Fatal(err)
 		} else if block == nil {
@@ -49,16 +48,39 @@ func TestAPackerThatRestsPacksEachRowOnce(t *testing.T) {
 		if p.rest(); p.rows == nil {
 			rested++
 		}
-		raw, err := decompressRows(nil, block)
+		err = eachRow(block, func(key, value []byte) error {
+			got = append(got, string(key)+string(value))
+			return nil
+		})
 		if err != nil {
 			t.Fatal(err)
-		}
-		for in := wire.NewReader(raw); in.Len() > 0; {
-			got = append(got, string(in.Bytes())+string(in.Bytes()))
 		}
 	}
 	slices.Sort(want)
 	if slices.Sort(got); !slices.Equal(got, want) || rested == 0 {
 		t.Fatalf("got %d rows of %d, with %d rests", len(got), len(want), rested)
 	}
+}
+
+func FuzzABlockGivesBackItsRows(f *testing.F) {
+	f.Add([]byte("d1"), []byte("\x04h\x01\x04ab"), []byte("d12"), []byte{})
+	f.Add([]byte("d1"), []byte("\x00\x01\x7f"), []byte("d1"), []byte("no record"))
+	f.Fuzz(func(t *testing.T, key1, value1, key2, value2 []byte) {
+		_ = eachRow(value1, func(_, _ []byte) error { return nil })
+		if len(key1) == 0 || len(key2) == 0 {
+			return
+		}
+		d := newDraftBlock()
+		defer d.release()
+		d.add(key1, value1)
+		d.add(key2, value2)
+		var got []string
+		err := eachRow(d.seal(nil), func(key, value []byte) error {
+			got = append(got, string(key), string(value))
+			return nil
+		})
+		if want := []string{string(key1), string(value1), string(key2), string(value2)}; err != nil || !slices.Equal(got, want) {
+			t.Fatalf("got %q, want %q: %v", got, want, err)
+		}
+	})
 }

@@ -31,57 +31,43 @@ func shipMethod(bulk bool) link.Method {
 // A shipped is some frames, and perhaps the segment whose last they are.
 type shipped struct {
 	_       struct{} `cbor:",toarray"`
-	Frames  []byte   // each is its hash, and its base (or nothing) and body as wire.Bytes
+	Frames  []byte   // a sealed chunk.Bundle
 	Segment *prolly.Subtree
 	Old     []chunk.Hash // the segments that hold the rest of its nodes
-	Deltas  []byte       // more frames, which follow the others, as one block of rows
 }
 
-// crateBytes is how much goes in one message. A message for each delta would cost more than storing it.
-const crateBytes = 96 << 10
+// crateBytes is how much goes in one message. The more frames are compressed together, the smaller each.
+const crateBytes = 256 << 10
 
 // A crate gathers the frames of one segment for some couriers.
 type crate struct {
-	to             []*courier
-	frames, deltas []byte
+	to     []*courier
+	frames *chunk.Bundle // nil while it is empty
 }
+
+var bundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
 
 func (p *crate) add(f chunk.Frame) {
 	if len(p.to) == 0 {
 		return
+	} else if p.frames == nil {
+		p.frames = bundles.Get().(*chunk.Bundle)
 	}
-	list, base := &p.deltas, f.Base[:]
-	if f.Base.IsZero() {
-		list, base = &p.frames, nil
-	}
-	if *list = wire.AppendBytes(wire.AppendBytes(append(*list, f.Hash[:]...), base), f.Body); len(p.frames)+len(p.deltas) >= crateBytes {
+	if p.frames.Add(f); p.frames.Len() >= crateBytes {
 		p.post(shipped{})
 	}
 }
 
 // post sends m with the frames so far.
 func (p *crate) post(m shipped) {
-	m.Frames, p.frames = slices.Clone(p.frames), p.frames[:0]
-	if len(p.deltas) > 0 { // each is too small to have been compressed, but they are much alike
-		m.Deltas, p.deltas = compressRows(nil, rowsZstd, p.deltas), p.deltas[:0]
+	if p.frames != nil {
+		m.Frames = p.frames.Seal()
+		bundles.Put(p.frames)
+		p.frames = nil
 	}
 	for _, c := range p.to {
-		c.post(m, len(m.Frames)+len(m.Deltas))
+		c.post(m, len(m.Frames))
 	}
-}
-
-// eachFrame calls f with the frames that a crate gathered.
-func eachFrame(frames []byte, f func(chunk.Frame) error) (err error) {
-	for in := wire.NewReader(frames); in.Len() > 0 && err == nil; {
-		var frame chunk.Frame
-		in.Fill(frame.Hash[:])
-		copy(frame.Base[:], in.Bytes())
-		if frame.Body = in.Bytes(); in.Err() != nil {
-			return op.BadInput("a shipped frame is cut short")
-		}
-		err = f(frame)
-	}
-	return err
 }
 
 // putFrame stores c, as a delta on like if that pays, and returns its frame.
@@ -237,21 +223,16 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		}
 		return err
 	}
-	for deltas := []byte(nil); ; {
+	for in := new(chunk.Unbundler); ; {
 		var m shipped
 		if err := stream.Recv(&m); err == io.EOF {
 			break
 		} else if err != nil {
 			return err
 		}
-		err := eachFrame(m.Frames, put)
-		if err == nil && len(m.Deltas) > 0 {
-			if deltas, err = decompressRows(deltas[:0], m.Deltas); err != nil {
-				return op.BadInput("shipped deltas: %w", err)
-			}
-			err = eachFrame(deltas, put)
-		}
-		if err != nil {
+		if err := in.Each(m.Frames, put); errors.Is(err, wire.ErrMalformed) {
+			return op.BadInput("shipped frames: %w", err)
+		} else if err != nil {
 			return err
 		}
 		if m.Segment != nil {

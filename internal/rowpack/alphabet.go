@@ -1,0 +1,181 @@
+package rowpack
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The alphabets in which a value can be spelled.
+const (
+	inText = iota
+	inDecimal
+	inHex
+	inBase64
+	inUUID // hex, with dashes where a UUID has them, counting from the end
+	alphabets
+)
+
+const (
+	uuidLength = 36
+	// minNoise is the length from which hex and base64 are taken for noise, and not for a word that may recur.
+	minNoise = 16
+)
+
+// An alphabet numbers its letters. Any other byte has foreign for a number.
+type alphabet struct {
+	letters string
+	numbers [256]byte
+	pairs   [256]uint16 // of an alphabet of 16: the two letters in each byte
+}
+
+const foreign = 0x80
+
+// These are constant.
+var (
+	decimal = newAlphabet("0123456789.-:T+Z")
+	hex     = newAlphabet("0123456789abcdef")
+	base64  = newAlphabet("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_")
+)
+
+func newAlphabet(letters string) *alphabet {
+	a := &alphabet{letters: letters}
+	for i := range a.numbers {
+		a.numbers[i], a.pairs[i] = foreign, uint16(letters[i&15])|uint16(letters[i>>4])<<8
+	}
+	for i := range letters {
+		a.numbers[letters[i]] = byte(i)
+	}
+	return a
+}
+
+// spell adds v to the streams in the best alphabet, which it returns.
+func (s *Streams) spell(v []byte) int {
+	if len(v) < 2 {
+		return inText
+	}
+	first := decimal.numbers[v[0]] | decimal.numbers[v[1]] | decimal.numbers[v[len(v)-1]]
+	switch long := len(v) >= minNoise; {
+	case long && s.pack4(hex, v):
+		return inHex
+	case first&foreign == 0 && s.pack4(decimal, v):
+		return inDecimal
+	case long && s.packUUID(v):
+		return inUUID
+	case long && s.pack6(v):
+		return inBase64
+	}
+	return inText
+}
+
+// pack4 adds v at two letters to a byte, unless it has a foreign one.
+func (s *Streams) pack4(a *alphabet, v []byte) bool {
+	out, numbers := s.Noise, &a.numbers
+	for ; len(v) >= 4; v = v[4:] {
+		w, x, y, z := numbers[v[0]], numbers[v[1]], numbers[v[2]], numbers[v[3]]
+		if (w|x|y|z)&foreign != 0 {
+			return false
+		}
+		out = append(out, w|x<<4, y|z<<4)
+	}
+	for i, c := range v {
+		if n := numbers[c]; n == foreign {
+			return false
+		} else if i == 1 {
+			out[len(out)-1] |= n << 4
+		} else {
+			out = append(out, n)
+		}
+	}
+	s.Noise = out
+	return true
+}
+
+// unpack4 fills v from noise, and returns the rest of that, or false if it is too short. It may write up to the capacity of v.
+func unpack4(a *alphabet, v, noise []byte) ([]byte, bool) {
+	n := (len(v) + 1) / 2
+	if n > len(noise) {
+		return nil, false
+	}
+	if words := (len(v) + 7) / 8; cap(v) >= 8*words && len(noise) >= 4*words {
+		// Whole words, so that the loop's length seldom varies. What spills over is written again later.
+		for out, in := v[:8*words], noise; len(out) >= 8 && len(in) >= 4; out, in = out[8:], in[4:] {
+			binary.LittleEndian.PutUint64(out, uint64(a.pairs[in[0]])|uint64(a.pairs[in[1]])<<16|uint64(a.pairs[in[2]])<<32|uint64(a.pairs[in[3]])<<48)
+		}
+		return noise[n:], true
+	}
+	for i := range v {
+		v[i] = a.letters[noise[i/2]>>(i%2*4)&15]
+	}
+	return noise[n:], true
+}
+
+// pack6 adds v at four letters to three bytes, if it looks like random base64. Words have few capitals and digits.
+func (s *Streams) pack6(v []byte) bool {
+	out, numbers, small := s.Noise, &base64.numbers, 0
+	for _, c := range v[:minNoise] {
+		if c-'a' < 26 {
+			small++
+		}
+	}
+	if small == 0 || small > minNoise*3/4 {
+		return false
+	}
+	for ; len(v) >= 4; v = v[4:] {
+		w, x, y, z := numbers[v[0]], numbers[v[1]], numbers[v[2]], numbers[v[3]]
+		if (w|x|y|z)&foreign != 0 {
+			return false
+		}
+		out = append(out, w|z<<6, x|z>>2<<6, y|z>>4<<6)
+	}
+	if slices.ContainsFunc(v, func(c byte) bool { return numbers[c] == foreign }) {
+		return false
+	}
+	s.Noise = append(out, v...)
+	return true
+}
+
+func unpack6(v, noise []byte) ([]byte, bool) {
+	if len(v)/4*3+len(v)%4 > len(noise) {
+		return nil, false
+	}
+	letters := base64.letters[:64]
+	for ; len(v) >= 4 && len(noise) >= 3; v, noise = v[4:], noise[3:] {
+		w, x, y := noise[0], noise[1], noise[2]
+		v[0], v[1], v[2], v[3] = letters[w&63], letters[x&63], letters[y&63], letters[(w>>6|x>>6<<2|y>>6<<4)&63]
+	}
+	return noise[copy(v, noise):], true
+}
+
+// uuidDashes are the places of a UUID's dashes.
+var uuidDashes = [...]int{8, 13, 18, 23}
+
+// packUUID adds v if it is a UUID, or one that lacks some of its first eight digits.
+func (s *Streams) packUUID(v []byte) bool {
+	if len(v) > uuidLength || len(v) < uuidLength-8 {
+		return false
+	}
+	whole := [uuidLength]byte([]byte("00000000-0000-0000-0000-000000000000"))
+	copy(whole[uuidLength-len(v):], v)
+	for _, at := range uuidDashes {
+		if whole[at] != '-' {
+			return false
+		}
+	}
+	var digits [32]byte
+	*(*[8]byte)(digits[0:]), *(*[4]byte)(digits[8:]), *(*[4]byte)(digits[12:]) = [8]byte(whole[0:]), [4]byte(whole[9:]), [4]byte(whole[14:])
+	*(*[4]byte)(digits[16:]), *(*[12]byte)(digits[20:]) = [4]byte(whole[19:]), [12]byte(whole[24:])
+	return s.pack4(hex, digits[uuidLength-len(v):])
+}
+
+func unpackUUID(v, noise []byte) (_ []byte, ok bool) {
+	if len(v) > uuidLength || len(v) < uuidLength-8 {
+		return nil, false
+	}
+	var digits [40]byte
+	noise, ok = unpack4(hex, digits[uuidLength-len(v):32], noise)
+	whole := [uuidLength]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	*(*[8]byte)(whole[0:]), *(*[4]byte)(whole[9:]), *(*[4]byte)(whole[14:]) = [8]byte(digits[0:]), [4]byte(digits[8:]), [4]byte(digits[12:])
+	*(*[4]byte)(whole[19:]), *(*[12]byte)(whole[24:]) = [4]byte(digits[16:]), [12]byte(digits[20:])
+	copy(v, whole[uuidLength-len(v):])
+	return noise, ok
+}
