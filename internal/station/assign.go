@@ -52,9 +52,6 @@ func (st *stage) assign(good func(*share) bool, down []member.ID) (map[member.ID
 	cost := func(id member.ID) int { return 0 }
 	if st.bulk {
 		cost = func(id member.ID) int { return load[id] }
-		for _, id := range st.slow {
-			load[id] = math.MaxInt / 4
-		}
 		if st.s.inLargeFleet() {
 			load[st.s.self] = math.MaxInt / 2 // everyone is waiting for the coordinator's core
 		}

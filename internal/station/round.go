@@ -56,7 +56,6 @@ type round struct {
 	documents, indexes stage
 	events             chan event
 	avoid              []member.ID // builders that have failed
-	slow               []member.ID // builders that have been late
 }
 
 // settle applies what it can of the offers to base, on the custodians. Halfway,
@@ -76,8 +75,8 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers, hurried
 	defer release()
 	r := &round{s: s, base: base, plan: chosen.Plan, offers: offers, events: make(chan event, 1024)}
 	r.bulk = slices.ContainsFunc(offers, func(o *offer) bool { return !o.small() })
-	r.documents = stage{round: r, builders: 1, done: (*share).hasRows, request: buildRequest{Base: base, Grid: s.Head(), Parts: chosen.Parts, Repair: chosen.Repair}}
-	r.indexes = stage{round: r, builders: 1, done: (*share).safe}
+	r.documents = stage{round: r, builders: 1, request: buildRequest{Base: base, Grid: s.Head(), Parts: chosen.Parts, Repair: chosen.Repair}}
+	r.indexes = stage{round: r, builders: 1}
 
 	began := time.Now()
 	if err := r.buildDocuments(ctx); err != nil {
@@ -138,7 +137,7 @@ func (r *round) buildDocuments(ctx context.Context) error {
 		if err := r.documents.launch(ctx, (*share).alive); err != nil {
 			return err
 		}
-		if err := r.await(ctx, &r.documents); err != nil {
+		if err := r.await(ctx); err != nil {
 			return err
 		}
 	}
@@ -178,7 +177,7 @@ func (r *round) buildIndexes(ctx context.Context, outcome settle.Outcome) error 
 			err = indexes.launch(ctx, (*share).promising)
 		}
 		if err == nil {
-			err = r.await(ctx, indexes)
+			err = r.await(ctx)
 		}
 		if err != nil {
 			return err
@@ -189,18 +188,8 @@ func (r *round) buildIndexes(ctx context.Context, outcome settle.Outcome) error 
 
 // await takes in what builders have said, or waits for the next. Its callers then
 // go through every task, which costs too much to do for each of hundreds of reports.
-func (r *round) await(ctx context.Context, st *stage) error {
-	next, err := st.hedge(ctx)
-	if err != nil {
-		return err
-	}
-	var hedgeDue <-chan time.Time
-	if !next.IsZero() {
-		hedgeDue = time.After(time.Until(next))
-	}
+func (r *round) await(ctx context.Context) error {
 	select {
-	case <-hedgeDue:
-		return nil
 	case e := <-r.events:
 		err := r.heed(e)
 		for err == nil && len(r.events) > 0 {
@@ -223,11 +212,8 @@ func (r *round) silence() time.Duration {
 // heed takes in one thing that a builder says, or its failure.
 func (r *round) heed(e event) error {
 	sh, report := e.share, e.report
-	defer sh.callOffRivals()
 	switch {
 	case sh.failed && !e.secured:
-	case sh.hedged != nil && sh.hedged.alive() && (report.LostData != "" || report.LostSource != nil):
-		sh.failed = true
 	case e.err != nil:
 		return r.doWithout(sh.builder, e.err)
 	case e.secured:

@@ -18,9 +18,8 @@ import (
 // A stage is the coordinator's side of building a round's documents, or its indexes.
 type stage struct {
 	*round
-	request  buildRequest      // what all builders are told
-	done     func(*share) bool // of no more concern to a hedge
-	builders int               // of each segment. One ships it to the others; several each keep their own
+	request  buildRequest // what all builders are told
+	builders int          // of each segment. One ships it to the others; several each keep their own
 	inputs   func() inputs
 	tasks    []prolly.Task
 	weights  []int            // of each task: about how many rows it has
@@ -49,14 +48,7 @@ type share struct {
 	first   bool // try at them, in a small round: the builder may decline some
 	report  *buildReport
 	secured bool // its segments are on disk, and on a second station if it ships them
-	failed  bool // or it was called off
-	cancel  context.CancelFunc
-
-	began  time.Time
-	took   time.Duration
-	weight int
-	hedges []*share // that race it; nil until it is late
-	hedged *share   // that it races
+	failed  bool
 }
 
 func (sh *share) alive() bool     { return !sh.failed }
@@ -172,35 +164,28 @@ func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
 	if err != nil || len(assigned) == 0 {
 		return err
 	}
-	var fresh []*share
-	for id, tasks := range assigned {
-		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks, first: st.firstTry()})
-	}
-	return st.start(ctx, fresh, down)
-}
-
-// start sends new shares to their builders.
-func (st *stage) start(ctx context.Context, fresh []*share, down []member.ID) error {
 	defer st.s.rota.hurry()()
 	in, inline, err := st.inlineSet()
 	defer inline.Close()
 	if err != nil {
 		return err
 	}
+	var fresh []*share
+	for id, tasks := range assigned {
+		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks, first: st.firstTry()})
+	}
 	st.shares = append(st.shares, fresh...)
 	return settle.Each(ctx, len(fresh), func(_ context.Context, i int) (err error) {
-		req, sh := st.request, fresh[i]
-		shareCtx, cancel := context.WithCancel(ctx)
-		sh.began, sh.cancel = time.Now(), cancel
+		req := st.request
 		req.Down, req.Bulk, req.Unshipped = down, st.bulk, st.builders > 1
-		req.MayDecline = sh.first
-		for _, t := range sh.tasks {
-			req.Tasks, sh.weight = append(req.Tasks, st.tasks[t]), sh.weight+st.weights[t]
+		req.MayDecline = fresh[i].first
+		for _, t := range fresh[i].tasks {
+			req.Tasks = append(req.Tasks, st.tasks[t])
 		}
 		spans := spansOf(req.Tasks)
 		req.Sources = st.sourcesIn(in.held, spans)
 		if req.Inline, err = inlineRows(inline, spans); err == nil {
-			st.s.spawn(func(context.Context) { st.follow(shareCtx, sh, req) })
+			st.s.spawn(func(context.Context) { st.follow(ctx, fresh[i], req) })
 		}
 		return err
 	})
