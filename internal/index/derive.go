@@ -40,6 +40,12 @@ type Deriver struct {
 // any other is new itself. No key comes twice, and each is valid only during
 // its call.
 func (d *Deriver) Changes(id []byte, old, new record.State, f func(key, value []byte) error) error {
+	return d.Moves(id, old, new, func(oldKey, newKey []byte) error { return Move(oldKey, newKey, new, f) })
+}
+
+// Moves calls f, for each of those ranges, with the keys that the old and the new
+// state have there. A state that has no entry has an empty key.
+func (d *Deriver) Moves(id []byte, old, new record.State, f func(oldKey, newKey []byte) error) error {
 	if bytes.Equal(old, new) {
 		return nil
 	}
@@ -53,7 +59,7 @@ func (d *Deriver) Changes(id []byte, old, new record.State, f func(key, value []
 		if l.holds(&d.new) {
 			d.newKey = l.appendKey(d.newKey, &d.new, id)
 		}
-		if err := d.move(new, f); err != nil {
+		if err := f(d.oldKey, d.newKey); err != nil {
 			return err
 		}
 	}
@@ -64,7 +70,7 @@ func (d *Deriver) Changes(id []byte, old, new record.State, f func(key, value []
 	if new.HasConflict() {
 		d.newKey = conflictsLayout.appendKey(d.newKey, &d.new, id)
 	}
-	return d.move(new, f)
+	return f(d.oldKey, d.newKey)
 }
 
 // Stem returns what precedes the id in a live record's key in range r, or nil
@@ -78,15 +84,15 @@ func (d *Deriver) Stem(r Range, s record.State) []byte {
 	return d.newKey
 }
 
-// move replaces oldKey with newKey. Either may be empty.
-func (d *Deriver) move(value []byte, f func(key, value []byte) error) error {
-	if len(d.oldKey) > 0 && !bytes.Equal(d.oldKey, d.newKey) {
-		if err := f(d.oldKey, nil); err != nil {
+// Move calls f with the changes that replace oldKey with newKey. Either may be empty.
+func Move(oldKey, newKey, value []byte, f func(key, value []byte) error) error {
+	if len(oldKey) > 0 && !bytes.Equal(oldKey, newKey) {
+		if err := f(oldKey, nil); err != nil {
 			return err
 		}
 	}
-	if len(d.newKey) == 0 {
+	if len(newKey) == 0 {
 		return nil
 	}
-	return f(d.newKey, value)
+	return f(newKey, value)
 }

@@ -43,8 +43,8 @@ func TestSegmentsWaitForTheirRows(t *testing.T) {
 		}
 		return prolly.Span{Hi: key(arrived, 0)}, err
 	}
-	segments, err := Shop{}.Indexes(t.Context(), job)
-	if i := slices.IndexFunc(segments, func(s prolly.Subtree) bool { return s.Count != perTask }); err != nil || i >= 0 {
+	built, err := Shop{}.Indexes(t.Context(), job)
+	if i := slices.IndexFunc(built.Segments, func(s prolly.Subtree) bool { return s.Count != perTask }); err != nil || i >= 0 {
 		t.Fatalf("segment %d lacks rows: %v", i, err)
 	}
 	arrived, failAt = 0, tasks/2

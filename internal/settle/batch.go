@@ -24,9 +24,14 @@ type Rule interface {
 	NewUpdater() Updater
 	// ApplyToCrowd does an Updater's work for a document that it gave up on, or that has too many rows.
 	ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *sheet.Iter) (*Crowd, error)
+	// Name tells apart the edits in one document's rows. It reports false for a row that the rule ignores.
+	Name(row []byte) (EditName, bool)
 	// Err must return nil before anything that the updaters computed is used.
 	Err() error
 }
+
+// An EditName is a run's tag, a commit's number, and an edit's place in that commit.
+type EditName [len(RunTag{}) + 8 + 8]byte
 
 // An Updater returns a document's new state, which is valid until its next call.
 // It gives up with record.ErrCrowded if that is, or would be, too large or too slow,
@@ -101,14 +106,27 @@ type Step struct {
 }
 
 // appendRow gives a row the outline of a state, a head and then fields, by which it is packed for a link.
-func appendRow(dst []byte, run RunTag, dot record.Dot, e record.Edit) []byte {
+// The edit's place in its commit tells a row that came twice from a commit that has one edit twice.
+func appendRow(dst []byte, run RunTag, dot record.Dot, place uint64, e record.Edit) []byte {
 	start := len(dst)
 	dst = binary.AppendVarint(binary.AppendUvarint(append(append(dst, 0), run[:]...), dot.Seq), dot.Time)
+	dst = binary.AppendUvarint(dst, place)
 	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
 		dst[start] = byte(n << 2)
 	}
 	dst[start] |= byte(e.Op)
 	return append(dst, e.Fields...)
+}
+
+// Name implements Rule.
+func (b *Batch) Name(row []byte) (name EditName, ok bool) {
+	in := wire.NewReader(row)
+	var run RunTag
+	in.Byte()
+	in.Fill(run[:])
+	seq, _, place := in.Uvarint(), in.Varint(), in.Uvarint()
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(name[:0], run[:]...), seq), place)
+	return name, in.Err() == nil && b.part(run, seq) >= 0
 }
 
 // Steps appends the batch's edits among a document's rows, in causal order. Of
@@ -119,7 +137,7 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 		var run RunTag
 		op := record.Op(in.Byte() & 3)
 		in.Fill(run[:])
-		s.Dot.Seq, s.Dot.Time = in.Uvarint(), in.Varint()
+		s.Dot.Seq, s.Dot.Time, _ = in.Uvarint(), in.Varint(), in.Uvarint()
 		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}
 		if err := in.Close(); err != nil {
 			return nil, fmt.Errorf("an edit of %q: %w", id, err)
@@ -225,16 +243,17 @@ func (g *Groups) take(most int) (key []byte, rows [][]byte, more bool) {
 }
 
 // update consumes the group that Peek announced, and returns its document's new state, or record.ErrCrowded.
-func (g *Groups) update(update Updater, old record.State) (key []byte, state record.State, err error) {
+// The rows are nil if they were too many to hold.
+func (g *Groups) update(update Updater, old record.State) (key []byte, rows [][]byte, state record.State, err error) {
 	key, rows, more := g.TakeEdits()
 	if !more {
 		state, err = update(index.ID(key), old, rows)
-		return key, state, err
+		return key, rows, state, err
 	}
 	for more {
 		_, _, more = g.TakeEdits()
 	}
-	return key, nil, record.ErrCrowded
+	return key, nil, nil, record.ErrCrowded
 }
 
 // Seek moves on to a later span.

@@ -32,13 +32,20 @@ type Job struct {
 	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
 }
 
-// Outcome is what the document stage tells the index stage.
+// Outcome is what a stage has built, and what the document stage tells the index stage.
 type Outcome struct {
 	Segments       []prolly.Subtree
+	Sums           []Sums   // of each of the Segments, so that one that was built twice can be counted once
 	Cells          Cells    // of the grid, in which indexes change
 	Added, Removed [][]byte // index anchors; ascending
 	Conflicts      []Conflicts
 	Sample         [][]byte // of the changes' keys, if the job asks
+}
+
+// Total returns the sums of all the segments.
+func (o Outcome) Total() (total Sums) {
+	total.Add(o.Sums...)
+	return total
 }
 
 // MaxConflictIDs bounds the ids that Conflicts lists.
@@ -53,7 +60,7 @@ type Conflicts struct {
 
 // Add folds another share of the same stage into o.
 func (o *Outcome) Add(other Outcome) {
-	o.Segments = append(o.Segments, other.Segments...)
+	o.Segments, o.Sums = append(o.Segments, other.Segments...), append(o.Sums, other.Sums...)
 	o.Cells, o.Sample = o.Cells.Union(other.Cells), append(o.Sample, other.Sample...)
 	o.Added = SortKeys(append(o.Added, other.Added...))
 	o.Removed = SortKeys(append(o.Removed, other.Removed...))
@@ -77,11 +84,17 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out *sheet.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
-	segments, err := job.run(ctx, "settling documents", func(groups *Groups) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, sampled: job.Sampled, out: out.NewWriter()}
-		e.emit, e.outcome.Cells = e.change, grid.newCells()
+	built, err := job.run(ctx, "settling documents", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
+		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, sampled: job.Sampled, out: out.NewWriter()}
+		e.outcome.Cells = grid.newCells()
+		e.count = func(key []byte, rows [][]byte) (uint64, error) {
+			if rows == nil {
+				return s.countManyEdits(rule, key, job.Rows)
+			}
+			return countEdits(rule, rows), nil
+		}
 		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
-			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.emit)
+			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.changeShare)
 		}
 		return e, func() error {
 			mu.Lock()
@@ -90,20 +103,20 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out 
 			return e.out.Close()
 		}
 	})
-	sum.Segments = segments
+	sum.Segments, sum.Sums = built.Segments, built.Sums
 	return sum, cmp.Or(rule.Err(), err)
 }
 
 // Indexes builds the segments of the other ranges from what Documents derived.
-func (s Shop) Indexes(ctx context.Context, job Job) ([]prolly.Subtree, error) {
-	return job.run(ctx, "settling indexes", func(groups *Groups) (prolly.Edits, func() error) {
-		return indexEdits{groups}, func() error { return nil }
+func (s Shop) Indexes(ctx context.Context, job Job) (Outcome, error) {
+	return job.run(ctx, "settling indexes", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
+		return indexEdits{groups, sums, s.Bits}, func() error { return nil }
 	})
 }
 
 // run builds every task. Each worker gets its edits from start, and calls finish at its end.
-func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e prolly.Edits, finish func() error)) ([]prolly.Subtree, error) {
-	segments := make([]prolly.Subtree, len(j.Tasks))
+func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (e prolly.Edits, finish func() error)) (Outcome, error) {
+	segments, sums := make([]prolly.Subtree, len(j.Tasks)), make([]Sums, len(j.Tasks))
 	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
 	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
 		i, ok := next()
@@ -112,7 +125,8 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e proll
 		}
 		rows := &jobRows{Job: j}
 		defer rows.close()
-		edits, finish := start(&rows.groups)
+		var current Sums
+		edits, finish := start(&rows.groups, &current)
 		defer func() { err = cmp.Or(err, finish()) }()
 		for ; ok; i, ok = next() {
 			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
@@ -122,11 +136,14 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups) (e proll
 			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
 				return err
 			}
+			current.noteTask(j.Tasks[i].Span, j.Tasks[i].Old)
+			current.noteBuilt(segments[i])
+			sums[i], current = current, Sums{}
 			op.Report(ctx, op.Progress{Stage: stage, Unit: "segments", Done: progress.finish(i), Total: int64(len(j.Tasks))})
 		}
 		return nil
 	})
-	return segments, err
+	return Outcome{Segments: segments, Sums: sums}, err
 }
 
 // jobRows reads a job's rows for one worker.
@@ -189,12 +206,13 @@ func (p *progress) finish(i int) int64 {
 // documentEdits updates documents as a segment is built, and derives as it goes.
 type documentEdits struct {
 	*Groups
+	sums     *Sums
 	updater  Updater
+	count    func(key []byte, rows [][]byte) (uint64, error)
 	resettle func(key []byte, old record.State) (record.State, map[record.Writer]bool, error)
 	bits     int
 	grid     Grid
 	deriver  index.Deriver
-	emit     func(key, value []byte) error
 	out      *sheet.Writer
 	sampled  bool
 	changes  int
@@ -202,19 +220,38 @@ type documentEdits struct {
 }
 
 func (e *documentEdits) Apply(old []byte) ([]byte, error) {
-	key, state, err := e.update(e.updater, old)
+	key, rows, state, err := e.update(e.updater, old)
 	var writers map[record.Writer]bool
 	if errors.Is(err, record.ErrCrowded) {
 		state, writers, err = e.resettle(key, old)
 	}
-	if err != nil || bytes.Equal(state, old) {
+	if err != nil {
 		return old, err
 	}
+	edits, err := e.count(key, rows)
+	if e.sums.Edits += edits; err != nil || bytes.Equal(state, old) {
+		return old, err
+	}
+	e.sums.noteAnchor(key, old, state, e.bits)
 	id := index.ID(key)
 	if state.HasConflict() {
 		e.noteConflict(id, state, writers)
 	}
-	return state, e.deriver.Changes(id, old, state, e.emit)
+	was, is := digestOf(old), digestOf(state)
+	return state, e.deriver.Moves(id, old, state, func(oldKey, newKey []byte) error {
+		if len(oldKey) > 0 {
+			e.sums.Implied.subtract(entryDigest(oldKey, was))
+		}
+		if len(newKey) > 0 {
+			e.sums.Implied.add(entryDigest(newKey, is))
+		}
+		return index.Move(oldKey, newKey, state, e.change)
+	})
+}
+
+func (e *documentEdits) changeShare(key, was, is []byte) error {
+	e.sums.Implied.replace(key, was, is)
+	return e.change(key, is)
 }
 
 func (e *documentEdits) change(key, value []byte) error {
@@ -253,11 +290,18 @@ func (e *documentEdits) noteConflict(id []byte, state record.State, writers map[
 }
 
 // indexEdits sets or removes each key as its one row says.
-type indexEdits struct{ *Groups }
+type indexEdits struct {
+	*Groups
+	sums *Sums
+	bits int
+}
 
-func (e indexEdits) Apply([]byte) ([]byte, error) {
-	if _, rows := e.Take(); len(rows[0]) > 0 {
-		return rows[0], nil
+func (e indexEdits) Apply(old []byte) (value []byte, _ error) {
+	key, rows := e.Take()
+	if len(rows[0]) > 0 {
+		value = rows[0]
 	}
-	return nil, nil
+	e.sums.Indexed.replace(key, old, value)
+	e.sums.noteAnchor(key, old, value, e.bits)
+	return value, nil
 }

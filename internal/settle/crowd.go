@@ -179,7 +179,7 @@ func (s Shop) gather(ctx context.Context, rule Rule, base history.Root, key []by
 // resettle is Gather for a builder. It returns the document's new state and the
 // writers of its shares, and passes emit the changes to the shares range.
 func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []byte, old record.State, sets []*sheet.Set,
-	emit func(key, value []byte) error) (state record.State, writers map[record.Writer]bool, err error) {
+	emit func(key, was, is []byte) error) (state record.State, writers map[record.Writer]bool, err error) {
 	after, err := s.gather(ctx, rule, base, key, old, sets, func(before, after *Crowd) (err error) {
 		var z record.Summarizer
 		writers = map[record.Writer]bool{}
@@ -197,7 +197,7 @@ func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []
 			if bytes.Equal(was, is) {
 				return nil
 			}
-			return emit(append(bytes.Clone(stem), key...), is)
+			return emit(append(bytes.Clone(stem), key...), was, is)
 		})
 	})
 	if err != nil {

@@ -181,6 +181,8 @@ func (mergeRule) NewUpdater() Updater {
 	}
 }
 
+func (mergeRule) Name([]byte) (EditName, bool) { return EditName{}, true }
+
 func (m mergeRule) Err() error { return cmp.Or(m.ours.Err(), m.theirs.Err()) }
 
 func (m mergeRule) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *sheet.Iter) (*Crowd, error) {

@@ -33,8 +33,8 @@ func (s Shop) Salvage(ctx context.Context, plan history.Plan, segments []prolly.
 	}
 	built, err := s.Indexes(ctx, job) // which takes each row as an entry, in any range
 	for i, seg := range segments {
-		if err == nil && built[i].Hash != seg.Hash {
-			err = fmt.Errorf("the commits give segment %s in place of %s", built[i].Hash.Short(), seg.Hash.Short())
+		if err == nil && built.Segments[i].Hash != seg.Hash {
+			err = fmt.Errorf("the commits give segment %s in place of %s", built.Segments[i].Hash.Short(), seg.Hash.Short())
 		}
 	}
 	return err
@@ -60,9 +60,9 @@ func (s Shop) entriesIn(ctx context.Context, plan history.Plan, spans prolly.Spa
 	var deriver index.Deriver
 	groups, update := NewGroups(it), batch.NewUpdater()
 	for _, ok := groups.Peek(); ok && ctx.Err() == nil; _, ok = groups.Peek() {
-		key, state, err := groups.update(update, nil)
+		key, _, state, err := groups.update(update, nil)
 		if errors.Is(err, record.ErrCrowded) {
-			state, _, err = s.resettle(ctx, batch, history.Root{}, key, nil, []*sheet.Set{lot.Rows}, add)
+			state, _, err = s.resettle(ctx, batch, history.Root{}, key, nil, []*sheet.Set{lot.Rows}, func(key, _, is []byte) error { return add(key, is) })
 		}
 		if err == nil && state != nil {
 			err = cmp.Or(add(key, state), deriver.Changes(index.ID(key), nil, state, add))

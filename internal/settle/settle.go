@@ -4,7 +4,8 @@
 // segments that they touch, and derives the changes to the indexes. The second
 // applies those to the index segments. Each segment is built on its own, so a
 // [Shop] can do all of them ([Shop.Apply], [Shop.Merge]), or stations can share
-// them out; the root is the same.
+// them out; the root is the same. Either way, the segments become a root only if
+// their [Sums] agree.
 package settle
 
 import (
@@ -53,8 +54,12 @@ func (s Shop) Apply(ctx context.Context, base history.Root, plan history.Plan) (
 	if err != nil {
 		return history.Root{}, err
 	}
+	edits, err := s.editsIn(ctx, plan)
+	if err != nil {
+		return history.Root{}, err
+	}
 	batch := NewBatch(ctx, s.Reader, base, plan)
-	return s.alone(ctx, base, lot.Rows, batch.Anchors(lot.Anchors), batch, log)
+	return s.alone(ctx, base, lot.Rows, edits, batch.Anchors(lot.Anchors), batch, log)
 }
 
 // Merge returns the settled root of all that a and b hold, by diffing them.
@@ -100,7 +105,7 @@ func (s Shop) Merge(ctx context.Context, a, b history.Root) (history.Root, error
 	if err != nil {
 		return history.Root{}, err
 	}
-	return s.alone(ctx, a, rows, SortKeys(anchors), mergeRule{shop: s, other: b, ours: ours, theirs: theirs}, log)
+	return s.alone(ctx, a, rows, uint64(rows.Rows()), SortKeys(anchors), mergeRule{shop: s, other: b, ours: ours, theirs: theirs}, log)
 }
 
 // DiffDocuments calls f, concurrently, for each document whose stored state in a
@@ -149,8 +154,8 @@ func segmentAt(segs []prolly.Subtree, key []byte) []prolly.Subtree {
 	return segs[max(i-1, 0):i]
 }
 
-// alone runs both stages on this peer, fetching the leaves that it needs.
-func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anchors [][]byte, rule Rule, log chunk.Hash) (history.Root, error) {
+// alone runs both stages on this peer, fetching the leaves that it needs. The rule must find so many edits in rows.
+func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, edits uint64, anchors [][]byte, rule Rule, log chunk.Hash) (history.Root, error) {
 	grid, err := s.Grid(ctx, base)
 	if err != nil {
 		return history.Root{}, err
@@ -178,7 +183,12 @@ func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, anc
 	if err != nil {
 		return history.Root{}, err
 	}
-	return s.Assemble(ctx, s.Reader.Store, base, slices.Concat(documents.Tasks, indexes.Tasks), append(outcome.Segments, built...), log)
+	outcome.Add(built)
+	tasks := slices.Concat(documents.Tasks, indexes.Tasks)
+	if err := s.check(ctx, base, edits, tasks, outcome.Segments, outcome.Total()); err != nil {
+		return history.Root{}, err
+	}
+	return s.Assemble(ctx, s.Reader.Store, base, tasks, outcome.Segments, log)
 }
 
 func (s Shop) localJob(ctx context.Context, base history.Root, added, removed [][]byte, rows *sheet.Set, touched prolly.Selector) (Job, error) {

@@ -76,6 +76,8 @@ type LotWriter struct {
 	run      RunTag
 	key, row []byte
 	added    int
+	seq      uint64 // of the commit whose edits are coming
+	place    uint64 // of the next edit in it
 }
 
 // NewLotWriter returns a writer whose rows are in lot once it is closed.
@@ -84,11 +86,15 @@ func (s Shop) NewLotWriter(lot *Lot) *LotWriter {
 }
 
 // Start says which run the edits to come are of. Until it is called, that is the unsealed one, which has no hash.
-func (w *LotWriter) Start(run chunk.Hash) { w.run = tagOf(run) }
+func (w *LotWriter) Start(run chunk.Hash) { w.run, w.place = tagOf(run), 0 }
 
-// Add takes one edit of the commit that made dot.
+// Add takes the next edit of the commit that made dot.
 func (w *LotWriter) Add(dot record.Dot, e record.Edit) error {
-	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], w.run, dot, e)
+	if dot.Seq != w.seq {
+		w.seq, w.place = dot.Seq, 0
+	}
+	w.key, w.row = index.DocKey(w.key[:0], e.ID), appendRow(w.row[:0], w.run, dot, w.place, e)
+	w.place++
 	if prolly.IsAnchor(w.key, w.bits) {
 		w.lot.mu.Lock()
 		w.lot.Anchors = append(w.lot.Anchors, Anchor{Key: bytes.Clone(w.key), Run: w.run, Seq: dot.Seq})

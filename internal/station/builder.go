@@ -170,8 +170,7 @@ func (s *Station) buildShare(ctx context.Context, req buildRequest, coordinator 
 	}
 	if len(req.Parts) == 0 {
 		job.Consume = len(s.others()) == 0 // else they may be pulling the same rows
-		segments, err := s.shop.Indexes(ctx, job)
-		return settle.Outcome{Segments: segments}, err
+		return s.shop.Indexes(ctx, job)
 	}
 	outcome, err := s.shop.Documents(ctx, job, settle.NewBatch(ctx, s.shop.Reader.Source(nil, coordinator), req.Base, history.Plan{Parts: req.Parts, Repair: req.Repair}), grid, derived)
 	if err != nil || grid != nil || req.inlines(derived) {

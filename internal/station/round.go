@@ -274,7 +274,7 @@ func (r *round) doWithout(builder member.ID, cause error) error {
 	return nil
 }
 
-// assemble makes the root, once the runs too are on two stations.
+// assemble makes the root if the sums agree, once the runs too are on two stations.
 func (r *round) assemble(ctx context.Context, outcome settle.Outcome) (result settled, err error) {
 	result.conflicts = outcome.Conflicts
 	done := sync.OnceFunc(r.s.rota.hurry())
@@ -285,6 +285,11 @@ func (r *round) assemble(ctx context.Context, outcome settle.Outcome) (result se
 		return settled{}, err
 	}
 	tasks, built := slices.Concat(r.documents.tasks, r.indexes.tasks), slices.Concat(r.documents.built, r.indexes.built)
+	var total settle.Sums
+	total.Add(slices.Concat(r.documents.sums, r.indexes.sums)...)
+	if err := r.s.shop.Check(ctx, r.base, r.plan, tasks, built, total); err != nil {
+		return settled{}, err
+	}
 	if result.root, err = r.s.shop.Assemble(ctx, sink, r.base, tasks, built, log); err != nil {
 		return settled{}, err
 	}

@@ -2,14 +2,17 @@ package station
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/rowpack"
 	"tidewater/internal/wire"
 )
 
-// A block of rows is a byte for its form, and compressed rowpack streams. Before it is
+// A block of rows is a byte for its form, compressed rowpack streams, and a checksum. Before it is
 // packed it has the bytes of a leaf, except that a key may come more than once.
 const (
 	blockPacked = iota + 1
@@ -52,9 +55,11 @@ func (d *draftBlock) add(key, value []byte) {
 // seal appends the block to dst.
 func (d *draftBlock) seal(dst []byte) []byte {
 	if d.streams.Reset(); d.streams.Pack(d.rows) {
-		return d.streams.Compress(append(dst, blockPacked))
+		dst = d.streams.Compress(append(dst, blockPacked))
+	} else {
+		dst = rowpack.Streams{Text: d.rows}.Compress(append(dst, blockPlain))
 	}
-	return rowpack.Streams{Text: d.rows}.Compress(append(dst, blockPlain))
+	return binary.LittleEndian.AppendUint64(dst, xxh3.Hash(d.rows))
 }
 
 // eachRow calls f with the rows of a block. They are valid only during the call.
@@ -79,7 +84,24 @@ func eachRow(block []byte, f func(key, value []byte) error) error {
 	return nil
 }
 
+// The checksum is of the rows before they were packed, so it covers the codec as well as the way here.
+const checksumSize = 8
+
+var errChecksum = errors.New("its checksum is wrong")
+
 func (d *draftBlock) open(block []byte) ([]byte, error) {
+	end := len(block) - checksumSize
+	if end < 0 {
+		return nil, wire.ErrMalformed
+	}
+	rows, err := d.unpack(block[:end])
+	if err == nil && xxh3.Hash(rows) != binary.LittleEndian.Uint64(block[end:]) {
+		return nil, errChecksum
+	}
+	return rows, err
+}
+
+func (d *draftBlock) unpack(block []byte) ([]byte, error) {
 	if len(block) == 0 || block[0] != blockPacked && block[0] != blockPlain {
 		return nil, wire.ErrMalformed
 	}

@@ -84,3 +84,27 @@ func FuzzABlockGivesBackItsRows(f *testing.F) {
 		}
 	})
 }
+
+func TestABlockWithAFlippedBitGivesNoOtherRows(t *testing.T) {
+	d := newDraftBlock()
+	defer d.release()
+	for i := range 20 {
+		d.add(fmt.Appendf(nil, "d%032x", i*i*7919), []byte(fmt.Sprint("\x04h\x01\x08", 1000+i)))
+	}
+	read := func(block []byte) (rows string, err error) {
+		err = eachRow(block, func(key, value []byte) error { rows += string(key) + string(value); return nil })
+		return rows, err
+	}
+	block := d.seal(nil)
+	want, err := read(block)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(block) {
+		spoiled := slices.Clone(block)
+		spoiled[bit/8] ^= 1 << (bit % 8)
+		if got, err := read(spoiled); got != want && (err == nil || got != "") {
+			t.Fatalf("with bit %d flipped, it gave other rows: %v", bit, err)
+		}
+	}
+}

@@ -24,6 +24,7 @@ type stage struct {
 	tasks    []prolly.Task
 	weights  []int            // of each task: about how many rows it has
 	built    []prolly.Subtree // of each task, once a builder has reported it
+	sums     []settle.Sums    // likewise
 	shares   []*share
 }
 
@@ -68,7 +69,7 @@ func (sh *share) accept(report buildReport) error {
 		}
 		sh.tasks = taken
 	}
-	if len(segments) != len(sh.tasks) {
+	if len(segments) != len(sh.tasks) || len(report.Outcome.Sums) != len(sh.tasks) {
 		return errors.New("it built the wrong number of segments")
 	}
 	for i, t := range sh.tasks {
@@ -80,7 +81,7 @@ func (sh *share) accept(report buildReport) error {
 		}
 	}
 	for i, t := range sh.tasks {
-		st.built[t] = segments[i]
+		st.built[t], st.sums[t] = segments[i], report.Outcome.Sums[i]
 	}
 	sh.report = &report
 	return nil
@@ -145,7 +146,7 @@ func (st *stage) plan(ctx context.Context, added, removed [][]byte) error {
 		}
 	}
 	st.tasks, err = prolly.Plan(ctx, st.s.shop.Reader, st.base.Top, added, removed, either{keys, st.grid.Spans(cells)})
-	st.built, st.weights = make([]prolly.Subtree, len(st.tasks)), weigh(st.tasks, in.held)
+	st.built, st.sums, st.weights = make([]prolly.Subtree, len(st.tasks)), make([]settle.Sums, len(st.tasks)), weigh(st.tasks, in.held)
 	return err
 }
 
