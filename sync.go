@@ -59,6 +59,14 @@ func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, 
 
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	if o.Recompute {
+		if !p.isStation() {
+			return SyncResult{}, op.BadInput("this peer is a %s; run recompute on a station", p.self.Role())
+		}
+		if err := p.db.RequestRecompute(ctx); err != nil {
+			return SyncResult{}, err
+		}
+	}
 	return p.sync(ctx, link.Target{Addr: o.Peer}, false)
 }
 

@@ -201,6 +201,9 @@ type KeepResult struct {
 // SyncOptions are the optional parts of a sync.
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
+	// Recompute first adds a commit that has the stations settle all commits again, from
+	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it.
+	Recompute bool `json:"recompute,omitempty"`
 }
 
 // SyncResult describes a sync.
