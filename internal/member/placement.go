@@ -108,6 +108,17 @@ func (r *Roster) Rank(key []byte) []ID {
 // having fewer than five.
 func (r *Roster) Witnesses() []ID { return slices.Clone(r.witnesses) }
 
+// Succession returns the active stations in the order in which they take over as sequencer: the witnesses, and then the rest by age.
+func (r *Roster) Succession() []ID {
+	ids := append(make([]ID, 0, len(r.placement.seats)), r.witnesses...)
+	for _, s := range r.placement.seats {
+		if !slices.Contains(r.witnesses, s.id) {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
 func (p placement) witnesses() []ID {
 	if p.sites < 3 {
 		return p.oldest(maxWitnesses, maxWitnesses)

@@ -88,3 +88,35 @@ func (s Spans) Append(span Span) Spans {
 	}
 	return append(s, span)
 }
+
+// Union returns the keys that are in s or in o.
+func (s Spans) Union(o Spans) Spans {
+	union := make(Spans, 0, max(len(s), len(o)))
+	for len(s)+len(o) > 0 {
+		if len(s) == 0 || len(o) > 0 && bytes.Compare(o[0].Lo, s[0].Lo) < 0 {
+			s, o = o, s
+		}
+		if n := len(union); n == 0 || len(union[n-1].Hi) > 0 && bytes.Compare(union[n-1].Hi, s[0].Lo) < 0 {
+			union = append(union, s[0])
+		} else if len(union[n-1].Hi) > 0 && below(union[n-1].Hi, s[0].Hi) {
+			union[n-1].Hi = s[0].Hi
+		}
+		s = s[1:]
+	}
+	return union
+}
+
+// Intersect returns the keys that are in both s and o. It is never nil.
+func (s Spans) Intersect(o Spans) Spans {
+	both := Spans{}
+	for len(s) > 0 && len(o) > 0 {
+		if len(s[0].Hi) == 0 || len(o[0].Hi) > 0 && bytes.Compare(o[0].Hi, s[0].Hi) < 0 {
+			s, o = o, s
+		}
+		if s[0].Overlaps(o[0]) {
+			both = append(both, Span{Lo: slices.MaxFunc([][]byte{s[0].Lo, o[0].Lo}, bytes.Compare), Hi: s[0].Hi})
+		}
+		s = s[1:]
+	}
+	return both
+}

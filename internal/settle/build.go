@@ -21,9 +21,8 @@ type Job struct {
 	Base  history.Root  // that the tasks start from; needed for documents only
 	Tasks []prolly.Task // in key order
 	Rows  []*sheet.Set  // at least all those in the tasks' spans
-	// Await is nil unless Rows are still arriving. It waits for all those in span, and
-	// returns keys that cover it, whose rows are all there. It is called concurrently.
-	Await func(ctx context.Context, span prolly.Span) (prolly.Span, error)
+	// Partial says that Base has the right documents, but not yet the other ranges.
+	Partial bool
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
 	Consume bool
 	// Sampled asks for a sample of the keys derived.
@@ -32,11 +31,13 @@ type Job struct {
 	Build func(context.Context, prolly.Task, prolly.Edits) (prolly.Subtree, error)
 }
 
+// ErrPartialBase says that a job needs more of its base than the documents.
+var ErrPartialBase = errors.New("a crowded record must be read from the indexes of the base")
+
 // Outcome is what a stage has built, and what the document stage tells the index stage.
 type Outcome struct {
 	Segments       []prolly.Subtree
 	Sums           []Sums   // of each of the Segments, so that one that was built twice can be counted once
-	Cells          Cells    // of the grid, in which indexes change
 	Added, Removed [][]byte // index anchors; ascending
 	Conflicts      []Conflicts
 	Sample         [][]byte // of the changes' keys, if the job asks
@@ -61,7 +62,7 @@ type Conflicts struct {
 // Add folds another share of the same stage into o.
 func (o *Outcome) Add(other Outcome) {
 	o.Segments, o.Sums = append(o.Segments, other.Segments...), append(o.Sums, other.Sums...)
-	o.Cells, o.Sample = o.Cells.Union(other.Cells), append(o.Sample, other.Sample...)
+	o.Sample = append(o.Sample, other.Sample...)
 	o.Added = SortKeys(append(o.Added, other.Added...))
 	o.Removed = SortKeys(append(o.Removed, other.Removed...))
 	for _, c := range other.Conflicts {
@@ -80,13 +81,12 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 }
 
 // Documents builds document segments, and adds the changes that follow for the
-// other ranges to out, where an empty value removes its key. Without a grid, it reports no cells.
-func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out *sheet.Set) (Outcome, error) {
+// other ranges to out, where an empty value removes its key.
+func (s Shop) Documents(ctx context.Context, job Job, rule Rule, out *sheet.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
 	built, err := job.run(ctx, "settling documents", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
-		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, grid: grid, sampled: job.Sampled, out: out.NewWriter()}
-		e.outcome.Cells = grid.newCells()
+		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, sampled: job.Sampled, out: out.NewWriter()}
 		e.count = func(key []byte, rows [][]byte) (uint64, error) {
 			if rows == nil {
 				return s.countManyEdits(rule, key, job.Rows)
@@ -94,6 +94,9 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, grid Grid, out 
 			return countEdits(rule, rows), nil
 		}
 		e.resettle = func(key []byte, old record.State) (record.State, map[record.Writer]bool, error) {
+			if job.Partial && old.Crowded() {
+				return nil, nil, ErrPartialBase
+			}
 			return s.resettle(ctx, rule, job.Base, key, old, job.Rows, e.changeShare)
 		}
 		return e, func() error {
@@ -123,17 +126,15 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (
 		if !ok {
 			return nil
 		}
-		rows := &jobRows{Job: j}
-		defer rows.close()
+		groups := NewGroups(sheet.Merge(j.Rows, j.Tasks[i].Span.Lo, j.Tasks[i].Span.Hi))
+		defer groups.it.Close()
 		var current Sums
-		edits, finish := start(&rows.groups, &current)
+		edits, finish := start(groups, &current)
 		defer func() { err = cmp.Or(err, finish()) }()
 		for ; ok; i, ok = next() {
-			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
-				return err
-			}
+			groups.Seek(j.Tasks[i].Span)
 			segments[i], err = j.Build(ctx, j.Tasks[i], edits)
-			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
+			if err = cmp.Or(groups.it.Err(), err); err != nil {
 				return err
 			}
 			current.noteTask(j.Tasks[i].Span, j.Tasks[i].Old)
@@ -144,35 +145,6 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (
 		return nil
 	})
 	return Outcome{Segments: segments, Sums: sums}, err
-}
-
-// jobRows reads a job's rows for one worker.
-type jobRows struct {
-	Job
-	groups Groups
-	held   prolly.Span // the keys whose rows had all arrived when groups began to read
-}
-
-// seek moves on to a later span.
-func (r *jobRows) seek(ctx context.Context, span prolly.Span) (err error) {
-	if r.groups.it != nil && r.held.Covers(span) {
-		r.groups.Seek(span)
-		return nil
-	}
-	if r.Await != nil {
-		if r.held, err = r.Await(ctx, span); err != nil {
-			return err
-		}
-	}
-	r.close()
-	r.groups = Groups{it: sheet.Merge(r.Rows, span.Lo, span.Hi)}
-	return nil
-}
-
-func (r *jobRows) close() {
-	if r.groups.it != nil {
-		r.groups.it.Close()
-	}
 }
 
 // discardEvery is how many segments are built between two discards of their rows.
@@ -211,7 +183,6 @@ type documentEdits struct {
 	count    func(key []byte, rows [][]byte) (uint64, error)
 	resettle func(key []byte, old record.State) (record.State, map[record.Writer]bool, error)
 	bits     int
-	grid     Grid
 	deriver  index.Deriver
 	out      *sheet.Writer
 	sampled  bool
@@ -255,9 +226,6 @@ func (e *documentEdits) changeShare(key, was, is []byte) error {
 }
 
 func (e *documentEdits) change(key, value []byte) error {
-	if e.grid != nil {
-		e.outcome.Cells.set(e.grid.Cell(key))
-	}
 	if e.changes++; e.sampled && e.changes%SampleEvery == 0 {
 		e.outcome.Sample = append(e.outcome.Sample, bytes.Clone(key))
 	}

@@ -3,18 +3,17 @@ package settle
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
 	"tidewater/internal/sheet"
+	"tidewater/internal/wire"
 )
-
-// A Grid cuts all keys into cells at the anchors of one root, so that stations
-// can tell each other where changes fall by number. Cell i starts at key i.
-type Grid [][]byte
 
 // Segments returns all of a root's segments.
 func (s Shop) Segments(ctx context.Context, root history.Root) ([]prolly.Subtree, error) {
@@ -24,97 +23,175 @@ func (s Shop) Segments(ctx context.Context, root history.Root) ([]prolly.Subtree
 	return prolly.Segments(ctx, s.Reader, root.Top, nil)
 }
 
-// Grid returns the grid of a root.
-func (s Shop) Grid(ctx context.Context, root history.Root) (Grid, error) {
-	segments, err := s.Segments(ctx, root)
-	grid := Grid{{}}
-	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts, index.Shares} {
-		span := prolly.RangeSpan(byte(r))
-		grid = append(grid, span.Lo, span.Hi)
-	}
-	for _, seg := range segments {
-		grid = append(grid, seg.Anchor)
-	}
-	return SortKeys(grid), err
+// A Cover says where some rows lie, in about two bytes for each stretch of segments.
+// It goes by the anchors of one top tree, and holds under any other too, only less tightly.
+type Cover struct {
+	Top chunk.Hash `cbor:"1,keyasint,omitzero"`
+	// Cells is runs of cells, each as two varints: the cells since the last run, and its own.
+	Cells []byte `cbor:"2,keyasint,omitempty"`
 }
 
-// Cell returns the cell that holds key.
-func (g Grid) Cell(key []byte) int {
-	i, found := slices.BinarySearchFunc(g, key, bytes.Compare)
-	if found {
-		return i
-	}
-	return i - 1
+// A Grid cuts all keys into cells at the anchors of a top tree. A cell's number is its path
+// from the top, so a grid reads only the nodes that it is asked about. It is for one goroutine.
+type Grid struct {
+	src   chunk.Source
+	root  gridNode
+	depth int
 }
 
-func (g Grid) span(cell int) prolly.Span {
-	if cell+1 == len(g) {
-		return prolly.Span{Lo: g[cell]}
-	}
-	return prolly.Span{Lo: g[cell], Hi: g[cell+1]}
+const (
+	// A path has up to gridDepth steps of stepBits each. Below that, a whole subtree is one cell.
+	gridDepth = 4
+	stepBits  = 15
+)
+
+type gridNode struct {
+	prolly.Subtree
+	children []gridNode // nil until it is read
 }
 
-// Cells is a set of a grid's cells, one bit each. A round at 200 million records
-// has each of 250 builders report on 50,000.
-type Cells []byte
-
-func (g Grid) newCells() Cells { return make(Cells, (len(g)+7)/8) }
-
-func (c Cells) set(cell int) { c[cell/8] |= 1 << (cell % 8) }
-
-// Union returns the cells in either, and may change c.
-func (c Cells) Union(o Cells) Cells {
-	c = append(c, make(Cells, max(len(o)-len(c), 0))...)
-	for i, b := range o {
-		c[i] |= b
-	}
-	return c
+// NewGrid returns the grid of a top tree, whose nodes are in src.
+func NewGrid(src chunk.Source, top chunk.Hash) *Grid {
+	return &Grid{src: src, root: gridNode{Subtree: prolly.Subtree{Hash: top, Kind: prolly.Top}}, depth: -1}
 }
 
-// Meets reports whether some cell is in both.
-func (c Cells) Meets(o Cells) bool {
-	for i := range min(len(c), len(o)) {
-		if c[i]&o[i] != 0 {
-			return true
+// open reads a node's children. Their spans are stretched to leave no gaps.
+func (g *Grid) open(ctx context.Context, n *gridNode) error {
+	if n.children != nil {
+		return nil
+	}
+	c, err := chunk.GetOne(ctx, g.src, n.Hash)
+	if err != nil {
+		return err
+	}
+	node, err := n.Open(c)
+	if err != nil {
+		return err
+	}
+	children := node.Children(n.Subtree)
+	if len(children) > 1<<stepBits {
+		return wire.ErrMalformed
+	}
+	for i, child := range children {
+		if child.Span = n.Span; i > 0 {
+			child.Span.Lo = node.Key(i)
+		}
+		if i+1 < len(children) {
+			child.Span.Hi = node.Key(i + 1)
+		}
+		n.children = append(n.children, gridNode{Subtree: child})
+	}
+	return nil
+}
+
+// descend returns the cell that pick leads to, and its keys. pick is given the steps that are left after its own.
+func (g *Grid) descend(ctx context.Context, pick func(children []gridNode, left int) int) (cell uint64, _ prolly.Span, err error) {
+	if g.depth < 0 {
+		if err := g.measure(ctx); err != nil {
+			return 0, prolly.Span{}, err
 		}
 	}
-	return false
+	n := &g.root
+	for left := g.depth - 1; left >= 0; left-- {
+		if err := g.open(ctx, n); err != nil {
+			return 0, prolly.Span{}, err
+		}
+		i := pick(n.children, left)
+		if i >= len(n.children) {
+			return 0, prolly.Span{}, wire.ErrMalformed
+		}
+		cell, n = cell<<stepBits|uint64(i), &n.children[i]
+	}
+	return cell, n.Span, nil
 }
 
-// Cells returns the cells that the spans reach into.
-func (g Grid) Cells(spans prolly.Spans) Cells {
-	cells := g.newCells()
-	for _, span := range spans {
-		for c := g.Cell(span.Lo); c < len(g) && (len(span.Hi) == 0 || bytes.Compare(g[c], span.Hi) < 0); c++ {
-			cells.set(c)
+// measure finds how many steps a path has. An empty tree is one cell, with none.
+func (g *Grid) measure(ctx context.Context) error {
+	depth := 0
+	if !g.root.Hash.IsZero() {
+		if err := g.open(ctx, &g.root); err != nil {
+			return err
+		}
+		if depth = 1; g.root.children[0].Kind == prolly.Top {
+			depth += int(g.root.children[0].Level)
 		}
 	}
-	return cells
+	g.depth = min(depth, gridDepth)
+	return nil
 }
 
-// Spans returns the keys of the given cells, and is never nil.
-func (g Grid) Spans(cells Cells) prolly.Spans {
-	spans := prolly.Spans{}
-	for c := range min(len(g), 8*len(cells)) {
-		if cells[c/8]&(1<<(c%8)) != 0 {
-			spans = spans.Append(g.span(c))
+// Cover returns the cells that have any of the rows.
+func (g *Grid) Cover(ctx context.Context, rows *sheet.Set) (Cover, error) {
+	cover := Cover{Top: g.root.Hash}
+	var last, start, end uint64 // of the run before, and of this one
+	flush := func() {
+		if end > start {
+			cover.Cells, last = binary.AppendUvarint(binary.AppendUvarint(cover.Cells, start-last), end-start), end
 		}
 	}
-	return spans
-}
-
-// Cover returns spans that hold every key of rows: the cells that have any. They
-// hold under any other root too, only less tightly.
-func (g Grid) Cover(rows *sheet.Set) (prolly.Spans, error) {
-	cover := prolly.Spans{}
 	it := rows.Read(nil, nil)
 	defer it.Close()
 	for it.Next() {
-		span := g.span(g.Cell(it.Key()))
-		if cover = cover.Append(span); span.Hi == nil {
+		cell, span, err := g.descend(ctx, func(children []gridNode, _ int) int {
+			i, _ := slices.BinarySearchFunc(children, it.Key(), func(n gridNode, key []byte) int {
+				if len(n.Span.Hi) == 0 || bytes.Compare(key, n.Span.Hi) < 0 {
+					return 1
+				}
+				return -1
+			})
+			return i
+		})
+		if err != nil {
+			return Cover{}, err
+		}
+		if cell != end {
+			flush()
+			start = cell
+		}
+		if end = cell + 1; len(span.Hi) == 0 {
 			break
 		}
 		it.Seek(span.Hi, nil)
 	}
+	flush()
 	return cover, it.Err()
+}
+
+// Spans returns the keys of a cover of this grid.
+func (g *Grid) Spans(ctx context.Context, cover Cover) (spans prolly.Spans, err error) {
+	spanOf := func(cell uint64) (span prolly.Span) {
+		if err == nil {
+			var found uint64
+			found, span, err = g.descend(ctx, func(_ []gridNode, left int) int { return int(cell >> (left * stepBits) % (1 << stepBits)) })
+			if err == nil && found != cell {
+				err = wire.ErrMalformed
+			}
+		}
+		return span
+	}
+	in, end := wire.NewReader(cover.Cells), uint64(0)
+	for in.Len() > 0 && err == nil {
+		start := end + in.Uvarint()
+		if start < end || in.Err() != nil {
+			return nil, wire.ErrMalformed
+		}
+		if end = start + in.Uvarint(); end <= start {
+			return nil, wire.ErrMalformed
+		}
+		spans = spans.Append(prolly.Span{Lo: spanOf(start).Lo, Hi: spanOf(end - 1).Hi})
+	}
+	return spans, err
+}
+
+// The keys that each stage can change.
+var (
+	DocumentKeys = rangeSpans(index.Documents)
+	DerivedKeys  = rangeSpans(index.Species, index.Cell, index.Time, index.Conflicts, index.Shares)
+)
+
+func rangeSpans(ranges ...index.Range) (spans prolly.Spans) {
+	for _, r := range slices.Sorted(slices.Values(ranges)) {
+		spans = spans.Append(prolly.RangeSpan(byte(r)))
+	}
+	return spans
 }

@@ -156,26 +156,18 @@ func segmentAt(segs []prolly.Subtree, key []byte) []prolly.Subtree {
 
 // alone runs both stages on this peer, fetching the leaves that it needs. The rule must find so many edits in rows.
 func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, edits uint64, anchors [][]byte, rule Rule, log chunk.Hash) (history.Root, error) {
-	grid, err := s.Grid(ctx, base)
-	if err != nil {
-		return history.Root{}, err
-	}
-	touched, err := grid.Cover(rows)
-	if err != nil {
-		return history.Root{}, err
-	}
-	documents, err := s.localJob(ctx, base, anchors, nil, rows, touched)
+	documents, err := s.localJob(ctx, base, anchors, nil, rows, DocumentKeys)
 	if err != nil {
 		return history.Root{}, err
 	}
 	changes := s.Space.NewSet()
 	defer changes.Close()
-	outcome, err := s.Documents(ctx, documents, rule, grid, changes)
+	outcome, err := s.Documents(ctx, documents, rule, changes)
 	if err != nil {
 		return history.Root{}, err
 	}
 	rows.Close() // its scratch space is as large as the edits
-	indexes, err := s.localJob(ctx, base, outcome.Added, outcome.Removed, changes, grid.Spans(outcome.Cells))
+	indexes, err := s.localJob(ctx, base, outcome.Added, outcome.Removed, changes, DerivedKeys)
 	if err != nil {
 		return history.Root{}, err
 	}
@@ -191,8 +183,22 @@ func (s Shop) alone(ctx context.Context, base history.Root, rows *sheet.Set, edi
 	return s.Assemble(ctx, s.Reader.Store, base, tasks, outcome.Segments, log)
 }
 
-func (s Shop) localJob(ctx context.Context, base history.Root, added, removed [][]byte, rows *sheet.Set, touched prolly.Selector) (Job, error) {
-	tasks, err := prolly.Plan(ctx, s.Reader, base.Top, added, removed, touched)
+func (s Shop) localJob(ctx context.Context, base history.Root, added, removed [][]byte, rows *sheet.Set, within prolly.Spans) (Job, error) {
+	if !s.Reader.Alone() {
+		if err := s.Reader.Refresh(ctx, history.Tree(base.Top), rowSelector{rows}, fetch.Top); err != nil {
+			return Job{}, err
+		}
+	}
+	grid := NewGrid(s.Reader, base.Top)
+	cover, err := grid.Cover(ctx, rows)
+	if err != nil {
+		return Job{}, err
+	}
+	touched, err := grid.Spans(ctx, cover)
+	if err != nil {
+		return Job{}, err
+	}
+	tasks, err := prolly.Plan(ctx, s.Reader, base.Top, added, removed, touched.Intersect(within))
 	if err != nil {
 		return Job{}, err
 	}

@@ -58,17 +58,17 @@ func (s Shop) shared(base history.Root, plan history.Plan, builders int, f fault
 			outcome.Add(reported)
 		}
 	}
-	lot, grid, batch := must(s.Stage(ctx, history.RunsOf(plan.All()))), must(s.Grid(ctx, base)), NewBatch(ctx, s.Reader, base, plan)
+	lot, batch := must(s.Stage(ctx, history.RunsOf(plan.All()))), NewBatch(ctx, s.Reader, base, plan)
 	edits, changes := s.deliver(lot.Rows, f.edits), s.Space.NewSet()
 	defer edits.Close()
-	shareOut(must(s.localJob(ctx, base, batch.Anchors(lot.Anchors), nil, edits, must(grid.Cover(edits)))),
-		func(job Job) (Outcome, error) { return s.Documents(ctx, job, batch, grid, changes) })
+	shareOut(must(s.localJob(ctx, base, batch.Anchors(lot.Anchors), nil, edits, DocumentKeys)),
+		func(job Job) (Outcome, error) { return s.Documents(ctx, job, batch, changes) })
 	changes = s.deliver(changes, f.changes)
 	defer changes.Close()
 	if f.anchors != nil {
 		outcome.Added = f.anchors(outcome.Added)
 	}
-	job := must(s.localJob(ctx, base, outcome.Added, outcome.Removed, changes, grid.Spans(outcome.Cells)))
+	job := must(s.localJob(ctx, base, outcome.Added, outcome.Removed, changes, DerivedKeys))
 	if f.tasks != nil {
 		job.Tasks = f.tasks(job.Tasks)
 	}

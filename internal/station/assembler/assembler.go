@@ -1,0 +1,342 @@
+// Package assembler is the state machine that takes one epoch from its plan to its root.
+//
+// It runs on the sequencer's station, and handles hashes, never edits.
+//
+//  1. Once the epoch's runs are sorted, it has the changed segments of documents
+//     listed, and shares them out among their custodians.
+//  2. Once all of those are built, it does the same for the indexes. Each order has a
+//     manifest: the stations whose rows the job must pull.
+//  3. Once the documents are on two disks, it puts them in the top tree. That gives a
+//     partial root, on which the next epoch's documents can start.
+//  4. Once the indexes are on two disks too, and the sums of both stages agree, it
+//     makes the root.
+//
+// The base may itself be partial at first. Steps 2 to 4 then wait until it is whole.
+//
+// # When a station is lost
+//
+// A stage's work is a forest of shares. When a share's owner dies, fails or
+// stops moving, the share is lost: it is cut into parts for the other custodians of
+// its segments, and nothing else is touched. The first owner is not stopped, and
+// its report still counts. A share is done when its owner has done it or all its
+// parts are done, so every task is counted in the sums exactly once.
+//
+// A share whose segments are safe is made again only if its rows are still needed.
+// That reaches back through the stages: a lost job of indexes needs rows from the
+// documents, whose jobs need sorted edits, which any custodian of the runs can
+// sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
+//
+// There is one timeout, for a share that has stopped moving. It changes who is
+// asked. The epoch as a whole fails only if some data is out of everyone's
+// reach, if one share is lost many times over, or if the sums disagree.
+package assembler
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+)
+
+// A Fleet is the stations, as the sequencer sees them now.
+type Fleet interface {
+	// Order yields the stations in a key's order.
+	Order(key []byte) iter.Seq[member.ID]
+	// Up reports whether a station can be given a job.
+	Up(member.ID) bool
+	// Spared reports whether it should get one only if no other custodian can.
+	Spared(member.ID) bool
+	// Distance is the round trip to it.
+	Distance(member.ID) time.Duration
+	// Down lists the stations that are not up.
+	Down() []member.ID
+}
+
+// An Epoch is what an assembler is to make.
+type Epoch struct {
+	Flight epoch.Flight
+	Name   epoch.Name
+	Large  bool
+	epoch.Commits
+	Log    chunk.Hash    // of the root
+	Offers []epoch.Offer // whose rows the plan needs
+	// Found lists the jobs that stations have kept from an earlier sequencer.
+	Found []Found
+}
+
+// Found is a job, and who has it.
+type Found struct {
+	Owner member.ID
+	epoch.Job
+}
+
+// An Assembler is one epoch in flight.
+type Assembler struct {
+	Epoch
+	out   *epoch.Outbox
+	fleet Fleet
+
+	stages     [3]stage
+	assembling bool
+	partial    *history.Root
+	root       *history.Root
+	failure    *epoch.Failure
+}
+
+// New starts work on an epoch.
+func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
+	a := &Assembler{Epoch: e, out: out, fleet: fleet}
+	for i := range a.stages {
+		a.stages[i].kind = epoch.Stage(i)
+	}
+	sorting := &a.stages[epoch.Sort]
+	sorting.divided = true
+	for _, o := range e.Offers {
+		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
+			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
+	}
+	if repair := e.Plan.Repair; repair != nil && len(repair.Again) > 0 {
+		sorting.add(&share{runs: history.RunsOf(repair.Again), lost: true}) // nobody has sorted these yet
+	}
+	a.advance(now)
+	return a
+}
+
+// PartialRoot returns the root with the epoch's documents and its base's indexes, once that is made.
+func (a *Assembler) PartialRoot() *history.Root { return a.partial }
+
+// Root returns the epoch's root, once that is made. Each of its new segments is on two disks.
+func (a *Assembler) Root() *history.Root { return a.root }
+
+// Failure returns why there will be no root, if that is known.
+func (a *Assembler) Failure() *epoch.Failure { return a.failure }
+
+// Conflicts returns the conflicts that the epoch's edits are in, once its documents are built.
+func (a *Assembler) Conflicts() []settle.Conflicts {
+	var sum settle.Outcome
+	for _, sh := range a.stages[epoch.Documents].results() {
+		sum.Add(settle.Outcome{Conflicts: sh.result.Conflicts})
+	}
+	return sum.Conflicts
+}
+
+// Owners lists the stations that have been given jobs, or were found to have some.
+func (a *Assembler) Owners() (ids []member.ID) {
+	for _, found := range a.Found {
+		ids = append(ids, found.Owner)
+	}
+	for _, st := range a.stages {
+		for _, sh := range st.all {
+			if st.kind != epoch.Sort || sh.parent != nil {
+				ids = append(ids, sh.owner)
+			}
+		}
+	}
+	slices.SortFunc(ids, member.ID.Compare)
+	return slices.Compact(ids)
+}
+
+// SetBase gives the whole base, in place of the partial one.
+func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
+	a.Base, a.Partial = base, false
+	documents := &a.stages[epoch.Documents]
+	for _, sh := range documents.all {
+		if sh.early {
+			a.send(now, documents, sh)
+		}
+	}
+	a.advance(now)
+}
+
+// Attached says that a station has a new stream, and may have missed its orders.
+func (a *Assembler) Attached(now epoch.Time, id member.ID) {
+	for st, sh := range a.shares() {
+		if sh.owner == id && sh.open() {
+			a.send(now, st, sh)
+		}
+	}
+}
+
+// Lost says that a station is down.
+func (a *Assembler) Lost(now epoch.Time, id member.ID) {
+	for _, sh := range a.shares() {
+		if sh.owner == id {
+			sh.lose("it is down")
+		}
+	}
+	a.advance(now)
+}
+
+func (a *Assembler) shares() iter.Seq2[*stage, *share] {
+	return func(yield func(*stage, *share) bool) {
+		for i := range a.stages {
+			for _, sh := range a.stages[i].all {
+				if a.over() || !yield(&a.stages[i], sh) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (a *Assembler) over() bool { return a.root != nil || a.failure != nil }
+
+func (a *Assembler) fail(why string) {
+	if !a.over() {
+		a.failure = &epoch.Failure{Why: why}
+	}
+}
+
+// Report takes what an owner says of a job.
+func (a *Assembler) Report(now epoch.Time, from member.ID, r epoch.Report) {
+	for st, sh := range a.shares() {
+		if sh.owner == from && sh.name == r.Name {
+			a.heed(now, st, sh, r)
+		}
+	}
+	a.advance(now)
+}
+
+func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
+	if sh.awaits = r.Awaits; r.Moved {
+		sh.moved = now
+	}
+	if r.Gone && r.Awaits != nil {
+		a.loseSource(st, *r.Awaits, "it no longer has its rows")
+	}
+	if r.Result != nil && (r.Result.Rows.Held() || !a.holds(st, sh)) {
+		a.accept(st, sh, r.Result)
+	}
+	sh.copied = sh.copied || r.Copied && sh.result != nil
+	switch {
+	case r.Failure == nil || sh.lost:
+	case r.Failure.Kind == epoch.Missing && !sh.needless():
+		a.failure = r.Failure
+	case r.Failure.Kind == epoch.Early && a.Partial:
+		sh.early = true
+	case r.Failure.Kind == epoch.Early:
+		a.send(now, st, sh)
+	default:
+		sh.lose(r.Failure.Why)
+	}
+}
+
+// loseSource gives up on some rows that a stage pulls, and reports whether that is news.
+func (a *Assembler) loseSource(st *stage, from epoch.Source, why string) (news bool) {
+	if st.kind == epoch.Sort {
+		return false
+	}
+	for _, sh := range a.stages[st.kind-1].all {
+		if sh.owner == from.Holder && sh.name == from.Name && !sh.lost {
+			news = true
+			sh.lose(why)
+		}
+	}
+	return news
+}
+
+// stallPatience is how long a share may go without moving, beyond the time for which it had moved.
+// The long jobs of a busy fleet thus get more.
+const stallPatience = 10 * time.Second
+
+// Tick gives up on shares that have stopped moving. The first time, one that is waiting
+// for rows blames their holder. If new rows don't help either, the fault is its own.
+func (a *Assembler) Tick(now epoch.Time) {
+	for st, sh := range a.shares() {
+		switch {
+		case !sh.open() || now-sh.moved <= stallPatience+sh.moved-sh.sent:
+		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
+			sh.sent, sh.moved = now, now
+		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
+			sh.sent, sh.moved, sh.blamed = now, now, true
+		default:
+			sh.lose("it has stopped getting anywhere")
+		}
+	}
+	a.advance(now)
+}
+
+// Divided takes a stage's tasks, and gives them out.
+func (a *Assembler) Divided(now epoch.Time, e epoch.Divided) {
+	if e.Err != "" {
+		a.fail(e.Err)
+	}
+	if st := &a.stages[e.Stage]; !a.over() && !st.divided {
+		st.divide(e)
+		a.giveOut(now, st)
+		a.advance(now)
+	}
+}
+
+// Assembled takes the partial root, and later the whole one.
+func (a *Assembler) Assembled(now epoch.Time, e epoch.Assembled) {
+	switch a.assembling = false; {
+	case e.Err != "":
+		a.fail(e.Err)
+	case a.partial == nil:
+		a.partial = &e.Root
+	case !a.over():
+		a.root = &e.Root
+	}
+	a.advance(now)
+}
+
+// advance takes whatever steps have become possible.
+func (a *Assembler) advance(now epoch.Time) {
+	if a.over() {
+		return
+	}
+	if len(a.Plan.Parts) == 0 {
+		if !a.Partial {
+			a.partial, a.root = &a.Base, &a.Base
+		}
+		return
+	}
+	sorting, documents, indexes := &a.stages[epoch.Sort], &a.stages[epoch.Documents], &a.stages[epoch.Indexes]
+	a.replaceLost(now, indexes, nil)
+	a.replaceLost(now, documents, indexes)
+	a.replaceLost(now, sorting, documents)
+	if a.over() {
+		return
+	}
+	a.divide(documents, sorting)
+	if a.Partial {
+		return
+	}
+	a.divide(indexes, documents)
+	switch {
+	case a.assembling:
+	case a.partial == nil && documents.done((*share).safe):
+		a.assemble(a.Base, documents, nil)
+	case a.partial != nil && indexes.done((*share).safe):
+		check := epoch.Check{Base: a.Base, Plan: a.Plan, Tasks: slices.Concat(documents.tasks, indexes.tasks), Segments: slices.Concat(documents.built, indexes.built)}
+		for _, sh := range slices.Concat(documents.results(), indexes.results()) {
+			check.Sums.Add(sh.result.Sums)
+		}
+		a.assemble(*a.partial, indexes, &check)
+	}
+}
+
+// divide asks for a stage's tasks, as soon as the stage before is built.
+func (a *Assembler) divide(st, before *stage) {
+	if st.asked || !before.done((*share).built) {
+		return
+	}
+	st.asked = true
+	action := epoch.Divide{Flight: a.Flight, Stage: st.kind, Base: a.Base, Plan: a.Plan}
+	for _, sh := range before.results() {
+		st.inputs = append(st.inputs, &input{share: sh, sources: []epoch.Source{sh.source()}})
+		action.Inputs = append(action.Inputs, sh.result)
+	}
+	a.out.Do(action)
+}
+
+func (a *Assembler) assemble(from history.Root, st *stage, check *epoch.Check) {
+	a.assembling = true
+	a.out.Do(epoch.Assemble{Flight: a.Flight, From: from, Log: a.Log, Tasks: st.tasks, Segments: slices.Clone(st.built), Check: check})
+}

@@ -1,0 +1,208 @@
+package assembler
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/epoch"
+)
+
+// A stage is the sorting, the documents or the indexes of an epoch.
+type stage struct {
+	kind    epoch.Stage
+	inputs  []*input
+	asked   bool // for its tasks
+	divided bool // it has them
+
+	tasks   []prolly.Task
+	weights []int
+	built   []prolly.Subtree // of each task, once anyone has reported it
+	first   []*share         // have each task once
+	all     []*share         // with their parts
+}
+
+// An input is the rows of one share of the stage before.
+type input struct {
+	*share
+	touches epoch.Bits     // the tasks that may need them
+	sources []epoch.Source // where the orders say that they are
+}
+
+// A share is one job, given to one station.
+type share struct {
+	name   epoch.Name
+	owner  member.ID
+	tasks  []int          // ascending
+	runs   []history.Info // or these, to sort
+	inputs []*input
+	parent *share
+	parts  []*share // that take its place once it is lost
+
+	result *epoch.Result
+	copied bool
+	lost   bool
+	why    string // it was
+
+	sent, moved epoch.Time
+	awaits      *epoch.Source
+	blamed      bool // a source, for a stall
+	early       bool // it waits for the base to be whole
+}
+
+func (sh *share) lose(why string) {
+	if !sh.lost {
+		sh.lost, sh.why = true, fmt.Sprintf("station %s: %s", sh.owner, why)
+	}
+}
+
+// open reports whether the owner is counted on for something more.
+func (sh *share) open() bool { return !sh.lost && !sh.copied }
+
+// either reports whether a share has some property itself, or through all its parts.
+func (sh *share) either(own bool, property func(*share) bool) bool {
+	return own || len(sh.parts) > 0 && every(sh.parts, property)
+}
+
+func every(shares []*share, property func(*share) bool) bool {
+	return !slices.ContainsFunc(shares, func(sh *share) bool { return !property(sh) })
+}
+
+func (sh *share) built() bool   { return sh.either(sh.result != nil, (*share).built) }
+func (sh *share) safe() bool    { return sh.either(sh.copied, (*share).safe) }
+func (sh *share) hasRows() bool { return sh.either(sh.ownsRows(), (*share).hasRows) }
+
+func (sh *share) ownsRows() bool { return sh.result != nil && (!sh.lost || !sh.result.Rows.Held()) }
+
+// needless reports whether a share that this one stands in for has been finished by its own owner after all.
+func (sh *share) needless() bool {
+	return sh.parent != nil && (sh.parent.copied && sh.parent.ownsRows() || sh.parent.needless())
+}
+
+func (sh *share) source() epoch.Source { return epoch.Source{Holder: sh.owner, Name: sh.name} }
+
+// cover returns the highest shares at or under sh that have a property.
+func (sh *share) cover(property func(*share) bool) (shares []*share) {
+	if property(sh) {
+		return []*share{sh}
+	}
+	for _, part := range sh.parts {
+		shares = append(shares, part.cover(property)...)
+	}
+	return shares
+}
+
+func (st *stage) add(sh *share) {
+	if st.all = append(st.all, sh); sh.parent == nil {
+		st.first = append(st.first, sh)
+	} else {
+		sh.parent.parts = append(sh.parent.parts, sh)
+	}
+}
+
+func (st *stage) divide(e epoch.Divided) {
+	st.divided, st.tasks, st.weights, st.built = true, e.Tasks, e.Weights, make([]prolly.Subtree, len(e.Tasks))
+	for i, in := range st.inputs {
+		in.touches = e.Touches[i]
+	}
+}
+
+func (st *stage) done(property func(*share) bool) bool {
+	return st.divided && every(st.first, property)
+}
+
+// results returns shares with results. Once the stage is built, they have each task exactly once.
+func (st *stage) results() (shares []*share) {
+	for _, sh := range st.first {
+		shares = append(shares, sh.cover(func(sh *share) bool { return sh.result != nil })...)
+	}
+	return shares
+}
+
+// accept takes an owner's segments, which must be what anyone else has made of the same tasks.
+func (a *Assembler) accept(st *stage, sh *share, result *epoch.Result) {
+	if sh.result != nil {
+		return
+	}
+	if !st.fits(sh, result) {
+		sh.lose("what it built is not what it was asked for")
+		return
+	}
+	for i, t := range sh.tasks {
+		if known, seg := st.built[t], result.Segments[i]; known.Anchor != nil && known.Hash != seg.Hash {
+			a.fail(fmt.Sprintf("station %s built segment %s where another built %s", sh.owner, seg.Hash.Short(), known.Hash.Short()))
+		}
+		st.built[t] = result.Segments[i]
+	}
+	sh.result = result
+}
+
+func (st *stage) fits(sh *share, result *epoch.Result) bool {
+	if len(result.Segments) != len(sh.tasks) || result.Rows.Held() && result.Rows.Name != sh.name {
+		return false
+	}
+	for i, seg := range result.Segments {
+		isSegment := seg.Hash.IsZero() || seg.Count > 0 && (seg.Kind == prolly.Leaf || seg.Kind == prolly.Inner)
+		if !isSegment || !bytes.Equal(seg.Anchor, st.tasks[sh.tasks[i]].Span.Lo) {
+			return false
+		}
+	}
+	return true
+}
+
+// replaceLost has the lost shares of a stage done again, as far as their segments
+// aren't safe or the next stage still needs their rows, and tells that stage where those are.
+func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
+	for _, sh := range st.first {
+		a.replace(now, st, sh, (*share).safe)
+	}
+	if next == nil {
+		return
+	}
+	for _, in := range next.inputs {
+		if !in.lost || !in.result.Rows.Held() {
+			continue
+		}
+		pullers := slices.DeleteFunc(slices.Clone(next.all), func(sh *share) bool {
+			return sh.result != nil || sh.lost || !slices.Contains(sh.inputs, in)
+		})
+		if len(pullers) > 0 {
+			a.replace(now, st, in.share, (*share).hasRows)
+		}
+		if !in.locate() {
+			continue
+		}
+		for _, sh := range pullers {
+			a.send(now, next, sh)
+		}
+	}
+}
+
+// locate brings an input's sources up to date once all its rows are somewhere, and reports whether they changed.
+func (in *input) locate() (changed bool) {
+	if !in.hasRows() {
+		return false
+	}
+	var sources []epoch.Source
+	for _, sh := range in.cover((*share).ownsRows) {
+		sources = append(sources, sh.source())
+	}
+	changed, in.sources = !slices.Equal(sources, in.sources), sources
+	return changed
+}
+
+// replace cuts up the lost shares at or under sh that stand in the way of a property.
+func (a *Assembler) replace(now epoch.Time, st *stage, sh *share, property func(*share) bool) {
+	if !sh.lost || a.over() || property(sh) {
+		return
+	}
+	if sh.parts == nil {
+		a.cutUp(now, st, sh)
+	}
+	for _, part := range sh.parts {
+		a.replace(now, st, part, property)
+	}
+}

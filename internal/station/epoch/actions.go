@@ -1,0 +1,163 @@
+package epoch
+
+import (
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+)
+
+// An Action is something that a machine wants done. It is one of the types in this
+// file. Those that take time are answered by the event that their comment names.
+type Action any
+
+// An Outbox collects the actions of the machines of one station.
+type Outbox struct{ actions []Action }
+
+// Do adds an action.
+func (o *Outbox) Do(a Action) { o.actions = append(o.actions, a) }
+
+// Take returns the actions so far, in order, and forgets them.
+func (o *Outbox) Take() (actions []Action) {
+	actions, o.actions = o.actions, nil
+	return actions
+}
+
+// Streams.
+type (
+	// Dial opens a stream to a possible sequencer, which may be this station. [Broke] says when it ends, or if it never opens.
+	Dial struct{ To member.ID }
+	// HangUp ends such a stream. Nothing more is heard of it.
+	HangUp struct{ To member.ID }
+	// SendUp sends on the stream that was dialled.
+	SendUp struct {
+		To member.ID
+		Up
+	}
+	// SendDown sends on the stream that a station has opened to this one, if there is one.
+	// An Order must first be given its spans of the inline rows that Divide got for the same Flight and stage.
+	SendDown struct {
+		To     member.ID
+		Flight Flight
+		Down
+	}
+)
+
+// A Flight numbers an epoch, or a vote, within the sequencer that is working on it.
+type Flight uint64
+
+// The sequencer's and the assembler's actions.
+type (
+	// Plan picks from the offers the commits that can be applied to Base. It is answered by [Planned].
+	// All that the flight writes must be spared by collections until End.
+	Plan struct {
+		Flight Flight
+		Base   history.Root
+		Offers []Offer
+		// Thorough allows for reading runs, which it takes to settle a writer that has forked.
+		Thorough bool
+	}
+	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
+	Divide struct {
+		Flight Flight
+		Stage  Stage
+		Base   history.Root
+		Plan   history.Plan
+		Inputs []*Result // of the stage before
+	}
+	// Assemble puts a stage's segments in the top tree of From. It is answered by [Assembled].
+	// After the documents, that gives a partial root, on which the next epoch may start.
+	Assemble struct {
+		Flight   Flight
+		From     history.Root
+		Log      chunk.Hash
+		Tasks    []prolly.Task
+		Segments []prolly.Subtree
+		Check    *Check // that must pass first; nil for a partial root
+	}
+	// End says that nothing more will be asked for a flight. Its unanswered actions may be dropped.
+	End struct{ Flight Flight }
+	// Vote puts a root to the witnesses, and sends them and the askers the nodes
+	// that some flights wrote for it. It is answered by [Voted].
+	Vote struct {
+		Number  Flight
+		Root    history.Root
+		Flights []Flight
+		Askers  []member.ID
+	}
+	// Compare finds out how one of the station's heads differs from the sequencer's tip. It is answered by [Compared].
+	Compare struct {
+		Tip, Head history.Root
+		// Weigh asks for Compared.Ahead even if Head holds all of Tip.
+		Weigh bool
+	}
+	// Gather makes a casual call at this station with the commits of Root that Base lacks,
+	// and withdraws it if it is told to wait. [Gathered] says when it has ended.
+	Gather struct{ Base, Root history.Root }
+	// Keep fetches the top tree and log of a backup's base, in case the sequencer dies.
+	Keep struct {
+		Root history.Root
+		From member.ID
+	}
+)
+
+// Warn is for the log.
+type Warn struct {
+	Text  string
+	Calls int
+	Why   string
+}
+
+// A Check is all that an epoch did, for [settle.Shop.Check].
+type Check struct {
+	Base     history.Root
+	Plan     history.Plan
+	Tasks    []prolly.Task
+	Segments []prolly.Subtree
+	Sums     settle.Sums
+}
+
+// An Attempt numbers a job within the station that is doing it.
+type Attempt uint64
+
+// The owner's actions.
+type (
+	// Fetch begins a job: it gets what the station lacks of the old segments. It is answered by [Fetched].
+	Fetch struct {
+		Attempt Attempt
+		Order   *Order
+	}
+	// Pull adds to a job the rows in its spans, from key From on, of some sources at one holder. It is answered by [Pulled].
+	Pull struct {
+		Attempt Attempt
+		Pull    int
+		Holder  member.ID
+		Names   []Name
+		From    []byte
+	}
+	// Build does a job, with the rows pulled so far, and stops its other pulls. It is
+	// answered by [Built] and then [Copied]. Rows that it holds may be pulled until Drop.
+	Build struct {
+		Attempt Attempt
+		Order   *Order
+	}
+	// Drop stops all work on a job and frees its rows.
+	Drop struct{ Attempt Attempt }
+)
+
+// The intake's actions.
+type (
+	// Tell says how a call is doing, whenever that changes.
+	Tell struct {
+		Call    uint64
+		Place   int    // in the queue of large calls, from 1; 0 if it isn't queuing
+		Waiting string // why it is getting nowhere; empty if it is getting somewhere
+	}
+	// Finish gives a call a root. The call then ends with [Withdraw], or goes on with [Unmet].
+	Finish struct {
+		Settled
+		Answer    *Answer // its Calls are of no concern
+		Sequencer member.ID
+	}
+)

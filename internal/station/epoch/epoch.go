@@ -1,0 +1,203 @@
+// Package epoch is the vocabulary of the shore: the messages between stations,
+// and the actions and events between the state machines and whatever runs them.
+//
+// An epoch is one batch of commits, applied to a base to make the next root. Its
+// work has three stages. Sorting turns runs into rows in key order, and is normally
+// done by the station that took the upload. The document stage applies those rows
+// to the segments of documents, and derives rows for the indexes. The index stage
+// applies those. A job is one station's share of one stage.
+//
+// Every result is a pure function of its [Name], which is a hash of the inputs. So
+// a job may be given to any station, or to two at once, or again after its
+// sequencer has died, and nothing needs to agree on who did it.
+//
+// Package shore says how the machines fit together.
+package epoch
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"iter"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/wire"
+)
+
+// Time is how long a station has been running.
+type Time = time.Duration
+
+// A Roster is what the machines need to know of the stations.
+type Roster interface {
+	// Succession lists the active stations in the order in which they take over as sequencer.
+	Succession() []member.ID
+	// Order yields them in a key's order: its custodians, and then their stand-ins.
+	Order(key []byte) iter.Seq[member.ID]
+}
+
+// A Name stands for an epoch, a job or the rows that a job makes.
+type Name [16]byte
+
+func (n Name) String() string { return hex.EncodeToString(n[:4]) }
+
+// IsZero reports whether n names nothing.
+func (n Name) IsZero() bool { return n == Name{} }
+
+func nameOf(text []byte) Name {
+	sum := sha256.Sum256(text)
+	return Name(sum[:len(Name{})])
+}
+
+// NameOf names the epoch that leads from one root's commits to those of a log.
+func NameOf(base history.Root, log [32]byte) Name {
+	return nameOf(append(base.Log[:], log[:]...))
+}
+
+// NameOfRuns names the sorted edits of some runs.
+func NameOfRuns(runs []history.Info) Name {
+	var text []byte
+	for _, r := range runs {
+		text = append(text, r.Hash[:]...)
+	}
+	return nameOf(text)
+}
+
+// NameOfJob names the building of some segments in an epoch.
+func NameOfJob(epoch Name, tasks []prolly.Task) Name {
+	text := epoch[:]
+	for _, t := range tasks {
+		text = wire.AppendBytes(wire.AppendBytes(text, t.Span.Lo), t.Span.Hi)
+		for _, old := range t.Old {
+			text = append(text, old.Hash[:]...)
+		}
+	}
+	return nameOf(text)
+}
+
+// A Stage is a step of an epoch.
+type Stage uint8
+
+const (
+	Sort Stage = iota
+	Documents
+	Indexes
+)
+
+func (s Stage) String() string { return [...]string{"sort", "documents", "indexes"}[min(s, Indexes)] }
+
+// Rows is the output of sorting, or of the document stage. Many rows stay where
+// they were made, and each job pulls its own spans of them. Few travel inline,
+// through the sequencer, which saves that round trip.
+type Rows struct {
+	Inline [][]byte     `cbor:",omitempty"` // blocks of rows
+	Name   Name         `cbor:",omitzero"`  // under which they are held, unless they are inline
+	Cover  settle.Cover `cbor:",omitzero"`  // where held rows lie
+	Sample [][]byte     `cbor:",omitempty"` // one of their keys in settle.SampleEvery
+}
+
+// Held reports whether the rows must be pulled.
+func (r Rows) Held() bool { return !r.Name.IsZero() }
+
+// A Source is rows that a station holds.
+type Source struct {
+	Holder member.ID
+	Name   Name
+}
+
+// An Offer asks for a fresh root that holds some runs, which are on two disks. It may have none.
+type Offer struct {
+	Station member.ID       // where the call waits, and where its rows are held
+	Call    uint64          // is never used again by that station, even after a restart
+	Runs    []history.Info  `cbor:",omitempty"`
+	Anchors []settle.Anchor `cbor:",omitempty"`
+	Rows    Rows            `cbor:",omitzero"`
+	// Casual says that the root need not be fresh.
+	Casual bool `cbor:",omitempty"`
+	// WaitsFor lists the stations for want of which the offer was last returned.
+	WaitsFor []member.ID `cbor:",omitempty"`
+}
+
+// Edits counts the edits of the offer's runs.
+func (o Offer) Edits() (n uint64) {
+	for _, r := range o.Runs {
+		n += r.Edits
+	}
+	return n
+}
+
+// An Input is some rows that a job needs. They keep their name when they are made
+// again elsewhere, perhaps in several pieces, which are then its sources.
+type Input struct {
+	Name    Name
+	Sources []Source
+}
+
+// An Order gives a job to a station. It is sent again when its sources change.
+type Order struct {
+	Epoch Name
+	Name  Name
+	Stage Stage
+	Large bool // the job gives way to those of small epochs
+	Hold  bool // its rows must not travel inline
+
+	Runs []history.Info `cbor:",omitempty"` // to sort
+
+	Tasks  []prolly.Task `cbor:",omitempty"`
+	Inputs []Input       `cbor:",omitempty"` // rows to pull
+	Inline [][]byte      `cbor:",omitempty"` // rows; filled in as the order is sent
+	Down   []member.ID   `cbor:",omitempty"` // stations that get no copies, and aren't waited for
+
+	Commits *Commits `cbor:",omitempty"` // for documents
+}
+
+// Commits is what the document stage must know of its epoch.
+type Commits struct {
+	Plan history.Plan
+	Base history.Root
+	// Partial says that Base has its documents, but its indexes are still being built.
+	Partial bool
+	// Forked says that some writer has forked, so that the log of Base must be read.
+	Forked bool
+}
+
+// A Report is what has become of a job. Each repeats all that is true so far.
+type Report struct {
+	Epoch, Name Name
+	Result      *Result  `cbor:",omitempty"`
+	Copied      bool     `cbor:",omitempty"` // its segments are on two disks
+	Failure     *Failure `cbor:",omitempty"` // the owner has given it up
+	Moved       bool     `cbor:",omitempty"` // it has got somewhere since the last report
+	// Awaits is a source from which the job has yet to get its rows, and Gone says that its holder no longer has them.
+	Awaits *Source `cbor:",omitempty"`
+	Gone   bool    `cbor:",omitempty"`
+}
+
+// A Result is what a job has made.
+type Result struct {
+	Segments       []prolly.Subtree   `cbor:",omitempty"` // one for each task
+	Sums           settle.Sums        `cbor:",omitzero"`
+	Rows           Rows               `cbor:",omitzero"`
+	Anchors        []settle.Anchor    `cbor:",omitempty"` // among sorted edits
+	Added, Removed [][]byte           `cbor:",omitempty"` // anchors of the indexes
+	Conflicts      []settle.Conflicts `cbor:",omitempty"`
+}
+
+// A Failure is why a job, or a whole epoch, can't be done.
+type Failure struct {
+	Kind FailureKind
+	Why  string
+	// WaitsFor, for data that is missing, lists stations one of which must come back first.
+	WaitsFor []member.ID `cbor:",omitempty"`
+}
+
+// A FailureKind says what would help.
+type FailureKind uint8
+
+const (
+	Broken  FailureKind = iota // another station may succeed
+	Missing                    // no station in reach has some input, so none would
+	Early                      // the job must read the indexes of a base that is partial
+)

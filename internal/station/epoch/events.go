@@ -1,0 +1,162 @@
+package epoch
+
+import (
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+)
+
+// An Event is something that has happened to a station. It is one of the types in this file.
+type Event any
+
+// TickInterval is how often a station must be told that time has passed.
+const TickInterval = 100 * time.Millisecond
+
+// What the station knows.
+type (
+	// Tick says only that time has passed.
+	Tick struct{}
+	// RosterChanged gives the roster.
+	RosterChanged struct{ Roster Roster }
+	// HeadsChanged gives the station's heads, of which there is at least one.
+	HeadsChanged struct{ Heads []history.Root }
+	// ReadyChanged says whether the station has caught up, and holds its share. At first it has not.
+	ReadyChanged struct{ Ready bool }
+)
+
+// Streams.
+type (
+	// Opened says that a station has opened a stream to this one, in place of any earlier.
+	Opened struct {
+		From     member.ID
+		Distance time.Duration // the round trip
+	}
+	// Closed says that such a stream has ended.
+	Closed struct{ From member.ID }
+	// GotUp is a message on it.
+	GotUp struct {
+		From member.ID
+		Up
+	}
+	// GotDown is a message on a stream that this station dialled.
+	GotDown struct {
+		From member.ID
+		Down
+	}
+	// Broke says that such a stream has ended, or could not be opened.
+	Broke struct{ To member.ID }
+)
+
+// Calls.
+type (
+	// Submit begins a call.
+	Submit struct{ Offer Offer }
+	// Withdraw ends one.
+	Withdraw struct{ Call uint64 }
+	// Unmet says that the root of a Finish lacks something that the call needs.
+	Unmet struct {
+		Call uint64
+		Why  string
+		// RunsHeld says that it is not the call's runs.
+		RunsHeld bool
+	}
+)
+
+// Answers to the sequencer's and the assembler's actions. Err is empty if all went well.
+type (
+	// Planned answers Plan.
+	Planned struct {
+		Flight   Flight
+		Plan     history.Plan
+		Log      chunk.Hash // of the root to come
+		Forked   bool       // some writer in it has forked
+		Verdicts []Verdict  // one for each offer
+		Err      string
+	}
+	// Divided answers Divide.
+	Divided struct {
+		Flight  Flight
+		Stage   Stage
+		Tasks   []prolly.Task
+		Weights []int  // of each task: about how many rows it has
+		Touches []Bits // of each input that is held: the tasks for which it may have rows
+		Err     string
+	}
+	// Assembled answers Assemble.
+	Assembled struct {
+		Flight Flight
+		Root   history.Root
+		Err    string
+	}
+	// Voted answers Vote.
+	Voted struct {
+		Number   Flight
+		Pedigree history.Pedigree
+		Safe     bool // the root's top tree and log are on two stations
+		Fresh    bool
+		Hopeful  bool // most witnesses answered, so another vote may find a root fresh
+	}
+	// Compared answers Compare, with about how many edits each root has that the other lacks.
+	// A count is 0 only if it is proved that there are none.
+	Compared struct {
+		Tip, Head history.Root
+		Ahead     uint64 // in the head
+		Behind    uint64 // in the tip
+		Err       string
+	}
+	// Gathered answers Gather, whether or not its commits were settled.
+	Gathered struct{ Root history.Root }
+)
+
+// A Verdict is what a plan makes of one offer.
+type Verdict struct {
+	Held   []history.Info // those of its runs that the root to come holds
+	Used   bool           // the plan needs its rows
+	PutOff bool           // only a thorough plan can tell
+	Why    string         // some of its runs are left out
+}
+
+// Bits is a set of small numbers.
+type Bits []uint64
+
+// NewBits returns an empty set with room for the numbers below n.
+func NewBits(n int) Bits { return make(Bits, (n+63)/64) }
+
+// Set adds i.
+func (b Bits) Set(i int) { b[i/64] |= 1 << (i % 64) }
+
+// Has reports whether i was added.
+func (b Bits) Has(i int) bool { return i/64 < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+
+// Answers to the owner's actions.
+type (
+	// Fetched answers Fetch.
+	Fetched struct {
+		Attempt Attempt
+		Failure *Failure
+	}
+	// Pulled answers Pull.
+	Pulled struct {
+		Attempt Attempt
+		Pull    int
+		Done    bool
+		Reached []byte // if not, all rows below this key have been added
+		Gone    Name   // if the holder says that it doesn't have these rows
+	}
+	// Built answers Build once the job's segments are made.
+	Built struct {
+		Attempt Attempt
+		Result  *Result
+		Failure *Failure
+	}
+	// Copied answers it again, once they are on two disks.
+	Copied struct {
+		Attempt Attempt
+		Failure *Failure
+	}
+	// Moved says that one of a job's actions has got somewhere. Once a second is often enough.
+	Moved struct{ Attempt Attempt }
+)

@@ -1,0 +1,95 @@
+package epoch
+
+import (
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+)
+
+// Each station has one stream to the sequencer, and one to each station that might
+// take its place. A stream delivers messages in order until it breaks. What was
+// under way then is sent again on the next one, so any message may come twice.
+
+// Up is a message to a sequencer. It has one field set.
+type Up struct {
+	Hello  *Hello  `cbor:"1,keyasint,omitempty"`
+	Ready  *bool   `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
+	Offer  *Offer  `cbor:"3,keyasint,omitempty"`
+	Report *Report `cbor:"4,keyasint,omitempty"`
+}
+
+// Hello says that a station follows this sequencer from now on.
+type Hello struct {
+	Ready  bool    // it has caught up since it started, and so may own segments
+	Jobs   []Job   `cbor:",omitempty"` // that it has from an earlier sequencer, or an earlier stream
+	Backup *Backup `cbor:",omitempty"`
+}
+
+// A Job describes work that a station has done or is doing.
+type Job struct {
+	Epoch, Name Name
+	Anchors     [][]byte // of its tasks
+}
+
+// A Backup is the large epochs that a sequencer has in flight. With it, the next
+// sequencer makes the same epochs, and finds their finished jobs by name.
+type Backup struct {
+	Base   history.Root // of the first
+	Epochs []Batch
+}
+
+// A Batch is the offers of one epoch.
+type Batch struct {
+	Name    Name
+	Offers  []Offer
+	Carried []Offer `cbor:",omitempty"` // that the other lane has settled already
+}
+
+// Down is a message from a station that is, or might become, the sequencer. It has one field set.
+type Down struct {
+	Leading  *bool     `cbor:"1,keyasint,omitempty"` // comes first, and again whenever it changes
+	Live     *[]Name   `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
+	Order    *Order    `cbor:"3,keyasint,omitempty"`
+	Release  *Name     `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
+	Backup   *Backup   `cbor:"5,keyasint,omitempty"`
+	Queue    *Queue    `cbor:"6,keyasint,omitempty"`
+	Returned *Returned `cbor:"7,keyasint,omitempty"`
+	Answer   *Answer   `cbor:"8,keyasint,omitempty"`
+}
+
+// Queue tells a station that the sequencer is getting somewhere. Large offers are
+// numbered as they arrive, so a call's place is its ticket less those served.
+type Queue struct {
+	Served uint64
+	Call   uint64 `cbor:",omitempty"` // that has just been given a ticket
+	Ticket uint64 `cbor:",omitempty"`
+}
+
+// Returned gives back an offer that can't be settled now. The sequencer has forgotten it.
+type Returned struct {
+	Call     uint64
+	Why      string
+	WaitsFor []member.ID `cbor:",omitempty"`
+}
+
+// An Answer is a root that was put to the vote after the sequencer had taken
+// the calls' offers. Their station must check that it holds all that they need.
+type Answer struct {
+	Root     history.Root
+	Pedigree history.Pedigree
+	Fresh    bool
+	// Spreading says that the root is new, and its nodes are on their way to every station.
+	Spreading bool
+	Calls     []Settled
+}
+
+// SpreadTime is how long a new root may take to reach a station before that fetches it.
+const SpreadTime = 3 * time.Second
+
+// Settled is one call of an Answer.
+type Settled struct {
+	Call      uint64
+	Conflicts []settle.Conflicts `cbor:",omitempty"`
+}

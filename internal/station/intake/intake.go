@@ -1,0 +1,209 @@
+// Package intake is the state machine at which a station's calls wait, and which picks its sequencer.
+//
+// # Whom to follow
+//
+// The roster ranks the stations. Each keeps a stream to the sequencer and to all that rank
+// above it, and a station says on such a stream whether it leads. A station follows the
+// highest that does, and leads itself only when no higher one answers at all. So a station
+// that has merely lost its own way to the sequencer finds the second in line standing by,
+// and does not set up a rival. Each side of a split gets a sequencer of its own.
+//
+// # Calls
+//
+// A call is an offer of runs that are on two disks, or of none. It waits here, and the
+// sequencer has only a bounded share of each station's calls, so overload makes a queue and
+// nothing worse. The sequencer answers an offer or returns it. A returned offer is made
+// again after a pause, and all are made again to a new sequencer.
+//
+// An answer counts only if it names the call, and a call's number is never used twice.
+// The vote that made its root fresh therefore began after the call did.
+package intake
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// laneBytes is about how much the offers of one lane take at the sequencer, over all stations.
+	laneBytes = 64 << 20
+	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
+	firstPause   = 250 * time.Millisecond
+	longestPause = 4 * time.Second
+	// Calls are told that they are getting nowhere when there has been no sequencer for
+	// vacancyPatience, or no word from it for silencePatience.
+	vacancyPatience = 6 * time.Second
+	silencePatience = 45 * time.Second
+)
+
+// An Intake is one station's calls.
+type Intake struct {
+	out *epoch.Outbox
+	election
+
+	calls  []*call // oldest first
+	served uint64  // tickets
+	issued uint64  // likewise, as far as this station has heard
+	heard  epoch.Time
+}
+
+type state uint8
+
+const (
+	queued   state = iota // here
+	offered               // at the sequencer
+	answered              // its root is being checked
+)
+
+type call struct {
+	offer   epoch.Offer
+	bytes   int
+	state   state
+	ticket  uint64
+	why     string // it was last returned
+	pause   time.Duration
+	retryAt epoch.Time
+	told    epoch.Tell
+}
+
+// New returns an intake with no calls, which has yet to look for a sequencer.
+func New(self member.ID, out *epoch.Outbox) *Intake {
+	return &Intake{out: out, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
+}
+
+// Submit begins a call.
+func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
+	if len(in.calls) == 0 {
+		in.heard = now
+	}
+	offer.Station = in.self
+	in.calls = append(in.calls, &call{offer: offer, bytes: sizeOf(offer), told: epoch.Tell{Call: offer.Call}})
+}
+
+// sizeOf estimates the memory that an offer takes.
+func sizeOf(o epoch.Offer) int {
+	size := 1<<10 + len(o.Rows.Cover.Cells) + 96*(len(o.Rows.Sample)+len(o.Anchors))
+	for _, r := range o.Runs {
+		size += 256 + len(r.Marks)
+	}
+	for _, block := range o.Rows.Inline {
+		size += len(block)
+	}
+	return size
+}
+
+// Withdraw ends a call.
+func (in *Intake) Withdraw(number uint64) {
+	in.calls = slices.DeleteFunc(in.calls, func(c *call) bool { return c.offer.Call == number })
+}
+
+// find returns a call, if it is in the given state.
+func (in *Intake) find(number uint64, s state) *call {
+	if i := slices.IndexFunc(in.calls, func(c *call) bool { return c.offer.Call == number && c.state == s }); i >= 0 {
+		return in.calls[i]
+	}
+	return nil
+}
+
+// Unmet has a call offered again, as its root lacked something.
+func (in *Intake) Unmet(now epoch.Time, e epoch.Unmet) {
+	if c := in.find(e.Call, answered); c != nil {
+		if e.RunsHeld {
+			c.offer = epoch.Offer{Station: in.self, Call: e.Call, Casual: c.offer.Casual}
+			c.bytes = sizeOf(c.offer)
+		}
+		c.putBack(now, e.Why, nil)
+	}
+}
+
+func (c *call) putBack(now epoch.Time, why string, waitsFor []member.ID) {
+	c.pause = min(max(2*c.pause, firstPause), longestPause)
+	c.state, c.ticket, c.retryAt, c.why, c.offer.WaitsFor = queued, 0, now+c.pause, cmp.Or(why, c.why), waitsFor
+}
+
+// Got takes a message from the sequencer that the station follows.
+func (in *Intake) Got(now epoch.Time, m epoch.Down) {
+	switch in.heard = now; {
+	case m.Queue != nil:
+		in.served, in.issued = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket)
+		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
+			if c.ticket = m.Queue.Ticket; len(c.offer.WaitsFor) > 0 {
+				c.why = "" // they are back
+			}
+		}
+	case m.Returned != nil:
+		if c := in.find(m.Returned.Call, offered); c != nil {
+			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
+		}
+	case m.Answer != nil:
+		for _, settled := range m.Answer.Calls {
+			if c := in.find(settled.Call, offered); c != nil {
+				c.state = answered
+				in.out.Do(epoch.Finish{Settled: settled, Answer: m.Answer, Sequencer: in.leader})
+			}
+		}
+	}
+}
+
+// Restart has all offers made again, as the stream to the sequencer is new or gone.
+func (in *Intake) Restart(now epoch.Time) {
+	in.heard, in.served, in.issued = now, 0, 0
+	for _, c := range in.calls {
+		if c.state == offered {
+			c.state, c.ticket = queued, 0
+		}
+	}
+}
+
+// Advance makes the offers for which there is room, and tells the calls how they are doing.
+func (in *Intake) Advance(now epoch.Time) {
+	var out, behind [2]int // by lane: the bytes at the sequencer, and the calls that wait for room
+	for _, c := range in.calls {
+		if c.state == offered {
+			out[c.lane()] += c.bytes
+		}
+	}
+	if out == [2]int{} && !in.leader.IsZero() {
+		in.heard = now // it owes this station nothing
+	}
+	for _, c := range in.calls {
+		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
+		switch {
+		case c.state == offered && c.ticket > in.served:
+			tell.Place = int(c.ticket - in.served)
+		case c.state != queued || now < c.retryAt || in.leader.IsZero():
+		case behind[lane] == 0 && (out[lane] == 0 || out[lane]+c.bytes <= laneBytes/max(in.stations, 1)):
+			c.state, out[lane] = offered, out[lane]+c.bytes
+			in.out.Do(epoch.SendUp{To: in.leader, Up: epoch.Up{Offer: new(c.offer)}})
+		default:
+			if behind[lane]++; c.offer.Rows.Held() {
+				tell.Place = int(max(in.issued, in.served)-in.served) + behind[lane]
+			}
+		}
+		if tell != c.told {
+			c.told = tell
+			in.out.Do(tell)
+		}
+	}
+}
+
+func (c *call) lane() int {
+	if c.offer.Rows.Held() {
+		return 1
+	}
+	return 0
+}
+
+// trouble says why no call is getting anywhere, if that is so.
+func (in *Intake) trouble(now epoch.Time) string {
+	if in.leader.IsZero() && now-in.heard > vacancyPatience {
+		return "this station can't reach the one that orders the settling"
+	} else if now-in.heard > silencePatience {
+		return "station " + in.leader.String() + ", which orders the settling, is getting nowhere"
+	}
+	return ""
+}

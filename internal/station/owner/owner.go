@@ -1,0 +1,290 @@
+// Package owner is the state machine with which a station does its jobs: its
+// shares of the epochs that the sequencer has in flight.
+//
+// A job goes through three steps.
+//
+//  1. It gathers its inputs. The old segments are fetched, if the station lacks part
+//     of them, while the rows are pulled from the stations that hold them, with one
+//     stream to each.
+//  2. It is built, and the result is reported at once, so that the next stage can start.
+//  3. Its segments reach a second disk, and that is reported too.
+//
+// The owner never gives up a job for lack of time. A pull that breaks is resumed
+// from the last key, and nobody else hears of it. If a holder is gone for good, the
+// assembler has its rows made again and sends the order again; only the
+// inputs that were not complete are pulled from the new sources. Rows are a pure
+// function of their epoch, and a row that comes twice does no harm.
+//
+// Every few seconds the owner says of each unfinished job whether it has moved,
+// and what it is waiting for. The assembler, which hears from everyone, decides
+// who is at fault.
+//
+// A job outlives the stream that brought it. It is kept, with its rows and its
+// result, until a sequencer says that its epoch is over. An order for a job that is
+// already here costs only a report, whichever sequencer it comes from.
+package owner
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// maxPulls bounds the streams, and so the buffers, that one job has open.
+	maxPulls = 64
+	// pullPause is the time between a broken pull and the next to the same holder.
+	pullPause = 500 * time.Millisecond
+	// reportInterval is how often an unfinished job is reported on.
+	reportInterval = 2 * time.Second
+)
+
+// An Owner is one station's jobs.
+type Owner struct {
+	self      member.ID
+	out       *epoch.Outbox
+	sequencer member.ID // zero while the station follows none
+	jobs      []*job
+	attempts  epoch.Attempt
+}
+
+type job struct {
+	attempt epoch.Attempt
+	order   *epoch.Order
+
+	fetched  bool
+	complete map[epoch.Name]bool // inputs
+	sources  map[epoch.Source]*source
+	pulls    map[int][]epoch.Source // under way, by number
+	pulled   int                    // how many have been started
+	building bool
+	result   *epoch.Result
+	copied   bool
+
+	moved    bool
+	reported epoch.Time
+}
+
+// A source is how far a job has come with some rows.
+type source struct {
+	reached []byte
+	done    bool
+	pulling bool
+	retryAt epoch.Time
+}
+
+// New returns an owner with no jobs.
+func New(self member.ID, out *epoch.Outbox) *Owner { return &Owner{self: self, out: out} }
+
+// Follow says whom to report to: nobody, if the id is zero.
+func (o *Owner) Follow(sequencer member.ID) { o.sequencer = sequencer }
+
+// Jobs describes the segments that the station has built or is building, for a sequencer that it begins to follow.
+func (o *Owner) Jobs() (jobs []epoch.Job) {
+	for _, j := range o.jobs {
+		described := epoch.Job{Epoch: j.order.Epoch, Name: j.order.Name}
+		for _, t := range j.order.Tasks {
+			described.Anchors = append(described.Anchors, t.Span.Lo)
+		}
+		jobs = append(jobs, described)
+	}
+	return jobs
+}
+
+// Order takes a job, or news of its sources.
+func (o *Owner) Order(now epoch.Time, order *epoch.Order) {
+	i := slices.IndexFunc(o.jobs, func(j *job) bool { return j.order.Epoch == order.Epoch && j.order.Name == order.Name })
+	if i >= 0 && (o.jobs[i].order.Hold || !order.Hold) {
+		j, revised := o.jobs[i], *order
+		revised.Hold = j.order.Hold
+		if j.order = &revised; j.result != nil {
+			o.report(now, j, epoch.Report{Result: j.result})
+		}
+		o.advance(now, j)
+		return
+	} else if i >= 0 {
+		o.drop(o.jobs[i]) // it may not have kept its rows
+	}
+	o.attempts++
+	j := &job{attempt: o.attempts, order: order, reported: now,
+		complete: map[epoch.Name]bool{}, sources: map[epoch.Source]*source{}, pulls: map[int][]epoch.Source{}}
+	o.jobs = append(o.jobs, j)
+	o.out.Do(epoch.Fetch{Attempt: j.attempt, Order: order})
+	o.advance(now, j)
+}
+
+// KeepOnly drops the jobs of all epochs but these.
+func (o *Owner) KeepOnly(live []epoch.Name) {
+	o.dropIf(func(j *job) bool { return !slices.Contains(live, j.order.Epoch) })
+}
+
+// Release drops the jobs of an epoch.
+func (o *Owner) Release(name epoch.Name) {
+	o.dropIf(func(j *job) bool { return j.order.Epoch == name })
+}
+
+func (o *Owner) drop(j *job) { o.dropIf(func(other *job) bool { return other == j }) }
+
+func (o *Owner) dropIf(gone func(*job) bool) {
+	o.jobs = slices.DeleteFunc(o.jobs, func(j *job) bool {
+		if gone(j) {
+			o.out.Do(epoch.Drop{Attempt: j.attempt})
+		}
+		return gone(j)
+	})
+}
+
+// find returns nil for a job that has been dropped.
+func (o *Owner) find(attempt epoch.Attempt) *job {
+	if i := slices.IndexFunc(o.jobs, func(j *job) bool { return j.attempt == attempt }); i >= 0 {
+		return o.jobs[i]
+	}
+	return nil
+}
+
+// carryOn returns the job that an event is about, unless it has been dropped or has just failed.
+func (o *Owner) carryOn(now epoch.Time, attempt epoch.Attempt, failure *epoch.Failure) *job {
+	j := o.find(attempt)
+	if j == nil {
+		return nil
+	}
+	if j.moved = true; failure != nil {
+		o.report(now, j, epoch.Report{Failure: failure})
+		o.drop(j)
+		return nil
+	}
+	return j
+}
+
+// Fetched takes the answer to a Fetch.
+func (o *Owner) Fetched(now epoch.Time, e epoch.Fetched) {
+	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
+		j.fetched = true
+		o.advance(now, j)
+	}
+}
+
+// Pulled takes the answer to a Pull.
+func (o *Owner) Pulled(now epoch.Time, e epoch.Pulled) {
+	j := o.find(e.Attempt)
+	if j == nil || j.building {
+		return
+	}
+	for _, from := range j.pulls[e.Pull] {
+		s := j.sources[from]
+		if s.pulling, s.done, s.retryAt = false, e.Done, now+pullPause; bytes.Compare(e.Reached, s.reached) > 0 {
+			s.reached = e.Reached
+		}
+		if from.Name == e.Gone {
+			o.report(now, j, epoch.Report{Awaits: &from, Gone: true})
+		} else if !e.Gone.IsZero() {
+			s.retryAt = now // without the rows that are gone
+		}
+	}
+	delete(j.pulls, e.Pull)
+	j.moved = j.moved || e.Done
+	o.advance(now, j)
+}
+
+// Built takes the first answer to a Build.
+func (o *Owner) Built(now epoch.Time, e epoch.Built) {
+	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
+		j.result = e.Result
+		o.report(now, j, epoch.Report{Result: j.result})
+	}
+}
+
+// Copied takes the second.
+func (o *Owner) Copied(now epoch.Time, e epoch.Copied) {
+	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
+		j.copied = true
+		o.report(now, j, epoch.Report{})
+	}
+}
+
+// Moved notes that a job has got somewhere.
+func (o *Owner) Moved(now epoch.Time, e epoch.Moved) { o.carryOn(now, e.Attempt, nil) }
+
+// Tick resumes broken pulls, and reports on the jobs that are unfinished.
+func (o *Owner) Tick(now epoch.Time) {
+	for _, j := range o.jobs {
+		o.advance(now, j)
+		if j.copied || now-j.reported < reportInterval {
+			continue
+		}
+		var r epoch.Report
+		if wanted := j.wanted(); len(wanted) > 0 {
+			r.Awaits = &wanted[0]
+		}
+		o.report(now, j, r)
+	}
+}
+
+func (o *Owner) report(now epoch.Time, j *job, r epoch.Report) {
+	r.Epoch, r.Name, r.Copied, r.Moved = j.order.Epoch, j.order.Name, j.copied, j.moved
+	if j.moved, j.reported = false, now; !o.sequencer.IsZero() {
+		o.out.Do(epoch.SendUp{To: o.sequencer, Up: epoch.Up{Report: &r}})
+	}
+}
+
+// wanted returns the sources whose rows the job still needs.
+func (j *job) wanted() (wanted []epoch.Source) {
+	for _, input := range j.order.Inputs {
+		if j.building || j.complete[input.Name] {
+			continue
+		}
+		before := len(wanted)
+		for _, from := range input.Sources {
+			if j.sources[from] == nil {
+				j.sources[from] = new(source)
+			}
+			if !j.sources[from].done {
+				wanted = append(wanted, from)
+			}
+		}
+		j.complete[input.Name] = len(wanted) == before
+	}
+	return wanted
+}
+
+// advance starts the pulls that are due, or the build once all inputs are there.
+func (o *Owner) advance(now epoch.Time, j *job) {
+	if j.building {
+		return
+	}
+	wanted := j.wanted()
+	if len(wanted) == 0 && j.fetched {
+		j.building = true
+		o.out.Do(epoch.Build{Attempt: j.attempt, Order: j.order})
+		return
+	}
+	due := slices.DeleteFunc(wanted, func(from epoch.Source) bool { return j.sources[from].pulling || now < j.sources[from].retryAt })
+	// Each station starts with the holders that follow it, so that they don't all call on the same few first.
+	slices.SortStableFunc(due, func(a, b epoch.Source) int { return a.Holder.Compare(b.Holder) })
+	first, _ := slices.BinarySearchFunc(due, o.self, func(s epoch.Source, id member.ID) int { return s.Holder.Compare(id) })
+	for due = slices.Concat(due[first:], due[:first]); len(due) > 0 && len(j.pulls) < maxPulls; {
+		n := 1
+		for n < len(due) && due[n].Holder == due[0].Holder {
+			n++
+		}
+		o.pull(j, due[:n])
+		due = due[n:]
+	}
+}
+
+// pull asks one holder for its sources, from the lowest key that any of them has reached.
+func (o *Owner) pull(j *job, sources []epoch.Source) {
+	j.pulled++
+	j.pulls[j.pulled] = sources
+	p := epoch.Pull{Attempt: j.attempt, Pull: j.pulled, Holder: sources[0].Holder, From: j.sources[sources[0]].reached}
+	for _, from := range sources {
+		s := j.sources[from]
+		if s.pulling, p.Names = true, append(p.Names, from.Name); bytes.Compare(s.reached, p.From) < 0 {
+			p.From = s.reached
+		}
+	}
+	o.out.Do(p)
+}

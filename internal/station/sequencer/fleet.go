@@ -1,0 +1,151 @@
+package sequencer
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// attachPatience is how long a new sequencer waits for the stations before it cuts an epoch without them.
+	attachPatience = 1500 * time.Millisecond
+	// A station whose stream has broken keeps its jobs for reattachPatience. If most
+	// streams have, the trouble is more likely here, and they keep them for crowdPatience.
+	reattachPatience = time.Second
+	crowdPatience    = 5 * time.Second
+	// In a fleet of more than this, the sequencer leaves building to the others: everyone is waiting for its core.
+	largeFleet = 24
+)
+
+// A fleet is the stations that have opened streams to this one. A stream is the
+// only sign of life that the sequencer goes by. It implements assembler.Fleet.
+type fleet struct {
+	self       member.ID
+	roster     epoch.Roster
+	succession []member.ID
+	stations   map[member.ID]*station
+	inOrder    []*station
+	down       []member.ID // remembered until anything changes; nil if it must be listed again
+}
+
+type station struct {
+	id       member.ID
+	distance time.Duration
+	open     bool // it has a stream
+	attached bool // and has said hello on it
+	up       bool // it is attached, or was until a moment ago
+	left     epoch.Time
+	ready    bool
+	calls    int
+}
+
+func (f *fleet) setRoster(roster epoch.Roster) {
+	f.roster, f.succession, f.down = roster, roster.Succession(), nil
+}
+
+func (f *fleet) listed() []*station { return f.inOrder }
+
+func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(key) }
+
+func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
+
+func (f *fleet) Spared(id member.ID) bool {
+	return !f.stations[id].ready || id == f.self && len(f.succession) > largeFleet
+}
+
+func (f *fleet) Distance(id member.ID) time.Duration { return f.stations[id].distance }
+
+func (f *fleet) Down() []member.ID {
+	if f.down == nil {
+		f.down = slices.DeleteFunc(append([]member.ID{}, f.succession...), f.Up)
+	}
+	return f.down
+}
+
+// Opened takes a station's new stream.
+func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
+	s.Closed(now, id)
+	st := s.stations[id]
+	if st == nil {
+		st = &station{id: id}
+		s.stations[id], s.inOrder = st, append(s.inOrder, st)
+	}
+	st.open, st.distance = true, distance
+	s.send(id, epoch.Down{Leading: new(s.term != nil)})
+}
+
+// Closed notes that a station's stream has ended.
+func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
+	if st := s.stations[id]; st != nil && st.attached {
+		st.open, st.attached, st.left = false, false, now
+	} else if st != nil {
+		st.open = false
+	}
+}
+
+// attach takes a station's hello.
+func (s *Sequencer) attach(st *station, hello epoch.Hello) {
+	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
+	if !s.started {
+		s.inherit(st.id, hello)
+		return
+	}
+	s.sendLive(st.id)
+	for _, f := range s.inLanes() {
+		if f.assembler != nil {
+			f.assembler.Attached(s.now, st.id)
+		}
+	}
+	if st.id == s.standby {
+		s.backUp()
+	}
+}
+
+// start reports whether the term's work can begin, as the stations have had time to attach.
+func (s *Sequencer) start() bool {
+	if s.down = nil; len(s.Down()) > 0 && s.now-s.began < attachPatience {
+		return false
+	}
+	s.started, s.tip = true, s.heads[0]
+	s.resume()
+	for _, st := range s.listed() {
+		if st.attached {
+			s.sendLive(st.id)
+		}
+	}
+	return true
+}
+
+// noteLosses tells the assemblers of the stations that have not come back.
+func (s *Sequencer) noteLosses() {
+	var missing []*station
+	up := 0
+	for _, st := range s.listed() {
+		if st.up && !st.attached {
+			missing = append(missing, st)
+		} else if st.up {
+			up++
+		}
+	}
+	patience := reattachPatience
+	if len(missing) > up {
+		patience = crowdPatience
+	}
+	missing = slices.DeleteFunc(missing, func(st *station) bool { return s.now-st.left < patience })
+	for _, st := range missing {
+		st.up, s.down = false, nil
+	}
+	for _, st := range missing {
+		for _, f := range s.inLanes() {
+			if f.assembler != nil {
+				f.assembler.Lost(s.now, st.id)
+			}
+		}
+		if st.id == s.standby {
+			s.backUp()
+		}
+	}
+}

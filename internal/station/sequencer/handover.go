@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+)
+
+// The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
+// station and at a standby. Whoever has one passes it on with its next hello, and every
+// station lists its jobs there. Small epochs take a few round trips, and are simply done again.
+
+type handover struct {
+	standby member.ID
+	backup  *epoch.Backup // inherited, until the term's work starts
+	found   map[epoch.Name][]assembler.Found
+	script  []scripted // the inherited epochs that are yet to be cut
+}
+
+type scripted struct {
+	name    epoch.Name
+	base    *history.Root // of the first
+	calls   []*call
+	carried []epoch.Offer
+}
+
+// backUp sends the large epochs that are planned and not yet published.
+func (s *Sequencer) backUp() {
+	backup := new(epoch.Backup)
+	for _, f := range s.inFlight() {
+		if !f.large || f.assembler == nil {
+			continue
+		}
+		if len(backup.Epochs) == 0 {
+			backup.Base = f.base
+		}
+		batch := epoch.Batch{Name: f.name, Carried: f.carried}
+		for _, c := range f.calls {
+			batch.Offers = append(batch.Offers, c.Offer)
+		}
+		backup.Epochs = append(backup.Epochs, batch)
+	}
+	if !s.Up(s.standby) {
+		if i := slices.IndexFunc(s.succession, func(id member.ID) bool { return id != s.self && s.Up(id) }); i >= 0 {
+			s.standby = s.succession[i]
+		}
+	}
+	s.send(s.self, epoch.Down{Backup: backup})
+	s.send(s.standby, epoch.Down{Backup: backup})
+}
+
+// inherit takes what a station brings from the last sequencer.
+func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
+	if s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
+		s.backup = hello.Backup
+		s.out.Do(epoch.Keep{Root: s.backup.Base, From: from})
+	}
+	if s.found == nil {
+		s.found = map[epoch.Name][]assembler.Found{}
+	}
+	for _, job := range hello.Jobs {
+		s.found[job.Epoch] = append(s.found[job.Epoch], assembler.Found{Owner: from, Job: job})
+	}
+}
+
+// resume turns the backup into the large lane's first epochs. What the tip has
+// beyond their base is gathered, so that their rebase carries it.
+func (s *Sequencer) resume() {
+	backup := s.backup
+	if s.backup = nil; backup == nil {
+		s.found = nil
+		return
+	}
+	inScript := map[*call]bool{}
+	for _, b := range backup.Epochs {
+		next := scripted{name: b.Name, carried: b.Carried}
+		for _, offer := range b.Offers {
+			c := s.calls[callID{offer.Station, offer.Call}]
+			if c == nil {
+				c = s.admit(offer)
+			}
+			if len(c.Runs) > 0 && !inScript[c] {
+				next.calls, inScript[c] = append(next.calls, c), true
+			}
+		}
+		s.script = append(s.script, next)
+	}
+	s.script[0].base = &backup.Base
+	for _, l := range []*lane{&s.small, &s.large} {
+		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
+	}
+	if backup.Base != s.tip {
+		s.out.Do(epoch.Gather{Base: backup.Base, Root: s.tip})
+	}
+}
+
+// follow makes f the next epoch of the script.
+func (s *Sequencer) follow(f *flight) {
+	next := s.script[0]
+	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
+		f.base = *next.base
+	}
+}
+
+// dropScript gives up the inherited epochs that are yet to be cut, and returns their calls.
+func (s *Sequencer) dropScript() (calls []*call) {
+	script := s.script
+	s.script = nil
+	for _, next := range script {
+		calls = append(calls, next.calls...)
+		for _, found := range s.found[next.name] {
+			s.send(found.Owner, epoch.Down{Release: &next.name})
+		}
+	}
+	return calls
+}

@@ -1,0 +1,409 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// smallEdits is the most that a small epoch takes.
+	smallEdits = 64 << 10
+	// Once a rebase would have this many edits, small offers queue with the large ones.
+	maxRecentEdits = 4 * smallEdits
+	// A large epoch takes stationEdits for each station, or leastLargeEdits if that is more.
+	// Larger ones share more leaves, but make their first call wait for their last.
+	stationEdits    = 128 << 10
+	leastLargeEdits = 4 << 20
+	// maxCalls bounds an epoch of offers that have hardly any edits.
+	maxCalls = 1024
+)
+
+type callID struct {
+	station member.ID
+	number  uint64
+}
+
+// A call is an offer in hand.
+type call struct {
+	epoch.Offer
+	ticket    uint64
+	company   int // the most calls in its epoch, since one failed; 0 for any number
+	conflicts settle.Outcome
+	staleAt   epoch.Time // when to stop trying for a fresh root; 0 before its first vote
+}
+
+// A lane is a queue of calls, and the epochs that have been cut from it.
+type lane struct {
+	large   bool
+	queue   []*call
+	flights []*flight // oldest first
+}
+
+// A flight is an epoch in a lane.
+type flight struct {
+	number epoch.Flight
+	name   epoch.Name // once it is planned
+	large  bool
+	base   history.Root
+	parent *flight // while base is only its partial root
+
+	calls   []*call
+	carried []epoch.Offer // that it must hold, though they are not its to answer
+	taken   []epoch.Offer // of the calls' offers, the runs that it holds
+	// A large epoch holds the first upTo of the recent offers. A rebase is onto such an epoch's root.
+	upTo int
+	onto *flight
+	// inherited says that it builds on an earlier sequencer's epochs, and so may lack something that the tip has.
+	inherited bool
+
+	assembler *assembler.Assembler
+	failure   *epoch.Failure // of its plan
+}
+
+func (f *flight) root() *history.Root {
+	if f.assembler == nil {
+		return nil
+	}
+	return f.assembler.Root()
+}
+
+func (f *flight) failed() *epoch.Failure {
+	if f.assembler == nil {
+		return f.failure
+	}
+	return f.assembler.Failure()
+}
+
+func (s *Sequencer) inLanes() []*flight { return slices.Concat(s.small.flights, s.large.flights) }
+
+// inFlight adds the epochs that are in the tip, but not yet published.
+func (s *Sequencer) inFlight() []*flight { return slices.Concat(s.inVote, s.landed, s.inLanes()) }
+
+// flight returns nil for one that has been given up.
+func (s *Sequencer) flight(number epoch.Flight) *flight {
+	if s.term == nil {
+		return nil
+	}
+	flights := s.inLanes()
+	if i := slices.IndexFunc(flights, func(f *flight) bool { return f.number == number }); i >= 0 {
+		return flights[i]
+	}
+	return nil
+}
+
+// take puts a new offer where it belongs.
+func (s *Sequencer) take(offer epoch.Offer) {
+	c := s.calls[callID{offer.Station, offer.Call}]
+	switch {
+	case c != nil:
+		s.tellTicket(c)
+	case len(offer.WaitsFor) > 0 && s.started && !slices.ContainsFunc(offer.WaitsFor, func(id member.ID) bool { return !slices.Contains(s.Down(), id) }):
+		s.send(offer.Station, epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}})
+	case len(offer.Runs) == 0:
+		s.due = append(s.due, s.admit(offer))
+	case offer.Rows.Held() || s.recentEdits > maxRecentEdits:
+		s.queueLarge(s.admit(offer))
+	default:
+		s.small.queue = append(s.small.queue, s.admit(offer))
+	}
+}
+
+func (s *Sequencer) admit(offer epoch.Offer) *call {
+	c := &call{Offer: offer}
+	if s.calls[callID{c.Station, c.Call}] = c; s.stations[c.Station] != nil {
+		s.stations[c.Station].calls++
+	}
+	return c
+}
+
+func (s *Sequencer) forget(c *call) {
+	if delete(s.calls, callID{c.Station, c.Call}); s.stations[c.Station] != nil {
+		s.stations[c.Station].calls = max(s.stations[c.Station].calls-1, 0)
+	}
+}
+
+func (s *Sequencer) giveBack(c *call, f epoch.Failure) {
+	s.forget(c)
+	s.send(c.Station, epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}})
+}
+
+func (s *Sequencer) queueLarge(c *call) {
+	s.tickets++
+	c.ticket, s.large.queue = s.tickets, append(s.large.queue, c)
+	s.tellTicket(c)
+}
+
+func (s *Sequencer) tellTicket(c *call) {
+	if c.ticket > 0 {
+		s.send(c.Station, epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}})
+	}
+}
+
+// cut starts a lane's next epoch, if anything is waiting and the last has its documents.
+func (s *Sequencer) cut(l *lane) {
+	resuming := l.large && len(s.script) > 0
+	if len(l.queue) == 0 && !resuming {
+		return
+	}
+	f := &flight{large: l.large, base: s.tip}
+	if n := len(l.flights); n > 0 {
+		last := l.flights[n-1]
+		if last.assembler == nil || last.assembler.PartialRoot() == nil || last.failed() != nil {
+			return
+		}
+		f.upTo, f.inherited = last.upTo, last.inherited && l.large
+		if f.base, f.parent = *last.assembler.PartialRoot(), last; last.root() != nil {
+			f.base, f.parent = *last.root(), nil
+		}
+	}
+	if resuming {
+		s.follow(f)
+	} else if l.large {
+		f.carried, f.upTo = slices.Clone(s.recent[f.upTo:]), len(s.recent)
+		f.calls = l.batch(max(leastLargeEdits, stationEdits*uint64(len(s.succession))))
+		s.served = max(s.served, f.calls[len(f.calls)-1].ticket)
+		s.tellProgress()
+	} else {
+		f.calls = l.batch(smallEdits)
+	}
+	s.plan(l, f)
+}
+
+// batch takes calls from the head of the queue, up to a limit of edits.
+func (l *lane) batch(limit uint64) []*call {
+	n, edits := 1, l.queue[0].Edits()
+	for most := min(len(l.queue), cmp.Or(l.queue[0].company, maxCalls)); n < most; n++ {
+		if edits += l.queue[n].Edits(); edits > limit || l.queue[n].company != l.queue[0].company {
+			break
+		}
+	}
+	batch := slices.Clone(l.queue[:n])
+	clear(l.queue[:n])
+	l.queue = l.queue[n:]
+	return batch
+}
+
+// rebase gives the small lane the newest large epoch that is done.
+func (s *Sequencer) rebase() {
+	var done *flight
+	for _, f := range s.large.flights {
+		if f.root() != nil {
+			done = f
+		}
+	}
+	if done == nil || slices.ContainsFunc(s.small.flights, func(f *flight) bool { return f.onto != nil || f.assembler == nil }) {
+		return
+	}
+	f := &flight{base: *done.root(), onto: done, carried: slices.Clone(s.recent[done.upTo:])}
+	for _, before := range s.small.flights {
+		f.carried = append(f.carried, before.taken...)
+	}
+	s.plan(&s.small, f)
+}
+
+func (s *Sequencer) plan(l *lane, f *flight) {
+	s.flights++
+	f.number, l.flights = s.flights, append(l.flights, f)
+	s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.offers(), Thorough: f.large || f.onto != nil})
+}
+
+func (f *flight) offers() []epoch.Offer {
+	offers := slices.Clone(f.carried)
+	for _, c := range f.calls {
+		offers = append(offers, c.Offer)
+	}
+	return offers
+}
+
+// Planned starts building an epoch. Calls of which it takes nothing leave it.
+func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
+	f := s.flight(e.Flight)
+	if s.now = now; f == nil {
+		return
+	}
+	defer s.advance(now)
+	offers := f.offers()
+	for i := 0; i < len(f.carried) && e.Err == ""; i++ {
+		if len(e.Verdicts[i].Held) < len(offers[i].Runs) {
+			e.Err = "commits that were settled meanwhile can't be applied again: " + e.Verdicts[i].Why
+		}
+	}
+	if e.Err != "" {
+		f.failure = &epoch.Failure{Why: e.Err}
+		return
+	}
+	var used []epoch.Offer
+	for i, v := range e.Verdicts {
+		if v.Used {
+			used = append(used, offers[i])
+		}
+	}
+	s.sortOut(f, e.Verdicts[len(f.carried):])
+	f.name = epoch.NameOf(f.base, e.Log)
+	f.assembler = assembler.New(now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Log: e.Log, Offers: used, Found: s.found[f.name],
+		Commits: epoch.Commits{Plan: e.Plan, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}}, &s.fleet, s.out)
+	if s.moved = true; f.large {
+		s.backUp()
+	}
+}
+
+// sortOut keeps the calls of which an epoch holds anything. One that it holds only
+// in part is answered like the rest, and its station then offers it again.
+func (s *Sequencer) sortOut(f *flight, verdicts []epoch.Verdict) {
+	calls := f.calls
+	f.calls = nil
+	for i, c := range calls {
+		switch v := verdicts[i]; {
+		case v.Used || len(v.Held) == len(c.Runs):
+			taken := c.Offer
+			taken.Runs = v.Held
+			f.calls, f.taken = append(f.calls, c), append(f.taken, taken)
+		case v.PutOff && !f.large:
+			s.queueLarge(c)
+		default:
+			s.giveBack(c, epoch.Failure{Why: v.Why})
+		}
+	}
+}
+
+// land deals with the epochs of a lane that have ended, in their order. It reports whether it changed the lanes.
+func (s *Sequencer) land(l *lane) bool {
+	for i, f := range l.flights {
+		if f.parent != nil && f.parent.root() != nil {
+			if f.base, f.parent = *f.parent.root(), nil; f.assembler != nil {
+				f.assembler.SetBase(s.now, f.base)
+			}
+		}
+		if failure := f.failed(); failure != nil {
+			s.fail(l, i, *failure)
+			return true
+		} else if f.root() == nil {
+			break
+		} else if !l.large {
+			s.moveTip(f)
+			return true
+		}
+	}
+	return false
+}
+
+// moveTip makes the tip the root of the small lane's first epoch.
+func (s *Sequencer) moveTip(f *flight) {
+	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
+	landed := []*flight{f}
+	if f.onto != nil {
+		n := slices.Index(s.large.flights, f.onto) + 1
+		landed, s.large.flights = append(slices.Clone(s.large.flights[:n]), f), s.large.flights[n:]
+		if s.trimRecent(f.onto.upTo); f.onto.inherited {
+			s.replaceTip(s.tip)
+		}
+	} else if len(s.large.flights) > 0 {
+		s.recent = append(s.recent, f.taken...)
+		for _, o := range f.taken {
+			s.recentEdits += o.Edits()
+		}
+	}
+	for _, g := range landed {
+		noteConflicts(g.calls, g)
+		if g != f {
+			noteConflicts(g.calls, f) // with the small offers of the meantime
+		}
+		s.due = append(s.due, g.calls...)
+	}
+	s.landed = append(s.landed, landed...)
+}
+
+// trimRecent forgets the first n recent offers, or all of them if the large lane is empty.
+func (s *Sequencer) trimRecent(n int) {
+	if len(s.large.flights) == 0 {
+		n = len(s.recent)
+	}
+	for _, o := range s.recent[:n] {
+		s.recentEdits -= o.Edits()
+	}
+	s.recent = slices.Clone(s.recent[n:])
+	for _, f := range s.large.flights {
+		f.upTo -= n
+	}
+}
+
+// noteConflicts tells calls of the conflicts in an epoch to which their writers are party.
+func noteConflicts(calls []*call, f *flight) {
+	if len(calls) == 0 {
+		return
+	}
+	conflicts := f.assembler.Conflicts()
+	for _, c := range calls {
+		for _, found := range conflicts {
+			if slices.ContainsFunc(c.Runs, func(r history.Info) bool { return r.Writer == found.Writer }) {
+				c.conflicts.Add(settle.Outcome{Conflicts: []settle.Conflicts{found}})
+			}
+		}
+	}
+}
+
+// fail gives up the epoch at place i of a lane, and those that build on it. Any of
+// its calls may be at fault, so they go again in halves. One that was alone goes back to its station.
+func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
+	f := l.flights[i]
+	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
+	if len(f.calls) == 1 {
+		s.giveBack(f.calls[0], failure)
+		f.calls = nil
+	}
+	for _, c := range f.calls {
+		c.company = (len(f.calls) + 1) / 2
+	}
+	if s.abandon(l, i); f.onto != nil {
+		s.fail(&s.large, 0, failure) // its root can't be brought up to date
+	}
+}
+
+// abandon gives up a lane's epochs from place i on, and puts their calls back at the head of its queue.
+func (s *Sequencer) abandon(l *lane, i int) {
+	dropped := slices.Clone(l.flights[i:])
+	l.flights = l.flights[:i]
+	var calls []*call
+	for _, f := range dropped {
+		calls = append(calls, f.calls...)
+		s.end(f)
+	}
+	if l.large {
+		calls = append(calls, s.dropScript()...)
+		s.trimRecent(0)
+		s.backUp()
+	}
+	l.queue = append(calls, l.queue...)
+}
+
+// end lets go of an epoch that is no longer listed anywhere.
+func (s *Sequencer) end(f *flight) {
+	s.out.Do(epoch.End{Flight: f.number})
+	if f.assembler == nil || slices.Contains(s.live(), f.name) {
+		return
+	}
+	for _, id := range f.assembler.Owners() {
+		s.send(id, epoch.Down{Release: &f.name})
+	}
+	delete(s.found, f.name)
+}
+
+// live lists the epochs whose jobs may still be of use.
+func (s *Sequencer) live() []epoch.Name {
+	names := []epoch.Name{}
+	for _, f := range s.inFlight() {
+		names = append(names, f.name)
+	}
+	for _, b := range s.script {
+		names = append(names, b.name)
+	}
+	return names
+}
+
+func (s *Sequencer) sendLive(to member.ID) { s.send(to, epoch.Down{Live: new(s.live())}) }

@@ -1,0 +1,226 @@
+// Package sequencer is the state machine that decides which commits go into which epoch.
+//
+// One station leads at a time, but that only saves work. A root depends on its set
+// of commits alone, so two sequencers just make two roots, and one of them later
+// takes in the other's. Nothing here is on disk. Whether an answer is fresh rests on
+// the witnesses, and whether it holds a call's commits is checked where the call waits.
+//
+// # Lanes
+//
+// Offers wait in two queues, so that a small call never waits for a large one.
+// Each lane is a chain of epochs in flight. The next is cut as soon as the last has
+// its documents, and takes all that is waiting, up to a limit. One epoch's
+// documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
+//
+// The small lane moves the tip, the root that is put to the vote. The large lane
+// starts from the tip as it was. When a large epoch is done, the small lane gets a
+// rebase: an epoch that applies to its root the small offers of the meantime. Each
+// large epoch also carries those that were settled before it was cut, so a rebase stays short.
+//
+// # Votes
+//
+// A call is due once the tip has its commits, or at once if it has none. A vote answers
+// only the calls that were due when it began, which is what makes its root fresh for them.
+//
+// # What can't be settled
+//
+// The sequencer keeps nothing that it can't work on. An offer whose past is
+// missing goes back to its station, which offers it again later. If an epoch fails,
+// as when a whole group of custodians is down, it is cut again in halves, until the
+// offers at fault are alone and go back too. That is the only way in which work is thrown away.
+//
+// # Other sequencers
+//
+// A head that the tip lacks is adopted if it holds the tip or is far ahead of it.
+// Otherwise its commits are gathered into an ordinary call. A standby holds a backup of
+// the large lane, and hands it to the next sequencer, which makes the same epochs.
+//
+// # Cost
+//
+// Each call is touched a fixed number of times, and no step looks through the queues.
+// The rest of the work is for each epoch, and goes with the segments that it changes.
+package sequencer
+
+import (
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+// A Sequencer is on every station, and does next to nothing unless it leads.
+type Sequencer struct {
+	out *epoch.Outbox
+	now epoch.Time
+	fleet
+
+	heads   []history.Root
+	flights epoch.Flight // how many there have been
+	*term                // nil unless it leads
+}
+
+// A term is one spell of leading.
+type term struct {
+	began   epoch.Time
+	started bool // the stations have had time to attach
+	tip     history.Root
+	calls   map[callID]*call
+
+	small, large lane
+	// recent is the small offers that have reached the tip since the large lane left it.
+	recent      []epoch.Offer
+	recentEdits uint64
+
+	tickets, served uint64 // of large offers
+	moved           bool   // some epoch has got somewhere since the stations were last told
+	told            epoch.Time
+
+	voting
+	strays
+	handover
+}
+
+// New returns a sequencer that does not lead.
+func New(self member.ID, out *epoch.Outbox) *Sequencer {
+	return &Sequencer{out: out, fleet: fleet{self: self, stations: map[member.ID]*station{}}}
+}
+
+// Lead begins or ends a term.
+func (s *Sequencer) Lead(now epoch.Time, leading bool) {
+	if s.now = now; leading == (s.term != nil) {
+		return
+	}
+	if leading {
+		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
+	} else {
+		for _, f := range s.inFlight() {
+			s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
+		}
+		s.term = nil
+	}
+	for _, st := range s.listed() {
+		st.attached, st.up, st.calls = false, false, 0
+		s.send(st.id, epoch.Down{Leading: &leading})
+	}
+}
+
+// Roots returns the roots that the sequencer is building on or has yet to publish. Collections must spare them.
+func (s *Sequencer) Roots() (roots []history.Root) {
+	if s.term == nil {
+		return nil
+	}
+	roots = append(roots, s.tip)
+	for _, f := range s.inFlight() {
+		if f.parent == nil {
+			roots = append(roots, f.base)
+		}
+		if root := f.root(); root != nil {
+			roots = append(roots, *root)
+		}
+	}
+	return roots
+}
+
+// SetRoster takes the roster.
+func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
+	s.setRoster(roster)
+	s.advance(now)
+}
+
+// SetHeads takes the station's heads.
+func (s *Sequencer) SetHeads(now epoch.Time, heads []history.Root) {
+	s.heads = heads
+	s.advance(now)
+}
+
+// Got takes a message from a station.
+func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
+	st := s.stations[from]
+	if s.now = now; s.term == nil || st == nil || !st.open {
+		return
+	}
+	switch {
+	case m.Hello != nil:
+		s.attach(st, *m.Hello)
+	case m.Ready != nil:
+		st.ready = *m.Ready
+	case m.Offer != nil:
+		offer := *m.Offer
+		offer.Station = from
+		s.take(offer)
+	case m.Report != nil:
+		s.moved = s.moved || m.Report.Moved
+		for _, f := range s.inLanes() {
+			if f.assembler != nil && f.name == m.Report.Epoch {
+				f.assembler.Report(now, from, *m.Report)
+			}
+		}
+	}
+	s.advance(now)
+}
+
+// Divided passes on the answer to an assembler's action.
+func (s *Sequencer) Divided(now epoch.Time, e epoch.Divided) {
+	if f := s.flight(e.Flight); f != nil {
+		f.assembler.Divided(now, e)
+		s.advance(now)
+	}
+}
+
+// Assembled does the same.
+func (s *Sequencer) Assembled(now epoch.Time, e epoch.Assembled) {
+	if f := s.flight(e.Flight); f != nil {
+		f.assembler.Assembled(now, e)
+		s.advance(now)
+	}
+}
+
+// progressInterval is how often the stations with calls hear that the sequencer is getting somewhere.
+const progressInterval = 10 * time.Second
+
+// Tick notes that time has passed.
+func (s *Sequencer) Tick(now epoch.Time) {
+	if s.now = now; s.term == nil {
+		return
+	}
+	s.noteLosses()
+	for _, f := range s.inLanes() {
+		if f.assembler != nil {
+			f.assembler.Tick(now)
+		}
+	}
+	if s.moved && now-s.told >= progressInterval {
+		s.tellProgress()
+	}
+	s.advance(now)
+}
+
+func (s *Sequencer) tellProgress() {
+	s.moved, s.told = false, s.now
+	for _, st := range s.listed() {
+		if st.calls > 0 {
+			s.send(st.id, epoch.Down{Queue: &epoch.Queue{Served: s.served}})
+		}
+	}
+}
+
+// advance takes whatever steps have become possible.
+func (s *Sequencer) advance(now epoch.Time) {
+	if s.now = now; s.term == nil || !s.started && !s.start() {
+		return
+	}
+	for s.land(&s.large) || s.land(&s.small) {
+	}
+	s.examineHeads()
+	s.rebase()
+	s.cut(&s.small)
+	s.cut(&s.large)
+	s.vote()
+}
+
+func (s *Sequencer) send(to member.ID, m epoch.Down) {
+	if st := s.stations[to]; st != nil && st.open {
+		s.out.Do(epoch.SendDown{To: to, Down: m})
+	}
+}

@@ -1,0 +1,87 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// freshPatience is how long a call is held back for a root that the witnesses
+	// will call fresh, when they can be reached but aren't satisfied yet.
+	freshPatience = 10 * time.Second
+	// votePause is the time between two votes on one root for the same calls.
+	votePause = 250 * time.Millisecond
+)
+
+// voting is what waits for a vote, and what is in the one that is under way.
+type voting struct {
+	due    []*call
+	landed []*flight // in the tip
+
+	ballot   *epoch.Vote // nil between votes
+	voters   []*call
+	inVote   []*flight
+	rejected history.Root // the last root that was not found fresh
+	revoteAt epoch.Time
+	spreadBy epoch.Time // when the last new root should have reached every station
+}
+
+// vote puts the tip to the witnesses if anything is waiting for that.
+func (s *Sequencer) vote() {
+	if s.ballot != nil || len(s.due)+len(s.landed) == 0 || s.tip == s.rejected && s.now < s.revoteAt {
+		return
+	}
+	s.flights++
+	s.voters, s.inVote, s.due, s.landed = s.due, s.landed, nil, nil
+	s.ballot = &epoch.Vote{Number: s.flights, Root: s.tip}
+	for _, f := range s.inVote {
+		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
+	}
+	for _, c := range s.voters {
+		s.ballot.Askers = append(s.ballot.Askers, c.Station)
+	}
+	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
+	s.ballot.Askers = slices.Compact(s.ballot.Askers)
+	s.noteHeld(s.tip)
+	s.out.Do(*s.ballot)
+}
+
+// Voted answers the calls that were due when the vote began, or keeps them for the next.
+func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
+	if s.now = now; s.term == nil || s.ballot == nil || s.ballot.Number != e.Number {
+		return
+	}
+	ballot, voters, flights := s.ballot, s.voters, s.inVote
+	s.ballot, s.voters, s.inVote = nil, nil, nil
+	answers := map[member.ID][]epoch.Settled{}
+	for _, c := range voters {
+		if c.staleAt == 0 || s.merging() {
+			c.staleAt = now + freshPatience
+		}
+		switch {
+		case !e.Safe:
+			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
+		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
+			answers[c.Station] = append(answers[c.Station], epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts})
+			s.forget(c)
+		default:
+			s.due, s.rejected, s.revoteAt = append(s.due, c), ballot.Root, now+votePause
+		}
+	}
+	for _, id := range ballot.Askers {
+		if len(answers[id]) > 0 {
+			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
+		}
+	}
+	for _, f := range flights {
+		s.end(f)
+	}
+	if slices.ContainsFunc(flights, func(f *flight) bool { return f.large }) {
+		s.backUp()
+	}
+	s.advance(now)
+}

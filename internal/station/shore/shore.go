@@ -1,0 +1,179 @@
+// Package shore joins the state machines with which a station settles commits.
+//
+// They have no clock, goroutine, disk or socket. A [Machine] takes one event
+// at a time and returns the actions that follow from it. Package station carries
+// those out on a real disk and network, and the simulator on imaginary ones.
+//
+// A port call passes through them in this order.
+//
+//  1. The boat's station has put its runs on two disks, and sorted their edits. The
+//     call waits at that station's intake, which offers it to the sequencer.
+//  2. The sequencer cuts an epoch from the offers that are waiting.
+//  3. The epoch's assembler shares its segments out among their custodians. At each,
+//     the owner pulls the rows, builds, and copies what it built to a second disk.
+//  4. The assembler makes the root, and the sequencer puts it to the witnesses,
+//     whose own machines are in package quorum.
+//  5. The answer goes back to the intake.
+package shore
+
+import (
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/intake"
+	"tidewater/internal/station/owner"
+	"tidewater/internal/station/sequencer"
+)
+
+// A Machine is one station's part in settling. It is not safe for concurrent use.
+type Machine struct {
+	out       epoch.Outbox
+	intake    *intake.Intake
+	sequencer *sequencer.Sequencer
+	owner     *owner.Owner
+
+	session int
+	ready   bool
+	backup  *epoch.Backup // for the next sequencer
+}
+
+// New returns the machine of a station that has just started.
+func New(self member.ID, roster epoch.Roster, heads []history.Root) *Machine {
+	m := new(Machine)
+	m.intake, m.sequencer, m.owner = intake.New(self, &m.out), sequencer.New(self, &m.out), owner.New(self, &m.out)
+	m.intake.SetRoster(roster)
+	m.sequencer.SetRoster(0, roster)
+	m.sequencer.SetHeads(0, heads)
+	return m
+}
+
+// Sequencer returns the station that this one follows, or zero.
+func (m *Machine) Sequencer() member.ID {
+	id, _ := m.intake.Leader()
+	return id
+}
+
+// Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
+func (m *Machine) Roots() []history.Root {
+	if m.backup != nil && len(m.backup.Epochs) > 0 {
+		return append(m.sequencer.Roots(), m.backup.Base)
+	}
+	return m.sequencer.Roots()
+}
+
+// Step takes an event, and returns what must be done, in order. Time must not go back.
+func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
+	if m.stepSequencer(now, event) || m.stepOwner(now, event) {
+		return m.out.Take()
+	}
+	switch e := event.(type) {
+	case epoch.Tick:
+		m.sequencer.Tick(now)
+		m.owner.Tick(now)
+	case epoch.RosterChanged:
+		m.intake.SetRoster(e.Roster)
+		m.sequencer.SetRoster(now, e.Roster)
+	case epoch.ReadyChanged:
+		if m.ready = e.Ready; !m.Sequencer().IsZero() {
+			m.out.Do(epoch.SendUp{To: m.Sequencer(), Up: epoch.Up{Ready: &e.Ready}})
+		}
+	case epoch.GotDown:
+		m.got(now, e)
+	case epoch.Broke:
+		m.intake.Broke(now, e.To)
+	case epoch.Submit:
+		m.intake.Submit(now, e.Offer)
+	case epoch.Withdraw:
+		m.intake.Withdraw(e.Call)
+	case epoch.Unmet:
+		m.intake.Unmet(now, e)
+	}
+	m.follow(now)
+	m.intake.Advance(now)
+	return m.out.Take()
+}
+
+// stepSequencer takes the events that concern nothing else, and reports whether this was one.
+func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
+	switch e := event.(type) {
+	case epoch.HeadsChanged:
+		m.sequencer.SetHeads(now, e.Heads)
+	case epoch.Opened:
+		m.sequencer.Opened(now, e.From, e.Distance)
+	case epoch.Closed:
+		m.sequencer.Closed(now, e.From)
+	case epoch.GotUp:
+		m.sequencer.Got(now, e.From, e.Up)
+	case epoch.Planned:
+		m.sequencer.Planned(now, e)
+	case epoch.Divided:
+		m.sequencer.Divided(now, e)
+	case epoch.Assembled:
+		m.sequencer.Assembled(now, e)
+	case epoch.Voted:
+		m.sequencer.Voted(now, e)
+	case epoch.Compared:
+		m.sequencer.Compared(now, e)
+	case epoch.Gathered:
+		m.sequencer.Gathered(now, e)
+	default:
+		return false
+	}
+	return true
+}
+
+// stepOwner does the same for the owner.
+func (m *Machine) stepOwner(now epoch.Time, event epoch.Event) bool {
+	switch e := event.(type) {
+	case epoch.Fetched:
+		m.owner.Fetched(now, e)
+	case epoch.Pulled:
+		m.owner.Pulled(now, e)
+	case epoch.Built:
+		m.owner.Built(now, e)
+	case epoch.Copied:
+		m.owner.Copied(now, e)
+	case epoch.Moved:
+		m.owner.Moved(now, e)
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
+	if e.Leading != nil {
+		m.intake.Greeted(e.From, *e.Leading)
+		return
+	} else if e.From != m.Sequencer() {
+		return
+	}
+	switch m.intake.Got(now, e.Down); {
+	case e.Order != nil:
+		m.owner.Order(now, e.Order)
+	case e.Live != nil:
+		m.owner.KeepOnly(*e.Live)
+		m.backup = nil // this sequencer has had it
+	case e.Release != nil:
+		m.owner.Release(*e.Release)
+	case e.Backup != nil:
+		if m.backup = e.Backup; len(e.Backup.Epochs) > 0 {
+			m.out.Do(epoch.Keep{Root: e.Backup.Base, From: e.From})
+		}
+	}
+}
+
+// follow holds the election, and says hello if there is a new stream to a sequencer.
+func (m *Machine) follow(now epoch.Time) {
+	m.intake.Elect(now)
+	m.sequencer.Lead(now, m.intake.Leading())
+	leader, session := m.intake.Leader()
+	if session == m.session {
+		return
+	}
+	m.session = session
+	m.intake.Restart(now)
+	if m.owner.Follow(leader); !leader.IsZero() {
+		m.out.Do(epoch.SendUp{To: leader, Up: epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup}}})
+	}
+}
