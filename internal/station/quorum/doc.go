@@ -1,0 +1,95 @@
+// Package quorum decides whether a root is fresh: whether it holds every root
+// that was called fresh before its vote began.
+//
+// Roots merge, so the stations never have to agree on an order. They only must
+// not forget. Up to five stations are witnesses, and together they are a quorum
+// register whose read and write take one round trip. What makes this hard is that
+// a disk may be wiped or restored from a backup, and can't tell that it was.
+// journal/freshness.md has the rules that were rejected, and why.
+//
+// There are two state machines. Every station runs one [Witness], whether or not
+// it has a vote at present, and a station that wants a root to be fresh runs a
+// [Tally] for that one vote. Neither has a clock, a goroutine, a lock, a disk or a
+// socket, and neither depends on the order of a map, so the same events always
+// give the same actions. Their caller, the driver, does the I/O. That includes
+// saving roots, and finding out whether one root holds another. A station's heads
+// are the roots that it has saved and that no other of them holds.
+//
+// # A vote
+//
+//  1. The driver makes a Tally, and sends the root to its [Tally.Audience], with
+//     the list of witnesses and the [Witness.Lives] that its own station knows.
+//  2. Each receiver saves the root durably, and only then calls [Witness.Vote].
+//  3. A witness that has not caught up holds the vote back for up to [VoteWait].
+//     Then it saves its memo and casts a ballot, which counts only if it has caught
+//     up under the same list of witnesses.
+//  4. The receiver's driver reads its heads after that, lists in [Ballot.Beyond]
+//     those that the root doesn't hold, and replies.
+//  5. The first driver saves those heads, so that its next root can hold them. It
+//     gives the ballot to [Tally.Count] and its lives to [Witness.Meet], or calls
+//     [Tally.Fail] if any of this failed or took longer than [VoteTimeout].
+//
+// The root is fresh once a majority have cast ballots that count and list nothing
+// beyond it. Any two majorities share a witness, which saved the earlier root
+// before it was asked about the later, and so would have objected.
+//
+// # Catching up
+//
+// That argument needs a witness that has forgotten nothing. So a witness catches
+// up after every start and whenever the list of witnesses changes, in attempts
+// that are called hearings.
+//
+//  1. It sends a [Recall] to the witnesses, past and present, and to some others.
+//  2. Each receiver calls [Witness.Recollect], reads its heads after that, and
+//     replies with both.
+//  3. The driver merges the other station's roster, saves its heads durably, and
+//     calls [Witness.Recalled]. It does so also when the call fails or times out.
+//  4. The hearing ends when every call has, or a second after the answers became
+//     enough. If they are not enough, another hearing follows shortly.
+//
+// The answers cover a set of witnesses if so many of the set answered and have
+// forgotten nothing that one of them was in any majority: three of five. They
+// also cover it if all of the set answered, since a root that none of them has is
+// beyond saving. Fewer answers prove nothing, however long the witness waits. A
+// retired station counts as having answered, or a lost majority could never be replaced.
+//
+// A witness that may have forgotten must cover the present witnesses, to get back
+// what it voted for. Every witness must also get what was fresh under earlier
+// witnesses, either from one that has done so or by covering those earlier sets.
+// Only answers that name the same present witnesses count, because their senders
+// have stopped voting under any earlier list.
+//
+// # The memo
+//
+// If every restart counted as forgetting, a witness could not restart while two
+// others are down. So before each ballot it writes its heads to a [Memo] in volatile
+// storage, which no backup reaches. If its disk holds those heads after a restart,
+// the restart was only a pause. A reboot loses the memo, and with it the proof.
+//
+// # Lives
+//
+// A life is a period in which a station has forgotten nothing. Each start without
+// proof begins a life with a greater number, and every message carries the
+// greatest numbers that its sender knows. This is the crash vector of Michael,
+// Ports, Sharma and Szekeres, and it closes two holes.
+//
+// A witness may vote, lose its disk, and catch up from others that the same vote
+// has yet to reach. One of those is in the vote's majority, and its ballot names
+// the new life, so the tally strikes out the old ballot. And a station may come
+// back to an old disk with a memo that fits it. Those who helped it to catch up
+// in between know of a later life, so its claim to remember is not believed, and
+// it begins a new life as soon as it hears of that one.
+//
+// # Invariants
+//
+//   - While a witness's [Standing.Served] is not nil, its heads hold every root that
+//     was fresh before it last caught up, and every root that it has voted for since.
+//   - A root is saved before the ballot on it is cast, and heads are read after the
+//     standing that is claimed for them. So a station that catches up from a voter
+//     either gets the root, or has its new life and witnesses known to that ballot.
+//   - The memo lists a root before any ballot that counts for it leaves the station,
+//     and is erased when a life begins. The driver keeps this true by carrying out
+//     actions in order, and all of one event's before the next event.
+//   - The number of a life, as any running station knows it, never goes down.
+//   - Time decides only when to stop waiting. No timeout makes a root fresh.
+package quorum

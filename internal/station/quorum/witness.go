@@ -1,0 +1,293 @@
+package quorum
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+)
+
+const (
+	// VoteWait is how long a vote waits for its witness to catch up.
+	VoteWait = 2 * time.Second
+	// StuckAfter is how long a witness tries to catch up before its ballots say that it isn't worth waiting for.
+	StuckAfter = 10 * time.Second
+	// Never is the deadline of a witness that waits for nothing.
+	Never = time.Duration(1<<63 - 1)
+)
+
+// Majority is the least number that is more than half of n.
+func Majority(n int) int { return n/2 + 1 }
+
+// A Roster is what one station knows of the fleet. Its slices must not be changed.
+type Roster struct {
+	Witnesses []member.ID // in the same order on every station
+	Others    []member.ID // the other stations that have not retired, in the order in which to turn to them
+}
+
+// Lives gives the number of each witness's latest known life.
+type Lives map[member.ID]int64
+
+// A Standing is what a station knows of itself as a witness.
+type Standing struct {
+	// Served is the witnesses as they were when it last caught up as one of them. It is nil if it may have forgotten.
+	Served []member.ID
+	Lives  Lives // its own too
+}
+
+// A Memo is what a witness keeps in volatile storage, to prove after a restart that its disk is not an old one.
+type Memo struct {
+	Standing Standing
+	Heads    []history.Root
+}
+
+// An Action is something that the driver must do: [SaveMemo], [EraseMemo], [Recall], [EndHearing] or [Cast].
+type Action interface{ action() }
+
+// SaveMemo replaces the memo. If that fails, the driver must erase the old one.
+type SaveMemo struct{ Memo Memo }
+
+// EraseMemo removes the memo.
+type EraseMemo struct{}
+
+// Recall asks a station what it knows. The driver must end it with a call of
+// [Witness.Recalled] on the same Witness, and not on that of a later start.
+type Recall struct {
+	Hearing uint64
+	To      member.ID
+	Lives   Lives
+}
+
+// EndHearing says that the calls of the present hearing may be abandoned.
+type EndHearing struct{ CaughtUp bool }
+
+// Cast answers a call of [Witness.Vote]. The driver fills in [Ballot.Beyond].
+type Cast struct {
+	Vote   uint64
+	Ballot Ballot
+}
+
+func (SaveMemo) action()   {}
+func (EraseMemo) action()  {}
+func (Recall) action()     {}
+func (EndHearing) action() {}
+func (Cast) action()       {}
+
+// Config ties a witness to its station. Its functions only read memory.
+type Config struct {
+	Self member.ID
+	// Heads returns the station's heads, all of which are on its disk.
+	Heads func() []history.Root
+	// UpFirst returns ids with those that seem to be down or slow moved to the end.
+	UpFirst func(ids []member.ID) []member.ID
+}
+
+// A Witness is one station's part in votes, from one start of that station until it stops.
+//
+// Each method that takes the time is an event. The time is counted from any fixed moment, and never goes back.
+// After each event the driver carries out the actions in order, and arranges a [Witness.Tick] for the [Witness.Deadline].
+type Witness struct {
+	config Config
+	roster Roster
+	clock  int64 // what the wall clock read at time zero
+
+	standing Standing
+	caughtUp bool          // with the present witnesses, since this start
+	since    time.Duration // when it began to catch up
+
+	hearing  *hearing // nil between hearings
+	hearings uint64
+	retryAt  time.Duration // when the next hearing may begin
+	awaited  []member.ID   // whom the last hearing failed to hear from
+
+	votes   []heldVote // oldest first
+	actions []Action   // of the present event
+}
+
+// A heldVote waits for its witness to catch up.
+type heldVote struct {
+	id        uint64
+	witnesses []member.ID
+	until     time.Duration
+}
+
+// NewWitness returns a witness that has not started. Until [Witness.Start], its only event may be [Witness.SetRoster].
+func NewWitness(config Config, roster Roster) *Witness {
+	return &Witness{config: config, roster: roster, standing: Standing{Lives: Lives{}}}
+}
+
+// Start goes on with the life in the memo if the disk bears it out, and otherwise begins a new life.
+// The memo is zero if there is none, and held says that some head holds each of its heads.
+//
+// The wall clock, in nanoseconds, numbers new lives. It may be wrong, which costs
+// a hearing, but two starts of a station must not read the very same value.
+func (w *Witness) Start(now time.Duration, clock int64, memo Memo, held bool) []Action {
+	w.clock, w.since, w.retryAt = clock-int64(now), now, now
+	if life := memo.Standing.Lives[w.config.Self]; life != 0 && held {
+		w.standing = memo.Standing.clone()
+	} else {
+		w.beginLife(now, life)
+	}
+	return w.flush()
+}
+
+// Forget tells the witness that its disk has lost something while it ran.
+func (w *Witness) Forget(now time.Duration) []Action {
+	w.beginLife(now, w.life())
+	return w.flush()
+}
+
+// SetRoster tells the witness of a changed roster. The driver calls it before any other event that follows the change.
+func (w *Witness) SetRoster(now time.Duration, roster Roster) []Action {
+	if !slices.Equal(roster.Witnesses, w.roster.Witnesses) {
+		if w.caughtUp {
+			w.since = now
+		}
+		w.doubt()
+	}
+	w.roster, w.retryAt = roster, now
+	return w.flush()
+}
+
+// Meet takes in the lives that another station knows of.
+func (w *Witness) Meet(now time.Duration, known Lives) []Action {
+	w.meet(now, known)
+	return w.flush()
+}
+
+// Vote asks for a ballot on a root that this station has saved. The witnesses and lives are
+// the request's. One [Cast] with the same id follows, at once or within [VoteWait].
+func (w *Witness) Vote(now time.Duration, id uint64, witnesses []member.ID, known Lives) []Action {
+	if !slices.Contains(witnesses, w.config.Self) {
+		return []Action{Cast{Vote: id}} // it was only asked to keep a copy
+	}
+	w.meet(now, known)
+	w.votes = append(w.votes, heldVote{id, witnesses, now + VoteWait})
+	w.castVotes(now)
+	return w.flush()
+}
+
+// Tick does whatever is due. It does no harm at any other time.
+func (w *Witness) Tick(now time.Duration) []Action {
+	if w.hearing != nil && now >= w.hearing.endAt {
+		w.endHearing(now)
+	}
+	if w.hearing == nil && !w.caughtUp && now >= w.retryAt {
+		w.beginHearing(now)
+	}
+	w.castVotes(now)
+	return w.flush()
+}
+
+// Deadline is when the next Tick is due, which may be in the past or [Never].
+func (w *Witness) Deadline() time.Duration {
+	at := Never
+	if w.hearing != nil {
+		at = w.hearing.endAt
+	} else if !w.caughtUp {
+		at = w.retryAt
+	}
+	if len(w.votes) > 0 {
+		at = min(at, w.votes[0].until)
+	}
+	return at
+}
+
+// CaughtUp reports whether the station has caught up with the present witnesses.
+func (w *Witness) CaughtUp() bool { return w.caughtUp }
+
+// Awaited lists the stations that the last hearing needed and did not hear from.
+func (w *Witness) Awaited() []member.ID { return slices.Clone(w.awaited) }
+
+// Lives returns the lives that this station knows of.
+func (w *Witness) Lives() Lives { return maps.Clone(w.standing.Lives) }
+
+func (w *Witness) life() int64 { return w.standing.Lives[w.config.Self] }
+
+// beginLife gives up all claim to remember, in a life later than after.
+func (w *Witness) beginLife(now time.Duration, after int64) {
+	w.standing.Lives[w.config.Self] = max(w.clock+int64(now), after+1)
+	w.standing.Served, w.since, w.retryAt = nil, now, now
+	w.doubt()
+	w.do(EraseMemo{})
+}
+
+// doubt makes the witness catch up again, by a hearing that has yet to begin.
+func (w *Witness) doubt() {
+	w.caughtUp = false
+	if w.hearing != nil {
+		w.hearing.void = true
+	}
+}
+
+func (w *Witness) meet(now time.Duration, known Lives) {
+	if life := known[w.config.Self]; life > w.life() {
+		w.beginLife(now, life)
+	}
+	news := false
+	for _, id := range w.roster.Witnesses {
+		if known[id] > w.standing.Lives[id] {
+			w.standing.Lives[id], news = known[id], true
+		}
+	}
+	if news {
+		w.saveMemo()
+	}
+}
+
+// castVotes answers the votes that have no more reason to wait.
+func (w *Witness) castVotes(now time.Duration) {
+	for len(w.votes) > 0 && (w.caughtUp || now >= w.votes[0].until) {
+		vote := w.votes[0]
+		w.votes = w.votes[1:]
+		w.saveMemo()
+		w.do(Cast{vote.id, Ballot{
+			Counts: w.caughtUp && slices.Equal(vote.witnesses, w.roster.Witnesses),
+			Stuck:  !w.caughtUp && now-w.since > StuckAfter,
+			Lives:  w.Lives(),
+		}})
+	}
+}
+
+// saveMemo does nothing for a witness that may have forgotten, as it has nothing to prove.
+func (w *Witness) saveMemo() {
+	if w.standing.Served != nil {
+		w.do(SaveMemo{Memo{w.standing.clone(), w.config.Heads()}})
+	}
+}
+
+func (w *Witness) do(a Action) { w.actions = append(w.actions, a) }
+
+func (w *Witness) flush() (actions []Action) {
+	actions, w.actions = w.actions, nil
+	return actions
+}
+
+func (s Standing) clone() Standing { return Standing{s.Served, maps.Clone(s.Lives)} }
+
+// sorted returns a new slice with each ID of the lists once, in order.
+func sorted(lists ...[]member.ID) []member.ID {
+	ids := slices.Concat(lists...)
+	slices.SortFunc(ids, member.ID.Compare)
+	return slices.Compact(ids)
+}
+
+// remove takes id out of a list, and reports whether it was there.
+func remove(ids *[]member.ID, id member.ID) bool {
+	i := slices.Index(*ids, id)
+	if i >= 0 {
+		*ids = slices.Delete(*ids, i, i+1)
+	}
+	return i >= 0
+}
+
+func count(ids []member.ID, is func(member.ID) bool) (n int) {
+	for _, id := range ids {
+		if is(id) {
+			n++
+		}
+	}
+	return n
+}
