@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
 )
 
 const (
@@ -100,9 +101,7 @@ func (s *Station) Damaged() {
 // Forgot tells the station that its store has lost notes, so that it must do
 // all that it does after a start: it may be on an old disk.
 func (s *Station) Forgot() {
-	s.witness.mu.Lock()
-	s.witness.beginLife(s.self, s.witness.Lives[s.self])
-	s.witness.mu.Unlock()
+	s.stepWitness((*quorum.Witness).Forget)
 	s.stock.asked.Clear()
 	s.Damaged()
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
 )
 
 // A token admits one member. The station that is asked tells the witnesses, and
@@ -50,7 +51,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if first != r.Member.ID {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
-	s.awaitCaughtUp(ctx, votePatience)
+	s.awaitCaughtUp(ctx, quorum.VoteWait)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
 }

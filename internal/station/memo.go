@@ -9,28 +9,22 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/history"
+	"tidewater/internal/station/quorum"
 )
 
-// A memo is a file in volatile storage outside the folder, where no backup or
-// restore reaches. A witness notes its heads there before each vote. If after a
-// restart the folder holds them, it has forgotten nothing, and goes on with the
-// same life as if it had only been paused. A reboot loses the memo.
+// A memo is the file that holds a quorum.Memo. It is in volatile storage outside
+// the folder, where no backup or restore reaches, and a reboot loses it.
 //
 // A missing memo only costs catching up, so failures are not reported.
 type memo struct {
 	path string // empty if the system has no volatile storage
 }
 
-type memoText struct {
-	Standing standing
-	Heads    []history.Root
-}
-
-func (m memo) write(st standing, heads []history.Root) {
-	if m.path == "" || st.Served == nil {
+func (m memo) write(content quorum.Memo) {
+	if m.path == "" {
 		return
 	}
-	text, draft := history.Marshal(memoText{st, heads}), m.path+".new"
+	text, draft := history.Marshal(content), m.path+".new"
 	if os.MkdirAll(filepath.Dir(m.path), 0o700) != nil || os.WriteFile(draft, text, 0o600) != nil || os.Rename(draft, m.path) != nil {
 		m.erase() // it would vouch for a folder that lacks these heads
 	}
@@ -42,23 +36,22 @@ func (m memo) erase() {
 	}
 }
 
-func (m memo) read() (text memoText, ok bool) {
+func (m memo) read() (text quorum.Memo, ok bool) {
 	b, err := os.ReadFile(m.path)
 	return text, err == nil && history.Unmarshal(b, &text) == nil
 }
 
-// resumeLife goes on with the life in the memo if the folder bears it out, and otherwise begins one.
+// resumeLife starts the witness with its memo, and tells it whether the folder bears that out.
 func (s *Station) resumeLife(ctx context.Context) {
 	w := &s.witness
 	if dir := atlas.VolatileDir(); dir != "" {
 		w.memo.path = filepath.Join(dir, "witness-"+s.self.Hex())
 	}
 	text, ok := w.memo.read()
-	if ok && text.Standing.Lives[s.self] != 0 && s.headsHold(ctx, text.Heads) {
-		w.standing, w.since = text.Standing, time.Now()
-	} else {
-		w.beginLife(s.self, text.Standing.Lives[s.self])
-	}
+	held := ok && s.headsHold(ctx, text.Heads)
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
+		return m.Start(now, time.Now().UnixNano(), text, held)
+	})
 }
 
 // headsHold reports whether each root is in some head.

@@ -73,7 +73,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}
-	s.witness.Lives = lives{}
+	s.witness.init(s)
 	s.coordinator.init(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
@@ -110,10 +110,10 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 		x.Node.Handle(relayMethod(bulk), s.serveRelay)
 	}
 
-	s.catchUpOnce(s.ctx)
+	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
+		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
 		s.arrivalsLoop,
 		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.strayLoop, s.coordinator.abdicateLoop, s.coordinator.publishLoop,
 	} {

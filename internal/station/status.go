@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/quorum"
 )
 
 // Status is how a station is doing.
@@ -101,13 +102,12 @@ func (s *Station) countShare(ctx context.Context) int64 {
 }
 
 func (s *Station) whyNotCaughtUp() string {
-	s.witness.mu.Lock()
-	defer s.witness.mu.Unlock()
-	if len(s.witness.awaited) == 0 {
+	awaited := readWitness(s, (*quorum.Witness).Awaited)
+	if len(awaited) == 0 {
 		return "this station is catching up with the witnesses"
 	}
 	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v, and syncs that need its vote are not fresh; "+
-		"start those stations, or retire any that is lost for good", s.witness.awaited)
+		"start those stations, or retire any that is lost for good", awaited)
 }
 
 // incomplete says which of the stations are down, have not caught up, or lack part of their share of this one's head.

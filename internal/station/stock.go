@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
 )
 
 // Pings spread only the heads. Before a station collects, and when it may have
@@ -133,7 +134,7 @@ func (s *Station) recordKeepers() []member.ID {
 // isMajority reports whether this station and those that answered are most of the witnesses.
 func (s *Station) isMajority(answered func(member.ID) bool) bool {
 	witnesses := s.roster().Witnesses()
-	needed := majority(len(witnesses))
+	needed := quorum.Majority(len(witnesses))
 	return len(slices.DeleteFunc(witnesses, func(id member.ID) bool { return id != s.self && !answered(id) })) >= needed
 }
 

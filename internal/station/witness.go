@@ -2,155 +2,145 @@ package station
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/station/quorum"
 )
 
-// A root is fresh if a majority of the witnesses have it on disk and know of no
-// commit that it lacks. Any two majorities share a witness, so a fresh root
-// holds every root that was fresh before its vote began.
-//
-// That needs witnesses that forget nothing, and a folder can't tell that it was
-// restored or wiped. So a witness votes only once it has caught up (catchup.go),
-// after every start and whenever the witnesses change.
+var recallMethod = link.Method{Name: "recall", MaxBytes: 1 << 20}
 
-var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
-
-// votePatience is how long a vote waits for its witness to catch up.
-const votePatience = 2 * time.Second
-
-// lives numbers the lives of witnesses. A life is a time in which a station has
-// forgotten nothing, and a later one has a greater number. Those who help a
-// witness to catch up remember its life, and so expose an earlier one: a ballot
-// that it cast just before it lost its disk, or a folder that it has moved on from.
-type lives map[member.ID]int64
-
-// A standing is what a station knows of itself as a witness.
-type standing struct {
-	// Served is the witnesses as they were when it last caught up as one of them. It holds
-	// all that was fresh before then or that it voted for since. Nil if it may have forgotten.
-	Served []member.ID
-	Lives  lives // its own too
-}
-
+// witness does the I/O of a quorum.Witness, which makes all the decisions.
 type witness struct {
-	changed bell
+	rescheduled bell // the machine's deadline has changed
+	heard       bell // a hearing has ended
+
+	mu      sync.Mutex // held for an event and its actions
+	machine *quorum.Witness
+	roster  *member.Roster // the last that the machine was told of
 	memo    memo
-
-	mu sync.Mutex
-	standing
-	current []member.ID // the witnesses for whom it has caught up since it started
-	since   time.Time   // when it began to catch up
-	awaited []member.ID // whom it last failed to hear from
+	calls   []context.CancelFunc // of the present hearing
+	votes   uint64
+	ballots map[uint64]chan<- quorum.Ballot // for the votes that wait
 }
 
-type voteRequest struct {
-	Root      history.Root
-	Pedigree  history.Pedigree
-	Frames    []chunk.Frame // what the coordinator wrote for it; the rest is fetched
+// A recollection is a station's answer to one that is catching up.
+type recollection struct {
 	Witnesses []member.ID
-	Lives     lives
+	Standing  quorum.Standing
+	Ping      ping // for its heads and roster
 }
 
-type vote struct {
-	Counts bool           // it is a witness, caught up, and agrees on who the others are
-	Stuck  bool           // it has long failed to catch up, so another vote would be no use
-	Beyond []history.Root // its heads that the root does not contain
-	Lives  lives
+func (w *witness) init(s *Station) {
+	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst}, quorum.Roster{})
+	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
-func majority(n int) int { return n/2 + 1 }
+// stepWitness gives the machine the present roster and then one event, and carries out what it asks for.
+func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) []quorum.Action) {
+	w := &s.witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, deadline := time.Since(s.opened), w.machine.Deadline()
+	var actions []quorum.Action
+	if roster := s.roster(); roster != w.roster {
+		others := slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
+		w.roster, actions = roster, w.machine.SetRoster(now, quorum.Roster{Witnesses: roster.Witnesses(), Others: others})
+	}
+	for _, action := range append(actions, event(w.machine, now)...) {
+		switch a := action.(type) {
+		case quorum.SaveMemo:
+			w.memo.write(a.Memo)
+		case quorum.EraseMemo:
+			w.memo.erase()
+		case quorum.Recall:
+			ctx, cancel := context.WithCancel(s.ctx)
+			w.calls = append(w.calls, cancel)
+			s.spawn(func(context.Context) { s.recall(ctx, a) })
+		case quorum.EndHearing:
+			for _, cancel := range w.calls {
+				cancel()
+			}
+			w.calls = nil
+			w.heard.ring()
+		case quorum.Cast:
+			w.ballots[a.Vote] <- a.Ballot
+			delete(w.ballots, a.Vote)
+		}
+	}
+	if w.machine.Deadline() != deadline {
+		w.rescheduled.ring()
+	}
+}
+
+// readWitness returns something that the machine knows, under the present roster.
+func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
+	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action {
+		value = read(m)
+		return nil
+	})
+	return value
+}
+
+// startWitness returns when the first hearing has ended, however it went.
+func (s *Station) startWitness() {
+	heard := s.witness.heard.listen()
+	s.spawn(s.witnessLoop)
+	<-heard
+}
+
+func (s *Station) witnessLoop(ctx context.Context) {
+	for {
+		rosterChanged := s.x.Book.Changed()
+		s.stepWitness((*quorum.Witness).Tick)
+		rescheduled := s.witness.rescheduled.listen()
+		if !await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
+			return
+		}
+	}
+}
 
 func (s *Station) isWitness() bool { return slices.Contains(s.roster().Witnesses(), s.self) }
 
-func (s *Station) caughtUp() bool {
-	w := &s.witness
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.current != nil && !slices.Equal(w.current, s.roster().Witnesses()) {
-		w.current, w.since = nil, time.Now()
-	}
-	return w.current != nil
-}
+func (s *Station) caughtUp() bool { return readWitness(s, (*quorum.Witness).CaughtUp) }
 
-// awaitCaughtUp waits at most d, and reports whether the station has caught up.
-func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) bool {
-	changed := s.witness.changed.listen()
-	return s.caughtUp() || await(ctx, d, changed, nil) && s.caughtUp()
-}
-
-// stuck reports whether this station has been catching up for longer than calls wait for it.
-func (s *Station) stuck() bool {
-	caughtUp := s.caughtUp()
-	s.witness.mu.Lock()
-	defer s.witness.mu.Unlock()
-	return !caughtUp && time.Since(s.witness.since) > freshPatience
-}
-
-// beginLife gives up all claim to remember, in a life later than after. The
-// clock only saves a round trip: a life that is too early is corrected by meet.
-func (w *witness) beginLife(self member.ID, after int64) {
-	w.Lives[self] = max(time.Now().UnixNano(), after+1)
-	w.Served, w.current, w.since = nil, nil, time.Now()
-	w.memo.erase()
-	w.changed.ring()
-}
-
-// meet takes in the lives that another station knows of, and returns this one's standing.
-func (s *Station) meet(known lives) standing {
-	w := &s.witness
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	witnesses, news := s.roster().Witnesses(), false
-	if known[s.self] > w.Lives[s.self] {
-		w.beginLife(s.self, known[s.self])
-	}
-	for _, id := range witnesses {
-		if known[id] > w.Lives[id] {
-			w.Lives[id], news = known[id], true
+// awaitCaughtUp waits until the station has caught up, for at most d.
+func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	for {
+		if heard := s.witness.heard.listen(); s.caughtUp() || !await(ctx, d, heard, nil) {
+			return
 		}
 	}
-	if news {
-		w.memo.write(w.standing, s.heads.list())
-	}
-	return standing{w.Served, maps.Clone(w.Lives)}
 }
 
-func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (vote, error) {
-	if err := s.takeRoot(ctx, from.ID, req); err != nil {
-		return vote{}, err
+// recall asks one station what it knows, and saves its roster and heads.
+func (s *Station) recall(ctx context.Context, call quorum.Recall) {
+	var known quorum.Recollection
+	answer, err := probe[quorum.Lives, recollection](ctx, s, call.To, recallMethod, call.Lives)
+	if err == nil {
+		err = s.matchRoster(ctx, call.To, answer.Ping.Roster)
 	}
-	var v vote
-	if slices.Contains(req.Witnesses, s.self) {
-		s.meet(req.Lives)
-		s.awaitCaughtUp(ctx, votePatience)
-		v = s.castVote(req.Witnesses)
+	if err == nil {
+		known = quorum.Recollection{Witnesses: answer.Witnesses, Standing: answer.Standing}
+		s.takePedigrees(answer.Ping)
+		err = s.hear(ctx, answer.Ping.Heads, call.To)
 	}
-	for _, head := range s.heads.list() {
-		if contained, err := s.supersedes(ctx, req.Root, head); err != nil {
-			return vote{}, err
-		} else if !contained {
-			v.Beyond = append(v.Beyond, head)
-		}
-	}
-	return v, nil
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
+		return m.Recalled(now, call, known, err == nil)
+	})
 }
 
-// castVote comes after the root is saved. So whoever caught up from this station
-// either got the root, or was known to it by now: its life, and its witnesses.
-func (s *Station) castVote(witnesses []member.ID) vote {
-	v, w := vote{Stuck: s.stuck()}, &s.witness
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	v.Counts = slices.Equal(witnesses, w.current) && slices.Equal(witnesses, s.roster().Witnesses())
-	v.Lives = maps.Clone(w.Lives)
-	w.memo.write(w.standing, s.heads.list())
-	return v
+func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.Lives) (recollection, error) {
+	var known quorum.Recollection
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) (actions []quorum.Action) {
+		known, actions = m.Recollect(now, lives)
+		return actions
+	})
+	// The heads are read last, so that they are no older than what is claimed for them.
+	return recollection{known.Witnesses, known.Standing, s.ownPing()}, nil
 }

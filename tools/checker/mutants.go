@@ -49,7 +49,7 @@ func mutants() []mutant {
 			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
 		}, "pause", []judge.Promise{judge.Snapshot}},
 		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
-			"r.answer(tip, pedigree, result.fresh)", "r.answer(tip, pedigree, true)",
+			"r.answer(tip, pedigree, result.Fresh)", "r.answer(tip, pedigree, true)",
 		}, "partition,split", []judge.Promise{judge.Fresh}},
 		{"skip-signature", edit{"tidewater/internal/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",

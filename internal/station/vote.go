@@ -1,0 +1,108 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
+)
+
+var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
+
+// freshPatience is how long a request is held back for a root that witnesses
+// will call fresh, when they can be reached but aren't satisfied yet.
+const freshPatience = quorum.StuckAfter
+
+type voteRequest struct {
+	Root      history.Root
+	Pedigree  history.Pedigree
+	Frames    []chunk.Frame // what the coordinator wrote for it; the rest is fetched
+	Witnesses []member.ID
+	Lives     quorum.Lives
+}
+
+// putToVote sends a root to the witnesses and, if that is cheap, to the stations that
+// wait for it. It returns as soon as the outcome is clear, and the other calls go on.
+func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) quorum.Outcome {
+	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
+	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
+	for _, f := range frames {
+		proposal.Bytes += len(f.Body) + 2*len(f.Hash)
+	}
+	tally := quorum.NewTally(proposal)
+	req := voteRequest{root, s.kin.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives)}
+	type reply struct {
+		from   member.ID
+		ballot quorum.Ballot
+		err    error
+	}
+	replies := make(chan reply, len(tally.Audience()))
+	for _, id := range tally.Audience() {
+		s.spawn(func(ctx context.Context) {
+			ballot, err := s.askForBallot(ctx, id, req)
+			replies <- reply{id, ballot, err}
+		})
+	}
+	for {
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				tally.Count(r.from, r.ballot)
+				s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action { return m.Meet(now, r.ballot.Lives) })
+			} else {
+				tally.Fail(r.from)
+			}
+			if _, answered := errors.AsType[*link.RemoteError](r.err); !answered && errors.Is(r.err, op.ErrUnreachable) {
+				s.x.Health.Failed(r.from)
+			}
+		case <-ctx.Done():
+			return quorum.Outcome{}
+		}
+		if outcome, clear := tally.Outcome(); clear {
+			return outcome
+		}
+	}
+}
+
+// askForBallot also saves the heads that the station has beyond the root.
+func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteRequest) (quorum.Ballot, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorum.VoteTimeout)
+	defer cancel()
+	ballot, err := link.Call[voteRequest, quorum.Ballot](ctx, s.x.Node, link.Target{ID: id}, voteMethod, req)
+	if err == nil {
+		err = s.hear(ctx, ballot.Beyond, id)
+	}
+	return ballot, err
+}
+
+// serveVote saves the root, casts a ballot and reads the heads. Package quorum explains why it must be in that order.
+func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (ballot quorum.Ballot, err error) {
+	if err := s.takeRoot(ctx, from.ID, req); err != nil {
+		return ballot, err
+	}
+	w, cast := &s.witness, make(chan quorum.Ballot, 1)
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
+		w.votes++
+		w.ballots[w.votes] = cast
+		return m.Vote(now, w.votes, req.Witnesses, req.Lives)
+	})
+	select {
+	case ballot = <-cast:
+	case <-ctx.Done():
+		return ballot, ctx.Err()
+	}
+	for _, head := range s.heads.list() {
+		if contained, err := s.supersedes(ctx, req.Root, head); err != nil {
+			return quorum.Ballot{}, err
+		} else if !contained {
+			ballot.Beyond = append(ballot.Beyond, head)
+		}
+	}
+	return ballot, nil
+}
