@@ -307,6 +307,10 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.HandedOver {
 			c.handedOver, settling = true, true
+		}
+		if n.Place > 0 {
+			op.Report(ctx, op.Progress{Stage: fmt.Sprintf("waiting ashore, number %d in the queue", n.Place)})
+		} else if settling && n.Working {
 			op.Report(ctx, op.Progress{Stage: "settling"})
 		}
 	}

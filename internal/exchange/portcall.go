@@ -51,6 +51,7 @@ type Notice struct {
 	Waiting    string   `cbor:"5,keyasint,omitempty"` // or else, for what
 	Result     *Result  `cbor:"6,keyasint,omitempty"`
 	Padding    []byte   `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
+	Place      int      `cbor:"8,keyasint,omitempty"` // in the shore's queue, from 1, while the call waits its turn
 }
 
 // Held is what need not be sent.

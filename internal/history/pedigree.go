@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -50,8 +51,10 @@ type Pedigrees struct {
 
 	mu         sync.Mutex
 	young, old map[chunk.Hash]Pedigree
-	published  chunk.Hash // the last root of this process's line
-	line       Pedigree   // its pedigree, with its stamp in that line
+
+	publishing sync.Mutex
+	published  Root     // the last root of this process's line
+	line       Pedigree // its pedigree, with its stamp in that line
 }
 
 // Of returns the pedigree of a root, which may be empty.
@@ -102,8 +105,16 @@ func (ps *Pedigrees) Inherit(root, base chunk.Hash) {
 }
 
 // Publish makes root the next in this process's line, and returns its pedigree.
-// It must truly hold the last root that was published here.
-func (ps *Pedigrees) Publish(root chunk.Hash) Pedigree {
+// Unless it is proved to hold the last root that was published here, it starts a new line.
+func (k Kin) Publish(ctx context.Context, root Root) Pedigree {
+	ps := k.Pedigrees
+	ps.publishing.Lock()
+	defer ps.publishing.Unlock()
+	if ps.line.Own.N > 0 {
+		if held, _ := k.AtHand().Contains(ctx, root, ps.published); !held {
+			ps.line = Pedigree{}
+		}
+	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if root != ps.published {
@@ -111,9 +122,9 @@ func (ps *Pedigrees) Publish(root chunk.Hash) Pedigree {
 		if own.N == 1 {
 			own.Line = rand.Uint64()
 		}
-		ps.published, ps.line = root, Pedigree{Own: own, Holds: []Stamp{own}}.with(ps.get(root).Holds).with(ps.line.Holds)
+		ps.published, ps.line = root, Pedigree{Own: own, Holds: []Stamp{own}}.with(ps.get(root.Hash).Holds).with(ps.line.Holds)
 	}
-	return ps.add(root, ps.line)
+	return ps.add(root.Hash, ps.line)
 }
 
 // Save has b keep a root's pedigree on disk.

@@ -183,3 +183,8 @@ func (r Root) editLog(ctx context.Context, src chunk.Source, sink chunk.Sink, ti
 	log, err := prolly.Edit(ctx, src, sink, r.Log, prolly.Changes(changes))
 	return log.Hash, err
 }
+
+// Forked reports whether any writer in r's log has signed two histories.
+func (r Root) Forked(ctx context.Context, src chunk.Source) (bool, error) {
+	return NewLedger(ctx, src, r).forked()
+}

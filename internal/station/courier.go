@@ -34,6 +34,7 @@ type courier struct {
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
 	posted      bell
+	moved       func() // nil, or called for each message sent
 
 	mu     sync.Mutex
 	queue  []posted
@@ -84,6 +85,7 @@ type couriers struct {
 	s      *Station
 	method link.Method
 	all    map[member.ID]*courier
+	moved  func() // nil, or called for each message sent
 }
 
 func (s *Station) newCouriers(m link.Method) *couriers {
@@ -95,7 +97,7 @@ func (cs *couriers) to(id member.ID) *courier {
 	if c := cs.all[id]; c != nil {
 		return c
 	}
-	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.dispatch.spare}
+	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.dispatch.spare, moved: cs.moved}
 	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
 	cs.all[id] = c
 	var before *courier
@@ -133,6 +135,8 @@ func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
 			}
 			if p.room.Release(p.size); err != nil {
 				return err
+			} else if c.moved != nil {
+				c.moved()
 			}
 		case closed:
 			return awaitReceipt(stream)
@@ -254,7 +258,7 @@ func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i
 		if err != nil || len(failed) == 0 || !s.needsCopy() {
 			return err
 		}
-		cs, groups = s.newCouriers(cs.method), nil
+		cs, groups = &couriers{s: s, method: cs.method, all: map[member.ID]*courier{}, moved: cs.moved}, nil
 		for n, f := range failed {
 			i := items[f]
 			untried := slices.DeleteFunc(s.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })

@@ -73,6 +73,13 @@ func (c *custody) needs(d depth) {
 	c.due, c.unsure = max(c.due, d), true
 }
 
+// isStocked reports whether a look has found the station's share complete since it started, and the last one did too.
+func (c *custody) isStocked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.problem == nil && !c.head.Hash.IsZero()
+}
+
 // unfinished reports whether the last look left work for the next.
 func (c *custody) unfinished() bool {
 	c.mu.Lock()

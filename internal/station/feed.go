@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
 )
 
 // Every station keeps the top tree and the log, and a round may rewrite all of
@@ -28,8 +29,6 @@ const (
 	bulletinBytes = 128 << 10
 	// A follower that is maxBulletins behind is dropped.
 	maxBulletins = 256
-	// feedPatience is how long a root that is on its way is waited for, before it is fetched.
-	feedPatience = 3 * time.Second
 )
 
 // A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
@@ -127,20 +126,12 @@ func (s *Station) bulletinOf(root history.Root) bulletin {
 
 // awaitFrames gives a root that is on its way some time to arrive. Its own chunk comes last.
 func (s *Station) awaitFrames(ctx context.Context, root history.Root) {
-	for deadline := time.Now().Add(feedPatience); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(epoch.SpreadTime); time.Now().Before(deadline); {
 		arrived := s.feed.arrived.listen()
 		if s.store.Has(root.Hash) || !await(ctx, time.Until(deadline), arrived, nil) {
 			return
 		}
 	}
-}
-
-// topSources lists whom to ask for the top tree of a coordinator's root, sparing that one if possible.
-func (s *Station) topSources(coordinator member.ID) [][32]byte {
-	if feeder := s.feed.source(); !feeder.IsZero() {
-		return [][32]byte{feeder, coordinator}
-	}
-	return [][32]byte{coordinator}
 }
 
 // feeder returns whom this station should follow: its nearest ancestor that is

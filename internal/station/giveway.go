@@ -29,7 +29,7 @@ func (s *Station) serving(methods ...string) bool {
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {
-	return s.serving("sync", "relay", "settle", "vote", "build", "rows", "ship", "walk", "deliver", "parcel", "recipes")
+	return s.driver.busy.Load() > 0 || s.serving("sync", "relay", "vote", "rows", "ship", "walk", "deliver", "parcel", "recipes")
 }
 
 // pacer returns a function for one goroutine of upkeep to call often, and under

@@ -39,8 +39,6 @@ type intake struct {
 type upload struct {
 	moved    atomic.Bool  // since the boat was last told so
 	received atomic.Int64 // bytes
-	edits    atomic.Int64 // checked
-	taken    atomic.Bool  // all of it
 }
 
 type takenRun struct {
@@ -152,7 +150,6 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 		if err := e.Validate(); err != nil {
 			return err
 		}
-		in.edits.Add(1)
 		writeErr = w.Add(dot, e)
 		return writeErr
 	}

@@ -68,6 +68,12 @@ func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) 
 	return root, s.db.CheckBase(ctx, h)
 }
 
+// isUnknownRoot reports whether a root is not among those that this station has listed as settled.
+func (s *Station) isUnknownRoot(h chunk.Hash) bool {
+	_, named, _ := history.Names{Store: s.store}.Get(h)
+	return !named
+}
+
 // hear learns those of another station's heads that are news.
 func (s *Station) hear(ctx context.Context, roots []history.Root, from member.ID) error {
 	ctx = op.WithTimeout(ctx, learnPatience)

@@ -2,8 +2,8 @@ package station
 
 import (
 	"context"
-	"errors"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
+	"tidewater/internal/station/epoch"
 )
 
 // Every station that holds a handed-over run lists it in its inbox until its
@@ -24,17 +25,15 @@ import (
 const (
 	inboxPrefix   = "station/inbox/"
 	inboxInterval = 2 * time.Second
-	// inboxAge is how long a holder leaves a run to the station that took it.
+	// inboxAge is how long the first custodian leaves a run to the station that took it. Each later one waits that long more.
 	inboxAge = 5 * time.Second
 	// maxDeliveries bounds the inbox's runs being settled at once, by writer.
 	maxDeliveries = 16
 	// maxLongShots is the same for runs whose past is not ashore. Anyone can make those, so they have slots of their own.
 	maxLongShots = 4
-	// maxMoves is how often a request leaves a coordinator only because there is a better one.
-	maxMoves = 3
-	// stuckPatience is how long sorted edits are held for a request that gets nowhere.
-	stuckPatience = 2 * time.Minute
 )
+
+var inHandMethod = link.Method{Name: "in-hand"}
 
 func relayMethod(bulk bool) link.Method {
 	if bulk {
@@ -52,6 +51,7 @@ type relayed struct {
 type inbox struct {
 	mu       sync.Mutex
 	seen     map[chunk.Hash]time.Time // when the loop first found each run
+	senders  map[chunk.Hash]member.ID // who relayed it
 	settling map[record.Writer]int    // requests under way from this station
 	waiting  map[record.Writer]string // and why they get nowhere
 }
@@ -89,11 +89,10 @@ func (s *Station) serveRelay(ctx context.Context, stream *link.Stream) error {
 		}
 	}
 	// A run can't be applied without the logs that it builds on.
-	for _, h := range basesOf(runs) {
-		if _, err := s.holdBase(op.WithTimeout(ctx, learnPatience), h, stream.Peer().ID); err != nil {
-			return err
-		}
+	if err := s.holdBasesOf(ctx, runs, stream.Peer().ID); err != nil {
+		return err
 	}
+	defer s.inbox.noteSender(runs, stream.Peer().ID)
 	return s.admit(runs)
 }
 
@@ -153,7 +152,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 			s.log.Warn("can't read the inbox", "error", err)
 			continue
 		}
-		groups := s.notInHand(ctx, s.inbox.overdue(runs))
+		groups := s.notInHand(ctx, s.inbox.overdue(runs, s.inboxAge))
 		if len(groups) == 0 {
 			continue
 		}
@@ -171,7 +170,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 			done := s.inbox.begin(group)
 			s.spawn(func(ctx context.Context) {
 				defer func() { done(); <-slots }()
-				if err := s.deliver(ctx, group); err != nil && ctx.Err() == nil {
+				if err := s.driver.deliver(op.WithTimeout(ctx, learnPatience), group, true, func(epoch.Tell) {}); err != nil && ctx.Err() == nil {
 					s.log.Warn("handed-over commits are not settled yet", "writer", group[0].Writer, "error", err)
 				}
 			})
@@ -179,8 +178,13 @@ func (s *Station) inboxLoop(ctx context.Context) {
 	}
 }
 
+// inboxAge is how long this station leaves a writer's runs to others. The custodians take turns, or each would sort and offer them.
+func (s *Station) inboxAge(w record.Writer) time.Duration {
+	return inboxAge * time.Duration(max(slices.Index(s.x.Health.UpFirst(s.roster().Custodians(w[:])), s.self), 0)+1)
+}
+
 // overdue groups by writer the runs that have waited too long with no request of this station's under way.
-func (in *inbox) overdue(runs []history.Info) (groups [][]history.Info) {
+func (in *inbox) overdue(runs []history.Info, age func(record.Writer) time.Duration) (groups [][]history.Info) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	seen, byWriter := map[chunk.Hash]time.Time{}, map[record.Writer][]history.Info{}
@@ -190,9 +194,10 @@ func (in *inbox) overdue(runs []history.Info) (groups [][]history.Info) {
 		}
 		byWriter[r.Writer] = append(byWriter[r.Writer], r)
 	}
+	maps.DeleteFunc(in.senders, func(h chunk.Hash, _ member.ID) bool { return seen[h].IsZero() })
 	in.seen = seen
 	for w, group := range byWriter { // in random order, so that stuck ones can't keep all the slots
-		if in.settling[w] == 0 && time.Since(seen[group[0].Hash]) >= inboxAge {
+		if in.settling[w] == 0 && time.Since(seen[group[0].Hash]) >= age(w) {
 			groups = append(groups, group)
 		}
 	}
@@ -226,27 +231,35 @@ func (in *inbox) note(runs []history.Info, waiting string) {
 	}
 }
 
-// notInHand returns the groups of runs that the coordinator says it is not
-// settling. The others count as newly seen.
+// notInHand returns the groups of runs that no other holder says it is having settled.
+// The others count as newly seen. The sequencer isn't asked: it would hear of every waiting call again and again.
 func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left [][]history.Info) {
-	if len(groups) == 0 {
-		return nil
-	}
-	tips := make([]history.Tip, len(groups))
-	for i, runs := range groups {
-		tips[i] = runs[len(runs)-1].LastTip()
-	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	inHand, err := link.Call[[]history.Tip, []bool](ctx, s.x.Node, link.Target{ID: s.Coordinator()}, inHandMethod, tips)
-	if err != nil || len(inHand) != len(tips) {
-		s.log.Warn("can't ask the coordinator after handed-over commits", "error", err)
-		return nil
+	questions := map[member.ID][]record.Writer{}
+	for _, runs := range groups {
+		w := runs[0].Writer
+		for _, id := range append(s.roster().Custodians(w[:]), s.inbox.senderOf(runs)) {
+			if id != s.self && !id.IsZero() && !s.x.Health.Down(id) {
+				questions[id] = append(questions[id], w)
+			}
+		}
 	}
+	var inHand sync.Map
+	var wg sync.WaitGroup
+	for id, writers := range questions {
+		wg.Go(func() {
+			writers, _ := link.Call[[]record.Writer, []record.Writer](ctx, s.x.Node, link.Target{ID: id}, inHandMethod, writers)
+			for _, w := range writers {
+				inHand.Store(w, true)
+			}
+		})
+	}
+	wg.Wait()
 	s.inbox.mu.Lock()
 	defer s.inbox.mu.Unlock()
-	for i, runs := range groups {
-		if inHand[i] {
+	for _, runs := range groups {
+		if _, ok := inHand.Load(runs[0].Writer); ok {
 			s.inbox.seen[runs[0].Hash] = time.Now()
 		} else {
 			left = append(left, runs)
@@ -255,123 +268,38 @@ func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left 
 	return left
 }
 
-// deliver has one writer's runs settled.
-func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
-	o, release, err := s.offerRuns(op.WithTimeout(ctx, buildPatience), runs)
-	if err != nil {
-		return err
-	}
-	defer release()
-	_, err = s.submit(ctx, settleRequest{Offer: *o, Needs: basesOf(runs)}, nil, func(string) {})
-	return err
+// serveInHand returns those of the writers whose commits this station is having settled, and is getting somewhere with.
+func (s *Station) serveInHand(_ context.Context, _ member.Member, writers []record.Writer) ([]record.Writer, error) {
+	s.inbox.mu.Lock()
+	defer s.inbox.mu.Unlock()
+	return slices.DeleteFunc(writers, func(w record.Writer) bool { return s.inbox.settling[w] == 0 || s.inbox.waiting[w] != "" }), nil
 }
 
-// submit has the coordinator settle a request, whichever station that comes to
-// be, and takes in the root. It passes on what the request is waiting for.
-// copied, unless it is nil, is closed once the runs are on a second station.
-func (s *Station) submit(ctx context.Context, req settleRequest, copied <-chan struct{}, progress func(waiting string)) (settleNotice, error) {
-	defer s.inbox.begin(req.Offer.Runs)()
-	ctx, patience := op.Wait(op.WithTimeout(ctx, stuckPatience))
-	defer patience.End()
-	note := func(waiting string) {
-		if waiting == "" {
-			patience.Advanced()
-		}
-		s.inbox.note(req.Offer.Runs, waiting)
-		progress(waiting)
+// senderOf returns the station that relayed the last of a writer's runs here, if that is remembered.
+func (in *inbox) senderOf(runs []history.Info) member.ID {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.senders[runs[len(runs)-1].Hash]
+}
+
+func (in *inbox) noteSender(runs []history.Info, from member.ID) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.senders == nil {
+		in.senders = map[chunk.Hash]member.ID{}
 	}
-	for moves := 0; ; {
-		coordinator := s.Coordinator()
-		answer, err := s.askCoordinator(ctx, coordinator, req, copied, func(waiting string) (stay bool) {
-			note(waiting)
-			now := s.Coordinator()
-			// A request that is getting somewhere leaves only a stand-in, for a station that is back.
-			return now == coordinator || waiting == "" && (moves >= maxMoves || !s.outranks(now, coordinator))
-		})
-		if err == nil && answer.Spreading {
-			s.awaitFrames(ctx, *answer.Root)
-		}
-		if err == nil {
-			s.kin.Pedigrees.Add(answer.Root.Hash, answer.Pedigree)
-			err = s.learn(ctx, *answer.Root, coordinator)
-		}
-		if err == nil || ctx.Err() != nil || errors.Is(err, link.ErrTooLarge) {
-			return answer, err
-		}
-		if errors.Is(err, errSuperseded) {
-			moves++
-		} else {
-			s.x.Health.Failed(coordinator)
-			note(err.Error())
-		}
-		if err := op.Sleep(ctx, 50*time.Millisecond); err != nil {
-			return answer, err
-		}
+	for _, r := range runs {
+		in.senders[r.Hash] = from
 	}
 }
 
-var errSuperseded = errors.New("another station coordinates now")
-
-func (s *Station) askCoordinator(ctx context.Context, coordinator member.ID, req settleRequest, copied <-chan struct{}, stay func(waiting string) bool) (settleNotice, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	req.Copying = copied != nil
-	stream, err := s.x.Node.Open(ctx, link.Target{ID: coordinator}, settleMethod)
-	if err != nil {
-		return settleNotice{}, err
-	}
-	defer stream.Close()
-	if err := stream.Send(req); err != nil {
-		return settleNotice{}, err
-	}
-	if req.Copying {
-		go func() {
-			select {
-			case <-copied:
-				_ = stream.Send(true) // a failure reaches the reader too
-			case <-ctx.Done():
-			}
-		}()
-	}
-	return followRequest(stream.Recv, time.Second, stay)
-}
-
-// followRequest returns the coordinator's answer. Until then it tells stay, every tick, what the request is waiting for.
-func followRequest(recv func(any) error, tick time.Duration, stay func(waiting string) bool) (settleNotice, error) {
-	type heard struct {
-		settleNotice
-		err error
-	}
-	notices, left := make(chan heard), make(chan struct{})
-	defer close(left)
-	go func() {
-		for {
-			var h heard
-			h.err = recv(&h.settleNotice)
-			select {
-			case notices <- h:
-			case <-left:
-				return
-			}
-			if h.err != nil {
-				return
-			}
+// holdsBases reports whether the head is known, from what is at hand, to hold the roots that the runs build on.
+func (s *Station) holdsBases(ctx context.Context, runs []history.Info) bool {
+	return !slices.ContainsFunc(basesOf(runs), func(h chunk.Hash) bool {
+		held := false
+		if base, err := history.LoadRoot(ctx, s.store, h); err == nil {
+			held, _ = s.kin.AtHand().Contains(ctx, s.Head(), base)
 		}
-	}()
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for waiting, silent := "", 0; silent < 2*noticeTicks; {
-		select {
-		case h := <-notices:
-			if h.err != nil || h.Root != nil {
-				return h.settleNotice, h.err
-			}
-			waiting, silent = h.Waiting, 0
-		case <-ticker.C:
-			if silent++; !stay(waiting) {
-				return settleNotice{}, errSuperseded
-			}
-		}
-	}
-	return settleNotice{}, op.Unreachable("the coordinator has stopped answering")
+		return !held
+	})
 }

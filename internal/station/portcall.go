@@ -14,6 +14,8 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
+	// largeUpload is the edits from which an upload gives way to small ones.
+	largeUpload = 16 << 10
 )
 
 // A call is one port call, as the station sees it.
@@ -65,7 +69,6 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 			}
 		}
 	})
-	c.background.Go(func() { c.forecast(ctx) })
 	result, err := c.settle(ctx, head, held.Settled)
 	if err != nil {
 		return err
@@ -148,7 +151,6 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err := in.take(ctx, c.hello.Runs, settled); err != nil {
 		return result, err
 	}
-	c.taken.Store(true)
 	held := slices.Clip(c.hello.Bases)
 	if len(settled) > 0 {
 		held = append(held, head.Hash)
@@ -158,33 +160,34 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
-	if len(c.hello.Runs) == 0 && s.holdsAll(ctx, head, c.hello.Bases) {
-		if answer, ok := s.shareFreshRoot(ctx, &c.moved); ok {
-			return exchange.Result{Root: *answer.Root, Fresh: answer.Fresh}, nil
-		}
-	}
 	v, err := in.judge(ctx, head, held, c.hello.Carried)
 	if err != nil {
 		return result, err
 	}
 	runs := v.accepted
 	result.Refused, result.Deferred = v.refused, v.deferred
-	req := settleRequest{Needs: basesOf(runs, held...), Boat: c.stream.Peer().ID, Reader: c.stream.Peer().Role < member.Boat}
-	o, withdraw, err := s.newOffer(ctx, in.lot, runs)
-	if err != nil {
+	req := request{trusted: c.stream.Peer().Role >= member.Boat}
+	for _, h := range basesOf(runs, held...) {
+		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		if err != nil {
+			return result, err
+		}
+		req.needs = append(req.needs, root)
+	}
+	var withdraw func()
+	if req.Offer, withdraw, err = s.newOffer(ctx, in.lot, runs); err != nil {
 		return result, err
 	}
-	// From here on the work outlives the call, or a boat that hangs up would fail a whole round.
-	req.Offer, release = *o, func() {}
+	if err := in.secure(op.WithTimeout(s.ctx, learnPatience), runs); err != nil {
+		withdraw()
+		return result, err
+	}
+	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
+	release = func() {}
 	sub := s.startSubmission(ctx, req, func() { withdraw(); in.lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
-	if err := in.secure(op.WithTimeout(s.ctx, learnPatience), runs); err != nil {
-		sub.cancel()
-		return result, err
-	}
-	close(sub.copied)
 	if err := c.stream.Send(exchange.Notice{HandedOver: true, Working: true}); err != nil {
 		return result, err
 	}
@@ -192,38 +195,46 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err != nil {
 		return result, err
 	}
-	result.Root, result.Fresh, result.Conflicts, result.ConflictIDs = *answer.Root, answer.Fresh, answer.Conflicts, answer.ConflictIDs
+	result.Root, result.Fresh = answer.root, answer.fresh
+	result.Conflicts, result.ConflictIDs = countConflicts(answer.conflicts.Conflicts)
 	return result, nil
 }
 
-// A submission is a request to the coordinator, under way.
+// countConflicts counts a record once, though several of a call's writers are party to its conflict, as far as the ids are listed.
+func countConflicts(byWriter []settle.Conflicts) (n int64, ids []string) {
+	for _, found := range byWriter {
+		n, ids = n+found.Count, append(ids, found.IDs...)
+	}
+	listed := len(ids)
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	return n - int64(listed-len(ids)), ids
+}
+
+// A submission is a call's request, under way.
 type submission struct {
-	copied  chan struct{}
-	cancel  context.CancelFunc
-	waiting chan string
-	ended   chan struct{}
-	answer  settleNotice
-	err     error
+	cancel context.CancelFunc
+	told   chan epoch.Tell
+	ended  chan struct{}
+	answer reply
+	err    error
 }
 
 // startSubmission submits a request, and calls release when it has ended. One
 // that is stuck ends with its call, and is left to the inbox, which bounds how many it holds open.
-func (s *Station) startSubmission(call context.Context, req settleRequest, release func()) *submission {
+func (s *Station) startSubmission(call context.Context, req request, release func()) *submission {
 	ctx, cancel := context.WithCancel(s.ctx)
-	sub := &submission{copied: make(chan struct{}), cancel: cancel, waiting: make(chan string, 1), ended: make(chan struct{})}
+	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), ended: make(chan struct{})}
 	run := func(context.Context) {
 		defer close(sub.ended)
 		defer release()
 		defer cancel()
-		moving := time.Now()
-		sub.answer, sub.err = s.submit(ctx, req, sub.copied, func(why string) {
-			if why == "" {
-				moving = time.Now()
-			} else if call.Err() != nil && (req.Offer.small() || time.Since(moving) > s.patience(true)) {
-				cancel() // but not for a cut stream: a round may be pulling its rows
+		sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
+			if t.Waiting != "" && call.Err() != nil {
+				cancel()
 			}
 			select {
-			case sub.waiting <- why:
+			case sub.told <- t:
 			default:
 			}
 		})
@@ -235,20 +246,20 @@ func (s *Station) startSubmission(call context.Context, req settleRequest, relea
 }
 
 // await tells the boat how a submission is doing until it ends.
-func (c *call) await(ctx context.Context, sub *submission) (settleNotice, error) {
+func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 	for {
 		select {
 		case <-sub.ended:
 			if sub.err != nil {
-				return settleNotice{}, op.Unreachable("not settled yet: %w", sub.err)
+				return reply{}, op.Unreachable("not settled yet: %w", sub.err)
 			}
 			return sub.answer, nil
-		case why := <-sub.waiting:
-			if err := c.stream.Send(exchange.Notice{Working: why == "", Waiting: why}); err != nil {
-				return settleNotice{}, err
+		case t := <-sub.told:
+			if err := c.stream.Send(exchange.Notice{Working: t.Waiting == "", Waiting: t.Waiting, Place: t.Place}); err != nil {
+				return reply{}, err
 			}
 		case <-ctx.Done():
-			return settleNotice{}, context.Cause(ctx)
+			return reply{}, context.Cause(ctx)
 		}
 	}
 }

@@ -77,32 +77,14 @@ func (s *Station) down() []member.ID {
 	return slices.DeleteFunc(s.others(), func(id member.ID) bool { return !s.x.Health.Down(id) })
 }
 
-// isReportedDown reports whether the coordinator of a large fleet, which hears from everyone, takes a station to be down.
-func (s *Station) isReportedDown(id member.ID) bool {
-	coordinator := s.Coordinator()
-	return coordinator == s.self && s.x.Health.Down(id) || slices.Contains(s.pulse.lastFrom(coordinator).Down, id)
-}
+// succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.
+func (s *Station) succession() []member.ID { return append(s.roster().Succession(), s.self) }
 
-// succession lists the stations in the order in which they take over as coordinator.
-func (s *Station) succession() []member.ID {
-	roster := s.roster()
-	ids := slices.Clone(roster.Witnesses())
-	witnesses := len(ids)
-	for _, e := range roster.Stations() {
-		if !slices.Contains(ids[:witnesses], e.ID) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return append(ids, s.self) // a retired station still has its inbox to deliver
-}
-
-func (s *Station) outranks(a, b member.ID) bool {
-	line := s.succession()
-	return slices.Index(line, a) < slices.Index(line, b)
-}
-
-// Coordinator returns the station that this one takes to be coordinating.
+// Coordinator returns the sequencer that this station follows or, while there is none, the likeliest one.
 func (s *Station) Coordinator() member.ID {
+	if id := s.driver.sequencer.Load(); id != nil && !id.IsZero() {
+		return *id
+	}
 	ids := s.succession()
 	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
 }

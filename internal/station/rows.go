@@ -4,22 +4,19 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"tidewater/internal/link"
-	"tidewater/internal/member"
-	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/epoch"
 )
 
-// Sorted rows are what moves between the stages of a round: edits to the
-// builders of documents, and derived changes to the builders of indexes. Many
-// rows stay where they were made until a builder pulls its spans. Few travel
-// inline, through the coordinator, which saves that round trip.
+// Sorted rows are what moves between the stages of an epoch: edits to the jobs of
+// documents, and derived changes to the jobs of indexes. See epoch.Rows.
 
 var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
 
@@ -30,31 +27,50 @@ const (
 	fewPullers = 32
 )
 
-// A source is a set of rows that a station holds.
-type source struct {
-	Holder member.ID
-	Set    uint64
-}
-
-// sets is the rows that other stations may pull from this one.
-type sets struct {
-	byID    sync.Map
+// heldRows is the rows that jobs may pull from this station.
+type heldRows struct {
 	pullers atomic.Int32
+
+	mu     sync.Mutex
+	byName map[epoch.Name][]*sheet.Set // any of which will do
 }
 
-// share lets others pull from a set until withdraw is called.
-func (s *Station) share(set *sheet.Set) (id uint64, withdraw func()) {
-	id = rand.Uint64() | 1
-	s.sets.byID.Store(id, set)
-	return id, func() { s.sets.byID.Delete(id) }
-}
-
-func (s *Station) shared(id uint64) (*sheet.Set, error) {
-	set, ok := s.sets.byID.Load(id)
-	if !ok {
-		return nil, op.Unreachable("those rows are no longer here")
+// holdRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
+func (s *Station) holdRows(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
+	cover, err := settle.NewGrid(s.shop.Reader, s.Head().Top).Cover(ctx, set)
+	if err != nil {
+		return epoch.Rows{}, nil, err
 	}
-	return set.(*sheet.Set), nil
+	h := &s.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byName == nil {
+		h.byName = map[epoch.Name][]*sheet.Set{}
+	}
+	h.byName[name] = append(h.byName[name], set)
+	return epoch.Rows{Name: name, Cover: cover, Sample: sample}, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.byName[name] = slices.DeleteFunc(h.byName[name], func(other *sheet.Set) bool { return other == set }); len(h.byName[name]) == 0 {
+			delete(h.byName, name)
+		}
+	}, nil
+}
+
+// find returns the sets with the given names, or the first name that has none.
+func (h *heldRows) find(names []epoch.Name) (sets []*sheet.Set, gone epoch.Name) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, name := range names {
+		held := h.byName[name]
+		if len(held) == 0 {
+			return nil, name
+		}
+		if newest := held[len(held)-1]; !slices.Contains(sets, newest) {
+			sets = append(sets, newest)
+		}
+	}
+	return sets, gone
 }
 
 // A packer reads the rows in some spans of some sets, a block at a time. It must be closed.
@@ -160,8 +176,14 @@ func addBlocks(set *sheet.Set, blocks [][]byte) (err error) {
 }
 
 type rowsRequest struct {
-	Sets  []uint64
+	Names []epoch.Name
 	Spans prolly.Spans
+}
+
+// A rowsMessage is a block of rows, or says that some of those asked for are not here.
+type rowsMessage struct {
+	Block []byte     `cbor:"1,keyasint,omitempty"`
+	Gone  epoch.Name `cbor:"2,keyasint,omitzero"`
 }
 
 func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
@@ -169,17 +191,14 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	p := packer{spans: req.Spans}
-	defer p.close()
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(req.Sets))) {
-		set, err := s.shared(id)
-		if err != nil {
-			return err
-		}
-		p.sets = append(p.sets, set)
+	sets, gone := s.held.find(req.Names)
+	if !gone.IsZero() {
+		return stream.Send(rowsMessage{Gone: gone})
 	}
-	s.sets.pullers.Add(1)
-	defer s.sets.pullers.Add(-1)
+	p := packer{sets: sets, spans: req.Spans}
+	defer p.close()
+	s.held.pullers.Add(1)
+	defer s.held.pullers.Add(-1)
 	for {
 		var block []byte
 		err := s.rota.do(ctx, true, func() (err error) {
@@ -189,10 +208,10 @@ func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
 		if block == nil {
 			return err
 		}
-		if s.sets.pullers.Load() > fewPullers {
+		if s.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
-		if err := stream.Send(block); err != nil {
+		if err := stream.Send(rowsMessage{Block: block}); err != nil {
 			return err
 		}
 	}

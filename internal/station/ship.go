@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -98,10 +99,10 @@ func (k frameSink) Put(c, like chunk.Chunk) error {
 
 // A yard builds one stage's segments on this station, and ships them.
 type yard struct {
-	s         *Station
-	down      []member.ID
-	bulk      bool
-	unshipped bool
+	s     *Station
+	down  []member.ID
+	bulk  bool
+	moved func() // is called as the work goes on
 
 	mu       sync.Mutex
 	couriers *couriers
@@ -117,10 +118,7 @@ func (y *yard) holdersOf(anchor []byte) []member.ID { return y.s.copyHolders(anc
 func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	// A station that had the old segments gets what changes, as it is written.
 	// One that is new to this part of the tree gets all of it afterwards.
-	var holders []member.ID
-	if !y.unshipped {
-		holders = y.holdersOf(t.Span.Lo)
-	}
+	holders := y.holdersOf(t.Span.Lo)
 	var familiar, strangers crate
 	y.mu.Lock()
 	for _, id := range holders {
@@ -133,7 +131,7 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	y.mu.Unlock()
 	sent := map[chunk.Hash]bool{}
 	sink := frameSink{y.s, func(f chunk.Frame) {
-		if y.bulk {
+		if y.moved(); y.bulk {
 			y.s.rota.pause(ctx)
 		}
 		familiar.add(f)
@@ -188,11 +186,8 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	return nil
 }
 
-// secure returns once every segment built is on this station's disk and, if it is shipped, on one more.
+// secure returns once every segment built is on this station's disk and on one more.
 func (y *yard) secure(ctx context.Context) error {
-	if y.unshipped {
-		return y.s.markWhole(y.built)
-	}
 	synced := make(chan error, 1)
 	go func() { synced <- y.s.markWhole(y.built) }()
 	err := y.couriers.secure(ctx, y.holders, func(i int) []byte { return y.built[i].Anchor }, func(c *courier, i int) error {
@@ -201,12 +196,15 @@ func (y *yard) secure(ctx context.Context) error {
 	return errors.Join(err, <-synced)
 }
 
+// shipPatience is how long a station waits for the nodes that a shipped segment shares with its old versions.
+const shipPatience = 30 * time.Second
+
 // maxOrphans bounds the deltas that wait in memory for their bases.
 const maxOrphans = 16 << 10
 
 func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	defer s.db.Work()()
-	ctx, builder := op.WithTimeout(ctx, s.patience(true)), stream.Peer().ID
+	ctx, builder := op.WithTimeout(ctx, shipPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
 	var frames []chunk.Hash

@@ -2,9 +2,9 @@
 // commits over from boats, settles them together with the other stations, and
 // keeps its share of the segments and runs.
 //
-// Every station runs every part. One of them coordinates, but that only saves
-// work: each step is a pure function of hashes, so two coordinators just make
-// two roots, which the next round reconciles. Freshness rests on the witnesses.
+// Every station runs every part. The decisions are made by state machines in the
+// packages beneath this one: see package shore for settling, and quorum for freshness.
+// This package gives them a disk, a network and a clock.
 package station
 
 import (
@@ -41,25 +41,24 @@ type Station struct {
 	stop  context.CancelFunc
 	tasks tasks
 
-	heads       heads
-	pulse       pulse
-	feed        feed
-	dispatch    dispatch
-	witness     witness
-	inbox       inbox
-	askers      askers
-	sets        sets
-	custody     custody
-	coordinator coordinator
-	decoded     *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota        *rota
-	auditors    chan struct{} // bounds the segments being verified
-	stock       stock
-	collector   collector
-	arrivals    arrivals
-	records     sync.Mutex // held to change a claim or a redemption
-	metrics     metrics
-	opened      time.Time
+	heads     heads
+	pulse     pulse
+	feed      feed
+	dispatch  dispatch
+	witness   witness
+	inbox     inbox
+	held      heldRows
+	custody   custody
+	driver    *driver
+	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
+	rota      *rota
+	auditors  chan struct{} // bounds the segments being verified
+	stock     stock
+	collector collector
+	arrivals  arrivals
+	records   sync.Mutex // held to change a claim or a redemption
+	metrics   metrics
+	opened    time.Time
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
@@ -74,7 +73,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 		return nil, err
 	}
 	s.witness.init(s)
-	s.coordinator.init(s)
+	s.driver = newDriver(s)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -86,6 +85,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 		return nil, err
 	}
 	s.resumeLife(s.ctx)
+	s.driver.start()
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
@@ -98,11 +98,8 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
-	link.HandleCall(x.Node, inHandMethod, s.coordinator.serveInHand)
-	link.HandleCall(x.Node, expectMethod, s.coordinator.serveExpect)
-	x.Node.Handle(settleMethod, s.coordinator.serveSettle)
+	link.HandleCall(x.Node, inHandMethod, s.serveInHand)
 	x.Node.Handle(feedMethod, s.serveFeed)
-	x.Node.Handle(buildMethod, s.serveBuild)
 	x.Node.Handle(rowsMethod, s.serveRows)
 	for _, bulk := range []bool{false, true} {
 		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
@@ -115,7 +112,6 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	for _, loop := range []func(context.Context){
 		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
 		s.arrivalsLoop,
-		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.strayLoop, s.coordinator.abdicateLoop, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)
 	}
@@ -126,6 +122,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 func (s *Station) Close() {
 	s.stop()
 	s.tasks.wait()
+	s.driver.stop()
 }
 
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.
@@ -144,8 +141,6 @@ func (s *Station) persist(b *chunk.Batch) error {
 
 // needsCopy reports whether data must be on a second station before it counts as safe.
 func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
-
-func (s *Station) inLargeFleet() bool { return len(s.roster().Stations()) > smallFleet+1 }
 
 func (s *Station) others() (ids []member.ID) {
 	for _, e := range s.roster().Stations() {

@@ -38,10 +38,10 @@ type stockRequest struct {
 type stockReport struct {
 	Busy   time.Duration // how long its oldest work has been under way
 	Heads  []history.Root
-	Tip    history.Root // as coordinator; it may be unknown to any other
-	Wanted []chunk.Hash // roots to retain
-	Claims []claim      `cbor:",omitempty"`
-	Tokens []redemption `cbor:",omitempty"`
+	Tips   []history.Root // that it is working on as sequencer; they may be unknown to any other
+	Wanted []chunk.Hash   // roots to retain
+	Claims []claim        `cbor:",omitempty"`
+	Tokens []redemption   `cbor:",omitempty"`
 
 	unstored bool // the disk that it was asked for is too full to take in its roots
 }
@@ -169,10 +169,12 @@ func (s *Station) takeStock(ctx context.Context, from []member.ID) (inventory, e
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	var busy time.Duration
 	for id, r := range reports {
-		busy, inv.wanted = max(busy, r.Busy), append(append(inv.wanted, r.Wanted...), r.Tip.Hash)
+		busy, inv.wanted = max(busy, r.Busy), append(inv.wanted, r.Wanted...)
 		inv.behind = inv.behind || r.unstored
-		if _, named, _ := (history.Names{Store: s.store}).Get(r.Tip.Hash); !named {
-			inv.unnamed[r.Tip] = id
+		for _, tip := range r.Tips {
+			if inv.wanted = append(inv.wanted, tip.Hash); s.isUnknownRoot(tip.Hash) {
+				inv.unnamed[tip] = id
+			}
 		}
 	}
 	inv.busySince = began.Add(-busy)
@@ -203,7 +205,7 @@ func (s *Station) askStock(ctx context.Context, id member.ID, records bool) (rep
 		err = stream.Recv(&page)
 		roots = append(roots, page...)
 	}
-	if err != io.EOF || !report.Tip.Valid() {
+	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
 	}
 	if err := cmp.Or(s.mergeClaims(report.Claims), s.mergeRedemptions(report.Tokens)); err != nil {
@@ -264,9 +266,7 @@ func (s *Station) listRoots(roots []listedRoot) error {
 // that whatever a round has built is accounted for by one or the other.
 func (s *Station) ownReport(ctx context.Context) (r stockReport, err error) {
 	r.Busy = time.Since(s.db.BusySince())
-	s.coordinator.mu.Lock()
-	r.Tip = s.coordinator.tip
-	s.coordinator.mu.Unlock()
+	r.Tips = s.driver.roots()
 	r.Heads = s.heads.list()
 	r.Wanted, err = s.needed(ctx)
 	return r, err

@@ -15,10 +15,6 @@ import (
 
 var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 
-// freshPatience is how long a request is held back for a root that witnesses
-// will call fresh, when they can be reached but aren't satisfied yet.
-const freshPatience = quorum.StuckAfter
-
 type voteRequest struct {
 	Root      history.Root
 	Pedigree  history.Pedigree

@@ -1,0 +1,224 @@
+package station
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/shore"
+)
+
+// A driver runs the shore's state machines on a real disk and network. It decides
+// nothing: it turns each action into I/O, and the outcome into an event.
+//
+// Events are taken one at a time, under mu. An action is started under mu too, so
+// that messages leave in order, and must not block: its work gets a goroutine.
+type driver struct {
+	*Station
+	sequencer atomic.Pointer[member.ID] // that the station follows
+	busy      atomic.Int32              // flights and jobs
+	missing   missingSegments
+
+	mu       sync.Mutex
+	machine  *shore.Machine // nil unless the station has been started
+	dialled  map[member.ID]*mailbox
+	callers  map[member.ID]*mailbox
+	flights  map[epoch.Flight]*flight
+	jobs     map[epoch.Attempt]*job
+	calls    map[uint64]*waiter
+	lastCall uint64
+}
+
+func newDriver(s *Station) *driver {
+	return &driver{Station: s, dialled: map[member.ID]*mailbox{}, callers: map[member.ID]*mailbox{},
+		flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{}, calls: map[uint64]*waiter{}, lastCall: rand.Uint64() >> 1}
+}
+
+// start makes the machine, and keeps it told of the time, the roster and the heads.
+func (d *driver) start() {
+	roster, heads := d.x.Book.Changed(), d.heads.changed.listen()
+	d.mu.Lock()
+	d.machine = shore.New(d.self, d.roster(), d.heads.list())
+	d.mu.Unlock()
+	d.x.Node.Handle(followMethod, d.serveFollow)
+	d.step(epoch.Tick{})
+	d.spawn(func(ctx context.Context) {
+		ticker := time.NewTicker(epoch.TickInterval)
+		defer ticker.Stop()
+		for ready := false; ; {
+			select {
+			case <-roster:
+				roster = d.x.Book.Changed()
+				d.step(epoch.RosterChanged{Roster: d.roster()})
+			case <-heads:
+				heads = d.heads.changed.listen()
+				d.step(epoch.HeadsChanged{Heads: d.heads.list()})
+			case <-ticker.C:
+				if now := d.caughtUp() && d.custody.isStocked(); now != ready {
+					ready = now
+					d.step(epoch.ReadyChanged{Ready: ready})
+				}
+				d.step(epoch.Tick{})
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// stop lets go of what the flights and jobs hold, once the station's goroutines have ended.
+func (d *driver) stop() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for number := range d.flights {
+		d.endFlight(number)
+	}
+	for attempt := range d.jobs {
+		d.dropJob(attempt)
+	}
+}
+
+func (d *driver) step(e epoch.Event) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stepLocked(e)
+}
+
+func (d *driver) stepLocked(e epoch.Event) {
+	if d.ctx.Err() != nil {
+		return
+	}
+	for _, action := range d.machine.Step(time.Since(d.opened), e) {
+		d.perform(action)
+	}
+	if id, known := d.machine.Sequencer(), d.sequencer.Load(); known == nil || *known != id {
+		d.sequencer.Store(&id)
+	}
+}
+
+// answer runs work in the background, and gives the machine the event that it ends in.
+func (d *driver) answer(work func(context.Context) epoch.Event) {
+	d.spawn(func(ctx context.Context) { d.step(work(ctx)) })
+}
+
+func (d *driver) perform(action epoch.Action) {
+	switch a := action.(type) {
+	case epoch.Dial:
+		d.dial(a.To)
+	case epoch.HangUp:
+		d.dialled[a.To].close()
+		delete(d.dialled, a.To)
+	case epoch.SendUp:
+		d.dialled[a.To].post(func() (any, error) { return a.Up, nil })
+	case epoch.SendDown:
+		d.sendDown(a)
+
+	case epoch.Plan:
+		f := d.beginFlight(a.Flight)
+		f.do(func(ctx context.Context) epoch.Event { return f.plan(ctx, a) })
+	case epoch.Divide:
+		f := d.flights[a.Flight]
+		f.do(func(ctx context.Context) epoch.Event { return f.divide(ctx, a) })
+	case epoch.Assemble:
+		f := d.flights[a.Flight]
+		f.do(func(ctx context.Context) epoch.Event { return f.assemble(ctx, a) })
+	case epoch.End:
+		d.endFlight(a.Flight)
+	case epoch.Vote:
+		frames := d.framesOf(a.Flights)
+		d.answer(func(ctx context.Context) epoch.Event { return d.publish(ctx, a, frames) })
+	case epoch.Compare:
+		d.answer(func(ctx context.Context) epoch.Event { return d.compare(ctx, a) })
+	case epoch.Gather:
+		d.answer(func(ctx context.Context) epoch.Event {
+			if err := d.bringIn(ctx, a.Base, a.Root); err != nil && ctx.Err() == nil {
+				d.log.Warn("can't bring in the commits of another root yet", "root", a.Root.Hash.Short(), "error", err)
+			}
+			return epoch.Gathered{Root: a.Root}
+		})
+	case epoch.Keep:
+		d.spawn(func(ctx context.Context) { d.keep(ctx, a) })
+	case epoch.Warn:
+		d.metrics.failures.Inc()
+		d.log.Warn(a.Text, "calls", a.Calls, "error", a.Why)
+
+	case epoch.Fetch:
+		j := d.beginJob(a)
+		j.do(func(ctx context.Context) epoch.Event { return j.fetch(ctx, a.Order) })
+	case epoch.Pull:
+		d.jobs[a.Attempt].startPull(a)
+	case epoch.Build:
+		j := d.jobs[a.Attempt]
+		j.do(func(ctx context.Context) epoch.Event { return j.build(ctx, a.Order) })
+	case epoch.Drop:
+		d.dropJob(a.Attempt)
+
+	case epoch.Tell:
+		d.calls[a.Call].tell(a)
+	case epoch.Finish:
+		d.calls[a.Call].finish(a)
+	}
+}
+
+// roots returns the roots that the sequencer is working on, which no other station may know of.
+func (d *driver) roots() []history.Root {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.machine == nil {
+		return nil
+	}
+	return d.machine.Roots()
+}
+
+// A scope is the goroutines of one flight or job, and what they hold. Collections spare all that they write.
+type scope struct {
+	*driver
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	done    func()
+}
+
+func (d *driver) open(sc *scope) {
+	sc.driver, sc.done = d, d.db.Work()
+	sc.ctx, sc.cancel = context.WithCancel(d.ctx)
+	d.busy.Add(1)
+}
+
+// do is answer, within the scope.
+func (sc *scope) do(work func(context.Context) epoch.Event) {
+	sc.running.Add(1)
+	started := sc.spawn(func(context.Context) {
+		defer sc.running.Done()
+		sc.step(work(sc.ctx))
+	})
+	if !started {
+		sc.running.Done()
+	}
+}
+
+// close stops the scope's work, and calls free once that has ended.
+func (sc *scope) close(free func()) {
+	sc.cancel()
+	finish := func(context.Context) {
+		sc.running.Wait()
+		free()
+		sc.done()
+		sc.busy.Add(-1)
+	}
+	if !sc.spawn(finish) {
+		finish(sc.ctx)
+	}
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

@@ -1,0 +1,31 @@
+package epoch
+
+import (
+	"slices"
+
+	"tidewater/internal/history"
+)
+
+// WellFormed reports whether a message from another station is safe to give to a machine.
+func (m Up) WellFormed() bool {
+	return (m.Hello == nil || m.Hello.Backup.wellFormed()) && (m.Offer == nil || m.Offer.wellFormed())
+}
+
+// WellFormed reports whether a message from another station is safe to give to a machine.
+func (m Down) WellFormed() bool { return m.Backup.wellFormed() && m.Order.wellFormed() }
+
+func wellFormed(runs []history.Info) bool {
+	return !slices.ContainsFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
+}
+
+func (o Offer) wellFormed() bool { return wellFormed(o.Runs) }
+
+func (b *Backup) wellFormed() bool {
+	return b == nil || !slices.ContainsFunc(b.Epochs, func(batch Batch) bool {
+		return slices.ContainsFunc(slices.Concat(batch.Offers, batch.Carried), func(o Offer) bool { return !o.wellFormed() })
+	})
+}
+
+func (o *Order) wellFormed() bool {
+	return o == nil || o.Stage <= Indexes && wellFormed(o.Runs) && (o.Stage != Documents || o.Commits != nil)
+}

@@ -1,0 +1,318 @@
+package station
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/epoch"
+)
+
+// A flight is the sequencer's reading and writing for one epoch.
+type flight struct {
+	scope
+	inline [3]*sheet.Set // by stage, the rows that travel with its orders
+
+	framesMu sync.Mutex
+	frames   []chunk.Frame // written for its log and top tree
+	began    time.Time
+	divided  time.Time // the indexes
+}
+
+func (d *driver) beginFlight(number epoch.Flight) *flight {
+	f := &flight{began: time.Now()}
+	for i := range f.inline {
+		f.inline[i] = d.shop.Space.NewSet()
+	}
+	d.open(&f.scope)
+	f.ctx, d.flights[number] = op.WithTimeout(f.ctx, learnPatience), f
+	return f
+}
+
+func (d *driver) endFlight(number epoch.Flight) {
+	f := d.flights[number]
+	delete(d.flights, number)
+	f.close(func() {
+		for _, rows := range f.inline {
+			rows.Close()
+		}
+	})
+}
+
+func (d *driver) framesOf(flights []epoch.Flight) (frames []chunk.Frame) {
+	for _, number := range flights {
+		f := d.flights[number]
+		f.framesMu.Lock()
+		frames = append(frames, f.frames...)
+		f.framesMu.Unlock()
+	}
+	return frames
+}
+
+func (f *flight) sink() chunk.Sink {
+	return frameSink{f.Station, func(frame chunk.Frame) {
+		f.framesMu.Lock()
+		defer f.framesMu.Unlock()
+		f.frames = append(f.frames, frame)
+	}}
+}
+
+func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
+	planned, err := f.choose(ctx, a)
+	planned.Flight, planned.Err = a.Flight, textOf(err)
+	return planned
+}
+
+// choose picks from the offers the commits that can be applied to the base now.
+func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
+	var offered []history.Part
+	holder := map[chunk.Hash]int{} // a run may be offered by each of its holders
+	for i, o := range a.Offers {
+		for _, r := range o.Runs {
+			if _, seen := holder[r.Hash]; !seen {
+				offered, holder[r.Hash] = append(offered, r.Whole()), i
+			}
+		}
+	}
+	if err := f.store.Put(a.Base.Chunk(), chunk.Chunk{}); err != nil {
+		return p, err
+	}
+	var putOff []history.Info
+	if p.Plan, putOff, err = f.kin.AtHand().Plan(ctx, a.Base, offered); err != nil {
+		return p, err
+	}
+	kin, why := f.kin.AtHand(), "it builds on commits that are not settled yet"
+	if len(putOff) > 0 && a.Thorough {
+		if plan, _, err := f.kin.Plan(ctx, a.Base, offered); err == nil {
+			kin, p.Plan = f.kin, plan
+		} else {
+			why = err.Error()
+		}
+	}
+	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
+		return p, err
+	}
+	next := history.Root{Log: p.Log}
+	if p.Forked, err = next.Forked(ctx, f.shop.Reader); err != nil {
+		return p, err
+	}
+	lacking, _ := kin.Lacks(ctx, next, history.EndsOf(offered)) // what can't be proved is lacking
+	lacks := map[history.Tip]bool{}
+	for _, t := range lacking {
+		lacks[t] = true
+	}
+	p.Verdicts = make([]epoch.Verdict, len(a.Offers))
+	for i, o := range a.Offers {
+		v := &p.Verdicts[i]
+		v.Why, v.Held = why, slices.DeleteFunc(slices.Clone(o.Runs), func(r history.Info) bool { return lacks[r.LastTip()] })
+		v.PutOff = slices.ContainsFunc(putOff, func(r history.Info) bool {
+			return slices.ContainsFunc(o.Runs, func(own history.Info) bool { return own.Hash == r.Hash })
+		})
+	}
+	for i, part := range p.Plan.Parts {
+		p.Verdicts[holder[part.Hash]].Used = true
+		p.Plan.Parts[i].Marks = nil // owners have no use for them
+	}
+	if p.Plan.Repair != nil {
+		for _, chain := range p.Plan.Repair.Chains {
+			f.log.Warn("a writer has signed two histories; settling both", "writer", chain.Trunk.Writer, "after", chain.Trunk.Seq, "commits", len(chain.Twigs))
+		}
+	}
+	return p, nil
+}
+
+func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
+	defer f.rota.hurry()()
+	if a.Stage == epoch.Indexes {
+		f.divided = time.Now()
+	}
+	e, err := f.findTasks(ctx, a)
+	e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err)
+	return e
+}
+
+// findTasks works out the segments that a stage's rows touch, and which rows each needs.
+func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
+	var anchors []settle.Anchor
+	var added, removed, blocks, sample [][]byte
+	var touched prolly.Spans
+	covers := covers{src: f.shop.Reader, grids: map[chunk.Hash]*settle.Grid{}}
+	for _, in := range a.Inputs {
+		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
+		blocks, sample = append(blocks, in.Rows.Inline...), append(sample, in.Rows.Sample...)
+		touched = touched.Union(covers.spans(ctx, in.Rows))
+	}
+	within := settle.DerivedKeys
+	if a.Stage == epoch.Documents {
+		within, added, removed = settle.DocumentKeys, settle.NewBatch(ctx, f.shop.Reader, a.Base, a.Plan).Anchors(anchors), nil
+	}
+	if err := addBlocks(f.inline[a.Stage], blocks); err != nil {
+		return e, err
+	}
+	keys, err := keysOf(f.inline[a.Stage])
+	if err != nil {
+		return e, err
+	}
+	if e.Tasks, err = prolly.Plan(ctx, f.shop.Reader, a.Base.Top, added, removed, either{keys, touched.Intersect(within)}); err != nil {
+		return e, err
+	}
+	e.Weights = weigh(e.Tasks, sample)
+	for _, in := range a.Inputs {
+		e.Touches = append(e.Touches, tasksIn(e.Tasks, covers.spans(ctx, in.Rows)))
+	}
+	return e, context.Cause(ctx)
+}
+
+// covers reads where held rows lie.
+type covers struct {
+	src   chunk.Source
+	grids map[chunk.Hash]*settle.Grid // nil for a top tree that can't be read
+}
+
+// spans returns keys that include all the held rows: every key, if their cover can't be read.
+func (c covers) spans(ctx context.Context, rows epoch.Rows) prolly.Spans {
+	if !rows.Held() {
+		return nil
+	}
+	grid, known := c.grids[rows.Cover.Top]
+	if !known {
+		grid = settle.NewGrid(c.src, rows.Cover.Top)
+		c.grids[rows.Cover.Top] = grid
+	}
+	if grid != nil {
+		if spans, err := grid.Spans(ctx, rows.Cover); err == nil {
+			return spans
+		}
+	}
+	c.grids[rows.Cover.Top] = nil
+	return everything
+}
+
+// either selects what one of two selectors does.
+type either [2]prolly.Selector
+
+func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
+
+// tasksIn returns the tasks that reach into the spans.
+func tasksIn(tasks []prolly.Task, spans prolly.Spans) epoch.Bits {
+	if len(spans) == 0 {
+		return nil
+	}
+	bits := epoch.NewBits(len(tasks))
+	for t := 0; t < len(tasks) && len(spans) > 0; {
+		if tasks[t].Span.Overlaps(spans[0]) {
+			bits.Set(t)
+			t++
+		} else if bytes.Compare(tasks[t].Span.Lo, spans[0].Lo) < 0 {
+			t++
+		} else {
+			spans = spans[1:]
+		}
+	}
+	return bits
+}
+
+// taskRows is what a task costs apart from its rows, in rows.
+const taskRows = 100
+
+// weigh estimates the work of each task from a sample of the rows' keys.
+func weigh(tasks []prolly.Task, sample [][]byte) []int {
+	weights := slices.Repeat([]int{taskRows}, len(tasks))
+	for _, key := range sample {
+		t, starts := slices.BinarySearchFunc(tasks, key, func(t prolly.Task, key []byte) int { return bytes.Compare(t.Span.Lo, key) })
+		if !starts {
+			t--
+		}
+		if t >= 0 {
+			weights[t] += settle.SampleEvery
+		}
+	}
+	return weights
+}
+
+func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
+	defer f.rota.hurry()()
+	e := epoch.Assembled{Flight: a.Flight}
+	var err error
+	if c := a.Check; c != nil {
+		err = f.shop.Check(ctx, c.Base, c.Plan, c.Tasks, c.Segments, c.Sums)
+	}
+	if err == nil {
+		e.Root, err = f.shop.Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+	}
+	if e.Err = textOf(err); err != nil {
+		return e
+	}
+	f.kin.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
+	if a.Check == nil {
+		f.framesMu.Lock()
+		defer f.framesMu.Unlock()
+		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
+		return e
+	}
+	var edits uint64
+	for _, p := range a.Check.Plan.All() {
+		edits += p.Edits
+	}
+	documents, indexes := f.divided.Sub(f.began), time.Since(f.divided)
+	f.metrics.round(edits, documents, indexes)
+	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", len(a.Check.Tasks),
+		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
+	return e
+}
+
+// publish puts a root to the vote.
+func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
+	pedigree := d.kin.Publish(op.WithTimeout(ctx, learnPatience), a.Root)
+	outcome := d.putToVote(ctx, a.Root, frames, a.Askers)
+	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+}
+
+func (d *driver) keep(ctx context.Context, a epoch.Keep) {
+	defer d.db.Work()()
+	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
+		_ = d.holdTop(op.WithTimeout(ctx, learnPatience), a.Root, a.From) // without it, the epochs are done again
+	}
+}
+
+func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
+	ctx, e := op.WithTimeout(ctx, learnPatience), epoch.Compared{Tip: a.Tip, Head: a.Head}
+	held, err := d.kin.Contains(ctx, a.Tip, a.Head)
+	if e.Err = textOf(err); held || err != nil {
+		return e
+	}
+	e.Ahead = 1
+	newer, _ := d.supersedes(ctx, a.Head, a.Tip)
+	if a.Weigh || !newer {
+		e.Ahead = cmp.Or(d.editsBeyond(ctx, a.Tip, a.Head), 1)
+	}
+	if !newer {
+		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
+	}
+	return e
+}
+
+// editsBeyond estimates the edits of root that base lacks, from the descriptions of their runs. It is 0 if they can't be had.
+func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edits uint64) {
+	var lacked []history.Stretch
+	err := history.DiffLogs(ctx, s.shop.Reader, base, root, func(ours, theirs history.Tip) error {
+		if ours.Seq < theirs.Seq {
+			lacked = append(lacked, history.Stretch{Writer: theirs.Writer, From: ours.Seq + 1, To: theirs.Seq})
+		}
+		return nil
+	})
+	if err != nil {
+		return 0
+	}
+	runs, _ := s.db.FindRuns(ctx, lacked)
+	return epoch.Offer{Runs: runs}.Edits()
+}

@@ -1,0 +1,194 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
+)
+
+// A station's one stream to its sequencer carries all its calls and all its jobs. The link
+// breaks it after a few seconds of silence, which is how either end learns that the other is gone.
+var followMethod = link.Method{Name: "follow", MaxConcurrent: 8, MaxBytes: math.MaxInt64, Idle: link.Forever}
+
+const (
+	// maxLetters bounds the messages that wait for a station that doesn't read.
+	maxLetters = 1 << 15
+	// maxVetted bounds one station's offers whose bases are being fetched.
+	maxVetted = 256
+)
+
+// A letter makes a message just before it is sent, which for an order may take some work.
+type letter func() (any, error)
+
+// A mailbox is the messages that wait for one stream. One that is nil drops them.
+type mailbox struct {
+	cancel context.CancelFunc
+	posted bell
+
+	mu      sync.Mutex
+	letters []letter
+}
+
+func (m *mailbox) close() {
+	if m != nil {
+		m.cancel()
+	}
+}
+
+func (m *mailbox) post(l letter) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.letters = append(m.letters, l); len(m.letters) > maxLetters {
+		m.cancel()
+	}
+	m.posted.ring()
+}
+
+// deliver sends the letters until the stream fails or ctx ends.
+func (m *mailbox) deliver(ctx context.Context, stream *link.Stream) error {
+	for {
+		posted := m.posted.listen()
+		m.mu.Lock()
+		letters := m.letters
+		m.letters = nil
+		m.mu.Unlock()
+		for _, l := range letters {
+			// A message that can't be made or sent is as good as lost. A new stream wouldn't help it.
+			if message, err := l(); err != nil {
+				continue
+			} else if err := stream.Queue(message); err != nil && !errors.Is(err, link.ErrTooLarge) {
+				return err
+			}
+		}
+		if err := stream.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-posted:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// stepOn takes an event of a stream, unless another has taken that one's place.
+func (d *driver) stepOn(streams map[member.ID]*mailbox, id member.ID, m *mailbox, e epoch.Event) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if streams[id] == m {
+		d.stepLocked(e)
+	}
+}
+
+func (d *driver) dial(to member.ID) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	m := &mailbox{cancel: cancel}
+	d.dialled[to] = m
+	d.spawn(func(context.Context) {
+		defer cancel()
+		d.noteFailure(ctx, to, d.follow(ctx, to, m))
+		d.stepOn(d.dialled, to, m, epoch.Broke{To: to})
+	})
+}
+
+func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
+	stream, err := d.x.Node.Open(ctx, link.Target{ID: to}, followMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	d.spawn(func(context.Context) {
+		defer stream.Close()
+		_ = m.deliver(ctx, stream) // the reader hears of it
+	})
+	for {
+		var down epoch.Down
+		if err := stream.Recv(&down); err != nil {
+			return err
+		}
+		if !down.WellFormed() {
+			return op.BadInput("a message from the sequencer is malformed")
+		}
+		d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: down})
+	}
+}
+
+func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	from, m := stream.Peer().ID, &mailbox{cancel: cancel}
+	d.mu.Lock()
+	d.callers[from].close()
+	d.callers[from] = m
+	d.stepLocked(epoch.Opened{From: from, Distance: d.distance(from)})
+	d.mu.Unlock()
+	defer d.stepOn(d.callers, from, m, epoch.Closed{From: from})
+	d.spawn(func(context.Context) {
+		defer cancel()
+		_ = d.readCaller(ctx, stream, m) // the caller dials again
+	})
+	return m.deliver(ctx, stream)
+}
+
+func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox) error {
+	from, vetting := stream.Peer().ID, make(chan struct{}, maxVetted)
+	for {
+		var up epoch.Up
+		if err := stream.Recv(&up); err != nil {
+			return err
+		}
+		if !up.WellFormed() {
+			return op.BadInput("a message to the sequencer is malformed")
+		}
+		if up.Offer == nil || !slices.ContainsFunc(basesOf(up.Offer.Runs), d.isUnknownRoot) {
+			d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
+			continue
+		}
+		// A plan reads the logs that the runs build on, and must not hold up its lane to fetch them.
+		vetting <- struct{}{}
+		d.spawn(func(context.Context) {
+			defer func() { <-vetting }()
+			if err := d.holdBasesOf(ctx, up.Offer.Runs, from); err == nil {
+				d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
+			} else {
+				m.post(func() (any, error) {
+					return epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: err.Error()}}, nil
+				})
+			}
+		})
+	}
+}
+
+// sendDown posts a message. An order gets its spans of the rows that travel inline.
+func (d *driver) sendDown(a epoch.SendDown) {
+	if a.Order == nil || a.Order.Stage == epoch.Sort {
+		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
+		return
+	}
+	order, rows := *a.Order, d.flights[a.Flight].inline[a.Order.Stage]
+	d.callers[a.To].post(func() (_ any, err error) {
+		order.Inline, err = inlineRows(rows, spansOf(order.Tasks))
+		return epoch.Down{Order: &order}, err
+	})
+}
+
+// holdBasesOf makes the store hold the logs of the roots that the runs build on.
+func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
+	for _, h := range basesOf(runs) {
+		if _, err := s.holdBase(op.WithTimeout(ctx, learnPatience), h, from...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

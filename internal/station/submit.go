@@ -1,0 +1,233 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// stuckPatience is how long sorted edits are held for a call that gets nowhere.
+	stuckPatience = 2 * time.Minute
+	// needsDelay leaves time for a root that another station has as its head to be heard of.
+	needsDelay = time.Second
+	// maxNeedsPause bounds the time between two searches for the commits of such a root.
+	maxNeedsPause = 15 * time.Second
+)
+
+// A request asks for a root that holds an offer's runs and some other roots.
+type request struct {
+	epoch.Offer
+	needs []history.Root
+	// trusted says that the needs are not just a reader's word, which brings in no commits.
+	trusted bool
+}
+
+// A reply is the root for a request.
+type reply struct {
+	root      history.Root
+	fresh     bool
+	conflicts settle.Outcome
+}
+
+// A waiter is a request at the intake. One that is nil has been withdrawn.
+type waiter struct {
+	finished chan epoch.Finish
+	mu       sync.Mutex
+	told     epoch.Tell
+}
+
+func (w *waiter) tell(t epoch.Tell) {
+	if w != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.told = t
+	}
+}
+
+func (w *waiter) state() epoch.Tell {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.told
+}
+
+func (w *waiter) finish(f epoch.Finish) {
+	if w != nil {
+		w.finished <- f // the intake sends no other until this one is found unmet
+	}
+}
+
+// submit has a request settled, and takes in the root. Its runs must be on two
+// disks. Every second, it tells progress how the request is doing.
+func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Tell)) (r reply, err error) {
+	defer d.inbox.begin(req.Runs)()
+	ctx, patience := op.Wait(op.WithTimeout(ctx, stuckPatience))
+	defer patience.End()
+	if req.trusted {
+		d.spawn(func(context.Context) { d.bringInNeeds(ctx, req.needs) })
+	}
+	w := &waiter{finished: make(chan epoch.Finish, 1)}
+	d.mu.Lock()
+	d.lastCall++
+	req.Call, d.calls[d.lastCall] = d.lastCall, w
+	d.stepLocked(epoch.Submit{Offer: req.Offer})
+	d.mu.Unlock()
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.calls, req.Call)
+		d.stepLocked(epoch.Withdraw{Call: req.Call})
+	}()
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case f := <-w.finished:
+			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
+			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
+			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, learnPatience), req, f)
+			if err == nil {
+				return r, nil
+			}
+			d.step(epoch.Unmet{Call: req.Call, Why: err.Error(), RunsHeld: runsHeld})
+		case <-ticker.C:
+			told := w.state()
+			if told.Waiting == "" {
+				patience.Advanced()
+			}
+			d.inbox.note(req.Runs, told.Waiting)
+			progress(told)
+		case <-ctx.Done():
+			return r, context.Cause(ctx)
+		}
+	}
+}
+
+// takeAnswer learns a root, and fails unless that holds all that the request asks for.
+func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
+	root := f.Answer.Root
+	if f.Answer.Spreading {
+		s.awaitFrames(ctx, root)
+	}
+	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
+	if err := s.learn(ctx, root, f.Sequencer); err != nil {
+		return false, err
+	}
+	if lacking, _ := s.kin.Lacks(ctx, root, lastTips(req.Runs)); len(lacking) > 0 {
+		return false, errors.New("it builds on commits that are not settled yet")
+	}
+	for _, need := range req.needs {
+		// No root holds a run without the roots that it builds on.
+		if slices.ContainsFunc(req.Runs, func(run history.Info) bool { return slices.Contains(run.Parent.Bases, need.Hash) }) {
+			continue
+		}
+		if held, _ := s.kin.Contains(ctx, root, need); !held {
+			return true, errors.New("it builds on a root whose commits can't be reached")
+		}
+	}
+	return true, nil
+}
+
+// bringInNeeds sees to roots that no station has as a head any more, as when those that had
+// them are lost. Their commits must be found and settled again. The sequencer takes in those that are heads.
+func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
+	needs = slices.Clone(needs)
+	for pause := needsDelay; len(needs) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxNeedsPause) {
+		needs = slices.DeleteFunc(needs, func(need history.Root) bool {
+			for _, head := range d.heads.list() {
+				if held, _ := d.kin.Contains(op.WithTimeout(ctx, learnPatience), head, need); held {
+					return true
+				}
+			}
+			err := d.bringIn(ctx, d.Head(), need)
+			if err != nil && ctx.Err() == nil {
+				d.log.Warn("can't bring in the commits of a root that a call builds on", "root", need.Hash.Short(), "error", err)
+			}
+			return false
+		})
+	}
+}
+
+// bringIn has the commits of root that base lacks settled. It gives up if they have to wait.
+func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
+	defer d.db.Work()()
+	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, learnPatience))
+	defer cancel(nil)
+	tips, err := d.kin.Beyond(ctx, base, root)
+	if err != nil || len(tips) == 0 {
+		return err
+	}
+	parts, err := d.db.Gather(ctx, base, tips)
+	if err != nil {
+		return err
+	}
+	return d.deliver(ctx, history.RunsOf(parts), false, func(t epoch.Tell) {
+		if t.Waiting != "" {
+			cancel(errors.New(t.Waiting))
+		}
+	})
+}
+
+// deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
+func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
+	req := request{trusted: bases}
+	for _, h := range basesOf(runs) {
+		root, err := d.holdBase(ctx, h)
+		if err != nil {
+			return err
+		}
+		req.needs = append(req.needs, root)
+	}
+	lot, err := d.shop.Stage(ctx, runs)
+	if err != nil {
+		return err
+	}
+	defer lot.Rows.Close()
+	offer, withdraw, err := d.newOffer(ctx, lot, runs)
+	if err != nil {
+		return err
+	}
+	defer withdraw()
+	req.Offer = offer
+	req.Casual = true
+	_, err = d.submit(ctx, req, progress)
+	return err
+}
+
+// newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
+func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
+	s.kin.Remember(runs)
+	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
+	if len(runs) > 0 && lot.Rows.Bytes() > inlineBytes {
+		o.Rows, withdraw, err = s.holdRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
+	} else if len(runs) > 0 {
+		o.Rows.Inline, err = inlineRows(lot.Rows, everything)
+	}
+	return o, withdraw, err
+}
+
+// basesOf returns the settled roots that the runs build on, and any more that are given.
+func basesOf(runs []history.Info, more ...chunk.Hash) []chunk.Hash {
+	bases := slices.Clone(more)
+	for _, r := range runs {
+		bases = append(bases, r.Parent.Bases...)
+	}
+	slices.SortFunc(bases, chunk.Hash.Compare)
+	return slices.Compact(bases)
+}
+
+func lastTips(runs []history.Info) []history.Tip {
+	tips := make([]history.Tip, len(runs))
+	for i, r := range runs {
+		tips[i] = r.LastTip()
+	}
+	return tips
+}
