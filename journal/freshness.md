@@ -49,6 +49,18 @@ change one at a time. Commits are not lost either way, as they are in two inboxe
 Handing over takes two stations, even if only one is up. We considered going on with one, as the boat keeps its commits. But
 the boat's head would then stand on a root that a single lost disk could take away.
 
+## As state machines
+These rules were first written among goroutines, timers and calls. They could be tested only by stopping and starting whole stations,
+which can't put messages in a chosen order, so the races that lives close had only been reasoned about. They are now two state machines
+in `internal/station/quorum`, and the station only does their I/O. Messages and the memo are as they were.
+
+The scenarios in its `testdata` cover each row of the table above, and those races too. They run in under 0.1 s. To see what they are worth,
+we broke the machines in 30 ways, one condition at a time. The first scenarios missed six, among them counting an answer whose heads were
+never saved, and reusing a life's number after the clock went back. With more scenarios all 30 are caught. None of this found a fault in the rules.
+
+The timeouts of single calls stay with the I/O, because saving another station's heads may rightly take long, and only the fetch knows
+whether it is moving. The price is in lines: the machines and their driver are longer than the code that they replace.
+
 ## Why a reboot counts as down
 In the rows with "false" most stations may be running, so we looked for a rule that says "true" there. There is none. Take two histories:
 
