@@ -3,7 +3,7 @@
 # The web page's map comes from npm; without npm, everything else still builds.
 
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
 .PHONY: build web test test-page test-tools lint demo campaign mutants dist clean $(PLATFORMS)

@@ -102,6 +102,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		return nil, err
 	}
 	if err = p.boat.Join(ctx, addr); err == nil {
+		p.noteVersions()
 		err = p.store.Sync()
 	}
 	if err == nil {
@@ -154,6 +155,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			err = errors.Join(err, p.Close())
 		}
 	}()
+	if err := p.upgrade(dir); err != nil {
+		return nil, err
+	}
 	if p.book, err = member.OpenBook(dir, self.Atlas()); err != nil {
 		return nil, err
 	}

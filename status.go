@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"fmt"
 	"slices"
 )
 
@@ -17,11 +18,11 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		return Status{}, err
 	}
 	st := Status{
-		Peer: p.self.ID().String(), Role: p.self.Role().String(), Atlas: p.self.Atlas().String(),
+		Peer: p.self.ID().String(), Role: p.self.Role().String(), Atlas: p.self.Atlas().String(), Version: ThisVersion(),
 		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
 		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
 		DiskBytes: p.store.Stats().Bytes, Online: p.online(), Syncing: p.syncer.progress.Load(),
-		Kept: []Filter{}, Tags: map[string]string{},
+		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{},
 	}
 	kept, err := p.db.Kept()
 	if err != nil {
@@ -41,15 +42,26 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	station := p.station
 	st.Serving = p.serving
 	p.mu.Unlock()
-	roster := p.book.Roster()
+	roster, versions := p.book.Roster(), p.knownVersions()
 	for _, e := range roster.Stations() {
 		up := e.ID == p.self.ID() || p.node.Connected(e.ID)
 		if station != nil {
 			up = e.ID == p.self.ID() || !p.x.Health.Down(e.ID)
 		}
 		st.Stations = append(st.Stations, StationStatus{Peer: e.ID.String(), Addr: e.Addr, Site: e.Site, Witness: slices.Contains(roster.Witnesses(), e.ID), Up: up})
+		if v, met := versions[e.ID]; met {
+			st.Stations[len(st.Stations)-1].Version = &v
+			if err := st.Version.Check(v, p.isStation()); err != nil {
+				st.Waiting = append(st.Waiting, fmt.Sprintf("this peer cannot work with station %s: %v", e.ID, err))
+			}
+		}
 	}
-	if st.Waiting = p.troubles(); station == nil {
+	for id, v := range versions {
+		if _, listed := roster.Station(id); !listed && id != p.self.ID() {
+			st.Boats[id.String()] = v
+		}
+	}
+	if st.Waiting = append(st.Waiting, p.troubles()...); station == nil {
 		return st, nil
 	}
 	shore := station.Status(ctx)

@@ -75,6 +75,7 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	case peer.Role == member.Station:
 		if result, err = p.portCall(ctx, peer.ID, automatic); err == nil {
 			p.claimTags(ctx)
+			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}
 	default:

@@ -221,23 +221,25 @@ type SyncResult struct {
 
 // Status describes a peer.
 type Status struct {
-	Peer         string            `json:"peer"`
-	Role         string            `json:"role"`
-	Atlas        string            `json:"atlas"`
-	Root         string            `json:"root"`    // the head
-	Settled      bool              `json:"settled"` // the head is a settled root
-	Base         string            `json:"base"`    // the settled root under the head
-	Pending      int64             `json:"pending"` // commits
-	PendingEdits int64             `json:"pending_edits"`
-	Carried      int64             `json:"carried"`
-	Kept         []Filter          `json:"kept"`
-	Tags         map[string]string `json:"tags"`
-	DiskBytes    int64             `json:"disk_bytes"`
-	Serving      bool              `json:"serving"`
-	Online       bool              `json:"online"` // in touch with a station
-	Syncing      *Progress         `json:"syncing,omitempty"`
-	Stations     []StationStatus   `json:"peers"`
-	Waiting      []string          `json:"waiting,omitempty"` // what is waiting on what
+	Peer         string             `json:"peer"`
+	Role         string             `json:"role"`
+	Atlas        string             `json:"atlas"`
+	Version      Version            `json:"version"`
+	Root         string             `json:"root"`    // the head
+	Settled      bool               `json:"settled"` // the head is a settled root
+	Base         string             `json:"base"`    // the settled root under the head
+	Pending      int64              `json:"pending"` // commits
+	PendingEdits int64              `json:"pending_edits"`
+	Carried      int64              `json:"carried"`
+	Kept         []Filter           `json:"kept"`
+	Tags         map[string]string  `json:"tags"`
+	DiskBytes    int64              `json:"disk_bytes"`
+	Serving      bool               `json:"serving"`
+	Online       bool               `json:"online"` // in touch with a station
+	Syncing      *Progress          `json:"syncing,omitempty"`
+	Stations     []StationStatus    `json:"peers"`
+	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
+	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
 	Coordinator string `json:"coordinator,omitempty"`
@@ -254,6 +256,8 @@ type StationStatus struct {
 	Site    string `json:"site,omitempty"`
 	Witness bool   `json:"witness"`
 	Up      bool   `json:"up"`
+	// Version is what it ran when this peer last met it, or nil if they have not met.
+	Version *Version `json:"version,omitempty"`
 }
 
 // CollectResult describes a collection.

@@ -69,7 +69,7 @@ were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnr
 		Example: `  tidewater init
   tidewater import records.ndjson
   tidewater query --species "Gadus morhua" --from 2020`,
-		Version:           buildVersion(),
+		Version:           tidewater.ThisVersion().String(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},

@@ -137,7 +137,7 @@ func (s *service) start(dir string, f serveFlags, web api.Options) error {
 		return err
 	}
 	s.closers = append(s.closers, commands)
-	s.log.Info("ready", "listen", bound, "peer", id, "role", role, "version", buildVersion())
+	s.log.Info("ready", "listen", bound, "peer", id, "role", role, "version", tidewater.ThisVersion().String())
 	return nil
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -42,6 +44,7 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 		fmt.Fprintf(w, "%-12s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	row("Peer", "%s, a %s of atlas %s", s.Peer, s.Role, s.Atlas)
+	row("Version", "%s", s.Version)
 	row("Head", "%s (%s)", s.Root, either(s.Settled, "settled", "pending"))
 	row("Pending", "%s with %s", count(s.Pending, "commit"), count(s.PendingEdits, "edit"))
 	if s.Carried > 0 {
@@ -57,6 +60,13 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	}
 	for _, station := range s.Stations {
 		row("Station", "%s", describeStation(station, s))
+	}
+	boats := map[string]int64{}
+	for _, v := range s.Boats {
+		boats[v.String()]++
+	}
+	for _, v := range slices.Sorted(maps.Keys(boats)) {
+		row("Boats", "%d met with %s", boats[v], v)
 	}
 	if s.Role == "station" && s.Serving {
 		row("Custody", "%s, %s", count(s.Segments, "segment"), either(s.Replicated, "all here", "some still to fetch"))
@@ -83,6 +93,11 @@ func describeStation(station tidewater.StationStatus, s tidewater.Status) string
 	}
 	if station.Peer == s.Coordinator {
 		words = append(words, "coordinator")
+	}
+	if station.Version != nil {
+		words = append(words, station.Version.String())
+	} else {
+		words = append(words, "version not known yet")
 	}
 	return strings.Join(words, "  ")
 }

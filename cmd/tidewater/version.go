@@ -2,34 +2,24 @@ package main
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"tidewater"
 )
-
-// version is set by the linker; see the Makefile.
-var version string
-
-func buildVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "unknown"
-}
 
 func (a *app) versionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "version",
-		Short:   "Print the version",
+		Short:   "Print the version of this build, its folders and its protocols",
 		Example: "  tidewater version",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			v, platform := buildVersion(), runtime.GOOS+"/"+runtime.GOARCH
-			return a.reportLine(object{"version": v, "go": runtime.Version(), "platform": platform},
-				"tidewater %s, %s, %s", v, runtime.Version(), platform)
+			v, platform := tidewater.ThisVersion(), runtime.GOOS+"/"+runtime.GOARCH
+			return a.reportLine(object{
+				"version": v.Build, "folder": v.Folder, "protocol": v.Protocol, "oldest_protocol": v.OldestProtocol, "shore": v.Shore,
+				"go": runtime.Version(), "platform": platform,
+			}, "tidewater %s, %s, %s", v, runtime.Version(), platform)
 		},
 	}
 }

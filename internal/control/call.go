@@ -85,7 +85,7 @@ func readResponse[R any](ctx context.Context, r *bufio.Reader, out io.Writer) (o
 		return outcome[R]{}, cutShort(err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return outcome[R]{}, fmt.Errorf("the running peer didn't understand the command (%s); restart it with this version of tidewater", response.Status)
+		return outcome[R]{}, fmt.Errorf("the running peer is another version of tidewater, and didn't understand the command (%s): restart it with this version, or use its own; nothing was changed", response.Status)
 	}
 	return readAnswer[R](ctx, response.Body, out)
 }

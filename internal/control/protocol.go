@@ -27,11 +27,12 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater"
+	"tidewater/internal/version"
 )
 
 // pathPrefix holds the protocol's version. A command meets a peer of another
 // version when the binary was replaced while the peer was running.
-const pathPrefix = "/v1/"
+var pathPrefix = fmt.Sprintf("/v%d/", version.Socket)
 
 const (
 	frameArguments byte = 'a'

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/version"
 )
 
 func TestRolesAreEnforced(t *testing.T) {
@@ -34,7 +35,7 @@ func TestStrangersGetNothing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	addr := serve(f.node(member.Station))
-	certify := func(i *member.Identity) tls.Certificate { return must(newCertificate(i.TLSKey(), i.Credential())) }
+	certify := func(i *member.Identity) tls.Certificate { return must(newCertificate(i.TLSKey(), i.Credential(), version.Current())) }
 	genuine, foreign := certify(f.invite(member.Station)), certify(newFleet(t).founder)
 	served := func(certs ...tls.Certificate) bool {
 		c, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}, Certificates: certs})
@@ -49,7 +50,7 @@ func TestStrangersGetNothing(t *testing.T) {
 	if !served(genuine) {
 		t.Fatal("a member is not served either")
 	}
-	rewrapped := must(newCertificate(f.invite(member.Reader).TLSKey(), f.founder.Credential()))
+	rewrapped := must(newCertificate(f.invite(member.Reader).TLSKey(), f.founder.Credential(), version.Current()))
 	for name, certs := range map[string][]tls.Certificate{
 		"no certificate":                    nil,
 		"another atlas":                     {foreign},

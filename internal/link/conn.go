@@ -62,7 +62,7 @@ func (c *conn) Close() error {
 
 // broke ends the connection after an I/O error.
 func (c *conn) broke(err error) {
-	if isRefusal(err) {
+	if isAlert(err, badCertificate) {
 		err = fmt.Errorf("%w by %s %s: this peer is revoked, or its token was used twice; ask for a new token and join again",
 			ErrDenied, c.peer.Role, c.peer.ID)
 	}

@@ -64,7 +64,9 @@ func (n *Node) dial(ctx context.Context, to Target, bulk bool) (*conn, error) {
 		if r.err == nil {
 			return r.conn, nil
 		}
-		err = r.err
+		if !isMismatch(err) { // which says more than the silence of another address
+			err = r.err
+		}
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -83,12 +85,17 @@ func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	case <-ctx.Done():
 		r.err = context.Cause(ctx)
 	}
-	// If somebody typed the address of a stranger or a revoked member, waiting won't help.
+	// If somebody typed the address of a stranger, a revoked member or another version, waiting
+	// won't help. Otherwise a peer of another version counts as down, and others stand in for it.
 	switch typed := key.to.ID.IsZero(); {
 	case typed && errors.Is(r.err, member.ErrStranger):
 		r.err = op.BadInput("%s: %w", key.to, r.err)
 	case typed && errors.Is(r.err, member.ErrRevoked):
 		r.err = fmt.Errorf("%s: %w", key.to, r.err)
+	case typed && isMismatch(r.err):
+		r.err = denial{fmt.Errorf("cannot work with the peer at %s: %w", key.to, r.err)}
+	case isMismatch(r.err):
+		r.err = op.Unreachable("cannot work with peer %s: %w", key.to, r.err)
 	case r.err != nil && !errors.Is(r.err, ErrDenied):
 		r.err = op.Unreachable("cannot reach peer %s: %v", key.to, r.err)
 	}

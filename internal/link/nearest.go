@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -110,6 +111,7 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 	widen := time.NewTicker(headStart)
 	defer widen.Stop()
 	err := op.Unreachable("there is none to try; join one, or give its address")
+	unrefused := len(candidates) // for their version
 	for width, running := 1, 0; running > 0 || len(candidates) > 0; {
 		for ; running < width && len(candidates) > 0; running++ {
 			go func(id member.ID) { results <- n.dialStation(race, id) }(candidates[0])
@@ -120,7 +122,11 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 			if r.err == nil {
 				return r.conn, nil
 			}
-			running, err = running-1, r.err
+			if running--; isMismatch(r.err) {
+				unrefused, err = unrefused-1, r.err
+			} else if !isMismatch(err) {
+				err = r.err
+			}
 		case <-widen.C:
 			width = min(width/firstWave*firstWave+firstWave, widestRace)
 			widen.Reset(waveInterval)
@@ -129,6 +135,9 @@ func (n *Node) raceStations(ctx context.Context, candidates []member.ID) (*conn,
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
+	}
+	if unrefused == 0 && isMismatch(err) {
+		return nil, denial{fmt.Errorf("no station has a version that this peer can work with: %v", err)}
 	}
 	return nil, op.Unreachable("no station is in reach: %v", err)
 }

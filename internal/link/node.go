@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tidewater/internal/member"
+	"tidewater/internal/version"
 )
 
 // Target says whom to call. With only an ID, the address comes from the roster
@@ -48,6 +49,7 @@ type Node struct {
 	stop  context.CancelCauseFunc
 	tasks sync.WaitGroup // what Close waits for; added to only by enter
 
+	version     version.Info
 	certificate func() (tls.Certificate, error)
 	codec       codec
 	tuner       tuner
@@ -67,8 +69,9 @@ type Node struct {
 	routes   map[route]*conn       // those on which this node opens streams
 	flights  map[flightKey]*flight
 	aliases  map[member.ID][]string // newest last
-	inUse    member.ID              // what Nearest last returned
-	greeting []*line                // accepted but not yet authenticated, oldest first
+	versions map[member.ID]version.Info
+	inUse    member.ID // what Nearest last returned
+	greeting []*line   // accepted but not yet authenticated, oldest first
 }
 
 type traffic struct{ sent, received, requests atomic.Int64 }
@@ -80,16 +83,18 @@ func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
 	}
 	n := &Node{
 		self: id, book: book, log: log,
-		certificate: sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential()) }),
-		codec:       newCodec(),
-		tuner:       tuner{log: log},
-		buffers:     sync.Pool{New: func() any { return new([]byte) }},
-		transport:   newTransport(),
-		conns:       make(map[member.ID][]*conn),
-		routes:      make(map[route]*conn),
-		flights:     make(map[flightKey]*flight),
-		aliases:     make(map[member.ID][]string),
+		version:   version.Current(),
+		codec:     newCodec(),
+		tuner:     tuner{log: log},
+		buffers:   sync.Pool{New: func() any { return new([]byte) }},
+		transport: newTransport(),
+		conns:     make(map[member.ID][]*conn),
+		routes:    make(map[route]*conn),
+		flights:   make(map[flightKey]*flight),
+		aliases:   make(map[member.ID][]string),
+		versions:  make(map[member.ID]version.Info),
 	}
+	n.certificate = sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential(), n.version) })
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.forStations, n.forOthers = n.newServer(stationConnWindow), n.newServer(otherConnWindow)
 	n.Handle(attendMethod(), n.handleAttend)

@@ -16,12 +16,8 @@ import (
 	"time"
 
 	"tidewater/internal/member"
+	"tidewater/internal/version"
 )
-
-// protocol is negotiated by ALPN. Versions:
-//
-//	1  the first
-const protocol = "tidewater/1"
 
 // A peer is the authenticated other end of a connection.
 type peer struct {
@@ -33,28 +29,32 @@ type peer struct {
 // under the example arc: these certificates never meet a public PKI.
 func credentialOID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{2, 999, 1} }
 
-// newCertificate wraps the member key and its credential in the least that TLS
-// accepts. Nobody looks at its names, dates or signature.
-func newCertificate(key crypto.Signer, credential []byte) (tls.Certificate, error) {
+// newCertificate wraps the member key, its credential and its versions in the least
+// that TLS accepts. Nobody looks at its names, dates or signature.
+func newCertificate(key crypto.Signer, credential []byte, v version.Info) (tls.Certificate, error) {
 	template := &x509.Certificate{
 		SerialNumber:    big.NewInt(1),
 		NotBefore:       time.Unix(0, 0),
 		NotAfter:        time.Unix(0, 0),
-		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: credential}},
+		ExtraExtensions: []pkix.Extension{{Id: credentialOID(), Value: credential}, {Id: versionOID(), Value: encodeVersion(v)}},
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
+func extension(cert *x509.Certificate, id asn1.ObjectIdentifier) []byte {
+	for _, e := range cert.Extensions {
+		if e.Id.Equal(id) {
+			return e.Value
+		}
+	}
+	return nil
+}
+
 // identify checks that a certificate's credential is of this atlas, and for
 // the key whose possession TLS proves.
 func identify(atlas member.ID, cert *x509.Certificate) (peer, error) {
-	var p peer
-	for _, e := range cert.Extensions {
-		if e.Id.Equal(credentialOID()) {
-			p.credential = e.Value
-		}
-	}
+	p := peer{credential: extension(cert, credentialOID())}
 	var err error
 	if p.Member, err = member.Verify(atlas, p.credential); err != nil {
 		return peer{}, err
@@ -65,8 +65,8 @@ func identify(atlas member.ID, cert *x509.Certificate) (peer, error) {
 	return p, nil
 }
 
-// handshake authenticates both ends of l. side is tls.Client or tls.Server;
-// want is who must be there, or zero for any member.
+// handshake authenticates both ends of l, and checks that their versions agree.
+// side is tls.Client or tls.Server; want is who must be there, or zero for any member.
 func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.Config) *tls.Conn, want member.ID) (*tls.Conn, peer, error) {
 	cert, err := n.certificate()
 	if err != nil {
@@ -93,19 +93,33 @@ func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.
 			if !want.IsZero() && p.ID != want {
 				return fmt.Errorf("%s answered instead", p.ID)
 			}
-			return n.admit(p)
+			if err := n.admit(p); err != nil {
+				return err
+			}
+			v, err := decodeVersion(extension(state.PeerCertificates[0], versionOID()))
+			if err != nil {
+				return err
+			}
+			return n.checkVersion(p.Member, v)
 		},
 	})
-	if err := secure.HandshakeContext(ctx); err != nil {
+	if err := secure.HandshakeContext(ctx); isAlert(err, noApplicationProtocol) {
+		return nil, peer{}, n.checkVersion(member.Member{ID: want}, version.Info{})
+	} else if err != nil {
 		return nil, peer{}, err
 	}
 	return secure, p, nil
 }
 
-// isRefusal reports whether err is the alert of a peer that rejected our
-// certificate. In TLS 1.3 that arrives after the dialler's handshake is done.
-func isRefusal(err error) bool {
-	const badCertificate = tls.AlertError(42)
+const (
+	// badCertificate refuses this member. In TLS 1.3 it arrives after the dialler's handshake is done.
+	badCertificate = tls.AlertError(42)
+	// noApplicationProtocol is how a build from before there were versions answers.
+	noApplicationProtocol = tls.AlertError(120)
+)
+
+// isAlert reports whether err is that alert from the other end.
+func isAlert(err error, alert tls.AlertError) bool {
 	e, ok := errors.AsType[*net.OpError](err)
-	return ok && e.Op == "remote error" && e.Err.Error() == badCertificate.Error()
+	return ok && e.Op == "remote error" && e.Err.Error() == alert.Error()
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -12,10 +13,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"tidewater/internal/op"
+	"tidewater/internal/version"
 	"tidewater/internal/wire"
 )
 
@@ -23,6 +26,10 @@ const (
 	identityFile = "identity"
 	// The atlas key has a file of its own so that it can be taken offline.
 	atlasKeyFile = "atlas.key"
+
+	// folderMark and a number make the identity file's first line, which is the folder's version. It is in
+	// this file because every build has read this one first, and stops if it isn't what it expects.
+	folderMark = "tidewater folder "
 
 	tokenPrefix    = "tw1"
 	maxSegmentBits = 32
@@ -36,6 +43,7 @@ type Identity struct {
 	credential []byte
 	redeemed   int64              // Unix ns; the earlier of two stations with one token keeps it
 	atlasKey   ed25519.PrivateKey // nil on all peers but the founder
+	folder     int                // the version of the folder that it was loaded from
 }
 
 func newKey() ed25519.PrivateKey {
@@ -46,7 +54,7 @@ func newKey() ed25519.PrivateKey {
 
 // newIdentity makes a member key and certifies it under a grant.
 func newIdentity(atlas ID, grant []byte, inviteKey ed25519.PrivateKey) (*Identity, error) {
-	i := &Identity{atlas: atlas, key: newKey(), redeemed: time.Now().UnixNano()}
+	i := &Identity{atlas: atlas, key: newKey(), redeemed: time.Now().UnixNano(), folder: version.Folder}
 	i.credential = certify(grant, inviteKey, publicID(i.key))
 	var err error
 	if i.member, err = Verify(atlas, i.credential); err != nil {
@@ -120,7 +128,27 @@ func (i *Identity) Save(dir string) error {
 			return err
 		}
 	}
-	return writeFile(path, binary.AppendVarint(slices.Concat(i.atlas[:], i.key.Seed(), i.credential), i.redeemed))
+	return i.MarkFolder(dir)
+}
+
+// FolderVersion is the version that the folder had when the identity was loaded from it.
+func (i *Identity) FolderVersion() int { return i.folder }
+
+// MarkFolder writes the identity with this build's folder version, which shuts out builds of earlier ones.
+func (i *Identity) MarkFolder(dir string) error {
+	mark := fmt.Appendf(nil, "%s%d\n", folderMark, version.Folder)
+	return writeFile(filepath.Join(dir, identityFile), binary.AppendVarint(slices.Concat(mark, i.atlas[:], i.key.Seed(), i.credential), i.redeemed))
+}
+
+// cutFolderMark splits an identity file into the folder's version and the rest.
+func cutFolderMark(b []byte) (folder int, rest []byte, err error) {
+	marked, ok := bytes.CutPrefix(b, []byte(folderMark))
+	if !ok {
+		return 0, b, nil
+	}
+	number, rest, _ := bytes.Cut(marked, []byte("\n"))
+	folder, err = strconv.Atoi(string(number))
+	return folder, rest, err
 }
 
 // notAMember is a folder without an identity.
@@ -132,6 +160,7 @@ func (dir notAMember) Error() string {
 func (notAMember) Unwrap() error { return fs.ErrNotExist }
 
 // Load reads the identity in dir. The error matches fs.ErrNotExist if there is none.
+// It refuses a folder of a later version than this build's.
 func Load(dir string) (*Identity, error) {
 	path := filepath.Join(dir, identityFile)
 	b, err := readFile(path)
@@ -140,10 +169,16 @@ func Load(dir string) (*Identity, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	folder, b, err := cutFolderMark(b)
+	if err == nil && folder > version.Folder {
+		return nil, fmt.Errorf("%s is a folder of version %d, and this build opens versions up to %d: use the newer tidewater that wrote it, or a later one; nothing was changed",
+			dir, folder, version.Folder)
+	}
 	i, ok := decodeIdentity(b)
-	if !ok {
+	if err != nil || !ok {
 		return nil, fmt.Errorf("%s is not an identity that this version can read", path)
 	}
+	i.folder = folder
 	path = filepath.Join(dir, atlasKeyFile)
 	seed, err := readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,90 @@
+// Package version numbers everything that builds of different ages share: the
+// folder, and the protocols. docs/versions.md says what each promises, and how
+// to raise one. The tests fail if one of them changes and its number doesn't.
+//
+// The list of changes, oldest first:
+//
+//	2027-01-04  folder 0    Commit f704318, the oldest whose folders can be opened. It has no version mark.
+//	2027-01-05  folder 1    The identity file starts with the folder's version.
+//	2027-01-05  protocol 1  The first with a number. Certificates carry versions.
+//	2027-01-05  shore 1     The first with a number.
+//	2027-01-05  socket 2    Unknown and missing fields are refused.
+package version
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+const (
+	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
+	Folder = 1
+	// Protocol is the version of the calls that boats and readers make and answer.
+	Protocol = 1
+	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
+	OldestProtocol = 1
+	// Shore is the version of the calls between stations, who must all have the same.
+	Shore = 1
+	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
+	Socket = 2
+)
+
+// build is set by the linker; see the Makefile.
+var build string
+
+// Info is what a peer says of its versions. The zero value stands for a build from before there were any.
+type Info struct {
+	Build          string `json:"build"` // only for people to read
+	Folder         int    `json:"folder"`
+	Protocol       int    `json:"protocol"`
+	OldestProtocol int    `json:"oldest_protocol"`
+	Shore          int    `json:"shore"`
+}
+
+// Current describes this build.
+func Current() Info {
+	v := Info{Build: build, Folder: Folder, Protocol: Protocol, OldestProtocol: OldestProtocol, Shore: Shore}
+	if v.Build == "" {
+		v.Build = "unknown"
+		if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+			v.Build = info.Main.Version
+		}
+	}
+	return v
+}
+
+func (v Info) String() string {
+	if v.Protocol == 0 {
+		return "a build from before protocol 1"
+	}
+	return fmt.Sprintf("%s (folder %d, protocol %d, shore %d)", v.Build, v.Folder, v.Protocol, v.Shore)
+}
+
+// Check says why a peer of version v can't work with another, and what to do
+// about it, or returns nil. Both ends come to the same verdict.
+func (v Info) Check(other Info, bothStations bool) error {
+	var advice string
+	switch {
+	case other.Protocol < v.OldestProtocol:
+		advice = "upgrade tidewater there"
+	case v.Protocol < other.OldestProtocol:
+		advice = "upgrade tidewater here"
+	case bothStations && other.Shore < v.Shore:
+		advice = "stations must have the same shore version, so upgrade that one"
+	case bothStations && other.Shore > v.Shore:
+		advice = "stations must have the same shore version, so upgrade this one"
+	default:
+		return nil
+	}
+	return &Mismatch{Ours: v, Theirs: other, advice: advice}
+}
+
+// A Mismatch is the error of two peers that can't work together.
+type Mismatch struct {
+	Ours, Theirs Info
+	advice       string
+}
+
+func (m *Mismatch) Error() string {
+	return fmt.Sprintf("it runs %s, and this peer runs %s: %s; nothing was exchanged, and pending commits are kept", m.Theirs, m.Ours, m.advice)
+}
