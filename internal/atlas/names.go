@@ -147,7 +147,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	if ref == "" || err != nil {
 		return head, err
 	}
-	tagged, isTag, err := history.ReadNote[history.Named](db.store, tagPrefix+ref)
+	tagged, isTag, err := history.ReadNote[tag](db.store, tagPrefix+ref)
 	if err != nil {
 		return head, err
 	}
@@ -161,7 +161,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, nil
 	}
 	if isTag && !tagged.Version.IsSettled() {
-		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
+		return tagged.Named, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
 	found, err := db.Known(ctx, prefix)
 	known := len(found) > 0

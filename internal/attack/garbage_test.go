@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/s2"
 
 	"tidewater"
@@ -36,14 +37,16 @@ func (f *fleet) enlist() *rogue {
 	r, l := f.rogue("station"), must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Node.Serve(l)
 	// A station that fails either of these is taken to be down, and is given no work.
-	r.answer("ping", map[int]any{1: chunk.Hash{}})
-	r.answer("recall", struct{}{})
+	r.answer("ping", pingOf(nil))
+	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Ping": pingOf(nil)})
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", time.Now()))))
 	for _, s := range f.stations {
 		check(f.t, r.ShareRoster(patient, s.target()))
 	}
 	return r
 }
+
+func pingOf(heads []history.Root) any { return map[int]any{1: chunk.Hash{}, 2: heads, 15: nil} }
 
 func (r *rogue) answer(method string, with any) {
 	r.Node.Handle(link.Method{Name: method}, func(_ context.Context, s *link.Stream) error { return s.Send(with) })
@@ -144,20 +147,20 @@ func (m *mangler) readerRequests() map[string]any {
 
 func (m *mangler) stationRequests() map[string]any {
 	return map[string]any{
-		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Grid": m.root, "Parts": some(m, m.part), "Unshipped": true},
+		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Grid": m.root, "Parts": some(m, m.part), "Unshipped": true, "Down": nil, "Bulk": false},
 		"count": map[int]any{1: some(m, m.subtree), 3: m.selection()},
 		"seek":  map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
 		"rows":  map[string]any{"Sets": some(m, m.number), "Spans": some(m, m.span)},
 		"relay": map[int]any{2: m.part().Info},
-		"ping":  map[int]any{1: chunk.Hash{}, 2: []history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]},
-		"vote":  map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}},
-		"holds": map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}},
+		"ping":  pingOf([]history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]),
+		"vote":  map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}, "Pedigree": history.Pedigree{}, "Witnesses": nil, "Lives": nil},
+		"holds": map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}, "Roster": chunk.Hash{}, "Segments": nil, "Root": chunk.Hash{}},
 	}
 }
 
-// askWithoutPanic fails the test if the handler panics. A panic anywhere else ends it.
+// askWithoutPanic fails the test if the handler panics, or if the request is not even decoded, and so tries nothing. A panic anywhere else ends it.
 func (r *rogue) askWithoutPanic(at *peer, method string, req any) {
-	if err := r.ask(at, method, req); strings.Contains(err.Error(), "internal error") {
+	if err := r.ask(at, method, req); strings.Contains(err.Error(), "internal error") || strings.Contains(err.Error(), "unreadable message") {
 		r.f.t.Fatalf("%s of %+v: %v", method, req, err)
 	}
 }
@@ -210,8 +213,10 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 	builders := map[string]func(context.Context, *link.Stream) error{
 		"noise": endless,
 		"segments that can't be": func(_ context.Context, s *link.Stream) error {
+			var whole any
 			var req struct{ Tasks []prolly.Task }
-			err := s.Recv(&req)
+			err := s.Recv(&whole)
+			err = errors.Join(err, cbor.Unmarshal(history.Marshal(whole), &req))
 			outcome := settle.Outcome{Cells: slices.Repeat([]byte{0xff}, 1<<16), Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
 			for _, task := range req.Tasks {
 				outcome.Segments = append(outcome.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
@@ -240,10 +245,10 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			for _, method := range []string{"walk", "walk.bulk", "stock"} {
 				r.Node.Handle(link.Method{Name: method}, endless)
 			}
-			r.answer("vote", map[string]any{"Counts": true, "Beyond": []history.Root{{}}})
+			r.answer("vote", map[string]any{"Counts": true, "Beyond": []history.Root{{}}, "Stuck": false, "Lives": nil})
 			r.answer("runs", []history.Info{{Writer: record.Writer{1}, First: 1, Last: math.MaxUint64}})
 			r.answer("seek", true)
-			r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}})
+			r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}, "Runs": nil, "Root": false})
 			var ids []string
 			for !asked.Load() {
 				more := names(fmt.Sprint(len(ids), "-"), 60)

@@ -28,6 +28,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/version"
+	"tidewater/internal/wire"
 )
 
 // pathPrefix holds the protocol's version. A command meets a peer of another
@@ -157,5 +158,5 @@ func readMessage(r io.Reader, size int64, v any) error {
 	if err != nil {
 		return err
 	}
-	return mode.Unmarshal(body, v)
+	return wire.Unmarshal(mode, body, v)
 }

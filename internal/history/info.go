@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/record"
+	"tidewater/internal/wire"
 )
 
 // markSize is how much of each commit's hash an Info keeps.
@@ -227,8 +228,12 @@ func Marshal(note any) []byte {
 	return b
 }
 
-// Unmarshal reads what Marshal wrote.
-func Unmarshal(b []byte, note any) error { return cbor.Unmarshal(b, note) }
+// The options are constants, so this can't fail.
+var noteDecoder, _ = cbor.DecOptions{}.DecMode()
+
+// Unmarshal reads what Marshal wrote, and refuses an unknown or missing field. So a field that is
+// added to a note must be tagged omitempty, or else be filled in when a folder is upgraded.
+func Unmarshal(b []byte, note any) error { return wire.Unmarshal(noteDecoder, b, note) }
 
 // ReadNote reads the note under key.
 func ReadNote[T any](s *chunk.Store, key string) (note T, ok bool, err error) {

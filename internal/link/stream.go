@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -72,7 +73,7 @@ func (s *Stream) Read(p []byte) (int, error) { return s.in.Read(p) }
 // ReadByte makes a Stream an io.ByteReader.
 func (s *Stream) ReadByte() (byte, error) { return s.in.ReadByte() }
 
-// Recv reads one message into v. What v gets is its own.
+// Recv reads one message into v. What v gets is its own. It refuses one with an unknown or missing field.
 func (s *Stream) Recv(v any) error {
 	length, err := s.in.Peek(lengthSize)
 	if err != nil {
@@ -93,7 +94,7 @@ func (s *Stream) Recv(v any) error {
 	if cap(b) <= keptBuffer {
 		s.message = b
 	}
-	if err := s.codec.decoder.Unmarshal(b, v); err != nil {
+	if err := wire.Unmarshal(s.codec.decoder, b, v); err != nil {
 		return op.BadInput("peer %s sent an unreadable message: %v", s.peer.ID, err)
 	}
 	return nil

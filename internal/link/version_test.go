@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"strings"
@@ -118,5 +119,22 @@ func TestStationsOfOtherVersionsCountAsDown(t *testing.T) {
 	}
 	if err := callEcho(t.Context(), station, at(old)); !errors.Is(err, op.ErrUnreachable) || errors.Is(err, ErrDenied) {
 		t.Errorf("from station to station: %v", err)
+	}
+}
+
+// A renamed field once read as "no rows", and a round settled without them.
+func TestARenamedFieldIsNotAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	type now struct {
+		Rows []string `cbor:",omitempty"`
+		Set  int
+	}
+	f := newFleet(t)
+	caller, station, count := f.node(member.Station), f.station(), Method{Name: "count"}
+	HandleCall(station, count, func(_ context.Context, _ member.Member, req now) (int, error) { return len(req.Rows), nil })
+	for _, req := range []map[string]any{{"Inline": []string{"a"}, "Set": 1}, {"Rows": []string{"a"}}} {
+		if n, err := Call[any, int](t.Context(), caller, at(station), count, req); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("%v gave %d, %v", req, n, err)
+		}
 	}
 }

@@ -1,5 +1,5 @@
-// Package wire reads and writes the few primitives that Tidewater's hashed
-// formats are made of. Every value has exactly one encoding.
+// Package wire reads and writes the few primitives that Tidewater's hashed formats are
+// made of, in which every value has exactly one encoding. It also decodes CBOR strictly.
 package wire
 
 import (

@@ -214,7 +214,7 @@ func (t *thief) swap(ctx context.Context, to link.Target, chain []draft) {
 		return
 	}
 	defer s.Close()
-	s.Queue(map[string]any{"Holdings": map[string]any{"Head": t.empty()}, "Roster": t.book.Roster().Encode()})
+	s.Queue(map[string]any{"Holdings": map[string]any{"Head": t.empty(), "Carried": nil}, "Roster": t.book.Roster().Encode()})
 	var runs []commits.Info
 	for _, d := range chain {
 		runs = append(runs, d.info())
@@ -222,7 +222,7 @@ func (t *thief) swap(ctx context.Context, to link.Target, chain []draft) {
 			s.Queue(map[int]any{1: c.Hash, 2: chunk.Raw(c).Body})
 		}
 	}
-	s.Queue(map[int]any{3: map[string]any{"Runs": runs, "Tips": []commits.Tip{runs[len(runs)-1].LastTip()}}})
+	s.Queue(map[int]any{3: map[string]any{"Runs": runs, "Tips": []commits.Tip{runs[len(runs)-1].LastTip()}, "Pins": nil}})
 	s.Send(true)
 	t.count("swaps")
 	io.Copy(io.Discard, s)

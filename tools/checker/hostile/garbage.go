@@ -42,7 +42,9 @@ func (t *thief) answerAll() {
 		})
 	}
 	// It seems to be up, so that it is given work, and a boat seems to hold every chunk.
-	t.node.Handle(method("ping"), func(_ context.Context, s *link.Stream) error { return s.Send(struct{}{}) })
+	t.node.Handle(method("ping"), func(_ context.Context, s *link.Stream) error {
+		return s.Send(map[int]any{1: [32]byte{}, 2: nil, 15: nil})
+	})
 	if t.self.Role() == member.Boat {
 		t.node.Handle(method("seek"), func(_ context.Context, s *link.Stream) error { return s.Send(true) })
 	}
