@@ -51,7 +51,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.Stations = append(st.Stations, StationStatus{Peer: e.ID.String(), Addr: e.Addr, Site: e.Site, Witness: slices.Contains(roster.Witnesses(), e.ID), Up: up})
 		if v, met := versions[e.ID]; met {
 			st.Stations[len(st.Stations)-1].Version = &v
-			if err := st.Version.Check(v, p.isStation()); err != nil {
+			if err := st.Version.Check(v, p.isStation()); err != nil && st.Serving && (p.isStation() || !st.Online) {
 				st.Waiting = append(st.Waiting, fmt.Sprintf("this peer cannot work with station %s: %v", e.ID, err))
 			}
 		}

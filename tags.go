@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,9 +54,12 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
 	var err error
 	claim.Tags, claim.Withdrawn, err = p.db.TagClaims()
-	last, _, lastErr := history.ReadNote[claimed](p.store, claimedKey)
-	if errors.Join(err, lastErr) != nil {
+	if err != nil {
 		return claim, false, false
+	}
+	last, _, err := history.ReadNote[claimed](p.store, claimedKey)
+	if err != nil {
+		return claim, true, true // claiming again does no harm
 	}
 	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
 	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() > renewInterval
