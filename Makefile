@@ -6,7 +6,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-page test-tools lint demo campaign mutants dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint golden demo campaign mutants dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -71,6 +71,10 @@ lint:
 		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 	GOGC=400 GOMEMLIMIT=2GiB go vet ./...
 	GOGC=400 GOMEMLIMIT=2GiB go tool staticcheck ./...
+
+# Writes the golden files of the versions that are dated today. See docs/versions.md.
+golden:
+	go test ./internal/version -count=1 -run Golden -update
 
 demo: build
 	go run ./tools/demo --binary ./tidewater

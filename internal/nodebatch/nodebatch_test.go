@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,21 @@ func TestEveryRangeIsFarSmallerThanUnderZstd(t *testing.T) {
 		}
 	}
 	roundTrip(t, ranges[index.Conflicts], ranges[index.Time], ranges[index.Documents])
+}
+
+// Boats of protocol 1 read and stations write such streams, so the layers can't change under this codec byte.
+func TestAStreamOfProtocol1IsStillRead(t *testing.T) {
+	stream, err := os.ReadFile("testdata/protocol-1.batches")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var d Decoder
+	ranges, in := trawls(t, 300), wire.NewReader(stream)
+	for _, r := range []index.Range{index.Documents, index.Species, index.Cell, index.Time, index.Conflicts} {
+		if got, err := d.Decode(in.Bytes()); err != nil || !slices.EqualFunc(got, ranges[r], bytes.Equal) {
+			t.Fatalf("the %v range is not what was sent (%v); see docs/versions.md", r, err)
+		}
+	}
 }
 
 // oddValue draws text at the edges of what templates and ids can hold.
