@@ -446,6 +446,7 @@ components:
         peer: *string
         role: {type: string, enum: [station, boat, reader]}
         atlas: *string
+        version: {$ref: "#/components/schemas/Version"}
         root: *hash
         settled: *boolean
         base: {type: string, description: The settled root under the head.}
@@ -463,7 +464,12 @@ components:
           properties: {stage: *string, unit: *string, done: *integer, total: *integer}
         peers:
           type: array
-          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean}}
+          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean, version: {$ref: "#/components/schemas/Version"}}}
+        boats: {type: object, description: Boats and readers met since this peer started., additionalProperties: {$ref: "#/components/schemas/Version"}}
+    Version:
+      type: object
+      description: What a peer ran when it was last met. Protocol 0 is a build from before there were versions.
+      properties: {build: *string, folder: *integer, protocol: *integer, oldest_protocol: *integer, shore: *integer}
     Overview:
       type: object
       additionalProperties: false
