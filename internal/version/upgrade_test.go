@@ -110,7 +110,10 @@ func carryOn(t *testing.T, f fleet, r recorded) {
 		s.serve("--retention", "1s")
 	}
 	for _, s := range f.stations[1:] {
-		s.run("", "sync", "--peer", station.addr, "--timeout", "2s") // only so that they learn each other's new ports
+		eventually(t, "the stations learnt each other's new ports", func() bool {
+			s.run("", "sync", "--peer", station.addr, "--timeout", "2s")
+			return strings.Contains(station.must("status"), s.addr)
+		})
 	}
 	f.awaitCopies()
 	// collectPast settles two more roots, and has the stations collect the first, and so all earlier ones that they may.
