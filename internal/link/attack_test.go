@@ -35,7 +35,9 @@ func TestStrangersGetNothing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	addr := serve(f.node(member.Station))
-	certify := func(i *member.Identity) tls.Certificate { return must(newCertificate(i.TLSKey(), i.Credential(), version.Current())) }
+	certify := func(i *member.Identity) tls.Certificate {
+		return must(newCertificate(i.TLSKey(), i.Credential(), version.Current()))
+	}
 	genuine, foreign := certify(f.invite(member.Station)), certify(newFleet(t).founder)
 	served := func(certs ...tls.Certificate) bool {
 		c, err := tls.Dial("tcp", addr, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}, Certificates: certs})
