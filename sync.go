@@ -59,6 +59,9 @@ func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, 
 
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	if o.Recompute {
+		return p.recompute(ctx)
+	}
 	return p.sync(ctx, link.Target{Addr: o.Peer}, false)
 }
 

@@ -201,14 +201,18 @@ type KeepResult struct {
 // SyncOptions are the optional parts of a sync.
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
+	// Recompute first adds a commit that has the stations settle all commits again, from
+	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and Peer is then not used.
+	Recompute bool `json:"recompute,omitempty"`
 }
 
 // SyncResult describes a sync.
 type SyncResult struct {
 	Root          string   `json:"root"`
-	Settled       bool     `json:"settled"` // Root is a settled root
-	Fresh         bool     `json:"fresh"`   // it holds every earlier fresh sync
-	Carried       int64    `json:"carried"` // commits aboard that the head doesn't hold yet
+	Settled       bool     `json:"settled"`              // Root is a settled root
+	Fresh         bool     `json:"fresh"`                // it holds every earlier fresh sync
+	Recomputed    bool     `json:"recomputed,omitempty"` // as SyncOptions asked
+	Carried       int64    `json:"carried"`              // commits aboard that the head doesn't hold yet
 	Peer          string   `json:"peer"`
 	Commits       int64    `json:"commits"` // handed over, or given to a boat
 	Edits         int64    `json:"edits"`

@@ -172,3 +172,19 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 	result.Whole = err == nil
 	return result, err
 }
+
+// recompute has the stations settle all commits again, and waits for that root.
+func (p *Peer) recompute(ctx context.Context) (SyncResult, error) {
+	if !p.isStation() {
+		return SyncResult{}, op.BadInput("this peer is a %s; run recompute on a station", p.self.Role())
+	}
+	if err := p.db.RequestRecompute(ctx); err != nil {
+		return SyncResult{}, err
+	}
+	result, err := p.Sync(ctx, SyncOptions{})
+	if err != nil {
+		return result, fmt.Errorf("the request is saved, so run sync to wait for it: %w", err)
+	}
+	result.Recomputed = true
+	return result, nil
+}

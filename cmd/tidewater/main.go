@@ -86,7 +86,7 @@ were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnr
 	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.syncCommand(), a.statusCommand())
-	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.gcCommand(), a.revokeCommand(), a.retireCommand())
+	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand(), a.revokeCommand(), a.retireCommand())
 	a.addGroup(root, "About", a.versionCommand(), a.completionCommand())
 	root.SetHelpCommandGroupID("About")
 	return root

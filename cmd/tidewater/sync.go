@@ -45,14 +45,7 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 	}
 	fmt.Fprintf(w, "Up:    %s with %s, %s\n", count(r.Commits, "commit"), count(r.Edits, "edit"), size(r.SentBytes))
 	fmt.Fprintf(w, "Down:  %s\n", size(r.ReceivedBytes))
-	switch {
-	case !r.Settled:
-		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
-	case !r.Fresh:
-		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest)\n", r.Root)
-	default:
-		fmt.Fprintf(w, "Root:  %s (settled and fresh)\n", r.Root)
-	}
+	describeRoot(w, r)
 	if r.Carried > 0 {
 		fmt.Fprintf(w, "Carrying %s that the head doesn't hold yet.\n", count(r.Carried, "commit"))
 	}
@@ -71,4 +64,15 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 		fmt.Fprintf(w, "  and %d more\n", more)
 	}
 	fmt.Fprintln(w, "See the values with `tidewater conflicts`, and choose with `tidewater resolve`.")
+}
+
+func describeRoot(w io.Writer, r tidewater.SyncResult) {
+	switch {
+	case !r.Settled:
+		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
+	case !r.Fresh:
+		fmt.Fprintf(w, "Root:  %s (settled, but it may not be the newest)\n", r.Root)
+	default:
+		fmt.Fprintf(w, "Root:  %s (settled and fresh)\n", r.Root)
+	}
 }

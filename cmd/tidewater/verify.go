@@ -45,7 +45,7 @@ does so for just the commits beyond an older root that you trust.`,
 			if err != nil {
 				return err
 			}
-			return fmt.Errorf("root %s failed its check; `tidewater repair` mends damaged chunks", r.Root)
+			return fmt.Errorf("root %s failed its check; `tidewater repair` mends damaged chunks, and `tidewater recompute` on a station replaces a root that was settled wrongly", r.Root)
 		},
 	}
 	addRootFlag(cmd, &root)

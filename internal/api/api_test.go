@@ -56,6 +56,7 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/record?id=new/1"), "doc.note", `"<&>"`, "doc.weight", "1.50")
 	want(t, boat.get("/api/status"), "pending", "1", "pending_edits", "2", "kept.0.bbox", `"0,49,0.1,51"`)
 	shore.do(200, "POST", "/api/commit", `{"op":"patch","id":"r0001","set":{"individualCount":3}}`, "Content-Type", ndjsonType)
+	shore.do(400, "POST", "/api/sync", `{"recompute":true}`)
 	shore.post("/api/sync", "{}")
 	want(t, boat.post("/api/sync", "{}"), "settled", "true", "conflicts", "1")
 

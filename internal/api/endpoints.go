@@ -219,6 +219,9 @@ func (s *server) sync(out *reply, r *http.Request) error {
 	if err := readBody(r, &o); err != nil {
 		return err
 	}
+	if o.Recompute {
+		return op.BadInput("the API can't have the root recomputed; run `tidewater recompute` on a station")
+	}
 	return out.result(s.db.Sync(r.Context(), o))
 }
 

@@ -241,7 +241,7 @@ func (db *DB) Merge(ctx context.Context, versions ...history.Version) (history.R
 	if err != nil {
 		return history.Root{}, err
 	}
-	root, err := db.shop.Apply(ctx, base, plan)
+	root, err := db.apply(ctx, base, plan)
 	if err != nil {
 		return history.Root{}, err
 	}

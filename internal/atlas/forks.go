@@ -152,18 +152,25 @@ func (db *DB) between(ctx context.Context, since, root history.Root) (history.Pl
 	return db.planTips(ctx, since, tips)
 }
 
-// mergeRoots returns the root of all that a and b hold. If a fork lies between them, one takes the other's commits.
+// mergeRoots returns the root of all that a and b hold. If a fork or a recompute request lies
+// between them, one takes the other's commits: the recomputed one, as the other's trees may be wrong.
 func (db *DB) mergeRoots(ctx context.Context, a, b history.Root) (history.Root, error) {
+	onlyA, onlyB, err := history.RecomputedApart(ctx, db.reader, a, b)
+	if err != nil {
+		return a, err
+	} else if onlyB {
+		a, b = b, a
+	}
 	if diffable, err := db.kin.Diffable(ctx, a, b); err != nil {
 		return a, err
-	} else if diffable {
+	} else if diffable && !onlyA && !onlyB {
 		return db.shop.Merge(ctx, a, b)
 	}
 	plan, err := db.between(ctx, a, b)
 	if err != nil {
 		return a, err
 	}
-	return db.shop.Apply(ctx, a, plan)
+	return db.apply(ctx, a, plan)
 }
 
 // astray returns those of the tips that root neither holds, nor is followed by in a line.

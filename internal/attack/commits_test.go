@@ -26,11 +26,12 @@ func TestForgedCommitsAreRefused(t *testing.T) {
 	}
 	once := r.start(r.empty, "forged")
 	for name, runs := range map[string][]signed{
-		"signed by a reader":  {reader.start(r.empty, "forged")},
-		"an id of bad UTF-8":  {r.sign(history.Run{Nonce: newNonce(), First: 1, Parent: r.empty}, []record.Edit{{Op: record.Put, ID: []byte{0xff}}})},
-		"listed twice":        {once, once},
-		"as another's writer": altered(func(s *signed) { s.Writer[5]++ }),
-		"another block":       altered(func(s *signed) { s.chunks[1] = r.start(r.empty, "other").chunks[1] }),
+		"signed by a reader":            {reader.start(r.empty, "forged")},
+		"an id of bad UTF-8":            {r.sign(history.Run{Nonce: newNonce(), First: 1, Parent: r.empty}, []record.Edit{{Op: record.Put, ID: []byte{0xff}}})},
+		"a boat's request to recompute": {r.commit(history.Run{Nonce: history.NewRecomputeNonce(), First: 1, Parent: r.empty}, "forged")},
+		"listed twice":                  {once, once},
+		"as another's writer":           altered(func(s *signed) { s.Writer[5]++ }),
+		"another block":                 altered(func(s *signed) { s.chunks[1] = r.start(r.empty, "other").chunks[1] }),
 		"a bad signature": altered(func(s *signed) {
 			data := slices.Clone(s.chunks[0].Data)
 			data[len(data)-1]++

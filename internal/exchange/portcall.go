@@ -97,5 +97,8 @@ func Author(atlas member.ID, run *history.Run) (member.Member, error) {
 	if err != nil || author.ID != run.Author || author.Role < member.Boat {
 		return author, op.BadInput("the commits of writer %s are not signed by a boat or station of this atlas", run.Writer())
 	}
+	if history.Recomputes(run.Writer()) && author.Role != member.Station {
+		return author, op.BadInput("writer %s asks for the root to be recomputed, which only a station may", run.Writer())
+	}
 	return author, nil
 }

@@ -68,6 +68,9 @@ func (s *Station) settle(ctx context.Context, base history.Root, offers, hurried
 	if err != nil || len(chosen.Parts) == 0 {
 		return settled{root: base, postponed: chosen.postponed}, err
 	}
+	if chosen.Recomputes() && base != s.db.Empty() {
+		return s.recompute(ctx, base, offers, hurried)
+	}
 	offers, release, err := s.offerAgain(ctx, chosen)
 	if err != nil {
 		return settled{}, err
