@@ -12,39 +12,47 @@ import (
 	"tidewater/internal/prolly"
 )
 
-// withoutCells returns root without the entries of some sightings in the cell index, and stores it.
-func (p *testPeer) withoutCells(root history.Root, sightings ...int) history.Root {
+// forge returns root with one entry set, or removed if value is nil, and stores it.
+func (p *testPeer) forge(root history.Root, key, value []byte) history.Root {
 	shop := p.db.Shop()
+	tasks := must(prolly.Plan(patient, shop.Reader, root.Top, nil, nil, prolly.Keys{key}))
+	built := must(prolly.BuildSegment(patient, shop.Reader, p.store, tasks[0].Span, tasks[0].Old, prolly.Changes([]prolly.Change{{Key: key, Value: value}})))
+	return must(shop.Assemble(patient, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
+}
+
+// withoutCells returns root without the entries of some sightings in the cell index.
+func (p *testPeer) withoutCells(root history.Root, sightings ...int) history.Root {
 	for _, n := range sightings {
-		var deriver index.Deriver
 		state := must(p.db.Get(patient, history.Settled(root.Hash), idOf(n)))
-		key := slices.Concat(deriver.Stem(index.Cell, state), []byte(idOf(n)))
-		if prolly.IsAnchor(key, shop.Bits) {
-			continue
+		if key := slices.Concat(new(index.Deriver).Stem(index.Cell, state), []byte(idOf(n))); !prolly.IsAnchor(key, root.Bits) {
+			root = p.forge(root, key, nil)
 		}
-		tasks := must(prolly.Plan(patient, shop.Reader, root.Top, nil, nil, prolly.Keys{key}))
-		built := must(prolly.BuildSegment(patient, shop.Reader, p.store, tasks[0].Span, tasks[0].Old, prolly.Changes([]prolly.Change{{Key: key}})))
-		root = must(shop.Assemble(patient, p.store, root, tasks, []prolly.Subtree{built}, root.Log))
 	}
 	return root
 }
 
-// lostSighting lies in the west.
-const lostSighting = 1
+const (
+	lostSighting  = 1 // lies in the west
+	staleSighting = 19
+)
 
-// newWrongFleet returns a fleet whose head has a cell index that lacks lostSighting, and that root.
+// newWrongFleet returns a fleet whose head is wrong, and that root. Its cell
+// index lacks lostSighting, and its documents lack an edit of staleSighting.
 func newWrongFleet(t *testing.T, stations int) (*fleet, string) {
 	t.Parallel()
 	const records = 2000
 	f := newFleet(t, stations, 8)
 	f.load(records)
+	p := f.stations[0]
+	stale := must(p.db.Get(patient, p.db.Head(), idOf(staleSighting)))
+	p.commit(patch(staleSighting, `"count":1`))
+	p.sync()
 	f.awaitAllCopies()
 	// Of two roots with one log, stations take the one with the lower hash.
-	p := f.stations[0]
 	right := must(history.LoadRoot(patient, p.store, p.db.Head().Bases[0]))
 	wrong := right
 	for n := 100; wrong.Hash.Compare(right.Hash) >= 0; n++ {
-		wrong = p.withoutCells(right, lostSighting, 100+n%(records-100), 100+n/(records-100))
+		wrong = p.withoutCells(p.forge(right, index.DocKey(nil, []byte(idOf(staleSighting))), stale), lostSighting, 100+n%(records-100), 100+n/(records-100))
 	}
 	var b chunk.Batch
 	b.Set("station/heads", history.Marshal([]history.Root{wrong}))
