@@ -46,6 +46,8 @@ A boat has no pedigrees. It takes a station's word for what it handed over, and 
 boat now asks for the descriptions of runs when a writer has moved on between the roots.
 
 ## A commit that names one that nobody has
+Since `2b9e605` such a commit waits, and void claims are gone: see [proof of ancestry](proof-of-ancestry.md). This section is the choice that it replaced.
+
 The first plan was that it waits. But at sea a boat can't check the log of an older base, so a hostile boat could give it a commit
 with a false claim, and all that it wrote afterwards would wait for ever. Going by number instead makes the root depend on
 whether the claimed commit came first. So the claim is void, and the log notes who made it. Any new fork goes over those commits again.
