@@ -3,7 +3,7 @@
 **The problem.** A stage lasts as long as its slowest builder, and among dozens of machines one is usually slow.
 
 **What `8de336e` did.** Once three quarters of a stage's shares were done, a share that had taken 1.3 times the median, and 2 s more, was
-split between its other custodians. Whichever side finished first counted. The commit records no measurement of a gain, and its test covered only when a share counts as late.
+split between its other custodians. Whichever side finished first counted. The commit records no measurement of a gain, and its tests covered when a share is late and which side counts, but no failure during a hedge.
 
 **What went wrong.** An index builder is told where the derived rows are. The ordinary path gives out that list only while every document segment has a live builder
 that holds its rows. The hedge took the list as it stood. If a builder of documents had died after finishing its own share of the indexes, nothing

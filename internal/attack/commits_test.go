@@ -142,3 +142,15 @@ func TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver(t *testing.T) {
 	must(late.call(station, late.empty, parent))
 	eventually(t, "the commit settled without its boat", func() bool { return slices.Contains(must(station.ids(patient, "")), "child") })
 }
+
+func TestRecomputingKeepsBothBranchesOfAFork(t *testing.T) {
+	f := newFleet(t, 2)
+	at, r := f.stations[1], f.rogue("boat")
+	shared := r.start(r.empty, "shared")
+	long := r.follow(shared, "long")
+	must(r.call(at, r.empty, shared, long, r.follow(long, "longer")))
+	forked := must(r.call(at, r.empty, r.twin(long, "short"))).Root
+	must(r.call(at, history.Settled(forked.Hash), r.start(history.Settled(forked.Hash), "on both")))
+	at.holds(must(at.Sync(patient, tidewater.SyncOptions{Recompute: true})).Root, "shared", "long", "longer", "short", "on both")
+	f.audit()
+}
