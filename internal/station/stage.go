@@ -18,13 +18,13 @@ import (
 // A stage is the coordinator's side of building a round's documents, or its indexes.
 type stage struct {
 	*round
-	request  buildRequest      // what all builders are told
-	done     func(*share) bool // of no more concern to a hedge
-	builders int               // of each segment. One ships it to the others; several each keep their own
+	request  buildRequest // what all builders are told
+	builders int          // of each segment. One ships it to the others; several each keep their own
 	inputs   func() inputs
 	tasks    []prolly.Task
 	weights  []int            // of each task: about how many rows it has
 	built    []prolly.Subtree // of each task, once a builder has reported it
+	sums     []settle.Sums    // likewise
 	shares   []*share
 }
 
@@ -49,14 +49,7 @@ type share struct {
 	first   bool // try at them, in a small round: the builder may decline some
 	report  *buildReport
 	secured bool // its segments are on disk, and on a second station if it ships them
-	failed  bool // or it was called off
-	cancel  context.CancelFunc
-
-	began  time.Time
-	took   time.Duration
-	weight int
-	hedges []*share // that race it; nil until it is late
-	hedged *share   // that it races
+	failed  bool
 }
 
 func (sh *share) alive() bool     { return !sh.failed }
@@ -76,7 +69,7 @@ func (sh *share) accept(report buildReport) error {
 		}
 		sh.tasks = taken
 	}
-	if len(segments) != len(sh.tasks) {
+	if len(segments) != len(sh.tasks) || len(report.Outcome.Sums) != len(sh.tasks) {
 		return errors.New("it built the wrong number of segments")
 	}
 	for i, t := range sh.tasks {
@@ -88,7 +81,7 @@ func (sh *share) accept(report buildReport) error {
 		}
 	}
 	for i, t := range sh.tasks {
-		st.built[t] = segments[i]
+		st.built[t], st.sums[t] = segments[i], report.Outcome.Sums[i]
 	}
 	sh.report = &report
 	return nil
@@ -153,7 +146,7 @@ func (st *stage) plan(ctx context.Context, added, removed [][]byte) error {
 		}
 	}
 	st.tasks, err = prolly.Plan(ctx, st.s.shop.Reader, st.base.Top, added, removed, either{keys, st.grid.Spans(cells)})
-	st.built, st.weights = make([]prolly.Subtree, len(st.tasks)), weigh(st.tasks, in.held)
+	st.built, st.sums, st.weights = make([]prolly.Subtree, len(st.tasks)), make([]settle.Sums, len(st.tasks)), weigh(st.tasks, in.held)
 	return err
 }
 
@@ -172,35 +165,28 @@ func (st *stage) launch(ctx context.Context, good func(*share) bool) error {
 	if err != nil || len(assigned) == 0 {
 		return err
 	}
-	var fresh []*share
-	for id, tasks := range assigned {
-		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks, first: st.firstTry()})
-	}
-	return st.start(ctx, fresh, down)
-}
-
-// start sends new shares to their builders.
-func (st *stage) start(ctx context.Context, fresh []*share, down []member.ID) error {
 	defer st.s.rota.hurry()()
 	in, inline, err := st.inlineSet()
 	defer inline.Close()
 	if err != nil {
 		return err
 	}
+	var fresh []*share
+	for id, tasks := range assigned {
+		fresh = append(fresh, &share{stage: st, builder: id, tasks: tasks, first: st.firstTry()})
+	}
 	st.shares = append(st.shares, fresh...)
 	return settle.Each(ctx, len(fresh), func(_ context.Context, i int) (err error) {
-		req, sh := st.request, fresh[i]
-		shareCtx, cancel := context.WithCancel(ctx)
-		sh.began, sh.cancel = time.Now(), cancel
+		req := st.request
 		req.Down, req.Bulk, req.Unshipped = down, st.bulk, st.builders > 1
-		req.MayDecline = sh.first
-		for _, t := range sh.tasks {
-			req.Tasks, sh.weight = append(req.Tasks, st.tasks[t]), sh.weight+st.weights[t]
+		req.MayDecline = fresh[i].first
+		for _, t := range fresh[i].tasks {
+			req.Tasks = append(req.Tasks, st.tasks[t])
 		}
 		spans := spansOf(req.Tasks)
 		req.Sources = st.sourcesIn(in.held, spans)
 		if req.Inline, err = inlineRows(inline, spans); err == nil {
-			st.s.spawn(func(context.Context) { st.follow(shareCtx, sh, req) })
+			st.s.spawn(func(context.Context) { st.follow(ctx, fresh[i], req) })
 		}
 		return err
 	})
