@@ -23,6 +23,9 @@ import (
 // outputBytes is how much of an answer is written at once.
 const outputBytes = 256 << 10
 
+// cheapCount is how many entries a query may read to give its Total.
+const cheapCount = 250_000
+
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = fetch.ForReading(ctx)
@@ -68,6 +71,12 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	})
 	if err == nil && len(out) > 0 {
 		_, err = w.Write(out)
+	}
+	if err == nil && q.Total {
+		if result.Total = new(result.Records); result.Next != "" {
+			query.Range = reading.Range
+			result.Total, err = p.db.CountHeld(ctx, root.Version, query, cheapCount)
+		}
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,

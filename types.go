@@ -62,6 +62,7 @@ type Query struct {
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
+	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
 }
 
 // QueryResult describes a complete answer.
@@ -69,7 +70,10 @@ type QueryResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
 	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
-	Plan    Plan   `json:"plan"`
+	// Total counts the matches as if there were no Limit. It is set if the query asked for it, and
+	// this peer could count them without fetching anything, or reading more than 250,000 entries.
+	Total *int64 `json:"total,omitempty"`
+	Plan  Plan   `json:"plan"`
 }
 
 // Plan says how a query was answered.

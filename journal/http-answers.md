@@ -30,6 +30,27 @@ The server passed its own OpenAPI checks, and GDAL 3.6 still got wrong data from
 
 It also asks for ten records a page unless told otherwise: 29 s for the samples, against 10 s with `-oo PAGE_SIZE=10000`.
 
+## Paging that stopped short, with exit 0
+With GDAL 3.6.2 and the North Sea sample, the documented `wkt=` address gave 460 of 5,425 records. The tests had paged
+only through addresses with no parameter that needs escaping. There were three faults:
+
+- **Links grew.** GDAL appends its first address's parameters to any link that doesn't hold the same text. Our links
+  respelled them (`%28` for a bracket) and kept every copy. Links now keep the client's spelling, and each parameter once.
+- **Links came before the features.** The first guess was that GDAL gives up on a long URL, so that the fix above was
+  enough. But then a polygon of 300 corners (3,035 characters) gave 0 records, again with exit 0, while one of 200 corners gave
+  all. GDAL fetched the page and took it for empty, as the links had pushed `"type"` and `"features"` out of its first
+  few kilobytes. The links now come last, and a polygon of 3,000 corners gives all 5,425.
+- **The root was a parameter.** With `root=TAG` in its address, GDAL sent both the tag and the pinned hash. Keeping the
+  client's spelling means keeping the tag, which can move, so the pinned root is now part of `after`.
+
+`numberMatched` can't come from the tree's subtree counts, which include deleted records and near misses. Counting every
+answer would make a boat fetch all of it for a first page of ten. So the first page counts only if the store already holds
+every entry and they are fewer than 250,000. That bound is a judgement, and wasn't tuned.
+
+GDAL also guesses each page's types afresh, whatever the schema says, and respells dates: `-where "eventDate >= '1986-04-25'"`
+gave 4,790 records, not 4,614. We found no way to stop that from the server. The documented command now sets
+`OGR_GEOJSON_DATE_AS_STRING`, which gives 4,614.
+
 ## The map
 The peer reduces an answer to at most 2,000 points or 8,000 cells, so what a tablet receives doesn't grow with the atlas.
 Coastlines are drawn into canvas tiles, which wrap round the antimeridian by themselves. The first colour scale started at

@@ -2,10 +2,12 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,14 +37,26 @@ type link struct {
 // linkTo links to a path with the request's parameters, so that a root or a
 // filter in the address that a GIS was given holds wherever it goes from there.
 func linkTo(r *http.Request, path, rel, mediaType string) link {
-	p := r.URL.Query()
-	p.Del("limit")
-	p.Del("after")
-	return link{address(r, path, p), rel, mediaType}
+	return link{address(r, path, paramsWithout(r, "limit", "after")...), rel, mediaType}
 }
 
-func address(r *http.Request, path string, p url.Values) string {
-	u := url.URL{Scheme: "http", Host: r.Host, Path: path, RawQuery: p.Encode()}
+// paramsWithout returns the request's other parameters, each once, and spelled as
+// they came. GDAL appends those of its first address to every link in which it
+// doesn't find the same text, so links that respelled them would grow with each page.
+func paramsWithout(r *http.Request, names ...string) (params []string) {
+	seen := map[string]bool{}
+	for _, param := range slices.Backward(strings.Split(r.URL.RawQuery, "&")) { // GDAL's spelling is the last
+		meaning, _ := url.QueryUnescape(param) // checkParams has parsed it
+		if name, _, _ := strings.Cut(meaning, "="); param != "" && !seen[meaning] && !slices.Contains(names, name) {
+			seen[meaning], params = true, append(params, param)
+		}
+	}
+	slices.Reverse(params)
+	return params
+}
+
+func address(r *http.Request, path string, params ...string) string {
+	u := url.URL{Scheme: "http", Host: r.Host, Path: path, RawQuery: strings.Join(params, "&")}
 	if r.Header.Get("X-Forwarded-Proto") == "https" {
 		u.Scheme = "https"
 	}
@@ -103,6 +117,10 @@ func describeCollection(r *http.Request) map[string]any {
 
 // featureQuery adds the standard's parameters to our own.
 func featureQuery(p url.Values) (tidewater.Query, error) {
+	if root, after, ok := strings.Cut(p.Get("after"), "."); ok { // as items wrote it
+		p.Set("root", root)
+		p.Set("after", after)
+	}
 	q, err := queryOf(p, defaultPage)
 	if err != nil {
 		return q, err
@@ -171,30 +189,37 @@ func parseDatetime(text string) (from, to string, err error) {
 }
 
 // items answers one page. Its next link names the root that this page was read
-// at, so commits that arrive meanwhile can't repeat or drop a record.
+// at, so commits that arrive meanwhile can't repeat or drop a record. That root
+// is part of after, as GDAL puts back the parameter root, and a tag can move.
 func (s *server) items(out *reply, r *http.Request) error {
-	p := r.URL.Query()
-	q, err := featureQuery(p)
+	q, err := featureQuery(r.URL.Query())
 	if err != nil {
 		return err
 	}
+	q.Total = q.After == ""
 	a, err := dwc.Ask(r.Context(), s.db, q, dwc.GeoJSON)
 	if err != nil {
 		return err
 	}
 	defer a.Close()
-	p.Set("root", a.Root)
-	links := []link{{address(r, r.URL.Path, p), "self", geoJSONType}}
-	page := map[string]any{"type": "FeatureCollection", "root": a.Root, "numberReturned": a.Records}
+	links := []link{{address(r, r.URL.Path, append(paramsWithout(r, "root"), "root="+a.Root)...), "self", geoJSONType}}
 	if a.Next != "" {
-		p.Set("after", a.Next)
-		links = append(links, link{address(r, r.URL.Path, p), "next", geoJSONType})
-	} else if q.After == "" {
-		page["numberMatched"] = a.Records // otherwise counting could take the whole atlas
+		next := address(r, r.URL.Path, append(paramsWithout(r, "after"), "after="+a.Root+"."+a.Next)...)
+		links = append(links, link{next, "next", geoJSONType})
 	}
-	page["links"] = links
+	head := struct {
+		Type     string `json:"type"`
+		Root     string `json:"root"`
+		Matched  *int64 `json:"numberMatched,omitempty"`
+		Returned int64  `json:"numberReturned"`
+	}{"FeatureCollection", a.Root, a.Total, a.Records}
 	out.header.Set("Tidewater-Root", a.Root)
-	return out.object(geoJSONType, page, "features", func() error { return a.WriteFeatures(out) })
+	// The links come last: GDAL takes a page for empty unless it sees GeoJSON in the first few kilobytes.
+	return out.object(geoJSONType, head, "features", func() error {
+		err := a.WriteFeatures(out)
+		fmt.Fprint(out, `,"links":`) // a spool's failure sticks
+		return cmp.Or(err, json.NewEncoder(out).Encode(links))
+	})
 }
 
 func (s *server) item(out *reply, r *http.Request) error {
@@ -207,7 +232,7 @@ func (s *server) item(out *reply, r *http.Request) error {
 		return err
 	}
 	feature["links"], err = json.Marshal([]link{
-		{address(r, r.URL.Path, url.Values{"root": {record.Root}}), "self", geoJSONType},
+		{address(r, r.URL.Path, "root="+record.Root), "self", geoJSONType},
 		linkTo(r, collectionPath, "collection", "application/json"),
 	})
 	if err != nil {

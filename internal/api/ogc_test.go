@@ -1,14 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"encoding/csv"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater"
 )
 
 func TestPagingIsPinnedToOneRoot(t *testing.T) {
@@ -109,6 +114,95 @@ func TestGDAL(t *testing.T) {
 			t.Errorf("%q gave %d features, want %d", args, len(got), n)
 		}
 	}
+}
+
+// newSurvey returns a station with 400 records at 55°N, tagged cod-paper-2025, and one later cod. Record i
+// is at i/50°E, is cod if i is even, counts i individuals, and is of 1984 if i < 100 and otherwise of 1986.
+func newSurvey(t *testing.T) *tidewater.Peer {
+	station := newStation(t, 0)
+	var records bytes.Buffer
+	for i := range 400 {
+		fmt.Fprintf(&records, `{"occurrenceID":"r%03d","scientificName":%q,"decimalLatitude":55,"decimalLongitude":%v,"eventDate":%q,"individualCount":%[1]d}`+"\n",
+			i, []string{"Gadus morhua", "Molva molva"}[i%2], float64(i)/50, []string{"1984-04-25", "1986-04-25"}[min(i/100, 1)])
+	}
+	_, err := station.Import(t.Context(), &records, tidewater.ImportOptions{})
+	must(t, err)
+	servePeer(t, station)
+	_, err = station.Sync(t.Context(), tidewater.SyncOptions{})
+	must(t, err)
+	_, err = station.Tag(t.Context(), "cod-paper-2025", "")
+	must(t, err)
+	_, err = station.Commit(t.Context(), strings.NewReader(`{"op":"put","doc":{"occurrenceID":"later","scientificName":"Gadus morhua"}}`), tidewater.CommitOptions{})
+	must(t, err)
+	return station
+}
+
+// Each address is read two records at a time, which makes at least a hundred pages.
+func TestGDALReadsEveryDocumentedAddressToItsEnd(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, newSurvey(t), Options{})
+	text, err := os.ReadFile("../../docs/http.md")
+	must(t, err)
+	records := map[string]int{
+		"/ogc": 401,
+		"/ogc?root=cod-paper-2025&species=Gadus+morhua": 200,
+		"/ogc?from=1985-01-01T00:00:00Z":                300,
+		"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))":  201,
+	}
+	documented := regexp.MustCompile("/ogc(\\?[^\\s`]+)?").FindAllString(string(text), -1)
+	if slices.Sort(documented); !slices.Equal(slices.Compact(documented), slices.Sorted(maps.Keys(records))) {
+		t.Fatalf("the documented addresses are %q", slices.Compact(documented))
+	}
+	records["/ogc?wkt=POLYGON(("+strings.Repeat("2+54,", 1000)+"6+54,6+57,2+57,2+54))"] = 201 // as long as a coastline's
+	for address, n := range records {
+		if got := features(t, "OAPIF:"+s.URL+address, "-oo", "PAGE_SIZE=2"); len(got) != n {
+			t.Errorf("%.60s gave %d features, want %d", address, len(got), n)
+		}
+	}
+	if got := features(t, "OAPIF:"+s.URL+"/ogc?wkt=POLYGON((2+54,6+54,6+57,2+57,2+54))", "-spat", "4", "50", "9", "60"); len(got) != 101 {
+		t.Errorf("a polygon and a box gave %d features", len(got))
+	}
+
+	command := strings.Fields(strings.Replace(regexp.MustCompile(`ogr2ogr .*`).FindString(string(text)), "http://127.0.0.1:8080", s.URL, 1))
+	file := filepath.Join(t.TempDir(), command[1])
+	run(t, nil, command[0], append([]string{file}, command[2:]...)...)
+	if got := features(t, file); len(got) != 400 || got["r000"]["eventDate"] != "1984-04-25" {
+		t.Errorf("the documented command saved %d features, and the first is %v", len(got), got["r000"])
+	}
+}
+
+// GDAL adds the parameters of its first address to each link, unless it finds them there.
+func TestNextLinksNeitherGrowNorFollowATagThatMoves(t *testing.T) {
+	t.Parallel()
+	station := newSurvey(t)
+	s := newSite(t, station, Options{})
+	const params = "root=cod-paper-2025&species=Gadus%20morhua&from=1985-01-01T00:00:00Z"
+	page := s.get(collectionPath + "/items?limit=50&" + params)
+	want(t, page, "numberMatched", "150", "numberReturned", "50")
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r398"}]}`)
+	_, err := station.Tag(t.Context(), "cod-paper-2025", "")
+	must(t, err)
+	root := page.Get("root").Raw
+	for range 2 {
+		next := page.Get(`links.#(rel=="next").href`).Str
+		if strings.Count(next, "species") != 1 || !strings.Contains(next, params) {
+			t.Errorf("the next link is %s", next)
+		}
+		page = s.get(next + "&" + params)
+		want(t, page, "root", root, "numberReturned", "50")
+	}
+	want(t, page, `links.#(rel=="next")`, "")
+}
+
+func TestNumberMatchedFetchesNothing(t *testing.T) {
+	t.Parallel()
+	station := newStation(t, 3000)
+	s := newSite(t, newBoat(t, station), Options{})
+	s.post("/api/keep", `{"id_to":"r0500"}`)
+	s.post("/api/commit", `{"edits":[{"op":"delete","id":"r0400"}]}`)
+	must(t, station.Close())
+	want(t, s.get(collectionPath+"/items?limit=10&id_to=r0500"), "numberReturned", "10", "numberMatched", "499")
+	want(t, s.get(collectionPath+"/items?limit=10"), "numberReturned", "10", "numberMatched", "")
 }
 
 func TestExamples(t *testing.T) {

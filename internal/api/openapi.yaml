@@ -307,7 +307,7 @@ paths:
       summary: One page of features. The link to the next page names this page's root.
       parameters: # GDAL looks here, and not on the path, for the fields that it may filter by
         - {name: limit, in: query, style: form, explode: false, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {$ref: "#/components/parameters/after"}
+        - {name: after, in: query, description: "From a next link. It names the page's root, which overrides the parameter root.", schema: {type: string}}
         - {$ref: "#/components/parameters/scientificName"}
       responses:
         "200":
@@ -506,6 +506,6 @@ components:
         type: {type: string, enum: [FeatureCollection]}
         root: *hash
         numberReturned: *integer
-        numberMatched: {type: integer, description: Present if the answer is one page.}
+        numberMatched: {type: integer, description: "On the first page, if this peer can count without fetching, among at most 250,000 entries."}
         links: *links
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}

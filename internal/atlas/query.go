@@ -76,6 +76,25 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	return reading, err
 }
 
+// CountHeld counts the matches of a query that names its range. It returns nil
+// unless the store holds all of the query's entries, and they are fewer than limit.
+func (db *DB) CountHeld(ctx context.Context, version history.Version, q Query, limit uint64) (*int64, error) {
+	m, err := index.Compile(q.Filter)
+	if err != nil {
+		return nil, err
+	}
+	base, err := db.base(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	if _, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(q.Range), limit); !whole {
+		return nil, err
+	}
+	var matches int64
+	_, err = db.Query(ctx, version, q, func([]byte, record.State) error { matches++; return nil })
+	return &matches, err
+}
+
 // read merges the base's selected entries of one range with what the pending
 // edits put there, and passes f those that match.
 func (v *view) read(ctx context.Context, r index.Range, selection index.Selection,
