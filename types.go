@@ -50,7 +50,7 @@ type Filter struct {
 	WKT      string   `json:"wkt,omitempty"`     // a polygon or multipolygon
 	MinDepth string   `json:"min_depth,omitempty"`
 	MaxDepth string   `json:"max_depth,omitempty"`
-	Where    []string `json:"where,omitempty"` // "field=value"
+	Where    []string `json:"where,omitempty"` // such as "sex=female" or "individualCount>=10"
 }
 
 // A Query asks for the records of one root that match a filter.

@@ -32,7 +32,7 @@ FILE appears only when it is whole; - is stdout.
 	}
 	addFilterFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
-	cmd.Flags().StringSliceVar(&q.Fields, "fields", nil, "save only these `FIELDS`, separated by commas")
+	cmd.Flags().Var((*fieldList)(&q.Fields), "fields", "save only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &format, "format", "the format, whatever FILE is called", "csv", "geojson", "geoparquet", "dwca", "ndjson")
 	return cmd
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"reflect"
 	"strconv"
 	"strings"
@@ -14,22 +15,39 @@ import (
 const filterHelp = `All filters that are given must hold, and no filter means every record. A record
 that lacks a filtered field, or whose value there can't be understood, doesn't
 match. A time T is a year, a month, a date, or a date and time; without a zone
-it is UTC.`
+it is UTC.
+
+A condition is a field, one of = != < <= > >=, and a value. Put it in quotes, or
+the shell takes < and > for files. Numbers are compared exactly, dates by their
+first instant, and a value in quotes of its own as text: --where 'locality>="M"'.`
 
 // addFilterFlags gives cmd the flags that fill f.
 func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.Species, "species", nil, "scientificName is exactly `NAME`; repeat it for any of several")
-	flags.Var((*text)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")
-	flags.Var((*text)(&f.WKT), "wkt", "position inside this `POLYGON` or multipolygon")
-	flags.Var((*text)(&f.From), "from", "eventDate at or after `T`")
-	flags.Var((*text)(&f.To), "to", "eventDate before `T`")
-	flags.Var((*text)(&f.MinDepth), "min-depth", "depth at least `METRES`")
-	flags.Var((*text)(&f.MaxDepth), "max-depth", "depth at most `METRES`")
+	flags.Var((*once)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")
+	flags.Var((*once)(&f.WKT), "wkt", "position inside this `POLYGON` or multipolygon")
+	flags.Var((*once)(&f.From), "from", "eventDate at or after `T`")
+	flags.Var((*once)(&f.To), "to", "eventDate before `T`")
+	flags.Var((*once)(&f.MinDepth), "min-depth", "depth at least `METRES`")
+	flags.Var((*once)(&f.MaxDepth), "max-depth", "depth at most `METRES`")
 	flags.Var((*idBound)(&f.IDFrom), "id-from", "id at or after `A`, as UTF-8 bytes")
 	flags.Var((*idBound)(&f.IDTo), "id-to", "id before `B`, as UTF-8 bytes")
-	flags.StringArrayVar(&f.Where, "where", nil, "`FIELD=VALUE` holds; may be repeated")
+	flags.StringArrayVar(&f.Where, "where", nil, "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+}
+
+// once is a text that can't be given twice, as the second would silently replace the first.
+type once string
+
+func (o *once) String() string { return string(*o) }
+func (o *once) Type() string   { return "string" }
+
+func (o *once) Set(s string) error {
+	if *o != "" && string(*o) != s {
+		return errors.New("it was given already, and can have only one value")
+	}
+	return (*text)(o).Set(s)
 }
 
 // idBound is a flag whose empty value is a bound like any other. No id is
@@ -39,10 +57,7 @@ type idBound string
 func (b *idBound) String() string { return string(*b) }
 func (b *idBound) Type() string   { return "string" }
 
-func (b *idBound) Set(s string) error {
-	*b = idBound(cmp.Or(s, "\x00"))
-	return nil
-}
+func (b *idBound) Set(s string) error { return (*once)(b).Set(cmp.Or(s, "\x00")) }
 
 func noFilter(f tidewater.Filter) bool { return reflect.ValueOf(f).IsZero() }
 

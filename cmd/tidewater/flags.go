@@ -12,6 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+
+	"tidewater/internal/dwc"
 )
 
 // text is a flag that may be left out, but not be empty. The library takes an
@@ -133,4 +135,16 @@ func (c choice) Set(s string) error {
 		return fmt.Errorf("want one of %s", strings.Join(c.words, ", "))
 	}
 	return c.text.Set(s)
+}
+
+// fieldList is a flag of names with commas between them. An empty one would mean every field.
+type fieldList []string
+
+func (l *fieldList) String() string { return strings.Join(*l, ",") }
+func (l *fieldList) Type() string   { return "strings" }
+
+func (l *fieldList) Set(s string) error {
+	names, err := dwc.ParseFields(s)
+	*l = append(*l, names...)
+	return err
 }

@@ -42,7 +42,7 @@ or, if it fails, nothing.
 	addFilterFlags(cmd, &f.Filter)
 	addRootFlag(cmd, &f.Root)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.Fields, "fields", nil, "print only these `FIELDS`, separated by commas")
+	flags.Var((*fieldList)(&f.Fields), "fields", "print only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &f.format, "format", "how to print the records", "ndjson", "table", "csv", "geojson", "geoparquet", "dwca")
 	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")

@@ -95,17 +95,22 @@ func TestQueries(t *testing.T) {
 	first := s.get("/api/query?id_to=r0003&limit=2")
 	want(t, s.get("/api/query?id_to=r0003&limit=2&root="+first.Get("root").Str+"&after="+first.Get("next").Str),
 		"records.#.occurrenceID", `["r0002"]`, "next", "")
+	want(t, s.get("/api/query?where=decimalLongitude>=0.1&where=decimalLongitude%3C0.2&where=scientificName!=Molva+molva"), "count", "5")
 	want(t, s.get("/api/map?cell=10"), "points", "[]", "cells", "[[0,50,1000],[10,50,1000],[20,50,1]]", "species", `["Gadus morhua","Molva molva"]`)
 
 	for _, path := range []string{"query?specie=Cod", "query?limit=0", "query?bbox=1,2,3", "query?format=xls", "query?after=x",
-		"query?timeout=soon", "query?species=a;b", "map?cell=NaN", "record"} {
+		"query?timeout=soon", "query?species=a;b", "map?cell=NaN", "record",
+		"query?bbox=", "query?bbox", "map?wkt=", "measure?from=", "query?id_to=", "query?root=", "query?fields=,", "query?from=2019&from=2020",
+		"query?from=2021&to=2020", "measure?from=2021&to=2020", "query?where=individualCount==1", "query?where=individualCount>many"} {
 		s.do(400, "GET", "/api/"+path, "")
 	}
 	s.do(404, "GET", "/api/record?id=nobody", "")
 	for _, c := range [][2]string{
 		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}},{"op":"delete","id":"nobody"}]}`},
 		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}}]} {}`},
-		{"commit", `{}`}, {"keep", ``}, {"keep", `{"box":"0,0,1,1"}`}, {"release", `null`}, {"resolve", `{"id":"r0001","field":"sex"}`},
+		{"commit", `{}`}, {"keep", ``}, {"keep", `{"box":"0,0,1,1"}`}, {"release", `null`},
+		{"keep", `{"bbox":""}`}, {"keep", `{"bbox":null}`}, {"keep", `{"species":[ ]}`}, {"keep", `{"from":"2021","to":"2020"}`},
+		{"resolve", `{"id":"r0001","field":"sex"}`},
 	} {
 		s.do(400, "POST", "/api/"+c[0], c[1])
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/tidwall/gjson"
 	"go.yaml.in/yaml/v3"
 
 	"tidewater"
@@ -222,13 +223,22 @@ func (s *server) sync(out *reply, r *http.Request) error {
 	return out.result(s.db.Sync(r.Context(), o))
 }
 
-// readFilter insists on a body, as keeping or releasing everything is no default.
-func readFilter(r *http.Request) (*tidewater.Filter, error) {
-	var f *tidewater.Filter
-	err := readBody(r, &f)
-	if err == nil && f == nil {
-		err = op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+// readFilter insists on a body, and on a value for each part, as keeping everything is no default.
+func readFilter(r *http.Request) (f *tidewater.Filter, err error) {
+	var body json.RawMessage
+	if err := readBody(r, &body); err != nil {
+		return nil, err
 	}
+	parts := gjson.ParseBytes(body)
+	if !parts.IsObject() {
+		return nil, op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+	}
+	for name, value := range parts.Map() {
+		if value.String() == "" || len(value.Array()) == 0 {
+			return nil, errEmpty(name)
+		}
+	}
+	err = decode(bytes.NewReader(body), &f)
 	return f, err
 }
 

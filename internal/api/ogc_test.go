@@ -51,7 +51,8 @@ func TestStandardParameters(t *testing.T) {
 	} {
 		want(t, s.get(collectionPath+"/items?"+params), "numberMatched", n)
 	}
-	for _, params := range []string{"datetime=May", "datetime=", "datetime=2020-05-02&from=2020", "limit=x", "unknown=1"} {
+	for _, params := range []string{"datetime=May", "datetime=", "datetime=2020-05-02&from=2020", "limit=x", "unknown=1",
+		"bbox=", "bbox=0,0,9,9&bbox=1,1,2,2", "datetime=2020-05-04/2020-05-02"} {
 		s.do(400, "GET", collectionPath+"/items?"+params, "")
 	}
 	s.do(404, "GET", collectionPath+"/items/nobody", "")

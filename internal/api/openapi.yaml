@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >
     The HTTP interface of one Tidewater peer. Every answer is complete before its first byte is sent, and has a
-    Content-Length. Unknown parameters are refused. A root may be a hash, a unique prefix of one, or a tag.
+    Content-Length. Unknown or empty parameters are refused, and so is a second value for one that is no list.
+    A root may be a hash, a unique prefix of one, or a tag.
 security: [{}, {bearer: []}, {basic: []}]
 
 x-lists: # of parameters that several operations share
@@ -351,7 +352,7 @@ components:
     max_depth: {name: max_depth, in: query, description: In metres., schema: {type: number}}
     id_from: {name: id_from, in: query, description: "The least occurrenceID, as UTF-8 bytes.", schema: *string}
     id_to: {name: id_to, in: query, description: occurrenceID is below this., schema: *string}
-    where: {name: where, in: query, description: field=value. All must hold., schema: *strings}
+    where: {name: where, in: query, description: "A field, one of = != < <= > >=, and a value. All must hold.", schema: *strings}
     datetime:
       name: datetime
       in: query

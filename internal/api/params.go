@@ -6,23 +6,40 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
-	"strings"
 
 	"tidewater"
+	"tidewater/internal/dwc"
 	"tidewater/internal/op"
 )
 
 // maxBody bounds a JSON body, which is held in memory. NDJSON streams.
 const maxBody = 32 << 20
 
-// parseQuery is stricter than URL.Query, which drops what it can't parse.
+// parseQuery is stricter than URL.Query, which drops what it can't parse. It also refuses
+// an empty value, which would mean no filter, and a second one that would be ignored.
 func parseQuery(r *http.Request) (url.Values, error) {
 	params, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, op.BadInput("the query string: %w", err)
 	}
+	for name, values := range params {
+		switch isList := name == "species" || name == "where" || name == "fields"; {
+		case slices.Contains(values, ""):
+			return nil, errEmpty(name)
+		case isList || len(slices.Compact(slices.Clone(values))) == 1:
+		case name == "bbox":
+			return nil, op.BadInput("bbox has two values; a GIS sends its own, so confine a layer with wkt instead")
+		default:
+			return nil, op.BadInput("%s has the values %q, and can have only one", name, values)
+		}
+	}
 	return params, nil
+}
+
+func errEmpty(name string) error {
+	return op.BadInput("%s is empty; give it a value, or leave it out", name)
 }
 
 func filterParams() []string {
@@ -43,7 +60,11 @@ func queryOf(p url.Values, defaultLimit int64) (tidewater.Query, error) {
 		return q, op.BadInput("after needs the root of the first page, so that all pages are of one snapshot")
 	}
 	for _, list := range p["fields"] {
-		q.Fields = append(q.Fields, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })...)
+		names, err := dwc.ParseFields(list)
+		if err != nil {
+			return q, err
+		}
+		q.Fields = append(q.Fields, names...)
 	}
 	var err error
 	q.Limit, err = limitOf(p, defaultLimit)
@@ -63,7 +84,11 @@ func limitOf(p url.Values, otherwise int64) (int64, error) {
 
 // readBody decodes one JSON value into v. An empty body leaves v as it is.
 func readBody(r *http.Request, v any) error {
-	d := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBody))
+	return decode(http.MaxBytesReader(nil, r.Body, maxBody), v)
+}
+
+func decode(body io.Reader, v any) error {
+	d := json.NewDecoder(body)
 	d.DisallowUnknownFields()
 	err := d.Decode(v)
 	if err == nil {

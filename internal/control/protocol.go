@@ -31,7 +31,7 @@ import (
 
 // pathPrefix holds the protocol's version. A command meets a peer of another
 // version when the binary was replaced while the peer was running.
-const pathPrefix = "/v1/"
+const pathPrefix = "/v2/"
 
 const (
 	frameArguments byte = 'a'

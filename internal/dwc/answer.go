@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/csv"
 	"io"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,17 @@ func (f Format) Extension() string {
 		return ".txt"
 	}
 	return "." + string(f)
+}
+
+// ParseFields reads a list of names, written as one line of CSV.
+func ParseFields(list string) ([]string, error) {
+	r := csv.NewReader(strings.NewReader(list))
+	r.TrimLeadingSpace = true
+	names, err := r.Read()
+	if err != nil || slices.Contains(names, "") {
+		return nil, op.BadInput("fields %q: give names with commas between them, such as scientificName,eventDate", list)
+	}
+	return names, nil
 }
 
 // An Answer is the whole answer to a query, held until it is closed. Holding it

@@ -36,7 +36,15 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if err := out.Write(columns); err != nil {
 		return err
 	}
-	err = a.objects(func(o object) error { return out.Write(g.text(append(o, field{rootColumn, root}))) })
+	err = a.objects(func(o object) error {
+		row := g.text(append(o, field{rootColumn, root}))
+		if len(row) > 1 || row[0] != "" {
+			return out.Write(row)
+		}
+		out.Flush()
+		_, err := io.WriteString(w, `""`+"\n") // readers skip a blank line
+		return err
+	})
 	out.Flush()
 	return cmp.Or(err, out.Error())
 }

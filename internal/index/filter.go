@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,23 +27,46 @@ type Filter struct {
 	// MinDepth to MaxDepth, in metres, ends included, must overlap the record's depths.
 	MinDepth string `json:"min_depth,omitempty" cbor:"8,keyasint,omitempty"`
 	MaxDepth string `json:"max_depth,omitempty" cbor:"9,keyasint,omitempty"`
-	// Where holds conditions of the form field=value.
+	// Where holds conditions such as sex=female or individualCount>=10.
 	Where []string `json:"where,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
 func Compile(f Filter) (*Matcher, error) {
+	m, err := compileScope(f)
+	switch {
+	case err != nil:
+		return nil, err
+	case m.from != nil && m.to != nil && m.from.compare(*m.to) > 0:
+		return nil, op.BadInput("from, %s, is later than to, %s; swap them", f.From, f.To)
+	case f.IDTo != "" && f.IDFrom > f.IDTo:
+		return nil, op.BadInput("the first id, %q, comes after the last, %q, as bytes; swap them", f.IDFrom, f.IDTo)
+	}
+	for _, text := range f.Where {
+		c, err := parseCondition(text)
+		if err != nil {
+			return nil, err
+		}
+		m.conditions = append(m.conditions, c)
+	}
+	return m, m.compileDepth(f)
+}
+
+// compileScope reads only the parts of a filter that select keys. Filters are stored with
+// kept queries, and both ends of a walk must select alike, whatever their builds. So what
+// this accepts and selects must not change: new conditions and checks belong in Compile.
+func compileScope(f Filter) (*Matcher, error) {
 	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
 	if f.IDTo != "" {
 		m.scope.idTo = []byte(f.IDTo)
 	}
-	m.compileSpecies(f.Species)
-	for _, compile := range []func(Filter) error{m.compileArea, m.compileTime, m.compileDepth, m.compileWhere} {
-		if err := compile(f); err != nil {
-			return nil, err
+	for _, text := range f.Where {
+		if id, ok := strings.CutPrefix(text, record.IDField+"="); ok {
+			m.scope.narrowToID(id)
 		}
 	}
-	return m, nil
+	m.compileSpecies(f.Species)
+	return m, cmp.Or(m.compileArea(f), m.compileTime(f))
 }
 
 func (m *Matcher) compileSpecies(names []string) {
@@ -134,21 +158,4 @@ func filterDepth(text string) (*decimal, error) {
 func filterDecimal(text string) (decimal, bool) {
 	d, ok := parseDecimal([]byte(strings.TrimSpace(text)))
 	return d, ok && max(d.exponent, -d.exponent) <= maxFilterExponent
-}
-
-func (m *Matcher) compileWhere(f Filter) error {
-	for _, text := range f.Where {
-		field, value, ok := strings.Cut(text, "=")
-		if !ok || field == "" {
-			return op.BadInput("where %q: write it as field=value", text)
-		}
-		if field == record.IDField {
-			m.scope.narrowToID(value)
-			continue
-		}
-		c := condition{field: record.NameOf(field), text: value}
-		c.number, c.numeric = filterDecimal(value)
-		m.conditions = append(m.conditions, c)
-	}
-	return nil
 }

@@ -27,7 +27,7 @@ func (m *Matcher) Match(id []byte, s record.State) bool {
 	}
 	name, longitude, latitude, date := s.Indexed()
 	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(s)
+		m.matchDepth(s) && m.matchConditions(id, s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {
@@ -82,29 +82,9 @@ func (m *Matcher) readDepths(s record.State) (top, bottom decimal, ok bool) {
 	return top, top, ok
 }
 
-// A condition is field=value. A string must equal the text, a number must have
-// its value, and anything else must be written exactly like it.
-type condition struct {
-	field   record.Name
-	text    string
-	number  decimal
-	numeric bool
-}
-
-func (c *condition) holds(value record.Text) bool {
-	var scratch textBuffer
-	if value.Quoted {
-		return string(value.Unescaped(scratch[:])) == c.text
-	}
-	if d, ok := parseDecimal(value.Bytes); ok && c.numeric {
-		return d.compare(&c.number) == 0
-	}
-	return !value.IsNull() && string(value.Bytes) == c.text
-}
-
-func (m *Matcher) matchConditions(s record.State) bool {
+func (m *Matcher) matchConditions(id []byte, s record.State) bool {
 	for i := range m.conditions {
-		if c := &m.conditions[i]; !c.holds(s.Lookup(c.field)) {
+		if !m.conditions[i].holds(id, s) {
 			return false
 		}
 	}

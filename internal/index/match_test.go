@@ -51,6 +51,8 @@ func at(longitude, latitude string) string {
 func on(date string) string    { return `"eventDate":"` + date + `"` }
 func named(name string) string { return `"scientificName":"` + name + `"` }
 
+func having(conditions ...string) Filter { return Filter{Where: conditions} }
+
 func TestFilterMeaning(t *testing.T) {
 	long := strings.Repeat("x", 200)
 	for _, c := range []struct {
@@ -82,7 +84,7 @@ func TestFilterMeaning(t *testing.T) {
 			[]string{at("1", "0"), at("9", "9")}, []string{at("5", "5")}},
 		{Filter{To: "0001-01-01"}, []string{on("0001-01-01T00:00+14:00")}, []string{on("0001"), on("0000")}},
 		{Filter{From: "9999-12-31T23:59:59"}, []string{on("9999-12-31T23:00-12:00")}, []string{on("soon")}},
-		{Filter{From: "2021", To: "2020"}, nil, []string{on("2020-06")}},
+		{Filter{From: "2020", To: "2020"}, nil, []string{on("2020")}},
 		{Filter{IDFrom: "a", IDTo: "a\x00"}, []string{``}, nil},
 		{Filter{IDTo: "a"}, nil, []string{``}},
 		{Filter{WKT: "POLYGON ((0 0, 10 0, 0 10, 0 0),\n (1 1, 2 1, 1 2, 1 1))"},
@@ -96,6 +98,18 @@ func TestFilterMeaning(t *testing.T) {
 		{Filter{Where: []string{"n=7", "occurrenceID=a"}}, []string{`"n":7.0`, `"n":"7"`}, []string{``, `"n":"07"`, `"n":8`}},
 		{Filter{Where: []string{"x=a=b", "y=true", "z="}}, []string{`"x":"a\u003db","y":true,"z":""`}, []string{`"x":"a=b","y":true`}},
 		{Filter{Where: []string{"occurrenceID=ab"}}, nil, []string{``}},
+		{having("n>=0"), []string{`"n":0`, `"n":-0.0`, `"n":1e-400`, `"n":"12"`}, []string{``, `"n":-1e-400`, `"n":"many"`, `"n":true`, `"n":[1]`, `"n":""`}},
+		{having(" n > 9 "), []string{`"n":10`, `"n":"10"`, `"n":9.00000000000000000001`}, []string{`"n":9`, `"n":"9.0"`, `"n":8.9`}},
+		{having("n<9007199254740993"), []string{`"n":9007199254740992`}, []string{`"n":9007199254740993`}},
+		{having("n<=-1.5", "n>-2"), []string{`"n":-15e-1`, `"n":-1.9`}, []string{`"n":-1.4`, `"n":-2`}},
+		{having("n!=7"), []string{`"n":8`, `"n":"07"`, `"n":false`, `"n":""`}, []string{``, `"n":7.0`, `"n":"7"`}},
+		{having("x != y", "z!=null"), []string{`"x":"Y","z":1`}, []string{`"x":"\u0079","z":1`, `"x":"Y"`, `"z":1`}},
+		{having("d>2020"), []string{`"d":2021`, `"d":"2020-05-01"`}, []string{`"d":"2020"`, `"d":"2020-01-01"`, `"d":"soon"`}},
+		{having("d<2020-03-01"), []string{`"d":2020`, `"d":"2020-03-01T00:30+01:00"`}, []string{`"d":"2020-03"`, `"d":5`, `"d":"05/02/2020"`}},
+		{having(`x>="10"`, `x<'é'`), []string{`"x":"9"`, `"x":"z"`}, []string{`"x":"09"`, `"x":11`, `"x":"\u00e9"`}},
+		{having(`"n<5mm"="<5"`, `'Sex'='a or b=c'`), []string{`"n<5mm":"<5","Sex":"a or b=c"`}, []string{`"n<5mm":4,"Sex":"a or b=c"`}},
+		{having(`occurrenceID = "a"`, "occurrenceID = a", "occurrenceID!=b", `occurrenceID<"b"`), []string{``}, nil},
+		{having("occurrenceID!=a"), nil, []string{``}},
 	} {
 		m := compile(t, c.filter)
 		for _, members := range append(c.yes, c.no...) {
@@ -117,7 +131,10 @@ func TestBadFilters(t *testing.T) {
 	for _, f := range []Filter{
 		{BBox: "1,2,3"}, {BBox: "1,2,3,x"}, {BBox: "0,2,1,1"}, {BBox: "0,0,NaN,1"}, {BBox: "0,0,1e-9999999999,1"},
 		{From: "yesterday"}, {To: "2021-02-29"}, {MinDepth: "5m"}, {MinDepth: "2", MaxDepth: "1"},
-		{Where: []string{"x"}}, {Where: []string{"=1"}},
+		{From: "2021", To: "2020"}, {From: "2020-01-01T00:00:00.2", To: "2020-01-01T00:00:00.1"}, {IDFrom: "9", IDTo: "10"},
+		having(""), having("x"), having("=1"), having("!=1"), having("x==1"), having("x=>1"), having("x<>1"), having("x>"), having("x>5m"), having("x>2,5"),
+		having("x<many"), having("1<x<5"), having("x=a AND y=b"), having("x=null"), having("individualcount>0"), having("_root=a"),
+		having(`occurrenceID="a"`),
 		{WKT: "POINT(1 2)"}, {WKT: "POLYGON EMPTY"}, {WKT: "POLYGON((0 0,1 0,1 1,0 1))"}, {WKT: "POLYGON((0 0,NaN 0,1 1,0 0))"}, {WKT: "POLYGON(("},
 	} {
 		if _, err := Compile(f); !errors.Is(err, op.ErrBadInput) {
@@ -146,7 +163,7 @@ func typicalRecord(t testing.TB) record.State {
 func everyCondition() Filter {
 	return Filter{
 		Species: []string{"Gadus morhua"}, BBox: "3,57,5,59", From: "2021", To: "2022", MinDepth: "10",
-		WKT: "POLYGON((0 50,10 50,5 70,0 50))", Where: []string{"sex=female"},
+		WKT: "POLYGON((0 50,10 50,5 70,0 50))", Where: []string{"sex=female", "depth>10", "eventDate<2022-01"},
 	}
 }
 
@@ -186,7 +203,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add("5,-90,4.5,90", "2021-06-05T08:20:30.25Z", "MULTIPOLYGON(((0 50,10 50,5 70,0 50),(1 1,2 2,3 1,1 1)))")
 	s := typicalRecord(f)
 	f.Fuzz(func(t *testing.T, bbox, from, wkt string) {
-		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}} {
+		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}, having(from), having("depth<" + from)} {
 			m, err := Compile(filter)
 			if err != nil && !errors.Is(err, op.ErrBadInput) {
 				t.Fatal(err)

@@ -28,7 +28,7 @@ func (s Selection) Selector() (prolly.Selector, error) {
 		if s.Range.layout() == nil {
 			return nil, op.BadInput("the selection names an unknown %v", s.Range)
 		}
-		m, err := Compile(s.Filter)
+		m, err := compileScope(s.Filter)
 		if err != nil {
 			return nil, err
 		}

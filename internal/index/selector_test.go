@@ -96,7 +96,12 @@ func neighbours(key []byte) (bounds [][]byte) {
 func TestSelectorsAgreeWithMatch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		wideFilter, filter := drawFilters(t)
-		wide, m := compile(t, wideFilter), compile(t, filter)
+		// Unlike Compile, this takes reversed bounds, as a selection does. The filters have no other parts.
+		wide, wideErr := compileScope(wideFilter)
+		m, err := compileScope(filter)
+		if wideErr != nil || err != nil {
+			t.Fatal(wideErr, err)
+		}
 		bounds := map[Range][][]byte{}
 		for i := range 12 {
 			id, s := pick(t, someIDs), stateOf(t, drawMembers(t)...)
@@ -208,6 +213,10 @@ func TestSelectionSurvivesTheWire(t *testing.T) {
 		{Selection{Spans: []prolly.Span{{Lo: b}}}, "false true"},
 		{Selection{Range: Documents, Filter: Filter{IDTo: "b"}}, "true false"},
 		{Selection{Range: Documents, Filter: Filter{From: "x"}}, "error"},
+		// Earlier builds stored and sent these, which a query may no longer have.
+		{Selection{Range: Documents, Filter: Filter{From: "2021", To: "2020", Where: []string{"x==1"}}}, "true true"},
+		{Selection{Range: Documents, Filter: Filter{IDFrom: "b", IDTo: "a"}}, "false false"},
+		{Selection{Range: Documents, Filter: having("occurrenceID=a")}, "true false"},
 		{Selection{Range: '?'}, "error"},
 		{Selection{Keys: [][]byte{b, a}}, "error"},
 		{Selection{Spans: []prolly.Span{{Lo: a}, {Lo: b}}}, "error"},

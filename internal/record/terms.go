@@ -1,5 +1,7 @@
 package record
 
+import "strings"
+
 // terms gives each common Darwin Core name its one-byte code: its position here.
 // The table is part of the format. Changing it, even by appending, changes roots.
 var terms = [...]string{
@@ -67,3 +69,13 @@ var termCodes = func() map[string]byte {
 	}
 	return codes
 }()
+
+// TermLike returns the common term that differs from name at most in case, or else name.
+func TermLike(name string) string {
+	for _, term := range terms {
+		if strings.EqualFold(term, name) {
+			return term
+		}
+	}
+	return name
+}

@@ -3,13 +3,13 @@
 import { describeBox } from './box.js';
 import { $, el } from './dom.js';
 
-const formParts = ['species', 'bbox', 'from', 'to'];
+const formParts = ['species', 'bbox', 'from', 'to', 'where'];
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const describePart = (name, value) => name === 'wkt' ? 'inside a polygon' : `${name.replace('_', ' ')} ${value}`;
 
 export function describeFilter(f) {
   const parts = [f.species?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
-    ...otherParts(f).map(name => describePart(name, f[name]))];
+    ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
 
@@ -31,16 +31,19 @@ export class FilterForm {
     addEventListener('keydown', event => event.key === 'Escape' && this.#drawing?.abort());
   }
 
-  /** What the form says now, a name still being typed included. */
+  /** What the form says now, a name or a condition still being typed included. */
   get filter() {
-    const typed = $('#species').value.trim();
-    const species = [...new Set([...this.#filter.species ?? [], ...typed ? [typed] : []])];
-    return Object.fromEntries(Object.entries({ ...this.#filter, species }).filter(([, value]) => value?.length));
+    const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
+    const filter = { ...this.#filter, species: withTyped('species'), where: withTyped('where') };
+    return Object.fromEntries(Object.entries(filter).filter(([, value]) => value?.length));
   }
+
+  /** Points out a date that is half typed or doesn't exist, which would otherwise read as no date. */
+  check() { return $('#search').reportValidity(); }
 
   search(filter) {
     this.#filter = { ...filter };
-    $('#species').value = '';
+    $('#species').value = $('#where').value = '';
     this.#render();
     this.onSearch(this.filter);
   }
@@ -51,7 +54,7 @@ export class FilterForm {
     $('#known-species').append(...names.filter(name => !known.has(name)).map(value => el('option', { value })));
   }
 
-  #change(parts) { this.search({ ...this.filter, ...parts }); }
+  #change(parts) { if (this.check()) this.search({ ...this.filter, ...parts }); }
 
   async #draw() {
     if (this.#drawing) return this.#drawing.abort();
@@ -71,6 +74,7 @@ export class FilterForm {
     $('#chips').replaceChildren(
       ...(f.species ?? []).map(name => chip(el('i', {}, name), { species: f.species.filter(other => other !== name) })),
       ...otherParts(f).map(name => chip(describePart(name, f[name]), { [name]: '' })));
+    $('#conditions').replaceChildren(...(f.where ?? []).map(text => chip(text, { where: f.where.filter(other => other !== text) })));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01
     this.chart.show({ area: f.bbox });
   }

@@ -15,7 +15,7 @@ export class Peer {
     this.chart = chart;
     $('#sync').onclick = busy($('#sync'), () => this.#sync(), error => notify(error.code === 'unreachable'
       ? `The sync did not finish: ${error.message}. Your edits are safe on this computer.` : error.message, true));
-    $('#keep').onclick = busy($('#keep'), () => this.#keep(form.filter));
+    $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.filter));
   }
 
   /** Reads the status now, and again and again from then on. */

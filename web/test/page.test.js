@@ -66,6 +66,27 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await picture(page, 'density');
   });
 
+  await t.test('searches by a condition, and refuses what it can\'t understand', async () => {
+    await page.getByLabel('Condition').fill('minimumDepthInMeters >= 100');
+    await press(page, 'Search');
+    await shows(page, '#summary', new RegExp(`^${counted('--where', 'minimumDepthInMeters>=100')} records`));
+    await picture(page, 'condition');
+    await page.getByLabel('Condition').fill('minimumDepthInMeters < deep');
+    await press(page, 'Search');
+    await shows(page, '#summary.error', 'needs a number');
+    await press(page, 'minimumDepthInMeters < deep ×');
+    await page.getByLabel('From').fill('1987-01-01');
+    await page.getByLabel('Before').fill('1986-01-01');
+    await press(page, 'Search');
+    await shows(page, '#summary.error', 'swap them');
+    await press(page, 'Reset');
+    await page.getByLabel('From').pressSequentially('0230'); // no year, and no such day
+    await press(page, 'Keep this search');
+    await page.locator('#from:invalid:focus').waitFor();
+    await press(page, 'Reset');
+    await shows(page, '#summary', '16,847 records');
+  });
+
   await t.test('searches a drawn area, and keeps it after saying its size', async () => {
     await press(page, 'Draw an area');
     const [from, to] = [await at(page, 0.36, 0.3), await at(page, 0.62, 0.8)];
