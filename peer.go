@@ -102,6 +102,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		return nil, err
 	}
 	if err = p.boat.Join(ctx, addr); err == nil {
+		p.noteSynced(time.Now())
 		err = p.store.Sync()
 	}
 	if err == nil {

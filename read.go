@@ -45,7 +45,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if err != nil {
 		return QueryResult{}, err
 	}
-	result := QueryResult{Root: root.Hash.String()}
+	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
 	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
@@ -112,9 +112,9 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 		return Record{}, p.explain(ctx, err, named.Version)
 	}
 	if !state.Live() {
-		return Record{}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
+		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
-	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id))}, nil
+	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root)}, nil
 }
 
 func checkID(id string) error {
@@ -217,7 +217,7 @@ const typicalRecordBytes = 130
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 	records, err := p.db.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes}, err
+	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.
@@ -227,7 +227,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, err
 	}
 	named, err := p.db.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records}, err
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }
 
 // Release implements DB.

@@ -57,6 +57,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 	}
 	p.background.Go(p.keepUp)
 	if !o.ManualSync {
+		p.syncer.periodic.Store(true)
 		p.background.Go(p.autoSync)
 	}
 	if !o.ManualSync && p.self.Role() == member.Boat {

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -18,6 +21,7 @@ type syncer struct {
 	turn     op.Turn
 	progress atomic.Pointer[Progress]
 	broken   atomic.Bool // the last sync failed, so a station may hold part of the upload
+	periodic atomic.Bool // the peer syncs by itself
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way
@@ -122,17 +126,50 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 
 func (p *Peer) portCall(ctx context.Context, station member.ID, automatic bool) (SyncResult, error) {
 	defer p.attendIfSlow(ctx)()
-	caller := p.boat
+	caller, began := p.boat, time.Now()
 	caller.Casual = automatic
 	report, err := caller.Sync(ctx, station, p.syncer.broken.Load())
 	if p.syncer.broken.Store(err != nil); err != nil {
 		return SyncResult{}, err
 	}
+	p.noteSynced(began)
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
+}
+
+// syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.
+const syncedKey = "synced"
+
+func (p *Peer) noteSynced(began time.Time) {
+	if p.isStation() {
+		return // its head also moves between its syncs
+	}
+	var b chunk.Batch
+	b.Set(syncedKey, history.Marshal(began.UnixMilli()))
+	_ = p.store.Apply(&b) // without the note, the root only seems older than it is
+}
+
+// lastSynced returns the zero time if it isn't known.
+func (p *Peer) lastSynced() time.Time {
+	if ms, ok, _ := history.ReadNote[int64](p.store, syncedKey); ok {
+		return time.UnixMilli(ms).UTC()
+	}
+	return time.Time{}
+}
+
+// stale returns nil if root was asked for by name, or if this peer is keeping its head new by itself.
+func (p *Peer) stale(root string) *Stale {
+	if root != "" || p.workingStation() != nil || p.isOnlyStation() {
+		return nil
+	}
+	synced := p.lastSynced()
+	if p.syncer.periodic.Load() && time.Since(synced) < 2*refreshInterval {
+		return nil
+	}
+	return &Stale{Synced: synced}
 }
 
 // attendIfSlow has a peer that isn't serving attend a station, if its call takes

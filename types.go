@@ -74,6 +74,13 @@ type QueryResult struct {
 	// this peer could count them without fetching anything, or reading more than 250,000 entries.
 	Total *int64 `json:"total,omitempty"`
 	Plan  Plan   `json:"plan"`
+	Stale *Stale `json:"stale,omitempty"`
+}
+
+// Stale comes with an answer from the head of a peer that isn't following the stations,
+// as it isn't serving, syncs manually or is at sea. The stations may have a newer root.
+type Stale struct {
+	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
 }
 
 // Plan says how a query was answered.
@@ -89,8 +96,9 @@ type Plan struct {
 
 // Record is one record at one root.
 type Record struct {
-	Root string          `json:"root"`
-	Doc  json.RawMessage `json:"doc"`
+	Root  string          `json:"root"`
+	Doc   json.RawMessage `json:"doc"`
+	Stale *Stale          `json:"stale,omitempty"` // set beside ErrNotFound too
 }
 
 // CommitOptions are the optional parts of a commit.
@@ -192,14 +200,16 @@ type VerifyResult struct {
 
 // Size is an estimate of what keeping a filter takes.
 type Size struct {
-	Records int64 `json:"records"` // at most
-	Bytes   int64 `json:"bytes"`
+	Records int64  `json:"records"` // at most
+	Bytes   int64  `json:"bytes"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // KeepResult describes a kept query.
 type KeepResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // SyncOptions are the optional parts of a sync.
@@ -238,7 +248,8 @@ type Status struct {
 	Tags         map[string]string `json:"tags"`
 	DiskBytes    int64             `json:"disk_bytes"`
 	Serving      bool              `json:"serving"`
-	Online       bool              `json:"online"` // in touch with a station
+	Online       bool              `json:"online"`          // in touch with a station
+	Synced       time.Time         `json:"synced,omitzero"` // as in Stale
 	Syncing      *Progress         `json:"syncing,omitempty"`
 	Stations     []StationStatus   `json:"peers"`
 	Waiting      []string          `json:"waiting,omitempty"` // what is waiting on what

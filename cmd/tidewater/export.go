@@ -60,6 +60,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
 		return err
 	}
+	a.noteStale(answer.Stale)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format}, "%s", answer.Root)
 }

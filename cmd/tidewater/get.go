@@ -21,7 +21,7 @@ func (a *app) getCommand() *cobra.Command {
 			record, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Record, error) {
 				return db.Get(ctx, args[0], root)
 			})
-			if err != nil {
+			if a.noteStale(record.Stale); err != nil {
 				return err
 			}
 			a.note("root %s", record.Root)

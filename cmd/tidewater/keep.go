@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,33 +17,46 @@ func (a *app) keepCommand() *cobra.Command {
 		Short: "Fetch a query's data, and hold it for offline use",
 		Long: `Keep fetches a query's data and holds it, so that any query within it, and any
 edit of its records, works offline. Each sync refreshes it. On a terminal, keep
-first says how large the data is.
+first offers to sync if the root is old, and says how large the data is.
 
 ` + filterHelp,
 		Example: `  tidewater keep --bbox=-10,50,5,62 --from 2015 --dry-run
   tidewater keep --bbox=-10,50,5,62 --from 2015`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			// Measuring costs round trips, which a script shouldn't pay for unasked.
-			if dryRun || isTerminal(a.stderr) {
-				s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, filter) })
-				if err != nil {
-					return err
-				}
-				const estimate = "That is at most %s, about %s."
-				if dryRun {
-					return a.reportLine(s, estimate, count(s.Records, "record"), size(s.Bytes))
-				}
-				a.note(estimate, count(s.Records, "record"), size(s.Bytes))
-			}
-			kept, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.KeepResult, error) { return db.Keep(ctx, filter) })
-			if err != nil {
-				return err
-			}
-			return a.reportLine(kept, "Keeping %s at root %s.", count(kept.Records, "record"), kept.Root)
-		},
+		RunE: func(*cobra.Command, []string) error { return a.keep(filter, dryRun) },
 	}
 	addFilterFlags(cmd, &filter)
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say how large the data is")
 	return cmd
+}
+
+func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
+	synced := false
+	// Measuring costs round trips, which a script shouldn't pay for unasked.
+	if dryRun || isTerminal(a.stderr) {
+		measure := func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, filter) }
+		s, err := ask(a, measure)
+		if err == nil && !dryRun && s.Stale != nil && (s.Records == 0 || time.Since(s.Stale.Synced) > time.Minute) {
+			if synced, err = a.offerSync(s.Stale); synced {
+				s, err = ask(a, measure)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		const estimate = "That is at most %s, about %s."
+		if dryRun {
+			a.noteStale(s.Stale)
+			return a.reportLine(s, estimate, count(s.Records, "record"), size(s.Bytes))
+		}
+		a.note(estimate, count(s.Records, "record"), size(s.Bytes))
+	}
+	kept, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.KeepResult, error) { return db.Keep(ctx, filter) })
+	if err != nil {
+		return err
+	}
+	if !synced {
+		a.noteStale(kept.Stale)
+	}
+	return a.reportLine(kept, "Keeping %s at root %s.", count(kept.Records, "record"), kept.Root)
 }

@@ -87,6 +87,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 	if explain && a.json {
 		return encodeJSON(a.stderr, r)
 	}
+	a.noteStale(r.Stale)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan

@@ -43,6 +43,9 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 	}
 	row("Peer", "%s, a %s of atlas %s", s.Peer, s.Role, s.Atlas)
 	row("Head", "%s (%s)", s.Root, either(s.Settled, "settled", "pending"))
+	if !s.Synced.IsZero() {
+		row("Synced", "%s", ago(s.Synced))
+	}
 	row("Pending", "%s with %s", count(s.Pending, "commit"), count(s.PendingEdits, "edit"))
 	if s.Carried > 0 {
 		row("Carried", "%s", count(s.Carried, "commit"))

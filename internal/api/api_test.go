@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
 )
@@ -49,7 +50,10 @@ func TestAVoyage(t *testing.T) {
 	if size := boat.get("/api/measure?bbox=0,49,0.1,51"); size.Get("records").Int() < 11 || size.Get("bytes").Int() == 0 {
 		t.Errorf("measured %s", size.Raw)
 	}
-	want(t, boat.post("/api/keep", `{"bbox":"0,49,0.1,51"}`), "records", "11")
+	synced := boat.get("/api/status").Get("synced").Time().Format(`"` + time.RFC3339Nano + `"`)
+	want(t, boat.post("/api/keep", `{"bbox":"0,49,0.1,51"}`), "records", "11", "stale.synced", synced)
+	want(t, boat.get("/api/query?limit=1"), "stale.synced", synced)
+	want(t, shore.get("/api/query?limit=1"), "stale", "")
 	boat.post("/api/commit", `{"message":"recount","edits":[
 		{"op":"patch","id":"r0001","set":{"individualCount":9007199254740993}},
 		{"op":"put","doc":{"occurrenceID":"new/1","note":"<&>","weight":1.50}}]}`)

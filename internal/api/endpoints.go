@@ -89,10 +89,11 @@ func mediaType(f dwc.Format) string {
 
 func writeRecords(out *reply, a *dwc.Answer) error {
 	head := struct {
-		Root  string `json:"root"`
-		Count int64  `json:"count"`
-		Next  string `json:"next,omitempty"`
-	}{a.Root, a.Records, a.Next}
+		Root  string           `json:"root"`
+		Count int64            `json:"count"`
+		Next  string           `json:"next,omitempty"`
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{a.Root, a.Records, a.Next, a.Stale}
 	return out.object("application/json", head, "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"

@@ -94,7 +94,10 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, doc]
-                properties: {root: &hash {$ref: "#/components/schemas/Root"}, doc: &record {$ref: "#/components/schemas/Record"}}
+                properties:
+                  root: &hash {$ref: "#/components/schemas/Root"}
+                  doc: &record {$ref: "#/components/schemas/Record"}
+                  stale: &stale {$ref: "#/components/schemas/Stale"}
         default: *error
   /api/history:
     get:
@@ -146,7 +149,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [records, bytes]
-                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}}
+                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale}
         default: *error
   /api/commit:
     post:
@@ -226,7 +229,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, records]
-                properties: {root: *hash, records: {type: integer}}
+                properties: {root: *hash, records: {type: integer}, stale: *stale}
         default: *error
   /api/release:
     post:
@@ -383,11 +386,16 @@ components:
       type: object
       description: Darwin Core fields, with their values exactly as they went in.
       properties: {occurrenceID: *string}
+    Stale:
+      type: object
+      description: Present if the head was read on a peer that isn't following the stations, which may have a newer root.
+      additionalProperties: false
+      properties: {synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}}
     Records:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.
@@ -458,6 +466,7 @@ components:
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}
+        synced: *synced
         syncing:
           type: object
           description: Present during a sync. A total of 0 is unknown.
@@ -471,6 +480,7 @@ components:
       required: [root, count, placed, points, cell, cells, species]
       properties:
         root: *hash
+        stale: *stale
         count: *integer
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}

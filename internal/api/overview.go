@@ -27,14 +27,15 @@ const (
 // An overview is what a map needs of an answer: its points if they are few,
 // and otherwise how many fall in each cell of a grid.
 type overview struct {
-	Root    string       `json:"root"`
-	Count   int64        `json:"count"`
-	Placed  int64        `json:"placed"`
-	Extent  *[4]float64  `json:"extent,omitempty"`
-	Points  []point      `json:"points"`
-	Cell    float64      `json:"cell"`
-	Cells   [][3]float64 `json:"cells"` // west, south, count
-	Species []string     `json:"species"`
+	Root    string           `json:"root"`
+	Stale   *tidewater.Stale `json:"stale,omitempty"`
+	Count   int64            `json:"count"`
+	Placed  int64            `json:"placed"`
+	Extent  *[4]float64      `json:"extent,omitempty"`
+	Points  []point          `json:"points"`
+	Cell    float64          `json:"cell"`
+	Cells   [][3]float64     `json:"cells"` // west, south, count
+	Species []string         `json:"species"`
 
 	grid    map[[2]int]int64
 	species map[string]int64
@@ -104,7 +105,7 @@ func (o *overview) add(record string) {
 }
 
 func (o *overview) finish(res tidewater.QueryResult) {
-	o.Root, o.Count = res.Root, res.Records
+	o.Root, o.Stale, o.Count = res.Root, res.Stale, res.Records
 	if o.Placed > maxPoints {
 		o.Points = nil
 		for at, n := range o.grid {

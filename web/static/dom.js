@@ -51,3 +51,7 @@ export function ask(text, verb, { secret = false } = {}) {
   return new Promise(resolve => dialog.addEventListener('close',
     () => resolve(dialog.returnValue === 'yes' && (!secret || input.value.trim())), { once: true }));
 }
+
+/** Says how old an answer's root is, if the peer isn't keeping it new. */
+export const describeStale = stale => !stale ? '' : stale.synced
+  ? `last synced ${new Date(stale.synced).toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'short' })}` : 'not synced lately';

@@ -1,6 +1,6 @@
 // The peer's state: its link, pending edits, sync, and what it keeps.
 import * as api from './api.js';
-import { $, ask, busy, bytes, count, el, notify } from './dom.js';
+import { $, ask, busy, bytes, count, describeStale, el, notify } from './dom.js';
 import { describeFilter } from './filter.js';
 
 export class Peer {
@@ -83,7 +83,8 @@ export class Peer {
 
   async #keep(filter) {
     const size = await api.get('measure', filter);
-    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, about ${bytes(size.bytes)} to download.`, 'Keep')) return;
+    const age = size.stale ? ` This computer was ${describeStale(size.stale)}: “Sync now” brings what is newer.` : '';
+    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, about ${bytes(size.bytes)} to download.${age}`, 'Keep')) return;
     const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
     notify(`${count(records, 'record')} kept for offline use.`);
   }

@@ -3,7 +3,7 @@
 // are all of one snapshot.
 import * as api from './api.js';
 import { formatBox, parseBox, within } from './box.js';
-import { $, ask, busy, bytes, count, el, notify } from './dom.js';
+import { $, ask, busy, bytes, count, describeStale, el, notify } from './dom.js';
 import { plain } from './exact.js';
 
 const pageSize = 100;
@@ -80,7 +80,8 @@ export class Results {
     this.onSpecies(overview.species);
     const unplaced = overview.count - overview.placed;
     this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` },
-      unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '', `root ${overview.root.slice(0, 10)}`));
+      unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '', `root ${overview.root.slice(0, 10)}`,
+      overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
     $('#download').disabled = false;
     this.chart.onMove();
   }

@@ -98,7 +98,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     area = new URL((await request).url()).searchParams.get('bbox');
     await shows(page, '#summary', new RegExp(`^${counted(`--bbox=${area}`)} records`));
     await press(page, 'Keep this search');
-    await shows(page, '#question', /up to [\d,]+ records, about [\d.]+ [kM]B/);
+    await shows(page, '#question', /up to [\d,]+ records, about [\d.]+ [kM]B.* last synced .*Sync now/);
     await press(page, 'Keep');
     await shows(page, '#kept', '°N');
     assert.deepEqual(JSON.parse(boat.run(['status', '--json'])).kept, [{ bbox: area }]);
@@ -120,6 +120,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     const n = counted(`--bbox=${area}`, '--species', 'Amphiura filiformis', '--species', 'Spiophanes bombyx', '--from', '1986-04-20');
     await page.locator(`#map[data-shows="${n} points"]`).waitFor();
     await shows(page, '#link', 'Offline');
+    await shows(page, '#summary', /last synced \d+ \w+ 20/);
     await picture(page, 'points');
 
     const download = page.waitForEvent('download');

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"tidewater"
+)
+
+// noteStale says how old the root of an answer is, unless the peer keeps it new by itself.
+func (a *app) noteStale(s *tidewater.Stale) {
+	if s != nil {
+		a.note("%s Run `tidewater sync` for what is newer.", describeStale(s))
+	}
+}
+
+func describeStale(s *tidewater.Stale) string {
+	if s.Synced.IsZero() {
+		return "This peer isn't following the stations, so its root may be old."
+	}
+	return "This root is from the last sync with a station, " + ago(s.Synced) + "."
+}
+
+func ago(t time.Time) string {
+	when := humanize.Time(t)
+	if when == "now" {
+		when = "a moment ago"
+	}
+	return when + " (" + t.UTC().Format("2006-01-02 15:04 UTC") + ")"
+}
+
+// offerSync asks whether to sync, if there is a terminal to ask on, and reports whether it has.
+func (a *app) offerSync(s *tidewater.Stale) (bool, error) {
+	if a.json || !isTerminal(a.stdin) || !isTerminal(a.stderr) {
+		return false, nil
+	}
+	fmt.Fprintf(a.stderr, "%s Sync first? [Y/n] ", describeStale(s))
+	answer, err := bufio.NewReader(a.stdin).ReadString('\n')
+	if err != nil || !strings.HasPrefix("yes", strings.ToLower(strings.TrimSpace(answer))) {
+		return false, nil
+	}
+	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
+		return db.Sync(ctx, tidewater.SyncOptions{})
+	})
+	if err == nil {
+		describeSync(a.stderr, result)
+	}
+	return err == nil, err
+}
