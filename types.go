@@ -51,6 +51,7 @@ type Filter struct {
 	MinDepth string   `json:"min_depth,omitempty"`
 	MaxDepth string   `json:"max_depth,omitempty"`
 	Where    []string `json:"where,omitempty"` // such as "sex=female" or "individualCount>=10"
+	Taxon    []string `json:"taxon,omitempty"` // any of these, of any rank, whatever the case and authorship
 }
 
 // A Query asks for the records of one root that match a filter.

@@ -32,3 +32,12 @@ A serving peer of an earlier build would still read `x>=1` in the old way, so th
 - `--from T --to T` stays an empty answer. It is a valid half-open interval, which a script that cuts time into pieces may make.
 
 A misspelt field that is no common term still matches nothing. Records have no schema to hold it against.
+
+## Taxa
+The species index is keyed by the exact name, and holds no ranks, so it can't find a family or another spelling. A fourth index
+would add another copy of every record. `--taxon` is therefore checked against each record that the other filters select, and a
+terminal is told when that is the whole atlas.
+
+Cutting the authorship off every record's name would have to guess, millions of times, whether "Morhua" in `Gadus Morhua` is an
+author. Instead a record matches if its name begins with the query's words, and only the query's authorship is cut. What is left of
+the guess: `Gadus Linnaeus`, with no year, is read as a species, and `gadus morhua linnaeus` as a subspecies.

@@ -44,6 +44,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 			return err
 		}
 	}
+	a.warnOfScan(q.Filter)
 	layout := dwc.Layout{RootColumn: true}
 	if path == "-" {
 		result, err := a.print(q, format, layout)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,7 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringArrayVar(&f.Species, "species", nil, "scientificName is exactly `NAME`; repeat it for any of several")
+	flags.StringArrayVar(&f.Taxon, "taxon", nil, "in the species, genus or higher taxon `NAME`, whatever the case and authorship; repeat it for any of several")
 	flags.Var((*once)(&f.BBox), "bbox", "position inside `W,S,E,N`, edges included; W > E crosses the antimeridian")
 	flags.Var((*once)(&f.WKT), "wkt", "position inside this `POLYGON` or multipolygon")
 	flags.Var((*once)(&f.From), "from", "eventDate at or after `T`")
@@ -61,6 +63,16 @@ func (b *idBound) Set(s string) error { return (*once)(b).Set(cmp.Or(s, "\x00"))
 
 func noFilter(f tidewater.Filter) bool { return reflect.ValueOf(f).IsZero() }
 
+// warnOfScan tells a terminal, before anything is fetched, that a search which looks narrow reads everything.
+func (a *app) warnOfScan(f tidewater.Filter) {
+	indexed := f
+	indexed.Taxon, indexed.Where, indexed.MinDepth, indexed.MaxDepth = nil, nil, "", ""
+	byID := slices.ContainsFunc(f.Where, func(c string) bool { return strings.HasPrefix(c, "occurrenceID=") })
+	if isTerminal(a.stderr) && !noFilter(f) && noFilter(indexed) && !byID {
+		a.hint("No index serves this search, so it reads the whole atlas. Add --species, --bbox or --from to read less.")
+	}
+}
+
 // describeFilter returns the flags that would give f.
 func describeFilter(f tidewater.Filter) string {
 	var words []string
@@ -70,6 +82,7 @@ func describeFilter(f tidewater.Filter) string {
 		}
 	}
 	add("species", f.Species...)
+	add("taxon", f.Taxon...)
 	for _, part := range [][2]string{
 		{"bbox", f.BBox}, {"wkt", f.WKT}, {"from", f.From}, {"to", f.To},
 		{"min-depth", f.MinDepth}, {"max-depth", f.MaxDepth}, {"id-from", f.IDFrom}, {"id-to", f.IDTo},

@@ -53,6 +53,7 @@ or, if it fails, nothing.
 }
 
 func (a *app) query(f queryFlags) error {
+	a.warnOfScan(f.Filter)
 	result, err := a.printRecords(f)
 	if err != nil {
 		return err

@@ -100,6 +100,7 @@ func TestQueries(t *testing.T) {
 	want(t, s.get("/api/query?id_to=r0003&limit=2&root="+first.Get("root").Str+"&after="+first.Get("next").Str),
 		"records.#.occurrenceID", `["r0002"]`, "next", "")
 	want(t, s.get("/api/query?where=decimalLongitude>=0.1&where=decimalLongitude%3C0.2&where=scientificName!=Molva+molva"), "count", "5")
+	want(t, s.get("/api/query?id_to=r0005&taxon=molva&taxon=Abra"), "count", "2")
 	want(t, s.get("/api/map?cell=10"), "points", "[]", "cells", "[[0,50,1000],[10,50,1000],[20,50,1]]", "species", `["Gadus morhua","Molva molva"]`)
 
 	for _, path := range []string{"query?specie=Cod", "query?limit=0", "query?bbox=1,2,3", "query?format=xls", "query?after=x",

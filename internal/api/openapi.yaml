@@ -13,6 +13,7 @@ x-lists: # of parameters that several operations share
     - &timeout {$ref: "#/components/parameters/timeout"}
     - &root {$ref: "#/components/parameters/root"}
     - &species {$ref: "#/components/parameters/species"}
+    - &taxon {$ref: "#/components/parameters/taxon"}
     - &bbox {$ref: "#/components/parameters/bbox"}
     - &wkt {$ref: "#/components/parameters/wkt"}
     - &from {$ref: "#/components/parameters/from"}
@@ -48,7 +49,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
@@ -74,7 +75,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -139,7 +140,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
       responses:
         "200":
           description: An estimate.
@@ -341,6 +342,7 @@ components:
     root: {name: root, in: query, description: The snapshot to read. The head by default., schema: *string}
     after: {name: after, in: query, description: The next of the page before. Needs that page's root and filters., schema: *string}
     species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
+    taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship.", schema: *strings}
     bbox:
       name: bbox
       in: query
@@ -408,7 +410,7 @@ components:
       additionalProperties: false
       properties:
         {species: *strings, bbox: *string, wkt: *string, from: *string, to: *string, min_depth: *string, max_depth: *string,
-         id_from: *string, id_to: *string, where: *strings}
+         id_from: *string, id_to: *string, where: *strings, taxon: *strings}
     Change:
       type: object
       additionalProperties: false

@@ -25,7 +25,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 		return nil, op.BadInput("the query string: %w", err)
 	}
 	for name, values := range params {
-		switch isList := name == "species" || name == "where" || name == "fields"; {
+		switch isList := name == "species" || name == "taxon" || name == "where" || name == "fields"; {
 		case slices.Contains(values, ""):
 			return nil, errEmpty(name)
 		case isList || len(slices.Compact(slices.Clone(values))) == 1:
@@ -43,14 +43,14 @@ func errEmpty(name string) error {
 }
 
 func filterParams() []string {
-	return []string{"species", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where"}
+	return []string{"species", "taxon", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where"}
 }
 
 func filterOf(p url.Values) tidewater.Filter {
 	return tidewater.Filter{
 		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
 		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
-		Where: p["where"],
+		Where: p["where"], Taxon: p["taxon"],
 	}
 }
 

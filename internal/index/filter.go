@@ -29,6 +29,8 @@ type Filter struct {
 	MaxDepth string `json:"max_depth,omitempty" cbor:"9,keyasint,omitempty"`
 	// Where holds conditions such as sex=female or individualCount>=10.
 	Where []string `json:"where,omitempty" cbor:"10,keyasint,omitempty"`
+	// Taxon holds names of any rank, in one of which a record must be.
+	Taxon []string `json:"taxon,omitempty" cbor:"11,keyasint,omitempty"`
 }
 
 // Compile checks a filter and prepares it for use. Its errors are op.ErrBadInput.
@@ -48,6 +50,13 @@ func Compile(f Filter) (*Matcher, error) {
 			return nil, err
 		}
 		m.conditions = append(m.conditions, c)
+	}
+	for _, name := range f.Taxon {
+		t, err := parseTaxon(name)
+		if err != nil {
+			return nil, err
+		}
+		m.taxa = append(m.taxa, t)
 	}
 	return m, m.compileDepth(f)
 }

@@ -16,6 +16,7 @@ type Matcher struct {
 	from, to           *instant
 	minDepth, maxDepth *decimal
 	conditions         []condition
+	taxa               []taxon
 
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
@@ -27,7 +28,7 @@ func (m *Matcher) Match(id []byte, s record.State) bool {
 	}
 	name, longitude, latitude, date := s.Indexed()
 	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s)
+		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {

@@ -109,6 +109,13 @@ func TestFilterMeaning(t *testing.T) {
 		{having(`x>="10"`, `x<'é'`), []string{`"x":"9"`, `"x":"z"`}, []string{`"x":"09"`, `"x":11`, `"x":"\u00e9"`}},
 		{having(`"n<5mm"="<5"`, `'Sex'='a or b=c'`), []string{`"n<5mm":"<5","Sex":"a or b=c"`}, []string{`"n<5mm":4,"Sex":"a or b=c"`}},
 		{having(`occurrenceID = "a"`, "occurrenceID = a", "occurrenceID!=b", `occurrenceID<"b"`), []string{``}, nil},
+		{Filter{Taxon: []string{"gadus", "CRUSTACEA"}},
+			[]string{named("Gadus"), named(" GADUS morhua"), named(`Gadus\u00a0sp.`), `"genus":"Gadus"`, `"class":"Crustacea Brünnich, 1772"`},
+			[]string{``, named("Gadusia"), named("Micro gadus"), `"genus":["Gadus"]`, `"locality":"Gadus"`}},
+		{Filter{Taxon: []string{"Abra alba (W. Wood, 1802)"}},
+			[]string{named("Abra alba"), named("Abra  Alba Wood"), named("Abra (Abra) alba"), named("Abra alba(Wood)"), named("Abra alba var. curta")},
+			[]string{named("Abra"), named("Abra albana"), named("Abra nitida (W. Wood, 1802)"), `"genus":"Abra"`}},
+		{Filter{Taxon: []string{"X"}}, []string{`"family":"x"`, `"order":"x"`, `"phylum":"x"`, `"kingdom":"x"`}, nil},
 		{having("occurrenceID!=a"), nil, []string{``}},
 	} {
 		m := compile(t, c.filter)
@@ -130,7 +137,7 @@ func TestFilterMeaning(t *testing.T) {
 func TestBadFilters(t *testing.T) {
 	for _, f := range []Filter{
 		{BBox: "1,2,3"}, {BBox: "1,2,3,x"}, {BBox: "0,2,1,1"}, {BBox: "0,0,NaN,1"}, {BBox: "0,0,1e-9999999999,1"},
-		{From: "yesterday"}, {To: "2021-02-29"}, {MinDepth: "5m"}, {MinDepth: "2", MaxDepth: "1"},
+		{Taxon: []string{" "}}, {From: "yesterday"}, {To: "2021-02-29"}, {MinDepth: "5m"}, {MinDepth: "2", MaxDepth: "1"},
 		{From: "2021", To: "2020"}, {From: "2020-01-01T00:00:00.2", To: "2020-01-01T00:00:00.1"}, {IDFrom: "9", IDTo: "10"},
 		having(""), having("x"), having("=1"), having("!=1"), having("x==1"), having("x=>1"), having("x<>1"), having("x>"), having("x>5m"), having("x>2,5"),
 		having("x<many"), having("1<x<5"), having("x=a AND y=b"), having("x=null"), having("individualcount>0"), having("_root=a"),
@@ -139,6 +146,23 @@ func TestBadFilters(t *testing.T) {
 	} {
 		if _, err := Compile(f); !errors.Is(err, op.ErrBadInput) {
 			t.Errorf("%+v gave %v", f, err)
+		}
+	}
+}
+
+func TestAuthorshipIsLeftOut(t *testing.T) {
+	for want, names := range map[string][]string{
+		"gadus": {"Gadus L.", "Gadus Linnaeus, 1758", "gadus linnaeus, 1758", "Gadus (Linnaeus, 1758)", "Gadus Quoy & Gaimard", "Gadus de Blainville"},
+		"gadus morhua": {"Gadus Morhua", "GADUS MORHUA", "Gadus morhua Linnaeus", "gadus morhua l.", "GADUS MORHUA LINNAEUS, 1758", "gadus morhua linnaeus 1758",
+			"Gadus morhua 1758", "Gadus (Gadus) morhua (O.F. Müller, 1776)", "Gadus morhua van Beneden", "Gadus morhua d'Orbigny", "Gadus morhua Ørsted"},
+		"gadus morhua callarias": {"Gadus morhua subsp. callarias L.", "GADUS MORHUA CALLARIAS"},
+		"gadus sp. 2":            {"Gadus sp. 2"},
+		"gadus cf. morhua":       {"Gadus cf. morhua"},
+	} {
+		for _, name := range names {
+			if got, err := parseTaxon(name); err != nil || !strings.EqualFold(strings.Join(got, " "), want) {
+				t.Errorf("%s became %q, %v", name, got, err)
+			}
 		}
 	}
 }
@@ -203,7 +227,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add("5,-90,4.5,90", "2021-06-05T08:20:30.25Z", "MULTIPOLYGON(((0 50,10 50,5 70,0 50),(1 1,2 2,3 1,1 1)))")
 	s := typicalRecord(f)
 	f.Fuzz(func(t *testing.T, bbox, from, wkt string) {
-		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}, having(from), having("depth<" + from)} {
+		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}, {Taxon: []string{from}}, having(from), having("depth<" + from)} {
 			m, err := Compile(filter)
 			if err != nil && !errors.Is(err, op.ErrBadInput) {
 				t.Fatal(err)

@@ -50,3 +50,13 @@ func TestKeepOffersToSyncAtATerminal(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchWithNoIndexSaysSoAtATerminal(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t, t.TempDir())
+	for flag, want := range map[string]bool{"--min-depth=5": true, "--from=2020": false, "--where=occurrenceID=a": false} {
+		if _, screen := f.atTerminal("", "query", "--taxon=Gadus", flag); strings.Contains(screen, "whole atlas") != want {
+			t.Errorf("with %s, the terminal has %q", flag, screen)
+		}
+	}
+}
