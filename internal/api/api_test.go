@@ -70,6 +70,8 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/query?species=Molva+molva&to=2020-05-03&bbox=0,49,0.1,51&fields=individualCount"),
 		"count", "1", "records.0.individualCount", "9007199254740993", "records.0.eventDate", "")
 	want(t, boat.get("/api/map?id_to=r0002"), "count", "3", "placed", "2", "extent", "[0,50,0.01,50]", "points.#", "2")
+	want(t, boat.get("/api/checklist?id_to=r0003"), "unnamed", "1",
+		"checklist", `[{"scientificName":"Gadus morhua","records":2},{"scientificName":"Molva molva","records":1}]`)
 	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
 	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
 	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",
@@ -156,7 +158,7 @@ func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
 	t.Parallel()
 	station := newStation(t, 1000)
 	s := newSite(t, lateFailure{station}, Options{})
-	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/conflicts", collectionPath + "/items"} {
+	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/checklist", "/api/conflicts", collectionPath + "/items"} {
 		if body, r := s.do(503, "GET", path, ""); strings.Contains(body.Raw, "r0001") || r.Header.Get("Tidewater-Root") != "" {
 			t.Errorf("%s: %v %s", path, r.Header, body.Raw)
 		}

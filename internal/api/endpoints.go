@@ -121,6 +121,16 @@ func (r *reply) object(contentType string, head any, name string, write func() e
 	return cmp.Or(err, end)
 }
 
+func (s *server) checklist(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"))
+	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
+	if c.Stale != nil {
+		answer["stale"] = c.Stale
+	}
+	return out.result(answer, err)
+}
+
 func idOf(r *http.Request) (id, root string, err error) {
 	p := r.URL.Query()
 	if p.Get("id") == "" {

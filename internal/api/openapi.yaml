@@ -100,6 +100,28 @@ paths:
                   doc: &record {$ref: "#/components/schemas/Record"}
                   stale: &stale {$ref: "#/components/schemas/Stale"}
         default: *error
+  /api/checklist:
+    get:
+      operationId: checklist
+      summary: How many matching records have each scientific name, as it is spelled.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      responses:
+        "200":
+          description: The names, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, checklist, unnamed]
+                properties:
+                  root: *hash
+                  stale: *stale
+                  unnamed: {type: integer, description: Matching records with no scientificName.}
+                  checklist:
+                    type: array
+                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, records: {type: integer}}}
+        default: *error
   /api/history:
     get:
       operationId: history

@@ -90,6 +90,7 @@ func (s *server) routes() []route {
 		{"GET /api/status", nil, s.status},
 		{"GET /api/query", with("root", "fields", "limit", "after", "format"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
+		{"GET /api/checklist", with("root"), s.checklist},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root"}, s.history},
 		{"GET /api/conflicts", []string{"root", "limit"}, s.conflicts},
