@@ -157,6 +157,7 @@ func TestAuthorshipIsLeftOut(t *testing.T) {
 			"Gadus morhua 1758", "Gadus (Gadus) morhua (O.F. Müller, 1776)", "Gadus morhua van Beneden", "Gadus morhua d'Orbigny", "Gadus morhua Ørsted"},
 		"gadus morhua callarias": {"Gadus morhua subsp. callarias L.", "GADUS MORHUA CALLARIAS"},
 		"gadus sp. 2":            {"Gadus sp. 2"},
+		"cletodidae gen.1 sp.1":  {"CLETODIDAE Gen.1 sp.1"},
 		"gadus cf. morhua":       {"Gadus cf. morhua"},
 	} {
 		for _, name := range names {

@@ -33,6 +33,8 @@ func nameWords(name string) []string {
 }
 
 var (
+	// Words such as "sp." and "Gen.1" look like authors, but are part of a name.
+	placeholder = regexp.MustCompile(`^(?i:gen|spp?|cf|aff)\.`)
 	// Authorship may begin at any word with a bracket, a year, an initial, or a particle such as "van".
 	authorship = regexp.MustCompile(`^([(\[]|(1[789]|20)\d\d\b|\p{Lu}\pL*\.|(?i:(d'|(de|den|der|du|da|di|la|le|van|von) )))`)
 	// After a genus, a word is an author only if a year or a second author follows: "Gadus Morhua" is a species.
@@ -51,7 +53,7 @@ func parseTaxon(name string) (taxon, error) {
 		if i == 1 {
 			author = genusAuthor
 		}
-		if authorship.MatchString(rest) || author.MatchString(rest) {
+		if !placeholder.MatchString(rest) && (authorship.MatchString(rest) || author.MatchString(rest)) {
 			return words[:i], nil
 		}
 	}
