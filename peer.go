@@ -103,6 +103,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	if err = p.boat.Join(ctx, addr); err == nil {
 		p.noteVersions()
+		p.noteSynced(time.Now())
 		err = p.store.Sync()
 	}
 	if err == nil {

@@ -23,6 +23,9 @@ import (
 // outputBytes is how much of an answer is written at once.
 const outputBytes = 256 << 10
 
+// cheapCount is how many entries a query may read to give its Total.
+const cheapCount = 250_000
+
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = fetch.ForReading(ctx)
@@ -42,7 +45,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if err != nil {
 		return QueryResult{}, err
 	}
-	result := QueryResult{Root: root.Hash.String()}
+	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
 	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
@@ -68,6 +71,12 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	})
 	if err == nil && len(out) > 0 {
 		_, err = w.Write(out)
+	}
+	if err == nil && q.Total {
+		if result.Total = new(result.Records); result.Next != "" {
+			query.Range = reading.Range
+			result.Total, err = p.db.CountHeld(ctx, root.Version, query, cheapCount)
+		}
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
@@ -103,9 +112,9 @@ func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 		return Record{}, p.explain(ctx, err, named.Version)
 	}
 	if !state.Live() {
-		return Record{}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
+		return Record{Stale: p.stale(root)}, fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
-	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id))}, nil
+	return Record{Root: named.Hash.String(), Doc: state.AppendJSON(nil, []byte(id)), Stale: p.stale(root)}, nil
 }
 
 func checkID(id string) error {
@@ -208,7 +217,7 @@ const typicalRecordBytes = 130
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 	records, err := p.db.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes}, err
+	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.
@@ -218,7 +227,7 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 		return KeepResult{}, err
 	}
 	named, err := p.db.Name(ctx, version)
-	return KeepResult{Root: named.Hash.String(), Records: records}, err
+	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }
 
 // Release implements DB.

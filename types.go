@@ -50,7 +50,8 @@ type Filter struct {
 	WKT      string   `json:"wkt,omitempty"`     // a polygon or multipolygon
 	MinDepth string   `json:"min_depth,omitempty"`
 	MaxDepth string   `json:"max_depth,omitempty"`
-	Where    []string `json:"where,omitempty"` // "field=value"
+	Where    []string `json:"where,omitempty"` // such as "sex=female" or "individualCount>=10"
+	Taxon    []string `json:"taxon,omitempty"` // any of these, of any rank, whatever the case and authorship
 }
 
 // A Query asks for the records of one root that match a filter.
@@ -62,6 +63,7 @@ type Query struct {
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
+	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
 }
 
 // QueryResult describes a complete answer.
@@ -69,7 +71,17 @@ type QueryResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
 	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
-	Plan    Plan   `json:"plan"`
+	// Total counts the matches as if there were no Limit. It is set if the query asked for it, and
+	// this peer could count them without fetching anything, or reading more than 250,000 entries.
+	Total *int64 `json:"total,omitempty"`
+	Plan  Plan   `json:"plan"`
+	Stale *Stale `json:"stale,omitempty"`
+}
+
+// Stale comes with an answer from the head of a peer that isn't following the stations,
+// as it isn't serving, syncs manually or is at sea. The stations may have a newer root.
+type Stale struct {
+	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
 }
 
 // Plan says how a query was answered.
@@ -85,8 +97,9 @@ type Plan struct {
 
 // Record is one record at one root.
 type Record struct {
-	Root string          `json:"root"`
-	Doc  json.RawMessage `json:"doc"`
+	Root  string          `json:"root"`
+	Doc   json.RawMessage `json:"doc"`
+	Stale *Stale          `json:"stale,omitempty"` // set beside ErrNotFound too
 }
 
 // CommitOptions are the optional parts of a commit.
@@ -188,14 +201,16 @@ type VerifyResult struct {
 
 // Size is an estimate of what keeping a filter takes.
 type Size struct {
-	Records int64 `json:"records"` // at most
-	Bytes   int64 `json:"bytes"`
+	Records int64  `json:"records"` // at most
+	Bytes   int64  `json:"bytes"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // KeepResult describes a kept query.
 type KeepResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // SyncOptions are the optional parts of a sync.
@@ -239,7 +254,8 @@ type Status struct {
 	Tags         map[string]string  `json:"tags"`
 	DiskBytes    int64              `json:"disk_bytes"`
 	Serving      bool               `json:"serving"`
-	Online       bool               `json:"online"` // in touch with a station
+	Online       bool               `json:"online"`          // in touch with a station
+	Synced       time.Time          `json:"synced,omitzero"` // as in Stale
 	Syncing      *Progress          `json:"syncing,omitempty"`
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater"
 )
@@ -49,7 +50,10 @@ func TestAVoyage(t *testing.T) {
 	if size := boat.get("/api/measure?bbox=0,49,0.1,51"); size.Get("records").Int() < 11 || size.Get("bytes").Int() == 0 {
 		t.Errorf("measured %s", size.Raw)
 	}
-	want(t, boat.post("/api/keep", `{"bbox":"0,49,0.1,51"}`), "records", "11")
+	synced := boat.get("/api/status").Get("synced").Time().Format(`"` + time.RFC3339Nano + `"`)
+	want(t, boat.post("/api/keep", `{"bbox":"0,49,0.1,51"}`), "records", "11", "stale.synced", synced)
+	want(t, boat.get("/api/query?limit=1"), "stale.synced", synced)
+	want(t, shore.get("/api/query?limit=1"), "stale", "")
 	boat.post("/api/commit", `{"message":"recount","edits":[
 		{"op":"patch","id":"r0001","set":{"individualCount":9007199254740993}},
 		{"op":"put","doc":{"occurrenceID":"new/1","note":"<&>","weight":1.50}}]}`)
@@ -67,6 +71,8 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/query?species=Molva+molva&to=2020-05-03&bbox=0,49,0.1,51&fields=individualCount"),
 		"count", "1", "records.0.individualCount", "9007199254740993", "records.0.eventDate", "")
 	want(t, boat.get("/api/map?id_to=r0002"), "count", "3", "placed", "2", "extent", "[0,50,0.01,50]", "points.#", "2")
+	want(t, boat.get("/api/checklist?id_to=r0003"), "unnamed", "1",
+		"checklist", `[{"scientificName":"Gadus morhua","records":2},{"scientificName":"Molva molva","records":1}]`)
 	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
 	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
 	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",
@@ -96,17 +102,23 @@ func TestQueries(t *testing.T) {
 	first := s.get("/api/query?id_to=r0003&limit=2")
 	want(t, s.get("/api/query?id_to=r0003&limit=2&root="+first.Get("root").Str+"&after="+first.Get("next").Str),
 		"records.#.occurrenceID", `["r0002"]`, "next", "")
+	want(t, s.get("/api/query?where=decimalLongitude>=0.1&where=decimalLongitude%3C0.2&where=scientificName!=Molva+molva"), "count", "5")
+	want(t, s.get("/api/query?id_to=r0005&taxon=molva&taxon=Abra"), "count", "2")
 	want(t, s.get("/api/map?cell=10"), "points", "[]", "cells", "[[0,50,1000],[10,50,1000],[20,50,1]]", "species", `["Gadus morhua","Molva molva"]`)
 
 	for _, path := range []string{"query?specie=Cod", "query?limit=0", "query?bbox=1,2,3", "query?format=xls", "query?after=x",
-		"query?timeout=soon", "query?species=a;b", "map?cell=NaN", "record"} {
+		"query?timeout=soon", "query?species=a;b", "map?cell=NaN", "record",
+		"query?bbox=", "query?bbox", "map?wkt=", "measure?from=", "query?id_to=", "query?root=", "query?fields=,", "query?from=2019&from=2020",
+		"query?from=2021&to=2020", "measure?from=2021&to=2020", "query?where=individualCount==1", "query?where=individualCount>many"} {
 		s.do(400, "GET", "/api/"+path, "")
 	}
 	s.do(404, "GET", "/api/record?id=nobody", "")
 	for _, c := range [][2]string{
 		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}},{"op":"delete","id":"nobody"}]}`},
 		{"commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"x"}}]} {}`},
-		{"commit", `{}`}, {"keep", ``}, {"keep", `{"box":"0,0,1,1"}`}, {"release", `null`}, {"resolve", `{"id":"r0001","field":"sex"}`},
+		{"commit", `{}`}, {"keep", ``}, {"keep", `{"box":"0,0,1,1"}`}, {"release", `null`},
+		{"keep", `{"bbox":""}`}, {"keep", `{"bbox":null}`}, {"keep", `{"species":[ ]}`}, {"keep", `{"from":"2021","to":"2020"}`},
+		{"resolve", `{"id":"r0001","field":"sex"}`},
 	} {
 		s.do(400, "POST", "/api/"+c[0], c[1])
 	}
@@ -147,7 +159,7 @@ func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
 	t.Parallel()
 	station := newStation(t, 1000)
 	s := newSite(t, lateFailure{station}, Options{})
-	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/conflicts", collectionPath + "/items"} {
+	for _, path := range []string{"/api/query", "/api/query?format=ndjson", "/api/query?format=csv", "/api/map", "/api/checklist", "/api/conflicts", collectionPath + "/items"} {
 		if body, r := s.do(503, "GET", path, ""); strings.Contains(body.Raw, "r0001") || r.Header.Get("Tidewater-Root") != "" {
 			t.Errorf("%s: %v %s", path, r.Header, body.Raw)
 		}

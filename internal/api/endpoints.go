@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/tidwall/gjson"
 	"go.yaml.in/yaml/v3"
 
 	"tidewater"
@@ -88,10 +89,11 @@ func mediaType(f dwc.Format) string {
 
 func writeRecords(out *reply, a *dwc.Answer) error {
 	head := struct {
-		Root  string `json:"root"`
-		Count int64  `json:"count"`
-		Next  string `json:"next,omitempty"`
-	}{a.Root, a.Records, a.Next}
+		Root  string           `json:"root"`
+		Count int64            `json:"count"`
+		Next  string           `json:"next,omitempty"`
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{a.Root, a.Records, a.Next, a.Stale}
 	return out.object("application/json", head, "records", func() error {
 		_, err := io.WriteString(out, "[")
 		separator := "\n"
@@ -117,6 +119,16 @@ func (r *reply) object(contentType string, head any, name string, write func() e
 	err = write()
 	_, end := io.WriteString(r, "}\n")
 	return cmp.Or(err, end)
+}
+
+func (s *server) checklist(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"))
+	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
+	if c.Stale != nil {
+		answer["stale"] = c.Stale
+	}
+	return out.result(answer, err)
 }
 
 func idOf(r *http.Request) (id, root string, err error) {
@@ -225,13 +237,22 @@ func (s *server) sync(out *reply, r *http.Request) error {
 	return out.result(s.db.Sync(r.Context(), o))
 }
 
-// readFilter insists on a body, as keeping or releasing everything is no default.
-func readFilter(r *http.Request) (*tidewater.Filter, error) {
-	var f *tidewater.Filter
-	err := readBody(r, &f)
-	if err == nil && f == nil {
-		err = op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+// readFilter insists on a body, and on a value for each part, as keeping everything is no default.
+func readFilter(r *http.Request) (f *tidewater.Filter, err error) {
+	var body json.RawMessage
+	if err := readBody(r, &body); err != nil {
+		return nil, err
 	}
+	parts := gjson.ParseBytes(body)
+	if !parts.IsObject() {
+		return nil, op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+	}
+	for name, value := range parts.Map() {
+		if value.String() == "" || len(value.Array()) == 0 {
+			return nil, errEmpty(name)
+		}
+	}
+	err = decode(bytes.NewReader(body), &f)
 	return f, err
 }
 

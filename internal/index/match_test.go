@@ -51,6 +51,8 @@ func at(longitude, latitude string) string {
 func on(date string) string    { return `"eventDate":"` + date + `"` }
 func named(name string) string { return `"scientificName":"` + name + `"` }
 
+func having(conditions ...string) Filter { return Filter{Where: conditions} }
+
 func TestFilterMeaning(t *testing.T) {
 	long := strings.Repeat("x", 200)
 	for _, c := range []struct {
@@ -82,7 +84,7 @@ func TestFilterMeaning(t *testing.T) {
 			[]string{at("1", "0"), at("9", "9")}, []string{at("5", "5")}},
 		{Filter{To: "0001-01-01"}, []string{on("0001-01-01T00:00+14:00")}, []string{on("0001"), on("0000")}},
 		{Filter{From: "9999-12-31T23:59:59"}, []string{on("9999-12-31T23:00-12:00")}, []string{on("soon")}},
-		{Filter{From: "2021", To: "2020"}, nil, []string{on("2020-06")}},
+		{Filter{From: "2020", To: "2020"}, nil, []string{on("2020")}},
 		{Filter{IDFrom: "a", IDTo: "a\x00"}, []string{``}, nil},
 		{Filter{IDTo: "a"}, nil, []string{``}},
 		{Filter{WKT: "POLYGON ((0 0, 10 0, 0 10, 0 0),\n (1 1, 2 1, 1 2, 1 1))"},
@@ -96,6 +98,25 @@ func TestFilterMeaning(t *testing.T) {
 		{Filter{Where: []string{"n=7", "occurrenceID=a"}}, []string{`"n":7.0`, `"n":"7"`}, []string{``, `"n":"07"`, `"n":8`}},
 		{Filter{Where: []string{"x=a=b", "y=true", "z="}}, []string{`"x":"a\u003db","y":true,"z":""`}, []string{`"x":"a=b","y":true`}},
 		{Filter{Where: []string{"occurrenceID=ab"}}, nil, []string{``}},
+		{having("n>=0"), []string{`"n":0`, `"n":-0.0`, `"n":1e-400`, `"n":"12"`}, []string{``, `"n":-1e-400`, `"n":"many"`, `"n":true`, `"n":[1]`, `"n":""`}},
+		{having(" n > 9 "), []string{`"n":10`, `"n":"10"`, `"n":9.00000000000000000001`}, []string{`"n":9`, `"n":"9.0"`, `"n":8.9`}},
+		{having("n<9007199254740993"), []string{`"n":9007199254740992`}, []string{`"n":9007199254740993`}},
+		{having("n<=-1.5", "n>-2"), []string{`"n":-15e-1`, `"n":-1.9`}, []string{`"n":-1.4`, `"n":-2`}},
+		{having("n!=7"), []string{`"n":8`, `"n":"07"`, `"n":false`, `"n":""`}, []string{``, `"n":7.0`, `"n":"7"`}},
+		{having("x != y", "z!=null"), []string{`"x":"Y","z":1`}, []string{`"x":"\u0079","z":1`, `"x":"Y"`, `"z":1`}},
+		{having("d>2020"), []string{`"d":2021`, `"d":"2020-05-01"`}, []string{`"d":"2020"`, `"d":"2020-01-01"`, `"d":"soon"`}},
+		{having("d<2020-03-01"), []string{`"d":2020`, `"d":"2020-03-01T00:30+01:00"`}, []string{`"d":"2020-03"`, `"d":5`, `"d":"05/02/2020"`}},
+		{having(`x>="10"`, `x<'é'`), []string{`"x":"9"`, `"x":"z"`}, []string{`"x":"09"`, `"x":11`, `"x":"\u00e9"`}},
+		{having(`"n<5mm"="<5"`, `'Sex'='a or b=c'`), []string{`"n<5mm":"<5","Sex":"a or b=c"`}, []string{`"n<5mm":4,"Sex":"a or b=c"`}},
+		{having(`occurrenceID = "a"`, "occurrenceID = a", "occurrenceID!=b", `occurrenceID<"b"`), []string{``}, nil},
+		{Filter{Taxon: []string{"gadus", "CRUSTACEA"}},
+			[]string{named("Gadus"), named(" GADUS morhua"), named(`Gadus\u00a0sp.`), `"genus":"Gadus"`, `"class":"Crustacea Brünnich, 1772"`},
+			[]string{``, named("Gadusia"), named("Micro gadus"), `"genus":["Gadus"]`, `"locality":"Gadus"`}},
+		{Filter{Taxon: []string{"Abra alba (W. Wood, 1802)"}},
+			[]string{named("Abra alba"), named("Abra  Alba Wood"), named("Abra (Abra) alba"), named("Abra alba(Wood)"), named("Abra alba var. curta")},
+			[]string{named("Abra"), named("Abra albana"), named("Abra nitida (W. Wood, 1802)"), `"genus":"Abra"`}},
+		{Filter{Taxon: []string{"X"}}, []string{`"family":"x"`, `"order":"x"`, `"phylum":"x"`, `"kingdom":"x"`}, nil},
+		{having("occurrenceID!=a"), nil, []string{``}},
 	} {
 		m := compile(t, c.filter)
 		for _, members := range append(c.yes, c.no...) {
@@ -116,12 +137,33 @@ func TestFilterMeaning(t *testing.T) {
 func TestBadFilters(t *testing.T) {
 	for _, f := range []Filter{
 		{BBox: "1,2,3"}, {BBox: "1,2,3,x"}, {BBox: "0,2,1,1"}, {BBox: "0,0,NaN,1"}, {BBox: "0,0,1e-9999999999,1"},
-		{From: "yesterday"}, {To: "2021-02-29"}, {MinDepth: "5m"}, {MinDepth: "2", MaxDepth: "1"},
-		{Where: []string{"x"}}, {Where: []string{"=1"}},
+		{Taxon: []string{" "}}, {From: "yesterday"}, {To: "2021-02-29"}, {MinDepth: "5m"}, {MinDepth: "2", MaxDepth: "1"},
+		{From: "2021", To: "2020"}, {From: "2020-01-01T00:00:00.2", To: "2020-01-01T00:00:00.1"}, {IDFrom: "9", IDTo: "10"},
+		having(""), having("x"), having("=1"), having("!=1"), having("x==1"), having("x=>1"), having("x<>1"), having("x>"), having("x>5m"), having("x>2,5"),
+		having("x<many"), having("1<x<5"), having("x=a AND y=b"), having("x=null"), having("individualcount>0"), having("_root=a"),
+		having(`occurrenceID="a"`),
 		{WKT: "POINT(1 2)"}, {WKT: "POLYGON EMPTY"}, {WKT: "POLYGON((0 0,1 0,1 1,0 1))"}, {WKT: "POLYGON((0 0,NaN 0,1 1,0 0))"}, {WKT: "POLYGON(("},
 	} {
 		if _, err := Compile(f); !errors.Is(err, op.ErrBadInput) {
 			t.Errorf("%+v gave %v", f, err)
+		}
+	}
+}
+
+func TestAuthorshipIsLeftOut(t *testing.T) {
+	for want, names := range map[string][]string{
+		"gadus": {"Gadus L.", "Gadus Linnaeus, 1758", "gadus linnaeus, 1758", "Gadus (Linnaeus, 1758)", "Gadus Quoy & Gaimard", "Gadus de Blainville"},
+		"gadus morhua": {"Gadus Morhua", "GADUS MORHUA", "Gadus morhua Linnaeus", "gadus morhua l.", "GADUS MORHUA LINNAEUS, 1758", "gadus morhua linnaeus 1758",
+			"Gadus morhua 1758", "Gadus (Gadus) morhua (O.F. Müller, 1776)", "Gadus morhua van Beneden", "Gadus morhua d'Orbigny", "Gadus morhua Ørsted"},
+		"gadus morhua callarias": {"Gadus morhua subsp. callarias L.", "GADUS MORHUA CALLARIAS"},
+		"gadus sp. 2":            {"Gadus sp. 2"},
+		"cletodidae gen.1 sp.1":  {"CLETODIDAE Gen.1 sp.1"},
+		"gadus cf. morhua":       {"Gadus cf. morhua"},
+	} {
+		for _, name := range names {
+			if got, err := parseTaxon(name); err != nil || !strings.EqualFold(strings.Join(got, " "), want) {
+				t.Errorf("%s became %q, %v", name, got, err)
+			}
 		}
 	}
 }
@@ -146,7 +188,7 @@ func typicalRecord(t testing.TB) record.State {
 func everyCondition() Filter {
 	return Filter{
 		Species: []string{"Gadus morhua"}, BBox: "3,57,5,59", From: "2021", To: "2022", MinDepth: "10",
-		WKT: "POLYGON((0 50,10 50,5 70,0 50))", Where: []string{"sex=female"},
+		WKT: "POLYGON((0 50,10 50,5 70,0 50))", Where: []string{"sex=female", "depth>10", "eventDate<2022-01"},
 	}
 }
 
@@ -186,7 +228,7 @@ func FuzzCompile(f *testing.F) {
 	f.Add("5,-90,4.5,90", "2021-06-05T08:20:30.25Z", "MULTIPOLYGON(((0 50,10 50,5 70,0 50),(1 1,2 2,3 1,1 1)))")
 	s := typicalRecord(f)
 	f.Fuzz(func(t *testing.T, bbox, from, wkt string) {
-		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}} {
+		for _, filter := range []Filter{{BBox: bbox}, {From: from}, {To: from}, {WKT: wkt}, {Taxon: []string{from}}, having(from), having("depth<" + from)} {
 			m, err := Compile(filter)
 			if err != nil && !errors.Is(err, op.ErrBadInput) {
 				t.Fatal(err)
