@@ -51,6 +51,7 @@ func (db *DB) withCrowd(ctx context.Context, version history.Version, id string,
 		return err
 	}
 	defer v.close()
+	v.conflicts = true
 	return v.withCrowd(ctx, index.DocKey(nil, []byte(id)), f)
 }
 

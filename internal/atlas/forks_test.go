@@ -91,7 +91,10 @@ func (s *saga) named(set commitSet) (named commitSet) {
 func (s *saga) edits() map[string]model.Edit {
 	edits := map[string]model.Edit{}
 	for range 1 + s.rng.IntN(2) {
-		e := model.Edit{Op: pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete}), Values: map[string]string{}}
+		e := model.Edit{Op: pick(s.rng, []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import}), Values: map[string]string{}}
+		if e.Op == record.Import && len(s.commits) > 0 && s.rng.IntN(2) == 0 {
+			e.Own = []record.Writer{pick(s.rng, s.commits).Writer}
+		}
 		for i := 0; e.Op != record.Delete && i <= s.rng.IntN(2); i++ {
 			field := pick(s.rng, storyFields)
 			e.Values[field] = pick(s.rng, storyValues[field])
@@ -141,7 +144,7 @@ func (s *saga) sign() {
 		var digest history.EditDigest
 		for _, id := range storyIDs {
 			if e, ok := c.edits[id]; ok {
-				all = append(all, must(new(record.Parser).Edit(e.Line(id))))
+				all = append(all, must(e.Edit(id)))
 				digest.Add(all[len(all)-1])
 			}
 		}
@@ -188,11 +191,17 @@ func (s *saga) records(set commitSet) map[string]model.Record {
 				records[id] = model.Record{}
 			}
 			for field, value := range e.Written() {
-				if slices.ContainsFunc(s.each(set), func(m int) bool {
-					later, ok := s.commits[m].edits[id]
-					return ok && past[m].has(n) && (later.Op == record.Put || later.Written()[field] != "")
-				}) {
+				replaced, displaced := false, false
+				for _, m := range s.each(set) {
+					if later, ok := s.commits[m].edits[id]; ok && past[m].has(n) {
+						r, d := fate(later, s.commits[m].Writer, c.Writer, field, value)
+						replaced, displaced = replaced || r, displaced || d
+					}
+				}
+				if replaced {
 					continue
+				} else if displaced {
+					value = model.Displaced + value
 				}
 				if records[id][field] == nil {
 					records[id][field] = model.Values{}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/chunk"
@@ -73,6 +74,10 @@ func (s *story) edit(on replica, id string) model.Edit {
 		return model.Edit{Op: record.Delete}
 	} else if on.model.Records[id].Live() && roll >= 4 {
 		e.Op = record.Patch
+	} else if s.rng.IntN(2) == 0 {
+		if e.Op = record.Import; len(s.commits) > 0 && s.rng.IntN(2) == 0 {
+			e.Own = []record.Writer{pick(s.rng, s.commits).Dot.Writer}
+		}
 	}
 	for range 1 + s.rng.IntN(2) {
 		field := pick(s.rng, storyFields)
@@ -88,7 +93,7 @@ func (s *story) commit(p *peer, on replica) replica {
 		text.Write(append(edits[storyIDs[i]].Line(storyIDs[i]), '\n'))
 	}
 	p.clock.Store(pick(s.rng, wildClocks))
-	written, err := p.Commit(ctx, text, &on.version, "")
+	written, err := s.write(p, on.version, edits, text)
 	if err != nil {
 		s.fail("commit: %v", err)
 	}
@@ -100,6 +105,48 @@ func (s *story) commit(p *peer, on replica) replica {
 		s.fail("commit %s is named %s", written.Root, name)
 	}
 	return next
+}
+
+// write commits the edits of text. Only so can a commit with an import have any parent.
+func (s *story) write(p *peer, on history.Version, edits map[string]model.Edit, text *bytes.Buffer) (w Written, err error) {
+	var real [][]byte
+	importing := false
+	for _, id := range slices.Sorted(maps.Keys(edits)) {
+		real, importing = append(real, must(edits[id].Edit(id)).Append(nil)), importing || edits[id].Op == record.Import
+	}
+	if !importing {
+		return p.Commit(ctx, text, &on, "")
+	}
+	check(s.t, p.prepareParent(ctx, on))
+	w.Root, err = p.commitSmall(ctx, on, "", real)
+	return w, err
+}
+
+func (s *story) imports(id string) bool {
+	return slices.ContainsFunc(s.commits, func(c pastCommit) bool { return c.Edits[id].Op == record.Import })
+}
+
+// fate says what a later edit by one writer does to a value of another that it has seen.
+func fate(later model.Edit, by, of record.Writer, field, value string) (replaced, displaced bool) {
+	if later.Op != record.Import || by == of || slices.Contains(later.Own, of) {
+		return later.Op.Whole() || later.Written()[field] != "", false
+	}
+	return field == record.DeletedField && value == "false", field != record.DeletedField
+}
+
+// undisplaced returns what a record holds but for what an import may have left of the base.
+func undisplaced(r model.Record) model.Record {
+	rest := model.Record{}
+	for field, values := range r {
+		values = maps.Clone(values)
+		maps.DeleteFunc(values, func(_ record.Dot, v string) bool {
+			return strings.HasPrefix(v, model.Displaced) || field == record.DeletedField && v == "true"
+		})
+		if len(values) > 0 {
+			rest[field] = values
+		}
+	}
+	return rest
 }
 
 func (s *story) join(p *peer, a, b replica) replica {
@@ -148,6 +195,10 @@ func (s *story) read(p *peer, r replica, from index.Range) map[string]model.Reco
 		if rec.Live() && (from == index.Documents || len(rec.Conflicts()) > 0) {
 			want[id] = rec
 		}
+		// Only a query for conflicts reads the base under a pending import.
+		if got[id] != nil && want[id] != nil && from == index.Documents && !r.version.IsSettled() && s.imports(id) {
+			got[id], want[id] = undisplaced(got[id]), undisplaced(rec)
+		}
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		s.fail("the %v at %v are\n%v, want\n%v: %v", from, r.version, got, want, err)
@@ -163,11 +214,12 @@ func (s *story) checkNothingVanished(live, conflicts map[string]model.Record) {
 			for field, value := range e.Written() {
 				replaced := slices.ContainsFunc(s.commits, func(m pastCommit) bool {
 					later, ok := m.Edits[id]
-					return ok && m.ancestors&(1<<n) != 0 && (later.Op == record.Put || later.Written()[field] != "")
+					replaced, _ := fate(later, m.Dot.Writer, c.Dot.Writer, field, value)
+					return ok && m.ancestors&(1<<n) != 0 && replaced
 				})
 				shown := live[id].Visible()[field]
 				switch {
-				case replaced, conflicts[id].Conflicts()[field][c.Dot] == value:
+				case replaced, strings.TrimPrefix(conflicts[id].Conflicts()[field][c.Dot], model.Displaced) == value:
 				case field == record.DeletedField && (value == "false") == (live[id] != nil):
 				case field != record.DeletedField && (live[id] == nil || shown == value || shown == "" && value == "null"):
 				default:

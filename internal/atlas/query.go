@@ -61,7 +61,7 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 		}
 	}
 	selection := index.Selection{Range: q.Range, Filter: q.Filter}
-	if q.Range == index.Conflicts {
+	if v.conflicts = q.Range == index.Conflicts; v.conflicts {
 		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
 	}
 	if len(q.After) > 0 {

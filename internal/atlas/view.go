@@ -28,6 +28,8 @@ type view struct {
 	releases []func()
 	// tombstones selects the documents whose fields are wanted even if they are deleted.
 	tombstones []prolly.Selector
+	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
+	conflicts bool
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -80,7 +82,7 @@ type edited struct {
 	rows [][]byte     // nil if they are too many to hold
 	sets []*sheet.Set // where they came from
 	// needsBase is false if what the document shows doesn't depend on its state
-	// in the base, which is why a put can be made and read offline.
+	// in the base, which is why a put or an import can be made and read offline.
 	needsBase bool
 }
 
@@ -182,7 +184,8 @@ func (v *view) edited(groups *settle.Groups, sets []*sheet.Set) (e edited, size 
 			return e, 0, err
 		}
 		for _, s := range steps {
-			some, replaced = true, replaced || s.Edit.Op == record.Put && v.holding[s.Part]
+			whole := s.Edit.Op == record.Put || s.Edit.Op == record.Import && !v.conflicts
+			some, replaced = true, replaced || whole && v.holding[s.Part]
 			onlyDeleted = onlyDeleted && s.Edit.Op == record.Delete && v.holding[s.Part]
 		}
 	}
@@ -293,6 +296,7 @@ func (v *view) states(ctx context.Context, keys prolly.Keys) ([]record.State, er
 }
 
 // Get returns a record's state at a version: nil if it was never written.
+// It may lack the conflicts of a pending import.
 func (db *DB) Get(ctx context.Context, version history.Version, id string) (record.State, error) {
 	v, err := db.view(ctx, version)
 	if err != nil {

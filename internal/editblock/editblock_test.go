@@ -85,7 +85,7 @@ func awkwardEdits(t *rapid.T) []record.Edit {
 	pool := rapid.SliceOfN(awkwardValue(), 1, 12).Draw(t, "pool")
 	value := rapid.OneOf(rapid.SampledFrom(pool), awkwardValue())
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) record.Edit {
-		e := record.Edit{Op: record.Op(rapid.IntRange(1, 3).Draw(t, "op")), ID: slices.Concat(value.Draw(t, "id"), []byte("0"))}
+		e := record.Edit{Op: record.Op(rapid.IntRange(1, 4).Draw(t, "op")), ID: slices.Concat(value.Draw(t, "id"), []byte("0"))}
 		for _, name := range names {
 			if form := rapid.IntRange(0, 5).Draw(t, "form"); form < 5 {
 				e.Fields = record.AppendField(e.Fields, name, record.Text{Bytes: value.Draw(t, "value"), Quoted: form < 4})

@@ -49,8 +49,7 @@ type shapeModel struct {
 type shapeColumn [lanes]uint8 // the last two answers, as bits
 
 func (m *shapeModel) code(c *coder, columns []*column, want shape) shape {
-	s := shape{op: record.Op(c.Tree(m.ops[:], 2, uint64(want.op)))}
-	c.failed = c.failed || s.op < record.Put
+	s := shape{op: record.OpOf(byte(c.Tree(m.ops[:], record.OpBits, uint64(want.op.Code()))))}
 	lane, before := s.lane(), uint8(0)
 	for i, col := range columns {
 		had := &m.columns[i][lane]

@@ -33,7 +33,7 @@ type shape struct {
 	fields []*column // in the table's order
 }
 
-func (s shape) lane() uint8 { return uint8(one(s.op != record.Put)) }
+func (s shape) lane() uint8 { return uint8(one(!s.op.Whole())) }
 
 func compareColumns(a, b *column) int {
 	return cmp.Or(a.name.Compare(b.name), one(a.quoted)-one(b.quoted))

@@ -1,6 +1,6 @@
 // Package record defines what Tidewater stores about one id, and the merge rule.
 //
-// An [Edit] is a put, patch or delete in canonical bytes; a [Parser] makes one
+// An [Edit] is a put, patch, delete or import in canonical bytes; a [Parser] makes one
 // from JSON. A [State] is a record as stored: every value that no later commit
 // has replaced, each with the [Dot] of the commit that wrote it. [Apply] and
 // [Merge] are the two ways to a State, and they agree to the byte whenever

@@ -16,7 +16,20 @@ const (
 	Put    Op = iota + 1 // create a record, or replace it as a whole
 	Patch                // set or unset some fields
 	Delete               // hide the record under a tombstone
+	Import               // like Put, but what other members wrote stays as conflicts
 )
+
+// OpBits is the width of an Op's code.
+const OpBits = 2
+
+// Code returns the op in OpBits bits.
+func (o Op) Code() byte { return byte(o) & (1<<OpBits - 1) }
+
+// OpOf returns the op whose code is in the low bits of b.
+func OpOf(b byte) Op { return Op(Op(b-1).Code()) + 1 }
+
+// Whole reports whether the op writes a whole record.
+func (o Op) Whole() bool { return o == Put || o == Import }
 
 func (o Op) String() string {
 	switch o {
@@ -26,6 +39,8 @@ func (o Op) String() string {
 		return "patch"
 	case Delete:
 		return "delete"
+	case Import:
+		return "import"
 	}
 	return fmt.Sprintf("op %d", byte(o))
 }
@@ -59,7 +74,7 @@ func (e Edit) Clone() Edit {
 // framing: edits from other peers also need Validate.
 func ReadEdit(r *wire.Reader) Edit {
 	e := Edit{Op: Op(r.Byte()), ID: r.Bytes(), Fields: r.Bytes()}
-	if e.Op < Put || e.Op > Delete {
+	if e.Op < Put || e.Op > Import {
 		r.Fail()
 	}
 	return e
@@ -75,18 +90,21 @@ func DecodeEdit(b []byte) (Edit, error) {
 	return e, nil
 }
 
-// Validate returns an op.ErrBadInput unless a Parser could have produced e.
+// Validate returns an op.ErrBadInput unless a Parser, and for an Import then Replacing, could have produced e.
 func (e Edit) Validate() error {
 	if err := checkID(e.ID); err != nil {
 		return err
 	}
-	if e.Op < Put || e.Op > Delete || e.Op == Delete && len(e.Fields) > 0 {
+	if e.Op < Put || e.Op > Import || e.Op == Delete && len(e.Fields) > 0 {
 		return e.malformed()
+	}
+	if e.Op == Import {
+		e.Fields, _ = CutReplaced(e.Fields)
 	}
 	var last Name
 	for list := e.Fields; len(list) > 0; {
 		name, value, rest := CutField(list)
-		if name == nil || last.Compare(name) >= 0 || e.Op == Put && value.IsNull() {
+		if name == nil || last.Compare(name) >= 0 || e.Op.Whole() && value.IsNull() {
 			return e.malformed()
 		}
 		if err := checkField(name, value); err != nil {
@@ -129,11 +147,13 @@ func (e Edit) checkSize() error {
 }
 
 // AppendJSON appends the line that Parser.Edit reads, without a newline.
+// An Import, which has no line of its own, is written as a put.
 func (e Edit) AppendJSON(dst []byte) []byte {
-	dst = append(append(dst, `{"op":"`...), e.Op.String()...)
-	if e.Op == Put {
-		return append(appendRecord(append(dst, `","doc":`...), e.ID, e.Fields), '}')
+	if e.Op.Whole() {
+		fields, _ := CutReplaced(e.Fields)
+		return append(appendRecord(append(dst, `{"op":"put","doc":`...), e.ID, fields), '}')
 	}
+	dst = append(append(dst, `{"op":"`...), e.Op.String()...)
 	dst = appendQuoted(append(dst, `","id":`...), e.ID)
 	dst = e.appendPart(dst, `,"set":{`, '}', false)
 	dst = e.appendPart(dst, `,"unset":[`, ']', true)

@@ -7,13 +7,17 @@ import (
 
 // Apply returns the state after the commit dot made the valid edit e. A commit
 // replaces the values that its parent root held, and no others: past reports
-// whether that root's log covers a dot.
+// whether that root's log covers a dot. An Import displaces some of them instead.
 //
 // The result is appended to dst[:0], which must not overlap old or e. Only a
 // malformed old state is an error, or a summary: that is ErrCrowded.
 func Apply(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
+	var own []Writer
+	if e.Op == Import {
+		e.Fields, own = CutReplaced(e.Fields)
+	}
 	if len(old) > 0 && (e.Op != Put || !old.within(past)) {
-		return applyOver(dst, old, e, dot, past)
+		return applyOver(dst, old, e, own, dot, past)
 	}
 	// Nothing old survives, so the edit's fields are the state's.
 	var flags byte
@@ -32,7 +36,7 @@ func (s State) within(covers func(Dot) bool) bool {
 	return some && all && !s.Crowded()
 }
 
-func applyOver(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (State, error) {
+func applyOver(dst []byte, old State, e Edit, own []Writer, dot Dot, past func(Dot) bool) (State, error) {
 	var space tableSpace
 	t, ok := decodeTable(space.table(), old)
 	if !ok {
@@ -42,14 +46,18 @@ func applyOver(dst []byte, old State, e Edit, dot Dot, past func(Dot) bool) (Sta
 	var buf [fewDots]bool
 	replaced := buf[:0]
 	for i, src := range t.sources {
-		if replaced = append(replaced, i == self || past(src.dot)); replaced[i] {
-			t.sources[i].mark = unmarked
+		seen := i == self || past(src.dot)
+		spared := e.Op == Import && src.dot.Writer != dot.Writer && !slices.Contains(own, src.dot.Writer)
+		if replaced = append(replaced, seen && !spared); replaced[i] {
+			t.sources[i].mark = src.mark.replaced()
+		} else if seen {
+			t.sources[i].mark = src.mark.displaced()
 		}
 	}
 	if t.sources[self].mark = markLive; e.Op == Delete {
 		t.sources[self].mark = markDeleted
 	}
-	if e.Op == Put {
+	if e.Op.Whole() {
 		t.cells = slices.DeleteFunc(t.cells, func(c cell) bool { return replaced[c.source] })
 	}
 	var out [fewCells]cell
@@ -135,15 +143,17 @@ func mergeSources(dst []source, aFates, bFates []fate, a, b []source, aHas, bHas
 		if order <= 0 {
 			known := bHas(a[0].dot)
 			aFates, merged.dot = append(aFates, fate{len(dst), known}), a[0].dot
-			if !known || order == 0 && b[0].mark != unmarked {
+			if order == 0 {
+				merged.mark = a[0].mark.common(b[0].mark)
+			} else if !known {
 				merged.mark = a[0].mark
 			}
 		}
 		if order >= 0 {
 			known := aHas(b[0].dot)
 			bFates, merged.dot = append(bFates, fate{len(dst), known}), b[0].dot
-			if !known || order == 0 && a[0].mark != unmarked {
-				merged.mark = max(merged.mark, b[0].mark)
+			if order != 0 && !known {
+				merged.mark = b[0].mark
 			}
 			b = b[1:]
 		}

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"maps"
@@ -41,7 +42,10 @@ func (h *history) apply(r replica, n int) replica {
 	next := replica{model.Apply(r.model, c.Commit), map[string]record.State{}, map[int]bool{n: true}}
 	maps.Copy(next.states, r.states)
 	maps.Copy(next.has, r.has)
-	e := mustEdit(h.t, string(c.Edits[c.id].Line(c.id)))
+	e, err := c.Edits[c.id].Edit(c.id)
+	if err = cmp.Or(err, e.Validate()); err != nil {
+		h.t.Fatal(err)
+	}
 	state, err := record.Apply(nil, r.states[c.id], e, c.Dot, c.Past.Covers)
 	if err != nil {
 		h.t.Fatal(err)
@@ -101,14 +105,23 @@ var (
 )
 
 func (h *history) commit(w record.Writer, r replica) replica {
-	e := model.Edit{Op: []record.Op{record.Put, record.Patch, record.Patch, record.Delete}[h.rng.IntN(4)], Values: map[string]string{}}
+	e := model.Edit{Op: []record.Op{record.Put, record.Patch, record.Patch, record.Delete, record.Import, record.Import}[h.rng.IntN(6)], Values: map[string]string{}}
 	for n := h.rng.IntN(4); n > 0 && e.Op != record.Delete; n-- {
 		e.Values[fieldNames[h.rng.IntN(len(fieldNames))]] = fieldValues[h.rng.IntN(len(fieldValues))]
+	}
+	for _, c := range h.commits {
+		if e.Op == record.Import && c.Dot.Writer[0] == w[0] && !slices.Contains(e.Own, c.Dot.Writer) && h.rng.IntN(2) == 0 {
+			e.Own = append(e.Own, c.Dot.Writer) // a member's writers share their first byte
+		}
 	}
 	id := string(rune('a' + h.rng.IntN(2)))
 	dot := record.Dot{Time: h.rng.Int64N(99) - 9, Writer: w, Seq: r.model.Log[w] + 1} // clocks are wild
 	h.commits = append(h.commits, commit{model.Commit{Dot: dot, Past: r.model.Log, Edits: map[string]model.Edit{id: e}}, id, r.has})
-	return h.apply(r, len(h.commits)-1)
+	next := h.apply(r, len(h.commits)-1)
+	if alone := h.apply(replica{}, len(h.commits)-1); e.Op.Whole() && !bytes.Equal(next.states[id].AppendShown(nil), alone.states[id].AppendShown(nil)) {
+		h.t.Fatalf("what a %v shows depends on the old record: %v", e.Op, next.model.Records[id])
+	}
+	return next
 }
 
 // play makes edits, merges and disk restores on some peers, and merges the outcome.
@@ -156,11 +169,21 @@ func (h *history) checkNothingVanished(final replica) {
 		c := h.commits[n]
 		held := model.From(final.states[c.id].Values())
 		for field, value := range c.Edits[c.id].Written() {
-			replaced := false
+			replaced, displaced := false, false
 			for m := range final.has {
-				if later, ok := h.commits[m].Edits[c.id]; ok && h.commits[m].ancestors[n] {
-					replaced = replaced || later.Op == record.Put || later.Written()[field] != ""
+				later, ok := h.commits[m].Edits[c.id]
+				switch {
+				case !ok || !h.commits[m].ancestors[n]:
+				case later.Op != record.Import || h.commits[m].Dot.Writer == c.Dot.Writer || slices.Contains(later.Own, c.Dot.Writer):
+					replaced = replaced || later.Op.Whole() || later.Written()[field] != ""
+				case field == record.DeletedField:
+					replaced = replaced || value == "false"
+				default:
+					displaced = true
 				}
+			}
+			if displaced {
+				value = model.Displaced + value
 			}
 			if got, ok := held[field][c.Dot]; ok == replaced || ok && got != value {
 				h.t.Fatalf("commit %d wrote %s=%s; replaced: %v; held: %q", n, field, value, replaced, got)

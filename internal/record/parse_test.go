@@ -234,3 +234,22 @@ func FuzzDecodeEdit(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnImportListsWriters(t *testing.T) {
+	plain := mustEdit(t, `{"op":"put","doc":{"occurrenceID":"a","eventDate":"2020","x":1}}`)
+	listing := plain.Replacing(record.Writer{0xab})
+	if listing.Validate() == nil {
+		t.Error("a put may list writers")
+	}
+	listing.Op = record.Import
+	const want = "\x04\x01a\x27\x03\x092020\xff\x01_\x31ab0000000000000000000000\xff\x01x\x021"
+	if err := listing.Validate(); err != nil || string(listing.Append(nil)) != want || string(listing.AppendJSON(nil)) != string(plain.AppendJSON(nil)) {
+		t.Errorf("the import is %q, or %s: %v", listing.Append(nil), listing.AppendJSON(nil), err)
+	}
+	for _, list := range []string{"", "ab", strings.Repeat("z", 24), strings.Repeat("0", 24*(record.MaxReplaced+1))} {
+		listing.Fields = record.AppendField(nil, record.NameOf("_"), record.Text{Bytes: []byte(list), Quoted: true})
+		if listing.Validate() == nil {
+			t.Errorf("an import may list %.30q", list)
+		}
+	}
+}

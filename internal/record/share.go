@@ -39,7 +39,7 @@ func (s Share) AppendValue(dst []byte) []byte { return append(append(dst, byte(s
 
 // ReadShare reads what AppendKey and AppendValue wrote. It aliases value, and checks only the framing.
 func ReadShare(key, value []byte) (s Share, err error) {
-	if len(key) != ShareKeySize || len(value) == 0 || mark(value[0]) > markDeleted {
+	if len(key) != ShareKeySize || len(value) == 0 || !mark(value[0]).valid() {
 		return s, errMalformedState()
 	}
 	return Share{Dot: ShareDot(key), mark: mark(value[0]), Fields: value[1:]}, nil
@@ -64,10 +64,16 @@ func (s Share) Validate() error {
 }
 
 // Empty reports whether later commits have replaced all of the share.
-func (s Share) Empty() bool { return s.mark == unmarked && len(s.Fields) == 0 }
+func (s Share) Empty() bool { return !s.mark.stands() && len(s.Fields) == 0 }
 
 // Deletes returns the share's value for DeletedField, if it still has one.
-func (s Share) Deletes() (deletes, ok bool) { return s.mark == markDeleted, s.mark != unmarked }
+func (s Share) Deletes() (deletes, ok bool) { return s.mark == markDeleted, s.mark.stands() }
+
+// Displaced reports whether an Import keeps the share's values from being shown.
+func (s Share) Displaced() bool { return s.mark == markDisplaced }
+
+// Displace returns s once another member's Import has come after it.
+func (s Share) Displace() Share { return Share{s.Dot, s.mark.displaced(), s.Fields} }
 
 // Trim returns what is left of s once an edit has come after it, which takes
 // its mark, and the given fields are replaced. The fields are appended to dst[:0].
@@ -78,15 +84,12 @@ func (s Share) Trim(dst []byte, replaced func(Name) bool) Share {
 			dst = AppendField(dst, it.Name, it.Value)
 		}
 	}
-	return Share{Dot: s.Dot, Fields: dst}
+	return Share{s.Dot, s.mark.replaced(), dst}
 }
 
 // Common is Merge for a share that both roots hold: what neither has replaced.
 func (s Share) Common(o Share) Share {
-	both := Share{Dot: s.Dot}
-	if s.mark != unmarked && o.mark != unmarked {
-		both.mark = max(s.mark, o.mark)
-	}
+	both := Share{Dot: s.Dot, mark: s.mark.common(o.mark)}
 	theirs := Iterate(o.Fields)
 	theirs.Next()
 	for ours := Iterate(s.Fields); ours.Next(); {

@@ -133,6 +133,16 @@ func (s State) AppendFields(dst, id []byte, names []string) []byte {
 	return append(dst, '}')
 }
 
+// AppendShown appends the fields that a live record shows, as a Put of it would have them.
+func (s State) AppendShown(dst []byte) []byte {
+	for it := Iterate(s.visible()); it.Next(); {
+		if !it.Value.IsNull() {
+			dst = AppendField(dst, it.Name, it.Value)
+		}
+	}
+	return dst
+}
+
 // Shows reports whether the record is live, without conflict, and has exactly
 // the fields of the Put e.
 func (s State) Shows(e Edit) bool {
@@ -168,22 +178,37 @@ func (s State) Dots(f func(Dot)) {
 // A Conflict is a field with differing concurrent values.
 type Conflict struct {
 	Field  string
-	Values []Value // in ascending order of dot: but for DeletedField, the last is shown
+	Values []Value // displaced ones and then others, each in ascending order of dot: but for DeletedField, the last is shown
 }
 
 // A Value is what one commit wrote to a field.
 type Value struct {
 	JSON []byte // null if the commit unset the field
 	Dot  Dot
+	// Displaced is set if an Import keeps the value from being shown.
+	Displaced bool
 }
 
 // Conflicts lists the record's conflicts: DeletedField first, then in stored order.
-// Those of a summary are found from its shares instead.
+// A field with only displaced values gets a null too, with the record's greatest
+// live mark. The conflicts of a summary are found from its shares instead.
 func (s State) Conflicts() []Conflict {
 	if !s.HasConflict() {
 		return nil
 	}
-	return slices.DeleteFunc(s.Values(), func(c Conflict) bool {
+	fields := s.Values()
+	absent := Value{JSON: []byte("null")}
+	for i, c := range fields {
+		for _, v := range c.Values {
+			if c.Field == DeletedField && string(v.JSON) == "false" {
+				absent.Dot = v.Dot
+			}
+		}
+		if n := len(c.Values); n > 0 && c.Values[n-1].Displaced {
+			fields[i].Values = append(c.Values, absent)
+		}
+	}
+	return slices.DeleteFunc(fields, func(c Conflict) bool {
 		return !slices.ContainsFunc(c.Values, func(v Value) bool { return !bytes.Equal(v.JSON, c.Values[0].JSON) })
 	})
 }
@@ -197,16 +222,20 @@ func (s State) Values() []Conflict {
 	}
 	all := []Conflict{{Field: DeletedField}}
 	for _, src := range t.sources {
-		if src.mark != unmarked {
-			all[0].Values = append(all[0].Values, Value{fmt.Append(nil, src.mark == markDeleted), src.dot})
+		if src.mark.stands() {
+			all[0].Values = append(all[0].Values, Value{JSON: fmt.Append(nil, src.mark == markDeleted), Dot: src.dot})
 		}
 	}
+	var displaced, others []Value
 	for i, c := range t.cells {
-		if i == 0 || c.name.Compare(t.cells[i-1].name) != 0 {
-			all = append(all, Conflict{Field: c.name.String()})
+		if v := (Value{c.value.AppendJSON(nil), t.sources[c.source].dot, t.displaced(i)}); v.Displaced {
+			displaced = append(displaced, v)
+		} else {
+			others = append(others, v)
 		}
-		field := &all[len(all)-1]
-		field.Values = append(field.Values, Value{c.value.AppendJSON(nil), t.sources[c.source].dot})
+		if t.last(i) {
+			all, displaced, others = append(all, Conflict{c.name.String(), append(displaced, others...)}), nil, nil
+		}
 	}
 	return all
 }

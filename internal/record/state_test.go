@@ -3,6 +3,7 @@ package record_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ func TestViews(t *testing.T) {
 	}
 }
 
-func TestShows(t *testing.T) {
+func TestAppendShown(t *testing.T) {
 	const unsetY = `{"op":"patch","id":"a","unset":["y"]}`
 	for i, c := range []struct {
 		state record.State
@@ -71,15 +72,15 @@ func TestShows(t *testing.T) {
 		{stateOf(t, always, put(`,"x":1`)), true},
 		{stateOf(t, always, put(`,"x":1,"y":2`), unsetY), true},
 		{stateOf(t, never, put(`,"x":1`), put(`,"x":1`)), true},
-		{stateOf(t, never, put(`,"x":2`), put(`,"x":1`)), false},
+		{stateOf(t, never, put(`,"x":1`), put(`,"x":2`)), false},
 		{stateOf(t, always, put(`,"x":1`), remove), false},
 		{stateOf(t, always, put(`,"x":1.0`)), false},
 		{stateOf(t, always, put(`,"x":1,"y":2`)), false},
 		{stateOf(t, always, put(``)), false},
 		{nil, false},
 	} {
-		if got := c.state.Shows(mustEdit(t, put(`,"x":1`))); got != c.want {
-			t.Errorf("case %d: Shows is %v", i, got)
+		if got := bytes.Equal(c.state.AppendShown(nil), mustEdit(t, put(`,"x":1`)).Fields); got != c.want {
+			t.Errorf("case %d: that it shows only x is %v", i, got)
 		}
 	}
 }
@@ -170,7 +171,7 @@ func FuzzState(f *testing.F) {
 		a, b := record.State(x), record.State(y)
 		a.Indexed()
 		a.Conflicts()
-		a.Shows(record.Edit{Op: record.Put})
+		a.AppendShown(nil)
 		a.AppendFields(a.AppendJSON(nil, nil), nil, []string{"sex", "x"})
 		applied, applyErr := record.Apply(nil, a, patch, dot(2), even)
 		ab, mergeErr := record.Merge(nil, a, b, even, never)
@@ -182,4 +183,18 @@ func FuzzState(f *testing.F) {
 			t.Fatalf("applying gave %x, %v; merging gave %x and %x, %v", applied, applyErr, ab, ba, mergeErr)
 		}
 	})
+}
+
+// These bytes are hashed into roots too.
+func TestDisplacedValuesAreFrozen(t *testing.T) {
+	imported := mustEdit(t, put(`,"x":2`))
+	imported.Op = record.Import
+	seen := func(record.Dot) bool { return true }
+	old, _ := record.Apply(nil, nil, mustEdit(t, put(`,"eventDate":"2020","x":1`)), record.Dot{Time: 2, Writer: record.Writer{1}, Seq: 1}, seen)
+	got, err := record.Apply(nil, old, imported, record.Dot{Time: 1, Writer: record.Writer{2}, Seq: 1}, seen)
+	const want = "b601" + "0202000000000000000000000001" + "01" + "01" + "0401000000000000000000000001" + "04" + "00" +
+		"01030932303230" + "01ff01780231" + "ff01780232"
+	if err != nil || hex.EncodeToString(got) != want {
+		t.Errorf("the state is %x: %v", got, err)
+	}
 }

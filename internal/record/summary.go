@@ -26,9 +26,6 @@ const (
 // ErrCrowded says that a record must be worked on by its shares.
 var ErrCrowded = errors.New("the record is too large to be worked on whole")
 
-// markSummary stands in a summary's history where a whole state has its first mark.
-const markSummary = markDeleted + 1
-
 // Crowded reports whether s is a summary.
 func (s State) Crowded() bool {
 	_, history, _ := s.split()
@@ -82,6 +79,10 @@ func (z *Summarizer) Add(s Share) {
 func (z *Summarizer) summarize(s Share) {
 	z.buf = wire.AppendBytes(append(s.AppendKey(z.buf[:0]), byte(s.mark)), s.Fields)
 	z.digest.Write(z.buf)
+	if s.Displaced() {
+		z.differs = true // comparing would take a second pass
+		return
+	}
 	z.live, z.deleted = z.live || s.mark == markLive, z.deleted || s.mark == markDeleted
 	for it := Iterate(s.Fields); it.Next() && (z.cut == nil || it.Name.Compare(z.cut) < 0); {
 		if shown, ok := z.shown[string(it.Name)]; ok {

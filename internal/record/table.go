@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/wire"
 )
@@ -29,7 +30,38 @@ const (
 	unmarked mark = iota // a later edit replaced it
 	markLive
 	markDeleted
+	markSummary   // stands in a summary's history where a whole state has its first mark
+	markDisplaced // an Import replaced it, and the source's values are not shown
 )
+
+// stands reports whether the mark is a value of DeletedField.
+func (m mark) stands() bool { return m == markLive || m == markDeleted }
+
+func (m mark) valid() bool { return m <= markDeleted || m == markDisplaced }
+
+// replaced returns what a later edit leaves of the mark.
+func (m mark) replaced() mark {
+	if m == markDisplaced {
+		return m
+	}
+	return unmarked
+}
+
+// displaced returns what another member's later Import leaves of the mark. A delete stands, and is then a conflict.
+func (m mark) displaced() mark {
+	if m == markDeleted {
+		return m
+	}
+	return markDisplaced
+}
+
+// common merges the marks that two roots hold for one source.
+func (m mark) common(o mark) mark {
+	if m == unmarked || o == unmarked {
+		return max(m, o).replaced()
+	}
+	return max(m, o)
+}
 
 // A cell is one value of one field.
 type cell struct {
@@ -109,6 +141,17 @@ func decodeTable(t table, s State) (_ table, ok bool) {
 		}
 		t.cells = append(t.cells, c)
 	}
+	if slices.ContainsFunc(t.sources, func(s source) bool { return s.mark == markDisplaced }) {
+		// A displaced value may have a greater dot than the one shown, or a field to itself.
+		for len(hidden) > 0 {
+			var c cell
+			if c, hidden = cutHidden(hidden, len(t.sources)); c.name == nil {
+				return t, false
+			}
+			t.cells = append(t.cells, c)
+		}
+		slices.SortFunc(t.cells, func(a, b cell) int { return a.compare(&b) })
+	}
 	return t, len(owners) == 0 && len(hidden) == 0
 }
 
@@ -126,7 +169,7 @@ func cutOwner(owners []byte, position uint64, sources int) (source int, rest []b
 	return int(index), owners[n+m:]
 }
 
-// cutHidden reads one value that a greater dot hides. Its name is nil if it is malformed.
+// cutHidden reads one value that is not shown. Its name is nil if it is malformed.
 func cutHidden(hidden []byte, sources int) (c cell, rest []byte) {
 	index, n := uvarint(hidden)
 	if n == 0 || index >= uint64(sources) {
@@ -139,7 +182,7 @@ func cutHidden(hidden []byte, sources int) (c cell, rest []byte) {
 
 func (t table) sorted() bool {
 	for i, src := range t.sources {
-		if src.mark > markDeleted || i > 0 && t.sources[i-1].dot.Compare(src.dot) >= 0 {
+		if !src.mark.valid() || i > 0 && t.sources[i-1].dot.Compare(src.dot) >= 0 {
 			return false
 		}
 	}
@@ -151,9 +194,22 @@ func (t table) sorted() bool {
 	return true
 }
 
-// shown reports whether cell i has the greatest dot of its field.
-func (t table) shown(i int) bool {
+// last reports whether cell i has the greatest dot of its field.
+func (t table) last(i int) bool {
 	return i+1 == len(t.cells) || t.cells[i].name.Compare(t.cells[i+1].name) != 0
+}
+
+func (t table) displaced(i int) bool { return t.sources[t.cells[i].source].mark == markDisplaced }
+
+// shown reports whether cell i has the greatest dot of its field, but for displaced ones.
+func (t table) shown(i int) bool {
+	if t.displaced(i) {
+		return false
+	}
+	for !t.last(i) && t.displaced(i+1) {
+		i++
+	}
+	return t.last(i)
 }
 
 // flags works out a state's flags; ok is false if no source has a mark, so
@@ -166,9 +222,13 @@ func (t table) flags() (flags byte, ok bool) {
 	if !live {
 		return flagDeleted, deleted
 	}
-	conflict := deleted
+	conflict, shows := deleted, false
 	for i := 0; i < len(t.cells) && !conflict; i++ {
-		conflict = !t.shown(i) && !t.cells[i].value.Equal(t.cells[i+1].value)
+		if shows = shows || !t.displaced(i); t.last(i) {
+			conflict, shows = !shows && !t.cells[i].value.IsNull(), false
+		} else {
+			conflict = !t.cells[i].value.Equal(t.cells[i+1].value)
+		}
 	}
 	if conflict {
 		return flagConflict, true
@@ -185,7 +245,7 @@ func (t table) prune() table {
 	}
 	kept := 0
 	for i, src := range t.sources {
-		if moved[i] > 0 || src.mark != unmarked {
+		if moved[i] > 0 || src.mark.stands() {
 			t.sources[kept], moved[i] = src, kept
 			kept++
 		}

@@ -107,7 +107,7 @@ func appendRow(dst []byte, run RunTag, dot record.Dot, e record.Edit) []byte {
 	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
 		dst[start] = byte(n << 2)
 	}
-	dst[start] |= byte(e.Op)
+	dst[start] |= e.Op.Code()
 	return append(dst, e.Fields...)
 }
 
@@ -117,7 +117,7 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	for _, row := range rows {
 		in, s := wire.NewReader(row), Step{}
 		var run RunTag
-		op := record.Op(in.Byte() & 3)
+		op := record.OpOf(in.Byte())
 		in.Fill(run[:])
 		s.Dot.Seq, s.Dot.Time = in.Uvarint(), in.Varint()
 		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -209,7 +210,8 @@ func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []
 
 // EachConflict is State.Conflicts for a crowd, a value at a time: the values of a
 // field come together, the one that is shown first. Each is valid during its call.
-// A field that the summary has no room for is a conflict, even with one value.
+// In a crowded record, a field that the summary has no room for is a conflict even
+// with one value, and so is a field with a displaced value.
 func (c *Crowd) EachConflict(f func(field string, v record.Value) error) error {
 	state, err := c.State()
 	if err != nil || !state.HasConflict() {
@@ -229,32 +231,44 @@ func (c *Crowd) EachConflict(f func(field string, v record.Value) error) error {
 	scout, it := values.Read(nil, nil), values.Read(nil, nil)
 	defer scout.Close()
 	defer it.Close()
+	crowded, absent := state.Crowded(), record.Value{JSON: []byte("null")}
 	for more := scout.Next(); more; {
-		name, _ := cutValueKey(scout.Key())
-		name, first := bytes.Clone(name), bytes.Clone(scout.Value())
-		n, differs := 0, name != nil && name.Compare(lastShown) > 0
+		name, first := readValue(scout)
+		if name, first.JSON = bytes.Clone(name), bytes.Clone(first.JSON); name == nil {
+			absent.Dot = first.Dot
+		} else if first.Displaced {
+			first = absent
+		}
+		n, differs := 0, crowded && name != nil && name.Compare(lastShown) > 0
 		for ; more; n, more = n+1, scout.Next() {
-			if next, _ := cutValueKey(scout.Key()); !bytes.Equal(next, name) {
+			next, v := readValue(scout)
+			if !bytes.Equal(next, name) {
 				break
 			}
-			differs = differs || !bytes.Equal(scout.Value(), first)
+			differs = differs || !bytes.Equal(v.JSON, first.JSON) || crowded && v.Displaced
 		}
 		field := record.DeletedField
 		if name != nil {
 			field = name.String()
 		}
-		for ; n > 0 && it.Next(); n-- {
-			if _, dot := cutValueKey(it.Key()); differs {
-				if err := f(field, record.Value{JSON: it.Value(), Dot: dot}); err != nil {
-					return err
-				}
+		for i := 0; i < n && it.Next(); i++ {
+			_, v := readValue(it)
+			if differs && i == 0 && v.Displaced {
+				err = f(field, absent)
+			}
+			if differs && err == nil {
+				err = f(field, v)
+			}
+			if err != nil {
+				return err
 			}
 		}
 	}
 	return cmp.Or(scout.Err(), it.Err())
 }
 
-// A value's key is one of these, its field's name unless it is a mark, and its share's key.
+// A value's key is one of these, then, unless it is a mark, its field's name and
+// whether it is displaced, and then its share's key.
 const (
 	liveMark byte = iota
 	deletedMark
@@ -268,17 +282,23 @@ func addValues(w *sheet.Writer, s record.Share) (err error) {
 	} else if ok {
 		err = w.Add(s.AppendKey([]byte{liveMark}), []byte("false"))
 	}
+	displaced := []byte{0}
+	if s.Displaced() {
+		displaced[0] = 1
+	}
 	for it := record.Iterate(s.Fields); err == nil && it.Next(); {
-		err = w.Add(s.AppendKey(append([]byte{fieldValue}, it.Name...)), it.Value.AppendJSON(nil))
+		err = w.Add(s.AppendKey(slices.Concat([]byte{fieldValue}, it.Name, displaced)), it.Value.AppendJSON(nil))
 	}
 	return err
 }
 
-// cutValueKey takes apart a key that addValues made. The name of a mark is nil.
-func cutValueKey(key []byte) (name record.Name, dot record.Dot) {
+// readValue takes apart a row that addValues made. The name of a mark is nil.
+func readValue(row *sheet.Iter) (name record.Name, v record.Value) {
+	key := row.Key()
 	end := len(key) - record.ShareKeySize
 	if key[0] == fieldValue {
-		name = key[1:end]
+		name, v.Displaced = key[1:end-1], key[end-1] == 1
 	}
-	return name, record.ShareDot(key[end:])
+	v.JSON, v.Dot = row.Value(), record.ShareDot(key[end:])
+	return name, v
 }

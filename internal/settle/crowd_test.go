@@ -19,12 +19,19 @@ import (
 
 var crowdedID = []byte("a")
 
-// series stores a writer's first run, with one commit for each line.
+// series stores a writer's first run, with one commit for each line. A line
+// that is a record is imported, and replaces the values of the writer with half the number.
 func (s Shop) series(writer byte, time int64, parent history.Root, lines ...string) history.Part {
 	run := history.Run{Nonce: history.Nonce{11: writer}, First: 1, Parent: history.Settled(parent.Hash)}
 	var edits []record.Edit
 	for _, line := range lines {
-		edits = append(edits, must(new(record.Parser).Edit([]byte(line))))
+		if strings.HasPrefix(line, `{"occurrenceID"`) {
+			e := must(new(record.Parser).Doc([]byte(line)))
+			e.Op = record.Import
+			edits = append(edits, e.Replacing(history.Nonce{11: writer / 2}.Writer(run.Author)))
+		} else {
+			edits = append(edits, must(new(record.Parser).Edit([]byte(line))))
+		}
 		run.Commits = append(run.Commits, history.Commit{Time: time, Edits: 1})
 	}
 	var hashes []chunk.Hash
@@ -116,6 +123,25 @@ func TestARecordIsCrowdedAndThinnedAlikeInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestAnImportOverACrowdedRecordShowsItsOwnFieldsAndKeepsTheRest(t *testing.T) {
+	s, empty := newShop(t, 3, 16<<20)
+	var parts []history.Part
+	for n := 1; n <= 7; n++ {
+		parts = append(parts, s.series(byte(n), int64(n), empty, setBig("photo", n)))
+	}
+	base := must(s.Apply(ctx, empty, planOf(parts...)))
+	parts = append(parts, s.series(14, 0, base, `{"occurrenceID":"a","x":1}`))
+	root := must(s.Apply(ctx, base, planOf(parts[7:]...)))
+	if root != must(s.Apply(ctx, empty, planOf(parts...))) || root != must(s.Merge(ctx, base, root)) {
+		t.Error("the root depends on the way to it")
+	}
+	// Of the seven values the import replaces one, and it adds the field's absence.
+	state, _ := s.stored(root)
+	if got := s.conflicts(root); !state.Crowded() || string(state.AppendJSON(nil, crowdedID)) != `{"occurrenceID":"a","x":1}` || len(got) != 1 || got["photo"] != 7 {
+		t.Errorf("it shows %.60s, and its conflicts are %v", state.AppendJSON(nil, crowdedID), got)
+	}
+}
+
 func TestFieldsThatARecordHasNoRoomToShowAreConflicts(t *testing.T) {
 	s, empty := newShop(t, 3, 16<<20)
 	lines := []string{setBig("f00", 0)}
@@ -144,7 +170,7 @@ func TestALongSeriesOfPatchesThatEachAddAFieldSettles(t *testing.T) {
 // Small records go the way of crowded ones, which must end where Apply and Merge do.
 func TestWorkingOnSharesAgreesWithWorkingOnStates(t *testing.T) {
 	key := index.DocKey(nil, crowdedID)
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s, empty := newShop(t, 3, 16<<20)
 		same := func(rule Rule, base, want history.Root, rows *sheet.Set) {
@@ -196,7 +222,8 @@ func randomEdits(random *rand.Rand) (lines []string) {
 			`{"op":"patch","id":"a","set":{` + field + `}}`,
 			`{"op":"patch","id":"a","set":{` + field + `},"unset":["eventDate"]}`,
 			`{"op":"delete","id":"a"}`,
-		}[random.IntN(4)])
+			`{"occurrenceID":"a",` + field + `}`,
+		}[random.IntN(5)])
 	}
 	return lines
 }

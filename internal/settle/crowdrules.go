@@ -29,13 +29,13 @@ func (b *Batch) ApplyToCrowd(ctx context.Context, id []byte, old *Crowd, rows *s
 		defer all.Close()
 		sets = []*sheet.Set{all.rows}
 	}
-	r := replacers{Batch: b, byName: map[string][]replacer{}}
+	r := b.newReplacers()
 	trim := func() error {
 		trimmed, err := r.trim(ctx, old.space, sets)
 		if left != nil {
 			left.Close()
 		}
-		if left, r = trimmed, (replacers{Batch: b, byName: map[string][]replacer{}}); err == nil {
+		if left, r = trimmed, b.newReplacers(); err == nil {
 			sets = []*sheet.Set{left.rows}
 		}
 		return err
@@ -111,12 +111,26 @@ type replacer struct {
 // replacers is some edits of one record, without their values.
 type replacers struct {
 	*Batch
-	all, puts []replacer
-	byName    map[string][]replacer // the patches
+	all, puts []replacer // but for the imports
+	imports   []replacer
+	byName    map[string][]replacer        // the patches
+	byWriter  map[record.Writer][]replacer // the imports, under each writer whose values they replace
 	size      int
 }
 
+func (b *Batch) newReplacers() replacers {
+	return replacers{Batch: b, byName: map[string][]replacer{}, byWriter: map[record.Writer][]replacer{}}
+}
+
 func (r *replacers) add(by replacer, op record.Op, fields []byte) {
+	if op == record.Import {
+		_, own := record.CutReplaced(fields)
+		for _, w := range append(own, by.dot.Writer) {
+			r.byWriter[w] = r.join(r.byWriter[w], by)
+		}
+		r.imports = r.join(r.imports, by)
+		return
+	}
 	if r.all = r.join(r.all, by); op == record.Put {
 		r.puts = r.join(r.puts, by)
 		return
@@ -149,8 +163,12 @@ func (r *replacers) trim(ctx context.Context, space *sheet.Space, sets []*sheet.
 	return newCrowd(space, func(add func(byte, record.Share) error) error {
 		return eachRanked(func(_ byte, s record.Share) error {
 			follows := func(by replacer) bool { return r.sight.Saw(by.part, by.dot.Seq, s.Dot) }
-			if slices.ContainsFunc(r.puts, follows) {
+			if slices.ContainsFunc(r.puts, follows) || slices.ContainsFunc(r.byWriter[s.Dot.Writer], follows) {
 				return nil
+			}
+			s.Fields, _ = record.CutReplaced(s.Fields) // the share may be a whole import
+			if slices.ContainsFunc(r.imports, follows) {
+				s = s.Displace()
 			}
 			if slices.ContainsFunc(r.all, follows) {
 				s = s.Trim(buf, func(name record.Name) bool { return slices.ContainsFunc(r.byName[string(name)], follows) })

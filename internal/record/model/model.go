@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewater/internal/record"
 )
@@ -18,7 +19,13 @@ type Log map[record.Writer]uint64
 func (l Log) Covers(d record.Dot) bool { return l[d.Writer] >= d.Seq }
 
 // Values are a field's concurrent values, as JSON text; "null" if unset.
+// One that an import keeps from being shown starts with Displaced.
 type Values map[record.Dot]string
+
+// Displaced starts no JSON text.
+const Displaced = "~"
+
+func plain(value string) string { return strings.TrimPrefix(value, Displaced) }
 
 // A Record maps field names, record.DeletedField among them, to their values.
 type Record map[string]Values
@@ -33,6 +40,7 @@ type Root struct {
 type Edit struct {
 	Op     record.Op
 	Values map[string]string
+	Own    []record.Writer // whose values an import replaces, besides its own writer's
 }
 
 // A Commit is one edit for each of some ids, on a parent root whose log is Past.
@@ -48,10 +56,10 @@ func clone[M ~map[K]V, K comparable, V any](m M) M {
 	return c
 }
 
-// Written returns the values that the edit writes. A put drops its nulls.
+// Written returns the values that the edit writes. A put or an import drops its nulls.
 func (e Edit) Written() map[string]string {
 	written := clone(e.Values)
-	if e.Op == record.Put {
+	if e.Op.Whole() {
 		maps.DeleteFunc(written, func(_, value string) bool { return value == "null" })
 	}
 	if written[record.DeletedField] = "false"; e.Op == record.Delete {
@@ -61,6 +69,7 @@ func (e Edit) Written() map[string]string {
 }
 
 // Apply adds a commit, which replaces the values that its parent root held and no others.
+// Of those, an import only displaces what other members wrote, and leaves their deletes standing.
 func Apply(root Root, c Commit) Root {
 	if root.Log.Covers(c.Dot) {
 		return root
@@ -72,8 +81,12 @@ func Apply(root Root, c Commit) Root {
 		for field, values := range root.Records[id] {
 			_, touched := written[field]
 			for dot, value := range values {
-				if !c.Past.Covers(dot) || !touched && e.Op != record.Put {
+				others := e.Op == record.Import && dot.Writer != c.Dot.Writer && !slices.Contains(e.Own, dot.Writer)
+				switch {
+				case !c.Past.Covers(dot), !touched && !e.Op.Whole(), others && field == record.DeletedField && value == "true":
 					r.add(field, dot, value)
+				case others && field != record.DeletedField:
+					r.add(field, dot, Displaced+plain(value))
 				}
 			}
 		}
@@ -93,7 +106,7 @@ func (r Record) add(field string, dot record.Dot, value string) {
 }
 
 // Merge joins two roots. A value survives unless the other root has its commit
-// and no longer holds it.
+// and no longer holds it. It is displaced if it is in either.
 func Merge(a, b Root) Root {
 	merged := Root{Log{}, map[string]Record{}}
 	for _, pair := range [][2]Root{{a, b}, {b, a}} {
@@ -107,7 +120,10 @@ func Merge(a, b Root) Root {
 			}
 			for field, values := range r {
 				for dot, value := range values {
-					if _, held := other.Records[id][field][dot]; held || !other.Log.Covers(dot) {
+					if theirs, held := other.Records[id][field][dot]; held || !other.Log.Covers(dot) {
+						if theirs == Displaced+value {
+							value = theirs
+						}
 						merged.Records[id].add(field, dot, value)
 					}
 				}
@@ -129,19 +145,38 @@ func (r Record) Visible() map[string]string {
 	}
 	shown := map[string]string{}
 	for field, values := range r {
-		value := values[slices.MaxFunc(slices.Collect(maps.Keys(values)), record.Dot.Compare)]
-		if field != record.DeletedField && value != "null" {
-			shown[field] = value
+		if dot, ok := values.greatest(func(v string) bool { return v == plain(v) }); ok && field != record.DeletedField && values[dot] != "null" {
+			shown[field] = values[dot]
 		}
 	}
 	return shown
 }
 
+// greatest returns the greatest dot of the values that count.
+func (v Values) greatest(counts func(string) bool) (greatest record.Dot, ok bool) {
+	for dot, value := range v {
+		if counts(value) && (!ok || dot.Compare(greatest) > 0) {
+			greatest, ok = dot, true
+		}
+	}
+	return greatest, ok
+}
+
 // Conflicts returns the fields whose values differ. A deleted record has none.
+// A field with only displaced values is absent, which counts as a null of the greatest live mark.
 func (r Record) Conflicts() Record {
 	conflicts := Record{}
 	for field, values := range r {
-		if r.Live() && len(slices.Compact(slices.Sorted(maps.Values(values)))) > 1 {
+		if _, ok := values.greatest(func(v string) bool { return v == plain(v) }); !ok {
+			dot, _ := r[record.DeletedField].greatest(func(v string) bool { return v == "false" })
+			values = clone(values)
+			values[dot] = "null"
+		}
+		distinct := map[string]bool{}
+		for _, value := range values {
+			distinct[plain(value)] = true
+		}
+		if r.Live() && len(distinct) > 1 {
 			conflicts[field] = values
 		}
 	}
@@ -153,20 +188,32 @@ func From(fields []record.Conflict) Record {
 	r := Record{}
 	for _, f := range fields {
 		for _, v := range f.Values {
-			r.add(f.Field, v.Dot, string(v.JSON))
+			if r.add(f.Field, v.Dot, string(v.JSON)); v.Displaced {
+				r.add(f.Field, v.Dot, Displaced+string(v.JSON))
+			}
 		}
 	}
 	return r
 }
 
-// Line writes the edit as a line of an edits file, without a newline.
+// Edit returns the real edit.
+func (e Edit) Edit(id string) (record.Edit, error) {
+	real, err := new(record.Parser).Edit(e.Line(id))
+	if e.Op == record.Import {
+		real = real.Replacing(e.Own...)
+	}
+	real.Op = e.Op
+	return real, err
+}
+
+// Line writes the edit as a line of an edits file, without a newline. An import becomes a put.
 func (e Edit) Line(id string) []byte {
 	var members string
 	for _, field := range slices.Sorted(maps.Keys(e.Values)) {
 		members += "," + quote(field) + ":" + e.Values[field]
 	}
 	switch {
-	case e.Op == record.Put:
+	case e.Op.Whole():
 		return []byte(`{"op":"put","doc":{"occurrenceID":` + quote(id) + members + `}}`)
 	case members != "":
 		return []byte(`{"op":"patch","id":` + quote(id) + `,"set":{` + members[1:] + `}}`)
