@@ -104,13 +104,35 @@ type CommitResult struct {
 // ImportOptions are the optional parts of an import.
 type ImportOptions struct {
 	Message string `json:"message,omitempty"`
+	// Replace makes every record exactly as it is given, whoever wrote what it holds.
+	Replace bool `json:"replace,omitempty"`
+	// DryRun returns the counts or the refusal that an import would, and writes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
 }
+
+// RepeatPrefix, in place of the opening brace of a line to import, says that an id
+// such as "a#2" only numbers the rows that share the id "a". Each of those rows then
+// keeps the id that it had in this peer's last import, wherever it now stands.
+const RepeatPrefix = atlas.RepeatPrefix
 
 // ImportResult describes a finished import.
 type ImportResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"` // read
-	Changed int64  `json:"changed"` // of those, new or different
+	// ImportCounts is nil if any record was unchecked.
+	*ImportCounts
+	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
+	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
+	// NotRemoved counts such records that were out of reach. The next import removes them.
+	NotRemoved int64 `json:"not_removed,omitempty"`
+}
+
+// ImportCounts say what an import did with its records.
+type ImportCounts struct {
+	New       int64 `json:"new"`
+	Changed   int64 `json:"changed"`
+	Unchanged int64 `json:"unchanged"` // shown already, or as this peer last imported them
+	Contested int64 `json:"contested"` // changed where other members have written: any differences are conflicts
 }
 
 // Conflict is one field of one record with differing concurrent values. A

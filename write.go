@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 )
@@ -42,11 +43,14 @@ func (p *Peer) noteWrite() {
 // Import implements DB. The only station of an atlas also settles the records,
 // so that they are indexed; on any other peer they wait for a sync.
 func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
-	w, err := p.db.Import(ctx, records, o.Message)
+	w, err := p.db.Import(ctx, records, atlas.ImportOptions(o))
 	if err != nil {
 		return ImportResult{}, err
 	}
-	result := ImportResult{Root: w.Root.String(), Records: w.Lines, Changed: w.Edits}
+	result := ImportResult{Root: w.Root.String(), Records: w.Lines, Unchecked: w.Unchecked, Removed: w.Removed, NotRemoved: w.NotRemoved}
+	if w.Unchecked == 0 {
+		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
+	}
 	if w.Root.IsZero() {
 		head, err := p.db.Resolve(ctx, "")
 		result.Root = head.Hash.String()

@@ -2,7 +2,7 @@
 
 ## Problem
 An import must fold repeated ids, skip records that the head shows already, refuse a bad line before changing anything,
-and store edits in the order of their lines. Then it is settled: sorted by id, and three more times by index key. The aims
+and store edits in the order of their lines. (What it does to records that exist is in [importing-again.md](importing-again.md).) Then it is settled: sorted by id, and three more times by index key. The aims
 were 50 million records in 700 MiB, and 150,000 records/s on 5 cores.
 
 ## Steps

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -11,14 +13,14 @@ import (
 
 	"tidewater"
 	"tidewater/internal/dwc"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
 type importFlags struct {
 	dwc.Options
 	mapping []string
-	message string
-	dryRun  bool
+	how     tidewater.ImportOptions
 }
 
 func (a *app) importCommand() *cobra.Command {
@@ -27,10 +29,14 @@ func (a *app) importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Add records from a file, and print the new root",
 		Long: `Import adds the records of a Darwin Core Archive, or of a CSV, TSV, Parquet or
-NDJSON file, gzipped or not; - is NDJSON on stdin. It adds all of them or none,
-and leaves alone those that are there already, unchanged. A summary on stderr
-says which records lack a usable place or date, and what else was odd.
-docs/formats.md has the details.`,
+NDJSON file, gzipped or not; - is NDJSON on stdin. It adds all of them or none.
+A summary on stderr says which records lack a usable place or date, and what else
+was odd.
+
+Rows that you have imported before are left out, and corrected ones replace your
+earlier import. If another member has a different record with the same id, the
+import is refused; at sea, where that can't be seen, the differences become
+conflicts. docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
   tidewater import occurrence.csv --events event.csv --dry-run
   tidewater import log.csv --dataset skua-2025 --map species=scientificName --map lat=decimalLatitude`,
@@ -39,7 +45,8 @@ docs/formats.md has the details.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.BoolVar(&f.dryRun, "dry-run", false, "print only the summary, and change nothing")
+	flags.BoolVar(&f.how.DryRun, "dry-run", false, "say what would change, print the summary, and change nothing")
+	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	flags.BoolVar(&f.EventRecords, "event-records", false, "make records of events that have no occurrence under them")
@@ -48,7 +55,7 @@ docs/formats.md has the details.`,
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &f.Format, "format", "the file's format, if the guess is wrong", "ndjson", "csv", "tsv", "parquet", "dwca")
-	addMessageFlag(cmd, &f.message)
+	addMessageFlag(cmd, &f.how.Message)
 	return cmd
 }
 
@@ -69,16 +76,21 @@ func (a *app) importFile(path string, f importFlags) error {
 		}
 		f.Stdin = in.r
 	}
-	if f.dryRun {
-		return a.dryRun(path, f.Options)
+	if _, err := member.Load(a.dir); f.how.DryRun && errors.Is(err, fs.ErrNotExist) {
+		return a.summarize(path, f.Options)
 	}
 	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (dwc.Result, error) {
-		return dwc.Import(ctx, db, path, f.message, f.Options)
+		return dwc.Import(ctx, db, path, f.how, f.Options)
 	})
 	if err != nil {
 		return err
 	}
-	a.hint("Read %s; %s new or changed.", count(result.Records, "record"), humanize.Comma(result.Changed))
+	if f.how.DryRun {
+		return a.report(result, func(w io.Writer) {
+			fmt.Fprintf(w, "%s%s\nThis was a dry run, so nothing was written.\n", result.Summary, describeImport(result.ImportResult, f.how))
+		})
+	}
+	a.hint("%s", describeImport(result.ImportResult, f.how))
 	a.hint("%s", strings.TrimSpace(result.Summary.String()))
 	if result.Summary.Checked < result.Records {
 		a.hint("Only the start of NDJSON is checked on its way in; --dry-run checks it all.")
@@ -86,8 +98,33 @@ func (a *app) importFile(path string, f importFlags) error {
 	return a.reportLine(result, "%s", result.Root)
 }
 
-// dryRun needs no folder.
-func (a *app) dryRun(path string, o dwc.Options) error {
+func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) string {
+	text := "Read " + count(r.Records, "record")
+	if r.ImportCounts == nil {
+		text += fmt.Sprintf("; %s could not be compared with the atlas, which is out of reach.", humanize.Comma(r.Unchecked))
+		if !how.Replace {
+			text += "\nWhere another member has written something else, it becomes a conflict: see `tidewater conflicts` after the next sync."
+		}
+	} else {
+		text += fmt.Sprintf(": %s new, %s changed, %s unchanged.", humanize.Comma(r.New), humanize.Comma(r.Changed), humanize.Comma(r.Unchanged))
+		if r.Contested > 0 {
+			text += fmt.Sprintf("\nOther members have written to %s of the changed. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
+		}
+		if r.Unchanged > 0 && !how.Replace {
+			text += "\nEdits and deletions since a row was last imported stay; --replace would undo them."
+		}
+	}
+	if r.Removed > 0 {
+		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before, which deletes %s.", count(r.Removed, "record"))
+	}
+	if r.NotRemoved > 0 {
+		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. To delete %s, import it again with a station in reach, or give --replace.", count(r.NotRemoved, "record"))
+	}
+	return text
+}
+
+// summarize is a dry run without a folder.
+func (a *app) summarize(path string, o dwc.Options) error {
 	ctx, done := a.operation()
 	summary, err := dwc.Convert(ctx, path, o, io.Discard)
 	done()

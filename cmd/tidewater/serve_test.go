@@ -95,7 +95,7 @@ func TestPipeWithinOneFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	report, err := again.CombinedOutput()
-	if err != nil || !strings.Contains(string(report), `"records":100,"changed":0`) {
+	if err != nil || !strings.Contains(string(report), `"records":100,"new":0,"changed":0,"unchanged":100`) {
 		t.Errorf("import: %v: %s", err, report)
 	}
 	if err := query.Wait(); err != nil {

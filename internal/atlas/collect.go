@@ -17,7 +17,7 @@ import (
 )
 
 // A Policy says what a collection keeps, beyond what every peer does: shelved
-// runs, the chunk and log of every root, and the trees of roots merged here.
+// runs, the chunk and log of every root, the trees of roots merged here, and the import log.
 type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
@@ -64,6 +64,13 @@ func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 	}
 	if err == nil {
 		err = db.markRuns(ctx, m)
+	}
+	if err != nil {
+		return err
+	}
+	log, err := db.importLog()
+	if err == nil {
+		err = m.Keep(ctx, history.Tree(log.root)...)
 	}
 	if err != nil {
 		return err

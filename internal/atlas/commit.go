@@ -32,34 +32,16 @@ type Written struct {
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
-	return db.write(ctx, edits, parent, message, false)
-}
-
-// Import puts NDJSON records on the head, apart from those that it shows already.
-// It makes a chain of bounded commits, which joins the head only when whole.
-func (db *DB) Import(ctx context.Context, records io.Reader, message string) (Written, error) {
-	return db.write(ctx, records, nil, message, true)
-}
-
-func (db *DB) write(ctx context.Context, r io.Reader, on *history.Version, message string, importing bool) (Written, error) {
-	if db.cfg.Signer == nil {
-		return Written{}, op.BadInput("this peer is a reader, and can't write")
-	}
-	if len(message) > history.MaxMessage {
-		return Written{}, op.BadInput("the message is longer than %d bytes", history.MaxMessage)
-	}
-	f := folder{db: db, importing: importing, in: newInput(db.cfg.Space)}
-	defer f.in.close()
-	parse := (*record.Parser).Edit
-	if importing {
-		parse = (*record.Parser).Doc
-		f.blind.Store(db.Head().Equal(history.Settled(db.Empty().Hash)))
-	}
-	if err := f.in.read(ctx, r, parse, !f.blind.Load()); err != nil {
+	if err := db.mayWrite(message); err != nil {
 		return Written{}, err
 	}
-	if on != nil {
-		if err := db.prepareParent(ctx, *on); err != nil {
+	f := folder{db: db, in: newInput(db.cfg.Space)}
+	defer f.in.close()
+	if err := f.in.read(ctx, edits, parseEdit); err != nil {
+		return Written{}, err
+	}
+	if parent != nil {
+		if err := db.prepareParent(ctx, *parent); err != nil {
 			return Written{}, err
 		}
 	}
@@ -70,23 +52,32 @@ func (db *DB) write(ctx context.Context, r io.Reader, on *history.Version, messa
 	}
 	defer db.writeMu.Unlock()
 	defer db.Work()()
-	if f.parent = db.state.Head; on != nil {
-		f.parent = *on
+	if f.parent = db.state.Head; parent != nil {
+		f.parent = *parent
 	}
 	w := Written{Lines: f.in.byID.Rows()}
 	err = f.fold(ctx)
 	switch w.Edits = f.in.edits; {
 	case err != nil:
-	case importing && w.Edits == 0:
 	case f.in.bytes <= smallCommitBytes:
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
 			w.Root, err = db.commitSmall(ctx, f.parent, message, edits)
 		}
 	default:
-		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, importing)
+		w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, nil)
 	}
 	return w, err
+}
+
+func (db *DB) mayWrite(message string) error {
+	if db.cfg.Signer == nil {
+		return op.BadInput("this peer is a reader, and can't write")
+	}
+	if len(message) > history.MaxMessage {
+		return op.BadInput("the message is longer than %d bytes", history.MaxMessage)
+	}
+	return nil
 }
 
 // prepareParent makes sure that the head will be readable once it holds a commit on parent.
@@ -112,8 +103,9 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 }
 
 // commitLarge writes the edits straight into runs of one commit each: a single
-// one, or for an import as many as it takes. The caller holds writeMu.
-func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input, importing bool) (chunk.Hash, error) {
+// one, or for an import, whose log it saves too, as many as it takes.
+// The caller holds writeMu.
+func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input, m *importer) (chunk.Hash, error) {
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
@@ -121,11 +113,16 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	if err != nil {
 		return chunk.Hash{}, err
 	}
-	drafts, err := db.putBlocks(ctx, edits, importing)
-	if err != nil {
+	var b chunk.Batch
+	var drafts []*draft
+	g, workCtx := errgroup.WithContext(ctx)
+	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil); return err })
+	if m != nil {
+		g.Go(func() error { return m.updateLog(workCtx, &b, run.Writer()) })
+	}
+	if err := g.Wait(); err != nil {
 		return chunk.Hash{}, err
 	}
-	var b chunk.Batch
 	var tip history.Tip
 	for _, d := range drafts {
 		run.Commits = []history.Commit{{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: d.edits}}

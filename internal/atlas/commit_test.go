@@ -45,7 +45,7 @@ func sightings(from, to int) (docs []string, byID map[string]string) {
 func TestFromImportToSettledRoot(t *testing.T) {
 	p := newSea(t, 6).add()
 	docs, want := sightings(0, 2000)
-	imported := must(p.Import(ctx, lines(docs...), "first"))
+	imported := must(p.Import(ctx, lines(docs...), ImportOptions{Message: "first"}))
 	if imported.Lines != 2000 || imported.Edits != 2000 {
 		t.Fatalf("imported %+v", imported)
 	}
@@ -140,19 +140,19 @@ func TestImportSkipsWhatTheHeadShows(t *testing.T) {
 	p := newSea(t, 6).add()
 	docs, want := sightings(0, 3000)
 	id, _ := sighting(5)
-	first := must(p.Import(ctx, lines(append([]string{doc(id, `"replaced":true`)}, docs...)...), ""))
+	first := must(p.Import(ctx, lines(append([]string{doc(id, `"replaced":true`)}, docs...)...), ImportOptions{}))
 	if first.Lines != 3001 || first.Edits != 3000 {
 		t.Errorf("the first import wrote %+v", first)
 	}
 	for _, state := range []string{"pending", "settled"} {
-		if w := must(p.Import(ctx, lines(docs...), "")); w.Edits != 0 || !w.Root.IsZero() {
+		if w := must(p.Import(ctx, lines(docs...), ImportOptions{})); w.Edits != 0 || !w.Root.IsZero() {
 			t.Errorf("importing %s records again wrote %+v", state, w)
 		}
 		same(t, p.all(p.Head()), want)
 		p.settle()
 	}
 	want[id], want["new"] = doc(id, `"x":1`), doc("new", "")
-	if w := must(p.Import(ctx, lines(append(docs, want[id], want["new"])...), "")); w.Edits != 2 {
+	if w := must(p.Import(ctx, lines(append(docs, want[id], want["new"])...), ImportOptions{})); w.Edits != 2 {
 		t.Errorf("importing two changes wrote %+v", w)
 	}
 	same(t, p.all(p.Head()), want)
@@ -220,10 +220,10 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 		want[id] = doc(id, `"x":"`+strings.Repeat("x", 1<<20-100)+`"`)
 		docs = append(docs, want[id])
 	}
-	if _, err := p.Import(ctx, lines(append(docs, "{")...), ""); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
+	if _, err := p.Import(ctx, lines(append(docs, "{")...), ImportOptions{}); !errors.Is(err, op.ErrBadInput) || !p.Head().IsSettled() {
 		t.Fatalf("a bad last line: %v", err)
 	}
-	w := must(p.Import(ctx, lines(docs...), ""))
+	w := must(p.Import(ctx, lines(docs...), ImportOptions{}))
 	p.restart()
 	if tips := p.Head().Tips; len(tips) != 1 || tips[0].Seq != 2 || tips[0].Hash != w.Root {
 		t.Errorf("the import left the tips %v", tips)

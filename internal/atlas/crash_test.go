@@ -133,7 +133,13 @@ func (v *voyage) write(name string, records, size int, on *history.Version, impo
 			input = append(input, put(id, fields))
 		}
 	}
-	w, err := v.DB.write(ctx, lines(input...), on, name, importing)
+	var w Imported
+	var err error
+	if importing {
+		w, err = v.Import(ctx, lines(input...), ImportOptions{Message: name})
+	} else {
+		w.Written, err = v.Commit(ctx, lines(input...), on, name)
+	}
 	if !v.ok(err) {
 		return
 	}

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,22 +17,15 @@ import (
 	"tidewater/internal/sheet"
 )
 
-const (
-	// importPatience is how long an import waits to learn which records it
-	// would not change. Offline, it just writes them all.
-	importPatience = 3 * time.Second
-	// maxCheckers bounds the memory of the lookups that are under way.
-	maxCheckers = 8
-)
+// maxCheckers bounds the memory of the lookups that are under way.
+const maxCheckers = 8
 
 // A folder amends an input to one edit for each id, on the last of its lines,
 // and checks the edits against the parent.
 type folder struct {
-	db        *DB
-	in        *input
-	parent    history.Version
-	importing bool
-	blind     atomic.Bool // an import that has nothing to compare with
+	db     *DB
+	in     *input
+	parent history.Version
 
 	view   func() (*view, error) // of the parent
 	bad    firstBadLine
@@ -55,9 +45,6 @@ type unsureEdit struct {
 }
 
 func (f *folder) fold(ctx context.Context) error {
-	if f.importing && op.Timeout(ctx) == 0 {
-		ctx = op.WithTimeout(ctx, importPatience)
-	}
 	var opened *view
 	f.view = sync.OnceValues(func() (_ *view, err error) {
 		opened, err = f.db.view(ctx, f.parent)
@@ -127,11 +114,10 @@ func (f *folder) group(key []byte, rows [][]byte) (err error) {
 		}
 		e.lineEdit = then
 	}
-	// Only an import's edits are dropped after this, and those are never patched.
 	if patched {
 		err = f.amend(e.line, e.Append(nil))
 	}
-	if e.firstOp == record.Put && (!f.importing || f.blind.Load()) {
+	if e.firstOp == record.Put {
 		f.keep(e.lineEdit)
 	} else {
 		e.key, e.Edit = bytes.Clone(key), e.Clone()
@@ -157,7 +143,7 @@ func (f *folder) amend(line uint64, edit []byte) error {
 	return f.amends.Add(lineKey(line), edit)
 }
 
-// check looks up the records of edits, and keeps, drops or refuses each.
+// check looks up the records of edits, and keeps or refuses each.
 func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	if len(edits) == 0 {
 		return nil
@@ -168,10 +154,6 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	for i, e := range edits {
 		switch state := states[i]; {
-		case f.importing && state.Shows(e.Edit):
-			if err := f.amend(e.line, nil); err != nil {
-				return err
-			}
 		case e.firstOp != record.Put && !state.Live():
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case e.Op == record.Patch && outgrows(state, e.Edit):
@@ -188,20 +170,16 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	return nil
 }
 
-func (f *folder) states(ctx context.Context, edits []unsureEdit) (states []record.State, err error) {
+func (f *folder) states(ctx context.Context, edits []unsureEdit) ([]record.State, error) {
 	v, err := f.view()
-	if err == nil {
-		keys := make([][]byte, len(edits))
-		for i, e := range edits {
-			keys[i] = e.key
-		}
-		states, err = v.states(ctx, keys)
+	if err != nil {
+		return nil, err
 	}
-	if f.importing && errors.Is(err, op.ErrUnreachable) {
-		f.blind.Store(true)
-		return make([]record.State, len(edits)), nil
+	keys := make([][]byte, len(edits))
+	for i, e := range edits {
+		keys[i] = e.key
 	}
-	return states, err
+	return v.states(ctx, keys)
 }
 
 // holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.

@@ -112,7 +112,7 @@ func (p *peer) forge(root history.Root, key, value []byte) history.Root {
 func TestVerifyFindsWhatIsBroken(t *testing.T) {
 	p := newSea(t, 5).add()
 	docs, _ := sightings(0, 300)
-	must(p.Import(ctx, lines(docs...), ""))
+	must(p.Import(ctx, lines(docs...), ImportOptions{}))
 	older := p.settle()
 	p.commit(patch(idOf(0), `"x":1`))
 	root := p.settle()

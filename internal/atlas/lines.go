@@ -23,8 +23,20 @@ const (
 	maxLineBytes = 8 * record.MaxSize // a record, with room for whitespace
 )
 
-// A parseFunc is record.Parser's Edit or Doc.
-type parseFunc func(*record.Parser, []byte) (record.Edit, error)
+// A parseFunc returns the edit of a line, and leaves in p the key and row under which to sort it.
+type parseFunc func(p *lineParser, line uint64, text []byte) (record.Edit, error)
+
+type lineParser struct {
+	record.Parser
+	key, row []byte
+}
+
+// parseEdit is the parseFunc of a commit.
+func parseEdit(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+	e, err := p.Edit(text)
+	p.key, p.row = index.DocKey(p.key[:0], e.ID), lineEdit{line, e.Size(), e}.appendRow(p.row[:0])
+	return e, err
+}
 
 // A lineEdit is an edit, and the line that it came from.
 type lineEdit struct {
@@ -70,8 +82,10 @@ func (f *firstBadLine) get() error {
 // are held twice, and checking only notes which lines to amend.
 type input struct {
 	pieces *sheet.Set // line number → the edits that follow it, each after its own line number
-	byID   *sheet.Set // document key → lineEdit
-	amends *sheet.Set // line number → the edit in its place, or nothing
+	byID   *sheet.Set // document key → the row that its parseFunc made
+	// amends maps a line number to the edit in its place, or to nothing. An Import
+	// there gives the line's own edit an id and the writers to replace.
+	amends *sheet.Set
 
 	edits, bytes int64 // once amended
 }
@@ -86,6 +100,9 @@ func (in *input) close() {
 	in.amends.Close()
 }
 
+// afterLastLine is the first key for pieces of edits that come from no line.
+const afterLastLine = 1 << 63
+
 func lineKey(line uint64) []byte { return binary.BigEndian.AppendUint64(nil, line) }
 
 // A piece is whole lines of text.
@@ -96,11 +113,10 @@ type piece struct {
 
 // A pieceParser adds pieces to an input from one goroutine.
 type pieceParser struct {
-	record.Parser
-	parse           parseFunc
-	sortFields      bool
-	pieces, byID    *sheet.Writer
-	key, row, edits []byte
+	lineParser
+	parse        parseFunc
+	pieces, byID *sheet.Writer
+	edits        []byte
 }
 
 // add returns the number of lines, and notes the first bad one.
@@ -112,16 +128,12 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 		if text = bytes.Trim(text, " \t\r\n"); len(text) == 0 {
 			continue
 		}
-		e, err := p.parse(&p.Parser, text)
+		e, err := p.parse(&p.lineParser, line, text)
 		if err != nil {
 			bad.note(line, err)
 			return 0, nil
 		}
-		sorted := lineEdit{line, e.Size(), e}
-		if p.edits = e.Append(binary.AppendUvarint(p.edits, line)); !p.sortFields {
-			sorted.Fields = nil
-		}
-		p.key, p.row = index.DocKey(p.key[:0], e.ID), sorted.appendRow(p.row[:0])
+		p.edits = e.Append(binary.AppendUvarint(p.edits, line))
 		if err := p.byID.Add(p.key, p.row); err != nil {
 			return 0, err
 		}
@@ -129,15 +141,14 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 	return int64(line - from.before), p.pieces.Add(lineKey(from.before), p.edits)
 }
 
-// read parses NDJSON, in parallel. Unless sortFields is set, byID lacks the
-// edits' fields, which makes it a tenth of the size.
-func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc, sortFields bool) error {
+// read parses NDJSON, in parallel.
+func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc) error {
 	var bad firstBadLine
 	var parsed atomic.Int64
 	pieces := make(chan piece)
 	g, workCtx := errgroup.WithContext(ctx)
 	worker := func() (err error) {
-		p := pieceParser{parse: parse, sortFields: sortFields, pieces: in.pieces.NewWriter(), byID: in.byID.NewWriter()}
+		p := pieceParser{parse: parse, pieces: in.pieces.NewWriter(), byID: in.byID.NewWriter()}
 		defer func() { err = cmp.Or(err, p.pieces.Close(), p.byID.Close()) }()
 		for next := range pieces {
 			lines, err := p.add(next, &bad)
@@ -177,7 +188,7 @@ func (in *input) each(f func(record.Edit) error) error {
 			amended := more && binary.BigEndian.Uint64(amends.Key()) == line
 			dropped := amended && len(amends.Value()) == 0
 			if err == nil && amended && !dropped {
-				e, err = record.DecodeEdit(amends.Value())
+				e, err = amend(e, amends.Value())
 			}
 			if err == nil && !dropped {
 				err = f(e)
@@ -191,6 +202,16 @@ func (in *input) each(f func(record.Edit) error) error {
 		}
 	}
 	return cmp.Or(pieces.Err(), amends.Err())
+}
+
+func amend(e record.Edit, amendment []byte) (record.Edit, error) {
+	with, err := record.DecodeEdit(amendment)
+	if with.Op != record.Import {
+		return with, err
+	}
+	_, writers := record.CutReplaced(with.Fields)
+	e.ID = with.ID
+	return e.Replacing(writers...), err
 }
 
 // cutLines passes f pieces of whole lines, each with the number of lines before it.

@@ -30,7 +30,7 @@ func port(t *testing.T, boats int) (*peer, []*peer) {
 	sea := newSea(t, 7)
 	station := sea.add()
 	docs, _ := sightings(0, 3000)
-	must(station.Import(ctx, lines(docs...), ""))
+	must(station.Import(ctx, lines(docs...), ImportOptions{}))
 	root := station.settle()
 	for range boats {
 		boat := sea.add()
@@ -86,7 +86,7 @@ func TestAKeptAreaWorksOffline(t *testing.T) {
 		t.Errorf("patching a record that isn't aboard: %v", err)
 	}
 	docs, _ := sightings(2990, 3010)
-	if w := must(boat.Import(ctx, lines(docs...), "")); w.Edits < 10 {
+	if w := must(boat.Import(ctx, lines(docs...), ImportOptions{})); w.Edits < 10 {
 		t.Errorf("an offline import wrote %+v", w)
 	}
 	agrees(t, boat, station, west)

@@ -21,7 +21,7 @@ func newPeer(t *testing.T, records ...string) *tidewater.Peer {
 	must(t, err)
 	t.Cleanup(func() { must(t, p.Close()) })
 	if len(records) > 0 {
-		_, err = Import(t.Context(), p, "-", "", Options{Stdin: strings.NewReader(strings.Join(records, "\n"))})
+		_, err = Import(t.Context(), p, "-", tidewater.ImportOptions{}, Options{Stdin: strings.NewReader(strings.Join(records, "\n"))})
 		must(t, err)
 	}
 	return p
@@ -118,13 +118,13 @@ long:long:…ng:long:42
 func TestImportingAgainChangesOnlyWhatDiffers(t *testing.T) {
 	p := newPeer(t)
 	load := func(rows string) (Result, error) {
-		return Import(t.Context(), p, writeFile(t, "trawl.csv", "scientificName,eventID,individualCount\n"+rows), "", Options{})
+		return Import(t.Context(), p, writeFile(t, "trawl.csv", "scientificName,eventID,individualCount\n"+rows), tidewater.ImportOptions{}, Options{})
 	}
 	first, err := load("Cod,1,1\nLing,1,2\nCod,2,3\n")
 	must(t, err)
 	again, err := load("Cod,1,1\nLing,1,2\nCod,2,3\n")
 	must(t, err)
-	if first.Changed != 3 || again.Changed != 0 || again.Root != first.Root {
+	if first.New != 3 || again.Changed != 0 || again.Root != first.Root {
 		t.Errorf("first %+v, again %+v", first.ImportResult, again.ImportResult)
 	}
 	if _, err := load("Hake,1,1\nCod,1,5,5\n"); !errors.Is(err, tidewater.ErrBadInput) || !strings.Contains(err.Error(), "trawl.csv, line 3") {
@@ -143,7 +143,7 @@ func TestSummaryAgreesWithQueries(t *testing.T) {
 	rows := "occurrenceID,eventDate,decimalLatitude,decimalLongitude\n" +
 		"a,2020-01-01T10:00+02,90,-180\nb,2020/03/04,90.1,0\nc,1986-04/05,12°N,0\nd,31.12.2020,,0\ne,2021-02-29,1e1,-0\n"
 	p := newPeer(t)
-	res, err := Import(t.Context(), p, writeFile(t, "a.csv", rows), "", Options{})
+	res, err := Import(t.Context(), p, writeFile(t, "a.csv", rows), tidewater.ImportOptions{}, Options{})
 	must(t, err)
 	var found []int64
 	for _, f := range []tidewater.Filter{{BBox: "-180,-90,180,90"}, {From: "0001"}} {

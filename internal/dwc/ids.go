@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/op"
 )
 
-// An identifier gives every row an id of its own, the same at every import.
+// An identifier gives every row an id of its own, the same at every import of the file.
 type identifier struct {
 	options  Options
 	metadata string // the data set's name in its metadata, if any
@@ -21,36 +21,27 @@ type identifier struct {
 	sum      *Summary
 }
 
-// identify returns the row's id. key is the publisher's own key for the row, if any.
-func (d *identifier) identify(r row, key string) (string, error) {
-	id := r.fields.text(idField)
+// identify returns the row's id, and whether that had to be numbered. key is the publisher's own key for the row, if any.
+func (d *identifier) identify(r row, key string) (id string, repeat bool, err error) {
+	id = r.fields.text(idField)
 	made := id == ""
 	if made {
-		var err error
 		if id, err = d.make(r, key); err != nil {
-			return "", err
+			return "", false, err
 		}
 	}
 	unique := d.unique(id)
 	if unique != id && !made {
 		d.sum.noteAt(repeatedID, r.at, idField, unique)
 	}
-	return d.options.IDPrefix + unique, d.scratch.err
+	return d.options.IDPrefix + unique, unique != id, d.scratch.err
 }
 
-// unique numbers the second and later uses of an id: "a", "a#2", "a#3". The
-// scratch holds one byte for each use, as its values only grow.
+// unique numbers the second and later uses of an id: "a", "a#2", "a#3".
 func (d *identifier) unique(id string) string {
-	const run = 256 // uses under one key, so that a million repeats aren't quadratic
 	for {
-		uses, key := 0, seenKey+id
-		for n := len(d.scratch.get(key)); ; n = len(d.scratch.get(key)) {
-			if uses += n; n < run {
-				break
-			}
-			key = seenKey + id + "\x00" + strconv.Itoa(uses)
-		}
-		d.scratch.append(key, ".")
+		uses, _ := strconv.Atoi(d.scratch.get(seenKey + id))
+		d.scratch.set(seenKey+id, strconv.Itoa(uses+1))
 		if uses == 0 {
 			return id
 		}

@@ -33,6 +33,8 @@ type Options struct {
 	IDColumns    []string          // the fields that ids are made from
 	IDPrefix     string            // goes before every id
 	Memory       int               // bytes that joins may hold before they spill to disk; 0 for 64 MiB
+
+	markRepeats bool // with tidewater.RepeatPrefix
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -72,7 +74,7 @@ type Result struct {
 }
 
 // Import adds the records of a file to db: all of them, or none if it fails.
-func Import(ctx context.Context, db tidewater.DB, path, message string, o Options) (Result, error) {
+func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (Result, error) {
 	var res Result
 	src, err := open(ctx, path, &o)
 	if err != nil {
@@ -82,9 +84,10 @@ func Import(ctx context.Context, db tidewater.DB, path, message string, o Option
 	var records io.Reader
 	finish := func() error { return nil }
 	sum := &Summary{Format: src.format}
-	if src.format == formatNDJSON && !o.changesRecords() {
+	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
 		records = newPassThrough(decodeBOM(src.in), src.name, sum)
 	} else {
+		o.markRepeats = true
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
@@ -97,7 +100,7 @@ func Import(ctx context.Context, db tidewater.DB, path, message string, o Option
 			return <-done
 		}
 	}
-	res.ImportResult, err = db.Import(ctx, records, tidewater.ImportOptions{Message: message})
+	res.ImportResult, err = db.Import(ctx, records, how)
 	if failed := finish(); failed != nil && (err == nil || !errors.Is(failed, io.ErrClosedPipe)) {
 		return Result{}, failed // the cause, and not what the database made of it
 	}
@@ -112,7 +115,7 @@ func Import(ctx context.Context, db tidewater.DB, path, message string, o Option
 }
 
 // Convert writes the records of a file to w as NDJSON, and checks every one.
-// With io.Discard for w, it is a dry run.
+// With io.Discard for w, it is a dry run that needs no database.
 func Convert(ctx context.Context, path string, o Options, w io.Writer) (Summary, error) {
 	src, err := open(ctx, path, &o)
 	if err != nil {
@@ -228,7 +231,7 @@ func (rw *recordWriter) record(r row) error {
 	if rw.ids.unique(id) != id {
 		rw.sum.noteAt(replacedID, r.at, idField, id)
 	}
-	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id))
+	return errors.Join(rw.ids.scratch.err, rw.write(r, rw.ids.options.IDPrefix+id, false))
 }
 
 // event writes an event as a record of its own.
@@ -236,22 +239,22 @@ func (rw *recordWriter) event(r row) error {
 	r.fields = r.fields.without(idField).set("basisOfRecord", `"Event"`)
 	ids := rw.ids
 	ids.options.IDColumns = nil // they name columns of occurrences
-	id, err := ids.identify(r, "event:"+r.link)
+	id, repeat, err := ids.identify(r, "event:"+r.link)
 	if err != nil {
 		return err
 	}
-	return rw.write(r, id)
+	return rw.write(r, id, repeat)
 }
 
 func (rw *recordWriter) identified(r row, key string) error {
-	id, err := rw.ids.identify(r, key)
+	id, repeat, err := rw.ids.identify(r, key)
 	if err != nil {
 		return err
 	}
-	return rw.write(r, id)
+	return rw.write(r, id, repeat)
 }
 
-func (rw *recordWriter) write(r row, id string) error {
+func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	if len(id) > maxID {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
@@ -267,7 +270,9 @@ func (rw *recordWriter) write(r row, id string) error {
 			op.Report(rw.ctx, op.Progress{Stage: "reading", Unit: "records", Done: rw.sum.Checked})
 		}
 	}
-	rw.line = append(rw.line, '\n')
+	if rw.line = append(rw.line, '\n'); repeat && rw.ids.options.markRepeats {
+		rw.line = slices.Replace(rw.line, 0, 1, []byte(tidewater.RepeatPrefix)...)
+	}
 	_, err := rw.w.Write(rw.line)
 	return err
 }

@@ -12,7 +12,7 @@ import (
 // defaultMemory is how much an import remembers before it spills to disk.
 const defaultMemory = 64 << 20
 
-// A scratch maps keys to values that only ever grow. It lives in memory until
+// A scratch maps keys to values. It lives in memory until
 // it passes its budget, and from then on in a temporary Pebble store.
 //
 // Its first failure sticks and makes every key read as empty, so callers check
@@ -45,13 +45,28 @@ func (s *scratch) get(key string) string {
 }
 
 func (s *scratch) append(key, value string) {
-	const entryOverhead = 96 // of Go's map, with its slack
 	if s.disk != nil {
 		s.fail(s.disk.Merge([]byte(key), []byte(value), pebble.NoSync)) // Pebble's default merge concatenates
 		return
 	}
 	s.memory[key] = append(s.memory[key], value...)
-	if s.budget -= len(key) + len(value) + entryOverhead; s.budget < 0 && s.err == nil {
+	s.spend(len(key) + len(value))
+}
+
+func (s *scratch) set(key, value string) {
+	if s.disk != nil {
+		s.fail(s.disk.Set([]byte(key), []byte(value), pebble.NoSync))
+		return
+	}
+	_, held := s.memory[key]
+	if s.memory[key] = []byte(value); !held {
+		s.spend(len(key) + len(value))
+	}
+}
+
+func (s *scratch) spend(size int) {
+	const entryOverhead = 96 // of Go's map, with its slack
+	if s.budget -= size + entryOverhead; s.budget < 0 && s.err == nil {
 		s.fail(s.spill())
 	}
 }

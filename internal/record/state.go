@@ -143,28 +143,6 @@ func (s State) AppendShown(dst []byte) []byte {
 	return dst
 }
 
-// Shows reports whether the record is live, without conflict, and has exactly
-// the fields of the Put e.
-func (s State) Shows(e Edit) bool {
-	if e.Op != Put || !s.Live() || s.HasConflict() {
-		return false
-	}
-	want := e.Fields
-	for list := s.visible(); ; {
-		name, value, rest := CutField(list)
-		if name == nil {
-			return len(want) == 0
-		}
-		if !value.IsNull() {
-			var ok bool
-			if want, ok = bytes.CutPrefix(want, list[:len(list)-len(rest)]); !ok {
-				return false
-			}
-		}
-		list = rest
-	}
-}
-
 // Dots calls f with each distinct dot, in ascending order. A summary has only the greatest.
 func (s State) Dots(f func(Dot)) {
 	var buf [fewDots]source

@@ -5,13 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
-	"tidewater"
 	"tidewater/internal/chunk"
 	"tidewater/internal/dwc"
 	"tidewater/internal/index"
@@ -87,26 +85,15 @@ func generate(o options, shape survey.Shape) (docs []doc, err error) {
 	return docs, err
 }
 
-// A collector takes the records of an import, which uses no other method.
-type collector struct {
-	tidewater.DB
-	text []byte
-}
-
-func (c *collector) Import(_ context.Context, records io.Reader, _ tidewater.ImportOptions) (res tidewater.ImportResult, err error) {
-	c.text, err = io.ReadAll(records)
-	return res, err
-}
-
 // readFile reads a file, or RECORDS+EVENTS for two tables.
 func readFile(name string) (docs []doc, err error) {
-	var c collector
+	var text bytes.Buffer
 	name, events, _ := strings.Cut(name, "+")
-	if _, err := dwc.Import(context.Background(), &c, name, "", dwc.Options{Events: events}); err != nil {
+	if _, err := dwc.Convert(context.Background(), name, dwc.Options{Events: events}, &text); err != nil {
 		return nil, err
 	}
 	var p record.Parser
-	for line := range bytes.Lines(c.text) {
+	for line := range bytes.Lines(text.Bytes()) {
 		var d doc
 		e, err := p.Doc(line)
 		if err == nil {

@@ -1,0 +1,336 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+)
+
+// An import must be safe without the records that it may overwrite, as a boat at
+// sea doesn't have them. Two things make it so. The import log tells which rows
+// this folder has imported before: those are left out, whatever has become of
+// their records. And every other row is written as a record.Import, which turns
+// other members' values into conflicts. Looking records up, where that can be
+// done, only adds to this: it counts, saves writes, and refuses an id that is taken.
+
+// importTimeout is how long an import waits for records before it goes on without them.
+const importTimeout = 3 * time.Second
+
+// ImportOptions are the optional parts of an import.
+type ImportOptions struct {
+	Message string
+	Replace bool // write puts, over anything that differs
+	DryRun  bool
+}
+
+// Imported describes an import. Each id of its input is in one of the first four counts.
+type Imported struct {
+	Written
+	New, Changed, Unchanged int64
+	Unchecked               int64 // written without reaching the record
+	Contested               int64 // changed, and other members have values there
+	Removed                 int64 // copies that the input no longer has
+	NotRemoved              int64 // those that were out of reach
+}
+
+// Import writes NDJSON records on the head. It makes a chain of bounded commits,
+// which joins the head only when whole. A line may start with RepeatPrefix.
+func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (Imported, error) {
+	if err := db.mayWrite(o.Message); err != nil && !o.DryRun {
+		return Imported{}, err
+	}
+	m := &importer{db: db, ImportOptions: o, in: newInput(db.cfg.Space), entries: db.cfg.Space.NewSet()}
+	defer m.in.close()
+	defer m.entries.Close()
+	if err := m.in.read(ctx, records, m.parse); err != nil {
+		return Imported{}, err
+	}
+	ctx, err := db.writeMu.Take(ctx)
+	if err != nil {
+		return Imported{}, err
+	}
+	defer db.writeMu.Unlock()
+	defer db.Work()()
+	if m.log, err = db.importLog(); err != nil {
+		return Imported{}, err
+	}
+	m.sum.Lines = m.in.byID.Rows()
+	switch err = m.plan(ctx); {
+	case err != nil || o.DryRun:
+	case m.sum.Edits > 0:
+		m.in.edits = m.sum.Edits
+		m.sum.Root, err = db.commitLarge(ctx, db.state.Head, o.Message, m.in, m)
+	case m.entries.Rows() > 0:
+		var b chunk.Batch
+		if err = m.updateLog(ctx, &b, record.Writer{}); err == nil {
+			err = db.persist(&b)
+		}
+	}
+	return m.sum, err
+}
+
+// An importer decides what to do with each row of one import.
+type importer struct {
+	ImportOptions
+	db      *DB
+	in      *input
+	log     importLog
+	entries *sheet.Set // id → its new entry in the log
+
+	view    func() (*view, error) // of the head
+	blind   atomic.Bool           // records are out of reach
+	authors sync.Map              // writer → func() (own bool, err error)
+
+	mu                           sync.Mutex // guards what follows, and the input's size
+	amends, removals, newEntries *sheet.Writer
+	sum                          Imported
+}
+
+// plan amends the input to the edits to commit, and gathers the log's new entries.
+func (m *importer) plan(ctx context.Context) error {
+	if op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, importTimeout)
+	}
+	var opened *view
+	m.view = sync.OnceValues(func() (_ *view, err error) {
+		if opened, err = m.db.view(ctx, m.db.state.Head); err == nil {
+			opened.conflicts = true
+		}
+		return opened, err
+	})
+	m.amends, m.removals, m.newEntries = m.in.amends.NewWriter(), m.in.pieces.NewWriter(), m.entries.NewWriter()
+	checks, checkCtx := errgroup.WithContext(ctx)
+	checks.SetLimit(min(op.Workers(), maxCheckers))
+	err := m.eachBatch(checkCtx, func(rows []importRow) {
+		checks.Go(func() error { return m.check(checkCtx, rows) })
+	})
+	err = cmp.Or(checks.Wait(), err, m.amends.Close(), m.removals.Close(), m.newEntries.Close())
+	if m.in.byID.Close(); opened != nil {
+		opened.close()
+	}
+	return err
+}
+
+// eachBatch passes on the rows that count, each with its id and its entry in the log.
+func (m *importer) eachBatch(ctx context.Context, check func([]importRow)) error {
+	it := m.in.byID.Read(nil, nil)
+	defer it.Close()
+	groups := settle.NewGroups(it)
+	var group, batch []importRow
+	var size int
+	var done int64
+	for _, ok := groups.Peek(); ok; _, ok = groups.Peek() {
+		key, rows := groups.Take()
+		var err error
+		if group, err = m.group(ctx, group[:0], key, rows); err != nil {
+			return err
+		}
+		done += int64(len(rows))
+		for _, r := range group {
+			if batch, size = append(batch, r), size+r.size; len(batch) < lookupKeys && size < lookupBytes {
+				continue
+			}
+			check(batch)
+			batch, size = make([]importRow, 0, len(batch)), 0
+			op.Report(ctx, op.Progress{Stage: "checking", Unit: "records", Done: done, Total: m.sum.Lines})
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+		}
+	}
+	check(batch)
+	return it.Err()
+}
+
+// check looks up the records of the rows that need it, and decides each row.
+func (m *importer) check(ctx context.Context, rows []importRow) error {
+	slices.SortFunc(rows, func(a, b importRow) int { return bytes.Compare(a.key, b.key) })
+	keys := make(prolly.Keys, 0, len(rows))
+	for _, r := range rows {
+		if !m.known(r) {
+			keys = append(keys, r.key)
+		}
+	}
+	states, reached, err := m.states(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for i := range rows {
+		r := &rows[i]
+		if m.known(*r) {
+			r.same = true
+			continue
+		}
+		if r.unchecked = !reached; reached {
+			if err := m.compare(ctx, r, states[0]); err != nil {
+				return err
+			}
+			states = states[1:]
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range rows {
+		if err := m.decide(&rows[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// known reports whether the log alone says that a row is to be left out.
+func (m *importer) known(r importRow) bool {
+	return !m.Replace && !r.surplus && r.before.holds(r.digest)
+}
+
+func (m *importer) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached bool, err error) {
+	if len(keys) == 0 || m.db.state.Head.Equal(history.Settled(m.db.Empty().Hash)) {
+		return make([]record.State, len(keys)), true, nil
+	}
+	if m.blind.Load() {
+		return nil, false, nil
+	}
+	v, err := m.view()
+	if err == nil {
+		states, err = v.states(ctx, keys)
+	}
+	if errors.Is(err, op.ErrUnreachable) {
+		m.blind.Store(true)
+		return nil, false, nil
+	}
+	return states, true, err
+}
+
+// compare notes what a row's record shows, and who wrote it.
+func (m *importer) compare(ctx context.Context, r *importRow, state record.State) (err error) {
+	if r.live = state.Live(); r.live && !r.surplus {
+		var buf [1024]byte
+		r.same = xxh3.Hash(state.AppendShown(buf[:0])) == r.digest && !(m.Replace && state.HasConflict())
+	}
+	if state == nil || r.same || m.Replace {
+		return nil
+	}
+	r.others = state.Crowded() // a summary lists only one of its dots
+	state.Dots(func(d record.Dot) {
+		if err != nil || d.Writer == r.before.writer || slices.Contains(r.own, d.Writer) {
+			return
+		}
+		var own bool
+		if own, err = m.isOwn(ctx, d); own && len(r.own) < record.MaxReplaced-1 {
+			r.own = append(r.own, d.Writer)
+		}
+		r.others = r.others || !own
+	})
+	if errors.Is(err, op.ErrUnreachable) {
+		m.blind.Store(true)
+		r.unchecked = true
+		return nil
+	}
+	if err == nil && r.others && !r.before.exists() {
+		return op.BadInput("another member has written a record %q that differs from this one, so nothing was imported; "+
+			"if they are different records, give --id-prefix; to overwrite theirs, give --replace", index.ID(r.key))
+	}
+	return err
+}
+
+// isOwn reports whether a dot's writer is one of this member's, as the run of its commit tells.
+func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
+	db := m.db
+	if db.cfg.Signer == nil || d.Writer == db.state.Own.Tip.Writer { // whose commits may not be in a run yet
+		return db.cfg.Signer != nil, nil
+	}
+	answer, ok := m.authors.Load(d.Writer)
+	if !ok {
+		answer, _ = m.authors.LoadOrStore(d.Writer, sync.OnceValues(func() (bool, error) {
+			if m.blind.Load() {
+				return false, op.ErrUnreachable
+			}
+			runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+			if err != nil || len(runs) == 0 {
+				return false, cmp.Or(err, op.ErrUnreachable)
+			}
+			run, err := db.loadRun(ctx, runs[0])
+			return err == nil && run.Nonce.Writer(db.cfg.Signer.PublicKey()) == d.Writer, err
+		}))
+	}
+	return answer.(func() (bool, error))()
+}
+
+// decide counts a row, amends its line, and notes its entry in the log. The caller holds mu.
+func (m *importer) decide(r *importRow) (err error) {
+	id, entry := index.ID(r.key), importEntry{flags: entryHeld, digest: r.digest, writer: r.before.writer}
+	if r.surplus {
+		// A delete leaves no conflict, so it must be sure to hide nothing of another member's.
+		if r.unchecked && !m.Replace {
+			m.sum.NotRemoved++
+			return nil
+		} else if !r.unchecked && (r.others || !r.live) {
+			return nil
+		}
+		e := record.Edit{Op: record.Delete, ID: id}
+		entry.flags, r.size, m.sum.Removed = 0, e.Size(), m.sum.Removed+1
+		err = m.removals.Add(lineKey(afterLastLine+uint64(m.sum.Removed)), e.Append([]byte{0}))
+	} else {
+		m.count(r)
+		err = m.amend(r)
+	}
+	if r.repeat {
+		entry.flags |= entryRepeat
+	}
+	if !r.same {
+		entry.flags |= entryWritten
+		m.sum.Edits, m.in.bytes = m.sum.Edits+1, m.in.bytes+int64(r.size)
+	}
+	if err != nil || entry == r.before {
+		return err
+	}
+	var buf [importEntrySize]byte
+	return m.newEntries.Add(id, entry.append(buf[:0]))
+}
+
+func (m *importer) count(r *importRow) {
+	switch {
+	case r.same:
+		m.sum.Unchanged++
+	case r.unchecked:
+		m.sum.Unchecked++
+	case r.others:
+		m.sum.Changed, m.sum.Contested = m.sum.Changed+1, m.sum.Contested+1
+	case r.live:
+		m.sum.Changed++
+	default:
+		m.sum.New++
+	}
+}
+
+// amend drops a row's line, or gives its edit another id and the writers to replace. The caller holds mu.
+func (m *importer) amend(r *importRow) error {
+	if r.same {
+		return m.amends.Add(lineKey(r.line), nil)
+	}
+	if r.before.writer != (record.Writer{}) && !m.Replace {
+		r.own = append(r.own, r.before.writer)
+	}
+	if len(r.own) == 0 && !r.moved {
+		return nil
+	}
+	return m.amends.Add(lineKey(r.line), record.Edit{Op: record.Import, ID: index.ID(r.key)}.Replacing(r.own...).Append(nil))
+}
