@@ -115,10 +115,10 @@ func (x *Exchange) Neighbours(ctx context.Context) []link.Target {
 	return x.neighbours
 }
 
-// askAll makes one call to each target at once, and passes f the answers one at
-// a time until it has had enough. It returns how many answered.
-func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m link.Method, req Req, f func(link.Target, Resp) (enough bool)) (answered int) {
-	ctx, cancel := context.WithTimeout(ctx, askAllTimeout)
+// askAll makes one call to each target at once, and passes f the answers one at a time, until it has
+// had enough or limit has passed. It returns the targets that were connected, but had not answered by then.
+func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m link.Method, req Req, limit time.Duration, f func(link.Target, Resp) (enough bool)) (late []link.Target) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex
@@ -128,17 +128,19 @@ func askAll[Req, Resp any](ctx context.Context, x *Exchange, to []link.Target, m
 			resp, err := link.Call[Req, Resp](ctx, x.Node, t, m, req)
 			mu.Lock()
 			defer mu.Unlock()
+			if err != nil && ctx.Err() != nil && x.Node.Connected(t.ID) {
+				late = append(late, t)
+			}
 			if err != nil || enough {
 				return
 			}
-			answered++
 			if enough = f(t, resp); enough {
 				cancel()
 			}
 		})
 	}
 	wg.Wait()
-	return answered
+	return late
 }
 
 // askAllTimeout bounds a question to many, some of whom are sure to be away.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +18,8 @@ import (
 	"tidewater/internal/prolly"
 )
 
-// A source that sends nothing for this long is passed over. The limit doubles
-// with each pass, so that a fleet that is merely slow still gets there.
+// Once a source has sent nothing for this long, the next is asked as well. The
+// limit doubles with each pass, so that a fleet that is slow isn't asked ever more.
 const (
 	custodianStall = 1500 * time.Millisecond
 	gatherStall    = 6 * time.Second
@@ -39,9 +40,11 @@ type job struct {
 	stall    time.Duration
 	plain    bool // parcels have gone wrong
 	glancing bool // only the likely holders are asked, once
+	requests *requests
+	unsought []link.Target // stations that are connected, but did not answer this pass's seek
 
 	mu    sync.Mutex
-	cause error // why a source last failed
+	cause error // why a source last failed in this pass
 	fatal error // a failure of this peer's own
 }
 
@@ -66,9 +69,15 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		return err
 	}
 	j.glancing = glancing
-	todo := w.From
-	return Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
-		j.advanced = advanced
+	todo, first := w.From, true
+	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
+		if first {
+			j.advanced, first = advanced, false
+		}
+		j.cause, j.unsought = nil, nil
+		if todo = j.stillLacking(ctx, todo); len(todo) == 0 {
+			return true, nil
+		}
 		if x.isStation() {
 			todo = j.fromCustodians(ctx, todo)
 		} else {
@@ -85,23 +94,55 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		switch {
 		case j.fatal != nil || len(todo) == 0:
 			return true, j.fatal
-		case err == nil:
-			err = j.lacks(todo[0])
+		case err == nil, errors.Is(err, errStalled):
+			err = j.lacks(ctx, todo[0])
 		}
 		return done || glancing, err
 	})
+	if j.requests.running.Wait(); errors.Is(err, op.ErrUnreachable) && ctx.Err() == nil {
+		return cmp.Or(j.requests.gaveUp, err)
+	}
+	return err
 }
 
-// lacks tells a chunk that every source denied having from one whose holder may just have failed to send it.
-func (j *job) lacks(s prolly.Subtree) error {
-	if j.cause != nil {
-		return op.Unreachable("no peer in reach has sent chunk %s, and a source failed: %v", s.Hash.Short(), j.cause)
+// lacks tells a chunk that every source denied having from one whose holder may be slow, failing or down.
+func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
+	what, awaited := "chunk "+s.Hash.Short(), j.requests.awaited()
+	for _, station := range j.unsought {
+		awaited = append(awaited, station.String())
 	}
-	return op.Unreachable("no peer in reach has chunk %s", s.Hash.Short())
+	switch {
+	case len(awaited) > 0:
+		return notAnswered(what, awaited)
+	case j.cause != nil:
+		return op.Unreachable("no peer in reach has sent %s, and a source failed: %v", what, j.cause)
+	case ctx.Err() != nil:
+		return op.Unreachable("the search for %s has not ended; try again with a longer timeout", what)
+	}
+	return j.x.noneHas(what, s.Anchor)
+}
+
+// notAnswered is the error for something that may only be late.
+func notAnswered(what string, sources []string) error {
+	who := sources[0]
+	if len(sources) > 1 {
+		who += fmt.Sprintf(" (and %d more)", len(sources)-1)
+	}
+	return op.Unreachable("peer %s may have %s, but has not answered yet; it may be busy, so try again with a longer timeout", who, what)
+}
+
+// noneHas is the error for something under a key that all who could be asked have denied having.
+func (x *Exchange) noneHas(what string, key []byte) error {
+	for _, id := range x.Book.Roster().Custodians(key) {
+		if key != nil && x.isStation() && x.Health.Down(id) {
+			return op.Unreachable("no peer in reach has %s, and its custodian %s is down", what, id)
+		}
+	}
+	return op.Unreachable("no peer in reach has %s", what)
 }
 
 func (x *Exchange) newJob(w fetch.Want, got func(chunk.Chunk)) (*job, error) {
-	j := &job{x: x, want: w, got: got, advanced: func() {}, stall: gatherStall}
+	j := &job{x: x, want: w, got: got, advanced: func() {}, stall: gatherStall, requests: newRequests()}
 	if x.isStation() {
 		j.stall = custodianStall
 	}
@@ -126,10 +167,10 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 			}
 		}
 		if len(tops) > 0 {
-			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall, glancing: j.glancing}
+			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall, glancing: j.glancing, requests: j.requests}
 			top.want.Depth = fetch.Top
 			if left := top.fromCustodians(ctx, tops); len(left) > 0 {
-				j.fatal, j.cause = top.fatal, top.cause
+				j.fatal, j.cause, j.unsought = top.fatal, top.cause, top.unsought
 				return todo
 			}
 			below, err := fetch.Missing(ctx, j.x.Store, tops, j.sel, j.want.Depth)
@@ -139,7 +180,7 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 			todo = inKeyOrder(append(rest, below...))
 		}
 	}
-	todo = j.inTurn(ctx, todo, j.holders)
+	todo = j.stillLacking(ctx, j.inTurn(ctx, todo, j.holders))
 	// A search involves every station and boat, so a fleet that is merely busy must not start on thousands.
 	busy := j.stall == custodianStall && errors.Is(j.cause, errStalled)
 	if len(todo) == 0 || ctx.Err() != nil || j.glancing || busy {
@@ -149,7 +190,7 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 		return nil
 	}
 	found := j.seek(ctx, todo)
-	return j.inTurn(ctx, todo, func([]byte) []member.ID { return found })
+	return j.stillLacking(ctx, j.inTurn(ctx, todo, func([]byte) []member.ID { return found }))
 }
 
 func inKeyOrder(subtrees []prolly.Subtree) []prolly.Subtree {
@@ -230,12 +271,7 @@ func (j *job) from(ctx context.Context, to link.Target, todo []prolly.Subtree, g
 		if len(kinds[i]) == 0 {
 			continue
 		}
-		wg.Go(func() {
-			var err error
-			if kinds[i], err = j.walk(ctx, to, kinds[i], depth, gather); err != nil {
-				j.failed(ctx, to, err)
-			}
-		})
+		wg.Go(func() { kinds[i] = j.request(ctx, to, kinds[i], depth, gather) })
 	}
 	wg.Wait()
 	return inKeyOrder(append(kinds[0], kinds[1]...))
@@ -275,11 +311,11 @@ func (j *job) failed(ctx context.Context, from link.Target, err error) {
 // Those that promise and don't deliver go last next time, however fast they promise.
 // It waits no longer than patience to hear who holds anything.
 func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, patience time.Duration) []prolly.Subtree {
-	asking, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := j.whileLacking(ctx, todo)
 	defer cancel()
 	var holders []member.ID
 	trusted := 0
-	askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), func(boat link.Target, holds bool) bool {
+	askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), patience, func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
 		}
@@ -312,9 +348,9 @@ const seekGrace = 300 * time.Millisecond
 
 // seek asks every other station who holds any of todo, or can get it from its boats.
 func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member.ID) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := j.whileLacking(ctx, todo)
 	defer cancel()
-	askAll(ctx, j.x, targets(j.x.others()), seekMethod, j.seekRequest(todo), func(station link.Target, holds bool) bool {
+	j.unsought = askAll(ctx, j.x, targets(j.x.others()), seekMethod, j.seekRequest(todo), max(askAllTimeout, j.stall), func(station link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, station.ID)
 			time.AfterFunc(seekGrace, cancel)
@@ -344,6 +380,7 @@ func (x *Exchange) serveSeek(ctx context.Context, _ member.Member, req walkReque
 	missing, err := fetch.Missing(ctx, x.Store, w.From, j.sel, w.Depth)
 	if err == nil && len(missing) > 0 {
 		// In time for the asker's next pass, if not for this one.
+		defer j.requests.running.Wait()
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		j.fromBoats(ctx, missing, relayTimeout/2) // a silent boat must leave time to fetch from the others

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 var (
@@ -44,12 +46,16 @@ type runsRequest struct {
 // Runs implements atlas.Network.
 func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
 	err = Retry(ctx, "find the commits", func(ctx context.Context, _ func()) (bool, error) {
-		covered := func(found []history.Info) (bool, error) {
+		covered := func(found []history.Info, late []string) (bool, error) {
 			runs = history.Distinct(append(runs, wellFormed(found)...))
-			if want = history.Uncovered(want, runs); len(want) > 0 {
-				return false, fmt.Errorf("no peer in reach has commits %d to %d of writer %s", want[0].From, want[0].To, want[0].Writer)
+			if want = history.Uncovered(want, runs); len(want) == 0 {
+				return true, nil
 			}
-			return true, nil
+			what := fmt.Sprintf("commits %d to %d of writer %s", want[0].From, want[0].To, want[0].Writer)
+			if len(late) > 0 {
+				return false, notAnswered(what, late)
+			}
+			return false, x.noneHas(what, want[0].Writer[:])
 		}
 		if x.isStation() {
 			return covered(x.findRuns(ctx, want, everyone))
@@ -59,7 +65,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 			if err != nil {
 				return false, err
 			}
-			return covered(describedBy(station, found))
+			return covered(describedBy(station, found), nil)
 		})
 	})
 	return runs, err
@@ -84,24 +90,39 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return append(held, x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)...), nil
+	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
+	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
+		return nil, notAnswered("them", late)
+	}
+	return held, nil
 }
 
 // findRuns asks the writers' custodians, and then whoever else is within reach.
-func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info) {
+// It also returns the stations that were still to answer when it gave up.
+func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info, late []string) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
 	var mu sync.Mutex
-	ask := func(to []member.ID, want []history.Stretch, r reach) {
-		if len(want) == 0 {
-			return
+	ask := func(to []member.ID, part []history.Stretch, r reach, limit time.Duration) []link.Target {
+		mu.Lock()
+		part = history.Uncovered(part, runs)
+		mu.Unlock()
+		if len(part) == 0 {
+			return nil
 		}
-		askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: want, Reach: r}, func(from link.Target, found []history.Info) bool {
+		return askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: part, Reach: r}, limit, func(from link.Target, described []history.Info) bool {
 			_, station := x.Book.Roster().Station(from.ID)
 			mu.Lock()
 			defer mu.Unlock()
-			runs = append(runs, describedBy(station, wellFormed(found))...)
-			return len(history.Uncovered(want, runs)) == 0
+			runs = append(runs, describedBy(station, wellFormed(described))...)
+			enough := len(history.Uncovered(part, runs)) == 0
+			if enough && len(history.Uncovered(want, runs)) == 0 {
+				found()
+			}
+			return enough
 		})
 	}
+	var custodians, stations sync.WaitGroup
 	if r == everyone {
 		shares, j := map[member.ID][]history.Stretch{}, job{x: x}
 		for _, stretch := range want {
@@ -109,17 +130,34 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 				shares[holders[0]] = append(shares[holders[0]], stretch)
 			}
 		}
-		var wg sync.WaitGroup
 		for id, share := range shares {
-			wg.Go(func() { ask([]member.ID{id}, share, itself) })
+			custodians.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
 		}
-		wg.Wait()
-		// The first answer counts, so no boat is heard while a station may have the truth.
-		ask(x.others(), history.Uncovered(want, runs), itself)
-		ask(x.others(), history.Uncovered(want, runs), itsBoats)
+		awaitFor(custodianStall, &custodians)
+		// A station that is slow has as long as the caller allows, while the search goes on.
+		stations.Go(func() {
+			for _, station := range ask(x.others(), want, itself, max(askAllTimeout, op.Timeout(ctx))) {
+				late = append(late, station.String())
+			}
+		})
+		// The first answer counts, so no boat is heard at once while a station may have the truth.
+		awaitFor(askAllTimeout, &stations)
+		ask(x.others(), want, itsBoats, askAllTimeout)
 	}
-	ask(x.Node.Attending(), history.Uncovered(want, runs), itself)
-	return history.Distinct(runs)
+	ask(x.Node.Attending(), want, itself, askAllTimeout)
+	custodians.Wait()
+	stations.Wait()
+	return history.Distinct(runs), late
+}
+
+// awaitFor waits for wg, but no longer than d.
+func awaitFor(d time.Duration, wg *sync.WaitGroup) {
+	ended := make(chan struct{})
+	go func() { wg.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(d):
+	}
 }
 
 type locateRequest struct {
@@ -166,7 +204,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach) (found []
 		to = append(to, x.others()...)
 	}
 	whole := len(prefix) == 2*len(chunk.Hash{})
-	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, func(from link.Target, named []history.Named) bool {
+	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, askAllTimeout, func(from link.Target, named []history.Named) bool {
 		_, station := x.Book.Roster().Station(from.ID)
 		markHearsay(named, station)
 		found = append(found, named...)

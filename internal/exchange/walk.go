@@ -9,6 +9,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,20 +132,28 @@ func traverse(from []prolly.Subtree, sel prolly.Selector, depth fetch.Depth,
 	return left, nil
 }
 
-// gatherPatience is the longest that a station keeps a boat waiting before it admits defeat.
-const gatherPatience = 20 * time.Second
+const (
+	// gatherPatience is the longest that a station keeps a boat waiting for a parcel before it admits defeat.
+	gatherPatience = 20 * time.Second
+	// maxGather is the same for a walk, during which the boat asks other stations too.
+	maxGather = 2 * time.Minute
+)
 
 var errStalled = op.Unreachable("it stopped sending")
 
-// walk makes one request, keeps what it brings, and returns what it did not.
-func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, depth fetch.Depth, gather bool) ([]prolly.Subtree, error) {
+// walk makes one request, keeps what it brings, and returns what it did not. It signals
+// when the source has sent nothing for the time stall, and gives up at a node that is overtaken.
+func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, depth fetch.Depth, gather bool,
+	stall time.Duration, signal chan<- struct{}, overtaken func(chunk.Hash) bool) ([]prolly.Subtree, error) {
 	req := newWalkRequest(j.want.Select, from, depth)
 	req.Batched = !j.x.isStation()
 	if gather {
-		req.Gather = min(cmp.Or(op.Timeout(ctx), gatherPatience), gatherPatience)
+		// The station gives up just before the boat does, as only the station can say why.
+		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
+		req.Gather = timeout - min(timeout/8, time.Second)
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
+	defer stalled.Stop()
 	s, err := j.x.Node.Open(ctx, to, methodFor(from))
 	if err != nil {
 		return from, err
@@ -153,9 +162,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	if err := errors.Join(s.Queue(req), s.CloseSend()); err != nil {
 		return from, err
 	}
-	stalled := time.AfterFunc(j.stall, func() { cancel(errStalled) })
-	defer stalled.Stop()
-	in := &watchedReader{Stream: s, moved: func() { stalled.Reset(j.stall) }}
+	stalled.Reset(stall)
+	in := &watchedReader{Stream: s, moved: func() { stalled.Reset(stall) }}
 	receive := frameReceiver(in)
 	if req.Batched {
 		receive = batchReceiver(in)
@@ -167,8 +175,11 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		if !held || err != nil {
 			return c, false, err
 		}
+		if overtaken(sub.Hash) {
+			return c, false, errOvertaken
+		}
 		j.advanced()
-		stalled.Reset(j.stall)
+		stalled.Reset(stall)
 		return c, true, k.keep(frame, c)
 	})
 	if keepErr := k.wait(); keepErr != nil {
@@ -176,8 +187,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("its answer ended early")
-	} else if err != nil && context.Cause(ctx) == errStalled {
-		err = errStalled
+	} else if err == nil && gather && len(left) > 0 {
+		_, err = io.Copy(io.Discard, io.LimitReader(s, 1<<10)) // the station says why it lacks them
 	}
 	return left, err
 }
@@ -274,14 +285,14 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 		}
 		return c, c.Data != nil, out.send(c.Data)
 	}
-	ctx = op.WithTimeout(ctx, min(req.Gather, gatherPatience))
+	ctx = op.WithTimeout(ctx, min(req.Gather, maxGather))
 	switch {
 	case req.Gather <= 0 || !x.isStation():
 		err = x.sendHeld(ctx, w, send)
 	case w.Depth == fetch.Single:
 		_, err = x.gathers.do(ctx, chunk.Sum(history.Marshal(req)), func() (struct{}, error) { return struct{}{}, x.reader().Ensure(ctx, w) })
 		if err == nil || errors.Is(err, op.ErrUnreachable) {
-			err = x.sendHeld(ctx, w, send)
+			err = cmp.Or(x.sendHeld(ctx, w, send), err)
 		}
 	default:
 		_, err = x.reader().Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return out.send(n.Chunk().Data) })

@@ -60,7 +60,7 @@ func Report(ctx context.Context, p Progress) {
 // Without a timeout of its own, an operation gives up soon if nobody answers
 // at all, but rides out an outage once it is under way.
 const (
-	firstContactTimeout = 15 * time.Second
+	FirstContactTimeout = 15 * time.Second
 	outageTimeout       = 2 * time.Minute
 )
 
@@ -98,7 +98,7 @@ type Patience struct {
 // Wait returns a context that is cancelled, with ErrUnreachable as its cause,
 // once the operation's timeout passes with no call of Advanced.
 func Wait(ctx context.Context) (context.Context, *Patience) {
-	first, later := firstContactTimeout, outageTimeout
+	first, later := FirstContactTimeout, outageTimeout
 	if d := Timeout(ctx); d > 0 {
 		first, later = d, d
 	}
