@@ -172,8 +172,8 @@ func (db *DB) HeldRuns(want []history.Stretch) ([]history.Info, error) {
 	return held, nil
 }
 
-// FindRuns describes runs that hold the stretches, from here or from other
-// peers, without fetching them. Descriptions from other peers are unchecked.
+// FindRuns describes runs that hold the stretches, from here or from other peers, without
+// fetching them. Descriptions from other peers are unchecked. With an error, it returns those that it found.
 func (db *DB) FindRuns(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
 	held, err := db.HeldRuns(want)
 	if err != nil {
@@ -192,5 +192,8 @@ func (db *DB) withRemoteRuns(ctx context.Context, want []history.Stretch, held [
 		return nil, op.Unreachable("commits %d to %d of writer %s are missing, and there is no other peer to get them from", lacking[0].From, lacking[0].To, lacking[0].Writer)
 	}
 	found, err := db.cfg.Network.Runs(ctx, lacking)
-	return history.Distinct(append(held, found...)), err
+	if held = history.Distinct(append(held, found...)); len(history.Uncovered(lacking, held)) == 0 {
+		return held, nil // the others may lack only the part that is here
+	}
+	return held, err
 }

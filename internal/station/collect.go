@@ -125,13 +125,16 @@ func (s *Station) letGo(ctx context.Context, inv inventory, grace time.Duration,
 		}
 		return nil
 	})
-	if err == nil {
-		err = s.unmark(going)
+	if err != nil || len(going)+len(safe.runs) == 0 {
+		return cached, err
 	}
-	if err != nil {
+	// Custody may count on some of this: the roster may have changed meanwhile, and a
+	// root that is heard of later may share segments with one that has expired.
+	defer s.custody.nudged.ring()
+	defer s.custody.needs(full)
+	if err := s.unmark(going); err != nil {
 		return nil, err
 	}
-	s.custody.nudged.ring() // in case the roster has changed meanwhile
 	return cached, s.db.Unshelve(safe.runs)
 }
 

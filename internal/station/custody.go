@@ -49,6 +49,8 @@ type custody struct {
 	due     depth
 	unsure  bool // something is known to have been lost since the last look began
 	stock   urgency
+	wanted  int                      // how often stock has been asked for
+	losses  int64                    // the store's, as of the last thorough look
 	owed    map[chunk.Hash]time.Time // roots to see to, and when each was settled, if just now
 	counted counted
 }
@@ -85,10 +87,17 @@ func (s *Station) inCustody(key []byte) bool {
 
 // whole reports whether this station holds its share of all that is retained.
 func (s *Station) whole() bool {
-	c := &s.custody
+	c, losses := &s.custody, s.losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.problem == nil && !c.unsure && len(c.owed) == 0 && c.stock == sometime && c.head == s.Head() && c.roster == s.roster().Digest()
+	return c.problem == nil && !c.unsure && c.losses == losses && len(c.owed) == 0 && c.stock == sometime &&
+		c.head == s.Head() && c.roster == s.roster().Digest()
+}
+
+// losses counts the damage that the store has found. Any read may add to it, a while before Damaged is called.
+func (s *Station) losses() int64 {
+	stats := s.store.Stats()
+	return stats.Damaged + stats.MetaLost
 }
 
 // Damaged tells the station that its store has lost chunks.

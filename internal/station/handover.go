@@ -237,14 +237,7 @@ func (in *intake) secure(ctx context.Context, runs []history.Info) error {
 	}
 	admitted := make(chan error, 1)
 	go func() { admitted <- in.s.admit(runs) }()
-	err := cs.secure(ctx, groups, func(i int) []byte { return runs[i].Writer[:] }, func(c *courier, i int) error {
-		err := in.s.db.EachRunChunk(ctx, runs[i], func(piece chunk.Chunk) error {
-			c.post(relayed{Chunk: piece.Data}, len(piece.Data))
-			return nil
-		})
-		c.post(relayed{Run: &runs[i]}, len(runs[i].Marks))
-		return err
-	})
+	err := in.s.secureRuns(ctx, cs, runs, groups)
 	if err = errors.Join(err, <-admitted); err != nil {
 		return fmt.Errorf("hand over: %w", err)
 	}

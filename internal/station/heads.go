@@ -131,6 +131,9 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	}
 	s.stock.recent.add(append(slices.Clip(s.heads.list()), root)...)
 	s.custody.owe(root.Hash, time.Now())
+	if was, now := s.kin.Pedigrees.Of(s.Head().Hash).Own, s.kin.Pedigrees.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
+		s.custody.wantStock(whenQuiet) // the roots between the two are retained too
+	}
 	s.heads.mu.Lock()
 	s.heads.roots = roots
 	s.heads.mu.Unlock()

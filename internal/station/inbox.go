@@ -50,6 +50,8 @@ type relayed struct {
 }
 
 type inbox struct {
+	copies inboxCopies
+
 	mu       sync.Mutex
 	seen     map[chunk.Hash]time.Time // when the loop first found each run
 	settling map[record.Writer]int    // requests under way from this station
@@ -255,8 +257,11 @@ func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left 
 	return left
 }
 
-// deliver has one writer's runs settled.
+// deliver has one writer's runs settled. The station that took them may have lost its disk, so they are copied first.
 func (s *Station) deliver(ctx context.Context, runs []history.Info) error {
+	if _, err := s.copyRuns(ctx, runs); err != nil {
+		return err
+	}
 	o, release, err := s.offerRuns(op.WithTimeout(ctx, buildPatience), runs)
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 
 const (
 	repairBatch = 32
+	runsAtOnce  = 256
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
 	// maxVainSearches is how many searches may fail in one look before it makes do with the likely holders.
@@ -56,9 +57,12 @@ type gap struct {
 }
 
 func (s *Station) beginLook(urgent bool) *look {
-	c := &s.custody
+	c, losses := &s.custody, s.losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if losses != c.losses {
+		c.losses, c.due, c.unsure = losses, thorough, true
+	}
 	l := &look{Station: s, depth: c.due, urgent: urgent, head: s.Head(), rosterWas: s.roster().Digest()}
 	if c.due = quick; c.roster != l.rosterWas || time.Since(c.lastFull) > fullInterval {
 		l.depth = max(l.depth, full)
@@ -97,6 +101,7 @@ func (l *look) run(ctx context.Context) error {
 	if runsErr == nil {
 		c.runsOf = l.head
 	}
+	_, _ = l.unsettled(ctx) // custody now answers for the runs that have settled, so they leave the inbox
 	failure = cmp.Or(failure, runsErr, l.takeStockIfDue(ctx))
 	if l.depth > quick {
 		err := cmp.Or(l.store.Room(), l.eachShoreRoot(func(named history.Named) error {
@@ -329,14 +334,25 @@ func (s *Station) takeRuns(ctx context.Context, since, head history.Root) error 
 		return err
 	}
 	defer s.db.Work()()
-	runs, err := s.db.FindRuns(ctx, want)
-	if err != nil {
-		return err
+	// What is lost must not keep the rest from being copied.
+	runs, failure := s.db.FindRuns(ctx, want)
+	runs = slices.DeleteFunc(runs, history.Shelf{Store: s.store}.Has)
+	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+	for batch := range slices.Chunk(runs, runsAtOnce) {
+		if s.keepRuns(ctx, batch) == nil {
+			continue
+		}
+		for one := range slices.Chunk(batch, 1) {
+			if err := s.keepRuns(ctx, one); err != nil {
+				return cmp.Or(failure, err) // the next look begins with others
+			}
+		}
 	}
-	shelf := history.Shelf{Store: s.store}
-	if runs = slices.DeleteFunc(runs, shelf.Has); len(runs) == 0 {
-		return nil
-	}
+	return failure
+}
+
+// keepRuns fetches and shelves runs, with the logs that they build on.
+func (s *Station) keepRuns(ctx context.Context, runs []history.Info) error {
 	for _, h := range basesOf(runs) {
 		if _, err := s.holdBase(ctx, h); err != nil {
 			return err

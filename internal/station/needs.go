@@ -45,6 +45,9 @@ func (c *coordinator) bringIn(ctx context.Context, r *request, need history.Root
 		}
 	}
 	runs, err := s.runsBeyond(ctx, tip, need)
+	if err == nil {
+		_, err = s.copyRuns(ctx, runs) // they may have come from a boat
+	}
 	if err != nil {
 		return false, err
 	}

@@ -35,7 +35,8 @@ type ping struct {
 	Heads     []history.Root     `cbor:"2,keyasint"`
 	Pedigrees []history.Pedigree `cbor:"15,keyasint"` // of the heads
 	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
-	Whole     bool               `cbor:"4,keyasint,omitempty"` // it holds all that it should
+	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
+	Life      uint64             `cbor:"7,keyasint"`           // changes when it restarts
 	// From the coordinator of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
@@ -139,7 +140,7 @@ func (s *Station) pulseLoop(ctx context.Context) {
 }
 
 func (s *Station) ownPing() ping {
-	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.whole()}
+	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.whole() && s.restIsCopied(), Life: s.life}
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
 	}
@@ -212,6 +213,9 @@ func (s *Station) heed(from member.ID, p ping) {
 		s.pulse.last = map[member.ID]ping{}
 	}
 	before := s.pulse.last[from].Down
+	if life := s.pulse.last[from].Life; life != 0 && life != p.Life {
+		s.inbox.copies.doubt()
+	}
 	s.pulse.last[from] = p
 	s.pulse.mu.Unlock()
 	if from == s.Coordinator() {

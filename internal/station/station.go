@@ -114,7 +114,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
 		s.pulseLoop, s.feedLoop, s.warmLoop, s.witnessLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
-		s.arrivalsLoop,
+		s.arrivalsLoop, s.copyLoop,
 		s.coordinator.mainLane, s.coordinator.sideLane, s.coordinator.strayLoop, s.coordinator.abdicateLoop, s.coordinator.publishLoop,
 	} {
 		s.spawn(loop)

@@ -17,15 +17,19 @@ type Status struct {
 	Unsettled   int64 // runs in its inbox
 	Whole       bool  // it holds its share of all that is retained
 	Lacking     bool  // it has tried to fetch its share, and failed
-	AllWhole    bool  // so does every other station, and all are up
+	AllWhole    bool  // so does every other station, all are up, and what is not settled is on all its custodians
 	Waiting     []string
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
-	st := Status{Coordinator: s.Coordinator(), Whole: s.whole()}
+	st := Status{Segments: s.countShare(ctx), Coordinator: s.Coordinator()}
+	runs, err := s.unsettled(ctx)
+	st.Unsettled, st.Whole = int64(len(runs)), s.whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
-	st.Segments = s.countShare(ctx)
+	if err != nil {
+		wait("the inbox can't be read: %v", err)
+	}
 
 	s.custody.mu.Lock()
 	if st.Lacking = s.custody.problem != nil; st.Lacking {
@@ -47,20 +51,19 @@ func (s *Station) Status(ctx context.Context) Status {
 	if heads := len(s.heads.list()); heads > 1 {
 		wait("%d roots that were settled apart are waiting to be merged", heads)
 	}
-	others := s.others()
-	if len(others) > smallFleet && st.Coordinator != s.self {
-		if st.AllWhole = st.Whole && s.pulse.lastFrom(st.Coordinator).AllWhole; st.Whole && !st.AllWhole {
+	if len(runs) > 0 && !s.inboxIsCopied() {
+		wait("commits that were handed over are not settled yet, and not known to be on all their custodians")
+	}
+	// The coordinator of a large fleet speaks for all the others, but only of its own head and roster.
+	asked, vouched := s.others(), true
+	if len(asked) > smallFleet && st.Coordinator != s.self {
+		if asked, vouched = []member.ID{st.Coordinator}, s.pulse.lastFrom(st.Coordinator).AllWhole; st.Whole && !vouched {
 			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Coordinator)
 		}
-	} else {
-		behind := s.incomplete(others)
-		st.AllWhole, st.Waiting = st.Whole && len(behind) == 0, append(st.Waiting, behind...)
 	}
-	st.AllWhole = st.AllWhole && caughtUp
-	runs, err := s.unsettled(ctx)
-	if st.Unsettled = int64(len(runs)); err != nil {
-		wait("the inbox can't be read: %v", err)
-	}
+	behind := s.incomplete(asked)
+	st.Waiting = append(st.Waiting, behind...)
+	st.AllWhole = st.Whole && caughtUp && vouched && len(behind) == 0 && s.restIsCopied()
 	s.inbox.mu.Lock()
 	defer s.inbox.mu.Unlock()
 	for w, why := range s.inbox.waiting {
@@ -70,6 +73,10 @@ func (s *Station) Status(ctx context.Context) Status {
 	}
 	return st
 }
+
+// restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
+// Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
+func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
 
 // counted is how many segments of a head are in this station's custody, under a roster.
 type counted struct {
@@ -116,7 +123,7 @@ func (s *Station) incomplete(ids []member.ID) (reasons []string) {
 		if last := s.pulse.lastFrom(id); s.x.Health.Down(id) {
 			reasons = append(reasons, fmt.Sprintf("station %s is down", id))
 		} else if !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head() {
-			reasons = append(reasons, fmt.Sprintf("station %s is still fetching its share", id))
+			reasons = append(reasons, fmt.Sprintf("station %s is still fetching its share, or has commits that are not settled yet", id))
 		} else if !last.CaughtUp {
 			reasons = append(reasons, fmt.Sprintf("station %s has not caught up, so it can't vote; its status says why", id))
 		}

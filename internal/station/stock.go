@@ -63,7 +63,8 @@ type stock struct {
 type urgency int
 
 const (
-	sometime urgency = iota
+	sometime  urgency = iota
+	whenQuiet         // as soon, once the head has stood still from one look to the next
 	soon
 	atOnce // and a look fails without
 )
@@ -78,13 +79,16 @@ const (
 func (c *custody) wantStock(u urgency) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stock = max(c.stock, u)
+	c.stock, c.wanted = max(c.stock, u), c.wanted+1
 }
 
 func (l *look) takeStockIfDue(ctx context.Context) error {
 	c := &l.custody
 	c.mu.Lock()
-	u := c.stock
+	u, wanted := c.stock, c.wanted
+	if u == whenQuiet && c.head == l.head {
+		u = soon
+	}
 	c.mu.Unlock()
 	gap := stockInterval
 	switch {
@@ -98,12 +102,17 @@ func (l *look) takeStockIfDue(ctx context.Context) error {
 	if last := l.stock.last.Load(); last != nil && time.Since(*last) < gap {
 		return nil
 	}
-	if _, err := l.takeStock(ctx, l.recordKeepers()); err != nil && u == atOnce {
+	_, err := l.takeStock(ctx, l.recordKeepers())
+	if err != nil && u == atOnce {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stock = sometime
+	if err == nil && c.wanted == wanted {
+		c.stock = sometime
+	} else {
+		c.stock = min(c.stock, soon)
+	}
 	return nil
 }
 
