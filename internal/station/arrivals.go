@@ -86,12 +86,14 @@ func (s *Station) awaitIdle(ctx context.Context) bool {
 // checkArrivals checks the hashes of a few frames, or that a segment has all its nodes. It reports whether there were any.
 func (s *Station) checkArrivals(ctx context.Context) bool {
 	frames, segments := s.arrivals.next()
-	_, err := s.store.Get(ctx, frames)
-	missing, _ := errors.AsType[*chunk.MissingError](err)
-	wrong := missing != nil && missing.Damaged // one that is absent has been collected
+	// Only the store's count tells damage. A collection drops a delta and its base at different
+	// moments, and a read between the two fails as it does for a delta whose base is lost.
+	before := s.losses()
+	_, _ = s.store.Get(ctx, frames)
+	wrong := s.losses() > before
 	for _, h := range segments {
-		sound, _ := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
-		wrong = !sound && ctx.Err() == nil && s.holdsWhole(h)
+		sound, err := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
+		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && s.holdsWhole(h)
 	}
 	if s.metrics.checked.Add(float64(len(frames))); wrong {
 		s.log.Warn("a shipped copy is wrong or incomplete, and will be fetched again")
