@@ -263,3 +263,22 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 | `TestAHandOverResumesAtAHolderAfterAnOutage`, `TestIndexDamagedWhileOpen`, the checker's `amnesia` | Stricter than before. `amnesia` had assumed that a side with no custodian of some segment could settle; the split that it gave up is now `halves` |
 | `chunk`'s tests of its cache, and `FuzzEntry` | Their code is gone. `TestListsMatchAModel` and `FuzzList` cover what replaced it |
 | The harnesses' ports; the checker's short run | No check has changed. The short run leaves out only faults that are new |
+
+## `all_copies` left out commits that were not settled, and seven were lost
+
+- **Seen:** in seed 31022, at `f704318` (promise 17). [all-copies.md](all-copies.md) has the cause, the other faults of its kind, and the tests.
+
+## One stranded run kept a boat's other commits aboard
+
+- **Seen:** in the code. A station failed the whole call if one of the boat's own runs built on something that could not be had.
+- **Fix:** it takes and settles the others, and then fails the call, naming the commit that stays aboard. It doesn't say "handed
+  over", which a boat takes to be said of all its commits. **Test:** `TestAStrandedCommitDoesNotKeepABoatsOthersAboard`.
+
+## A collection made shipped copies look wrong
+
+- **Seen:** "a shipped copy is wrong or incomplete", with no damage. On four real stations, collecting after twelve commits on 200,000
+  records, `f704318` logged it 5 times and the fix never, in one run each. Each line also began a check of the whole disk.
+- **Cause:** a collection drops chunks in the order of their hashes, so an unwanted delta may outlive its base for a moment. A read then
+  fails as it does when a base is lost, and the check of shipped frames took that for damage.
+- **Fix:** the check goes by the store's count of frames that failed their checksum or hash.
+  **Test:** `TestShippedFramesThatAreBeingCollectedAreNotCalledWrong`.

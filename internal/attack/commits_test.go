@@ -9,6 +9,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/op"
@@ -140,4 +141,27 @@ func TestStuckCommitsDoNotCrowdOutOneThatWasHandedOver(t *testing.T) {
 	})
 	must(late.call(station, late.empty, parent))
 	eventually(t, "the commit settled without its boat", func() bool { return slices.Contains(must(station.ids(patient, "")), "child") })
+}
+
+func TestAStrandedCommitDoesNotKeepABoatsOthersAboard(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.rogue("boat")
+	stranded, sound := r.start(r.empty.With(never()), "stranded"), r.start(r.empty, "sound")
+	n, err := r.upload(f.stations[1], r.empty, stranded, sound)(func(n exchange.Notice) bool { return n.HandedOver || n.Result != nil })
+	if err == nil || !strings.Contains(err.Error(), stranded.Writer.String()) {
+		t.Errorf("the call does not say that a commit stays aboard: %+v, %v", n, err)
+	}
+	reader := f.join("reader")
+	reader.holds(reader.sync(f.stations[0]).Root, "sound")
+}
+
+func TestTheCommitsOfALostRootAreOnTwoStationsOnceTheyHaveSettled(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.rogue("boat").attend()
+	lost := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(r.start(r.empty, "lost").LastTip())))
+	root := must(r.call(f.stations[0], lost)).Root
+	check(t, errors.Join(r.Node.Close(), f.stations[0].Close()))
+	if log, err := f.stations[1].Log(patient, root.Hash.String(), 0); len(log) != 1 {
+		t.Errorf("%d of 1 commits are left: %v", len(log), err)
+	}
 }

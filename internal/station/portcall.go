@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -185,11 +186,12 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	close(sub.copied)
-	if err := c.stream.Send(exchange.Notice{HandedOver: true, Working: true}); err != nil {
+	// The boat takes "handed over" to be said of all its own commits.
+	if err := c.stream.Send(exchange.Notice{HandedOver: v.stranded == nil, Working: true}); err != nil {
 		return result, err
 	}
 	answer, err := c.await(ctx, sub)
-	if err != nil {
+	if err = cmp.Or(v.stranded, err); err != nil {
 		return result, err
 	}
 	result.Root, result.Fresh, result.Conflicts, result.ConflictIDs = *answer.Root, answer.Fresh, answer.Conflicts, answer.ConflictIDs

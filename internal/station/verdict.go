@@ -23,6 +23,8 @@ type verdict struct {
 	accepted []history.Info
 	refused  []exchange.Refusal
 	deferred []record.Writer // whose carried runs build on something that isn't to be had
+	// stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
+	stranded error
 }
 
 // judge decides which runs are taken over. held is the roots that the call's result must hold.
@@ -51,10 +53,15 @@ func (in *intake) judge(ctx context.Context, head history.Root, held, carried []
 		if !stranded[r.info.Hash] {
 			continue
 		}
-		if !isCarried[r.info.Hash] {
-			return v, op.Unreachable("commit %d of writer %s builds on %s", r.info.First, r.info.Writer, why)
+		if isCarried[r.info.Hash] {
+			v.deferred = append(v.deferred, r.info.Writer)
+		} else if v.stranded == nil {
+			v.stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as it builds on %s; "+
+				"sync again when a peer that has them is online", r.info.First, r.info.Writer, why)
 		}
-		v.deferred = append(v.deferred, r.info.Writer)
+	}
+	if len(v.accepted) == 0 {
+		return v, v.stranded
 	}
 	return v, nil
 }
