@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
+	"tidewater/internal/record"
 )
 
 // These tests are of what "all copies" promises: that any two stations may now be lost.
@@ -150,25 +151,30 @@ func TestAllCopiesEndsAsSoonAsAReadFindsDamage(t *testing.T) {
 	f.awaitAllCopies()
 }
 
+// nameUntold has the coordinator stop before it has told anyone of a root. The others hear only of the next.
+func (f *fleet) nameUntold(root history.Root) {
+	coordinator := f.stations[0]
+	var b chunk.Batch
+	history.Names{Store: coordinator.store}.AddRoot(&b, root.Hash)
+	check(f.t, coordinator.store.Put(root.Chunk(), chunk.Chunk{}))
+	check(f.t, coordinator.store.Apply(&b))
+	coordinator.reopen(coordinator.options())
+	coordinator.commit(put(1000))
+	coordinator.sync()
+	f.awaitAllCopies()
+}
+
 func TestAllCopiesWaitsForARootThatAStationHasSkipped(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2, 5)
 	f.load(20)
 	f.awaitAllCopies()
 	coordinator, other := f.stations[0], f.stations[1]
-	// The coordinator stops before it has told anyone of a root with one more segment. The other hears only of the next.
 	head, leaf := coordinator.workingStation().Head(), prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
 	check(t, coordinator.store.Put(leaf, chunk.Chunk{}))
 	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
 	skipped := history.NewRoot(head.Bits, must(prolly.EditTop(patient, coordinator.store, coordinator.store, head.Top, []prolly.Subtree{segment})), head.Log)
-	var b chunk.Batch
-	history.Names{Store: coordinator.store}.AddRoot(&b, skipped.Hash)
-	check(t, coordinator.store.Put(skipped.Chunk(), chunk.Chunk{}))
-	check(t, coordinator.store.Apply(&b))
-	coordinator.reopen(coordinator.options())
-	coordinator.commit(put(20))
-	coordinator.sync()
-	f.awaitAllCopies()
+	f.nameUntold(skipped)
 	if !other.store.Has(leaf.Hash) {
 		t.Error("all is said to have its copies, while a segment of a retained root is on one station")
 	}
@@ -188,4 +194,45 @@ func TestInALargeFleetAllCopiesCountsTheCoordinatorToo(t *testing.T) {
 		st := must(other.Status(patient))
 		return !st.AllCopies && strings.Contains(strings.Join(st.Waiting, "\n"), coordinator.self.ID().String()+" is still fetching")
 	})
+}
+
+func TestAllCopiesWaitsForTheCommitsOfASecondHead(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	// The station hears of a root that was settled apart, with a commit that it can't get.
+	s, far := f.stations[0], history.Tip{Writer: record.Writer{1}, Seq: 1, Hash: chunk.Hash{1}}
+	apart := history.NewRoot(5, chunk.Hash{}, must(history.Root{}.AdvanceLog(patient, s.store, s.store, []history.Tip{far})))
+	must(link.Call[map[int]any, any](patient, s.node, link.Target{ID: s.self.ID()}, link.Method{Name: "ping"}, map[int]any{2: []history.Root{apart}}))
+	var st Status
+	eventually(t, "it held its share of both roots", func() bool {
+		st = must(s.Status(patient))
+		return st.Replicated && strings.Contains(strings.Join(st.Waiting, "\n"), "waiting to be merged")
+	})
+	if st.AllCopies {
+		t.Error("all is said to have its copies, while a settled commit has none")
+	}
+}
+
+func TestAStationFetchesAgainWhatItHasCollectedIfAnotherRootHasIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	coordinator, other := f.stations[0], f.stations[1]
+	f.load(20)
+	f.awaitAllCopies()
+	old := coordinator.workingStation().Head()
+	segment := must(prolly.Segments(patient, coordinator.store, old.Top, nil))[0].Hash
+	coordinator.rewrite(20, 1)
+	eventually(t, "the old segment was collected", func() bool {
+		must(other.workingStation().Collect(patient, brief, 1))
+		return !other.store.Has(segment)
+	})
+	f.awaitAllCopies()
+
+	late := history.NewRoot(old.Bits, old.Top, coordinator.workingStation().Head().Log)
+	f.nameUntold(late)
+	if !other.store.Has(segment) {
+		t.Error("all is said to have its copies, while a segment of a retained root is on one station")
+	}
 }

@@ -17,8 +17,8 @@ stations 5, 6 and 4 as its custodians.
 | 36.5 | The next coordinator settles the run. An inbox took its runs to be on two disks already, so nobody copies it |
 | 38.5 | Station 4 vanishes, before the custodians have fetched the run |
 
-The logs don't name writers, so the first line is inferred. Station 1's lost disk had made exactly seven commits, its `sync` never
-ended, station 4's inbox was due at 31.8, and `repair` on station 6 passed at 33.4, when the commits can't yet have been in the head.
+The logs don't name writers, so it is inferred whose run this was, and what became of it. Station 1's lost disk had made exactly seven commits, its `sync` never
+ended, station 4's inbox was due at 31.8 by its two-second steps, and `repair` on station 6 passed at 33.4, when the commits can't yet have been in the head.
 Two of the seven were made with `--root`, and the record doesn't show whether those continued the writer.
 
 I then played this on four real processes: one station down and the coordinator frozen, seven commits handed over, their
@@ -54,8 +54,8 @@ I read every path on which a station says that it is whole, or drops a run or a 
 | A station that skipped a root was whole for up to five minutes without its segments | Roots are numbered, so it sees the gap, and asks for the list of roots once the head stands still | `TestAllCopiesWaitsForARootThatAStationHasSkipped` |
 | With more than 25 stations, the others left out the coordinator's own share, and took its word for another head | They check its ping like any other | `TestInALargeFleetAllCopiesCountsTheCoordinatorToo` |
 | A station was whole for up to a second after a read had found damage | The store's count of damage is part of the answer | `TestAllCopiesEndsAsSoonAsAReadFindsDamage` |
-| The runs of a second head, after a split, were not counted | `all_copies` is false until the heads are merged | None; found by reading |
-| If the roster changed during a collection, a station could drop what had just become its share, and not look again for a day | A collection that drops anything is followed by a full repair pass | None; found by reading |
+| The runs of a second head, after a split, were not counted | `all_copies` is false until the heads are merged | `TestAllCopiesWaitsForTheCommitsOfASecondHead` |
+| If the roster changed during a collection, a station could drop what had just become its share, and not look again for a day. Nor did it fetch again what it had dropped, if it later heard of another root with the same segments | A collection that drops anything is followed by a full repair pass | `TestAStationFetchesAgainWhatItHasCollectedIfAnotherRootHasIt`, for the second |
 | A list of roots that could not be had, or was asked for again meanwhile, counted as had | It stays due | None; found by reading |
 
 I found no way to drop a run too early with an unchanged roster: a station lets one go only when all three custodians, on
