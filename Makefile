@@ -3,10 +3,10 @@
 # The web page's map comes from npm; without npm, everything else still builds.
 
 VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
-BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-page test-tools lint demo campaign mutants dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint golden demo campaign mutants dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -18,7 +18,7 @@ web:
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
 RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control exchange fetch link member nodebatch op sheet station)
-FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside)
+FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/version
 THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
@@ -71,6 +71,10 @@ lint:
 		{ echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 	GOGC=400 GOMEMLIMIT=2GiB go vet ./...
 	GOGC=400 GOMEMLIMIT=2GiB go tool staticcheck ./...
+
+# Writes the golden files of the versions that are dated today. See docs/versions.md.
+golden:
+	go test ./internal/version -count=1 -run Golden -update
 
 demo: build
 	go run ./tools/demo --binary ./tidewater

@@ -50,7 +50,8 @@ type Filter struct {
 	WKT      string   `json:"wkt,omitempty"`     // a polygon or multipolygon
 	MinDepth string   `json:"min_depth,omitempty"`
 	MaxDepth string   `json:"max_depth,omitempty"`
-	Where    []string `json:"where,omitempty"` // "field=value"
+	Where    []string `json:"where,omitempty"` // such as "sex=female" or "individualCount>=10"
+	Taxon    []string `json:"taxon,omitempty"` // any of these, of any rank, whatever the case and authorship
 }
 
 // A Query asks for the records of one root that match a filter.
@@ -62,6 +63,7 @@ type Query struct {
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
+	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
 }
 
 // QueryResult describes a complete answer.
@@ -69,7 +71,17 @@ type QueryResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
 	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
-	Plan    Plan   `json:"plan"`
+	// Total counts the matches as if there were no Limit. It is set if the query asked for it, and
+	// this peer could count them without fetching anything, or reading more than 250,000 entries.
+	Total *int64 `json:"total,omitempty"`
+	Plan  Plan   `json:"plan"`
+	Stale *Stale `json:"stale,omitempty"`
+}
+
+// Stale comes with an answer from the head of a peer that isn't following the stations,
+// as it isn't serving, syncs manually or is at sea. The stations may have a newer root.
+type Stale struct {
+	Synced time.Time `json:"synced,omitzero"` // when a boat or reader last synced with a station, if that is known
 }
 
 // Plan says how a query was answered.
@@ -85,8 +97,9 @@ type Plan struct {
 
 // Record is one record at one root.
 type Record struct {
-	Root string          `json:"root"`
-	Doc  json.RawMessage `json:"doc"`
+	Root  string          `json:"root"`
+	Doc   json.RawMessage `json:"doc"`
+	Stale *Stale          `json:"stale,omitempty"` // set beside ErrNotFound too
 }
 
 // CommitOptions are the optional parts of a commit.
@@ -104,13 +117,35 @@ type CommitResult struct {
 // ImportOptions are the optional parts of an import.
 type ImportOptions struct {
 	Message string `json:"message,omitempty"`
+	// Replace makes every record exactly as it is given, whoever wrote what it holds.
+	Replace bool `json:"replace,omitempty"`
+	// DryRun returns the counts or the refusal that an import would, and writes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
 }
+
+// RepeatPrefix, in place of the opening brace of a line to import, says that an id
+// such as "a#2" only numbers the rows that share the id "a". Each of those rows then
+// keeps the id that it had in this peer's last import, wherever it now stands.
+const RepeatPrefix = atlas.RepeatPrefix
 
 // ImportResult describes a finished import.
 type ImportResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"` // read
-	Changed int64  `json:"changed"` // of those, new or different
+	// ImportCounts is nil if any record was unchecked.
+	*ImportCounts
+	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
+	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
+	// NotRemoved counts such records that were out of reach. The next import removes them.
+	NotRemoved int64 `json:"not_removed,omitempty"`
+}
+
+// ImportCounts say what an import did with its records.
+type ImportCounts struct {
+	New       int64 `json:"new"`
+	Changed   int64 `json:"changed"`
+	Unchanged int64 `json:"unchanged"` // shown already, or as this peer last imported them
+	Contested int64 `json:"contested"` // changed where other members have written: any differences are conflicts
 }
 
 // Conflict is one field of one record with differing concurrent values. A
@@ -188,30 +223,33 @@ type VerifyResult struct {
 
 // Size is an estimate of what keeping a filter takes.
 type Size struct {
-	Records int64 `json:"records"` // at most
-	Bytes   int64 `json:"bytes"`
+	Records int64  `json:"records"` // at most
+	Bytes   int64  `json:"bytes"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // KeepResult describes a kept query.
 type KeepResult struct {
 	Root    string `json:"root"`
 	Records int64  `json:"records"`
+	Stale   *Stale `json:"stale,omitempty"`
 }
 
 // SyncOptions are the optional parts of a sync.
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
 	// Recompute first adds a commit that has the stations settle all commits again, from
-	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it.
+	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and Peer is then not used.
 	Recompute bool `json:"recompute,omitempty"`
 }
 
 // SyncResult describes a sync.
 type SyncResult struct {
 	Root          string   `json:"root"`
-	Settled       bool     `json:"settled"` // Root is a settled root
-	Fresh         bool     `json:"fresh"`   // it holds every earlier fresh sync
-	Carried       int64    `json:"carried"` // commits aboard that the head doesn't hold yet
+	Settled       bool     `json:"settled"`              // Root is a settled root
+	Fresh         bool     `json:"fresh"`                // it holds every earlier fresh sync
+	Recomputed    bool     `json:"recomputed,omitempty"` // as SyncOptions asked
+	Carried       int64    `json:"carried"`              // commits aboard that the head doesn't hold yet
 	Peer          string   `json:"peer"`
 	Commits       int64    `json:"commits"` // handed over, or given to a boat
 	Edits         int64    `json:"edits"`
@@ -224,23 +262,26 @@ type SyncResult struct {
 
 // Status describes a peer.
 type Status struct {
-	Peer         string            `json:"peer"`
-	Role         string            `json:"role"`
-	Atlas        string            `json:"atlas"`
-	Root         string            `json:"root"`    // the head
-	Settled      bool              `json:"settled"` // the head is a settled root
-	Base         string            `json:"base"`    // the settled root under the head
-	Pending      int64             `json:"pending"` // commits
-	PendingEdits int64             `json:"pending_edits"`
-	Carried      int64             `json:"carried"`
-	Kept         []Filter          `json:"kept"`
-	Tags         map[string]string `json:"tags"`
-	DiskBytes    int64             `json:"disk_bytes"`
-	Serving      bool              `json:"serving"`
-	Online       bool              `json:"online"` // in touch with a station
-	Syncing      *Progress         `json:"syncing,omitempty"`
-	Stations     []StationStatus   `json:"peers"`
-	Waiting      []string          `json:"waiting,omitempty"` // what is waiting on what
+	Peer         string             `json:"peer"`
+	Role         string             `json:"role"`
+	Atlas        string             `json:"atlas"`
+	Version      Version            `json:"version"`
+	Root         string             `json:"root"`    // the head
+	Settled      bool               `json:"settled"` // the head is a settled root
+	Base         string             `json:"base"`    // the settled root under the head
+	Pending      int64              `json:"pending"` // commits
+	PendingEdits int64              `json:"pending_edits"`
+	Carried      int64              `json:"carried"`
+	Kept         []Filter           `json:"kept"`
+	Tags         map[string]string  `json:"tags"`
+	DiskBytes    int64              `json:"disk_bytes"`
+	Serving      bool               `json:"serving"`
+	Online       bool               `json:"online"`          // in touch with a station
+	Synced       time.Time          `json:"synced,omitzero"` // as in Stale
+	Syncing      *Progress          `json:"syncing,omitempty"`
+	Stations     []StationStatus    `json:"peers"`
+	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started
+	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
 	Coordinator string `json:"coordinator,omitempty"`
@@ -257,6 +298,8 @@ type StationStatus struct {
 	Site    string `json:"site,omitempty"`
 	Witness bool   `json:"witness"`
 	Up      bool   `json:"up"`
+	// Version is what it ran when this peer last met it, or nil if they have not met.
+	Version *Version `json:"version,omitempty"`
 }
 
 // CollectResult describes a collection.

@@ -32,7 +32,7 @@ FILE appears only when it is whole; - is stdout.
 	}
 	addFilterFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
-	cmd.Flags().StringSliceVar(&q.Fields, "fields", nil, "save only these `FIELDS`, separated by commas")
+	cmd.Flags().Var((*fieldList)(&q.Fields), "fields", "save only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &format, "format", "the format, whatever FILE is called", "csv", "geojson", "geoparquet", "dwca", "ndjson")
 	return cmd
 }
@@ -44,6 +44,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 			return err
 		}
 	}
+	a.warnOfScan(q.Filter)
 	layout := dwc.Layout{RootColumn: true}
 	if path == "-" {
 		result, err := a.print(q, format, layout)
@@ -60,6 +61,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
 		return err
 	}
+	a.noteStale(answer.Stale)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format}, "%s", answer.Root)
 }

@@ -42,7 +42,7 @@ or, if it fails, nothing.
 	addFilterFlags(cmd, &f.Filter)
 	addRootFlag(cmd, &f.Root)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.Fields, "fields", nil, "print only these `FIELDS`, separated by commas")
+	flags.Var((*fieldList)(&f.Fields), "fields", "print only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &f.format, "format", "how to print the records", "ndjson", "table", "csv", "geojson", "geoparquet", "dwca")
 	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
@@ -53,6 +53,7 @@ or, if it fails, nothing.
 }
 
 func (a *app) query(f queryFlags) error {
+	a.warnOfScan(f.Filter)
 	result, err := a.printRecords(f)
 	if err != nil {
 		return err
@@ -87,6 +88,7 @@ func (a *app) describeAnswer(r tidewater.QueryResult, explain bool) error {
 	if explain && a.json {
 		return encodeJSON(a.stderr, r)
 	}
+	a.noteStale(r.Stale)
 	a.note("root %s", r.Root)
 	if explain {
 		p := r.Plan

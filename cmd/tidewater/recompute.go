@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -29,6 +30,9 @@ commit, so if the command is cut short, run sync to wait for the result.`,
 			})
 			if err != nil {
 				return err
+			}
+			if !result.Recomputed {
+				return errors.New("nothing was recomputed, as an older build is serving this folder; restart every station with this build, and try again")
 			}
 			return a.report(result, func(w io.Writer) {
 				fmt.Fprintln(w, "Recomputed the root from all commits.")

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >
     The HTTP interface of one Tidewater peer. Every answer is complete before its first byte is sent, and has a
-    Content-Length. Unknown parameters are refused. A root may be a hash, a unique prefix of one, or a tag.
+    Content-Length. Unknown or empty parameters are refused, and so is a second value for one that is no list.
+    A root may be a hash, a unique prefix of one, or a tag.
 security: [{}, {bearer: []}, {basic: []}]
 
 x-lists: # of parameters that several operations share
@@ -12,6 +13,7 @@ x-lists: # of parameters that several operations share
     - &timeout {$ref: "#/components/parameters/timeout"}
     - &root {$ref: "#/components/parameters/root"}
     - &species {$ref: "#/components/parameters/species"}
+    - &taxon {$ref: "#/components/parameters/taxon"}
     - &bbox {$ref: "#/components/parameters/bbox"}
     - &wkt {$ref: "#/components/parameters/wkt"}
     - &from {$ref: "#/components/parameters/from"}
@@ -47,7 +49,7 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
@@ -73,7 +75,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -93,7 +95,32 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, doc]
-                properties: {root: &hash {$ref: "#/components/schemas/Root"}, doc: &record {$ref: "#/components/schemas/Record"}}
+                properties:
+                  root: &hash {$ref: "#/components/schemas/Root"}
+                  doc: &record {$ref: "#/components/schemas/Record"}
+                  stale: &stale {$ref: "#/components/schemas/Stale"}
+        default: *error
+  /api/checklist:
+    get:
+      operationId: checklist
+      summary: How many matching records have each scientific name, as it is spelled.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      responses:
+        "200":
+          description: The names, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, checklist, unnamed]
+                properties:
+                  root: *hash
+                  stale: *stale
+                  unnamed: {type: integer, description: Matching records with no scientificName.}
+                  checklist:
+                    type: array
+                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, records: {type: integer}}}
         default: *error
   /api/history:
     get:
@@ -135,7 +162,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
       responses:
         "200":
           description: An estimate.
@@ -145,7 +172,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [records, bytes]
-                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}}
+                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale}
         default: *error
   /api/commit:
     post:
@@ -225,7 +252,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [root, records]
-                properties: {root: *hash, records: {type: integer}}
+                properties: {root: *hash, records: {type: integer}, stale: *stale}
         default: *error
   /api/release:
     post:
@@ -307,7 +334,7 @@ paths:
       summary: One page of features. The link to the next page names this page's root.
       parameters: # GDAL looks here, and not on the path, for the fields that it may filter by
         - {name: limit, in: query, style: form, explode: false, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {$ref: "#/components/parameters/after"}
+        - {name: after, in: query, description: "From a next link. It names the page's root, which overrides the parameter root.", schema: {type: string}}
         - {$ref: "#/components/parameters/scientificName"}
       responses:
         "200":
@@ -337,6 +364,7 @@ components:
     root: {name: root, in: query, description: The snapshot to read. The head by default., schema: *string}
     after: {name: after, in: query, description: The next of the page before. Needs that page's root and filters., schema: *string}
     species: {name: species, in: query, description: scientificName is exactly one of these., schema: *strings}
+    taxon: {name: taxon, in: query, description: "In one of these taxa, of any rank, whatever the case and authorship.", schema: *strings}
     bbox:
       name: bbox
       in: query
@@ -351,7 +379,7 @@ components:
     max_depth: {name: max_depth, in: query, description: In metres., schema: {type: number}}
     id_from: {name: id_from, in: query, description: "The least occurrenceID, as UTF-8 bytes.", schema: *string}
     id_to: {name: id_to, in: query, description: occurrenceID is below this., schema: *string}
-    where: {name: where, in: query, description: field=value. All must hold., schema: *strings}
+    where: {name: where, in: query, description: "A field, one of = != < <= > >=, and a value. All must hold.", schema: *strings}
     datetime:
       name: datetime
       in: query
@@ -382,11 +410,16 @@ components:
       type: object
       description: Darwin Core fields, with their values exactly as they went in.
       properties: {occurrenceID: *string}
+    Stale:
+      type: object
+      description: Present if the head was read on a peer that isn't following the stations, which may have a newer root.
+      additionalProperties: false
+      properties: {synced: &synced {type: string, format: date-time, description: When a boat or reader last synced with a station.}}
     Records:
       type: object
       additionalProperties: false
       required: [root, count, records]
-      properties: {root: *hash, count: &integer {type: integer}, next: *string, records: {type: array, items: *record}}
+      properties: {root: *hash, count: &integer {type: integer}, next: *string, stale: *stale, records: {type: array, items: *record}}
     Edit:
       type: object
       description: put takes doc. patch takes id, and set or unset. delete takes id.
@@ -399,7 +432,7 @@ components:
       additionalProperties: false
       properties:
         {species: *strings, bbox: *string, wkt: *string, from: *string, to: *string, min_depth: *string, max_depth: *string,
-         id_from: *string, id_to: *string, where: *strings}
+         id_from: *string, id_to: *string, where: *strings, taxon: *strings}
     Change:
       type: object
       additionalProperties: false
@@ -446,6 +479,7 @@ components:
         peer: *string
         role: {type: string, enum: [station, boat, reader]}
         atlas: *string
+        version: {$ref: "#/components/schemas/Version"}
         root: *hash
         settled: *boolean
         base: {type: string, description: The settled root under the head.}
@@ -457,19 +491,26 @@ components:
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}
+        synced: *synced
         syncing:
           type: object
           description: Present during a sync. A total of 0 is unknown.
           properties: {stage: *string, unit: *string, done: *integer, total: *integer}
         peers:
           type: array
-          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean}}
+          items: {type: object, properties: {peer: *string, addr: *string, site: *string, witness: *boolean, up: *boolean, version: {$ref: "#/components/schemas/Version"}}}
+        boats: {type: object, description: Boats and readers met since this peer started., additionalProperties: {$ref: "#/components/schemas/Version"}}
+    Version:
+      type: object
+      description: What a peer ran when it was last met. Protocol 0 is a build from before there were versions.
+      properties: {build: *string, folder: *integer, protocol: *integer, oldest_protocol: *integer, shore: *integer}
     Overview:
       type: object
       additionalProperties: false
       required: [root, count, placed, points, cell, cells, species]
       properties:
         root: *hash
+        stale: *stale
         count: *integer
         placed: {type: integer, description: Those with a usable place.}
         extent: {type: array, description: "West, south, east, north.", minItems: 4, maxItems: 4, items: &number {type: number}}
@@ -506,6 +547,6 @@ components:
         type: {type: string, enum: [FeatureCollection]}
         root: *hash
         numberReturned: *integer
-        numberMatched: {type: integer, description: Present if the answer is one page.}
+        numberMatched: {type: integer, description: "On the first page, if this peer can count without fetching, among at most 250,000 entries."}
         links: *links
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}

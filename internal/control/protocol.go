@@ -27,11 +27,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater"
+	"tidewater/internal/version"
+	"tidewater/internal/wire"
 )
 
 // pathPrefix holds the protocol's version. A command meets a peer of another
 // version when the binary was replaced while the peer was running.
-const pathPrefix = "/v1/"
+var pathPrefix = fmt.Sprintf("/v%d/", version.Socket)
 
 const (
 	frameArguments byte = 'a'
@@ -156,5 +158,5 @@ func readMessage(r io.Reader, size int64, v any) error {
 	if err != nil {
 		return err
 	}
-	return mode.Unmarshal(body, v)
+	return wire.Unmarshal(mode, body, v)
 }

@@ -114,7 +114,7 @@ func appendRow(dst []byte, run RunTag, dot record.Dot, place uint64, e record.Ed
 	if n := len(dst) - start - 1; n < 0x20 { // else the row is merely packed less well
 		dst[start] = byte(n << 2)
 	}
-	dst[start] |= byte(e.Op)
+	dst[start] |= e.Op.Code()
 	return append(dst, e.Fields...)
 }
 
@@ -135,7 +135,7 @@ func (b *Batch) Steps(steps []Step, id []byte, rows [][]byte) ([]Step, error) {
 	for _, row := range rows {
 		in, s := wire.NewReader(row), Step{}
 		var run RunTag
-		op := record.Op(in.Byte() & 3)
+		op := record.OpOf(in.Byte())
 		in.Fill(run[:])
 		s.Dot.Seq, s.Dot.Time, _ = in.Uvarint(), in.Varint(), in.Uvarint()
 		s.Edit = record.Edit{Op: op, ID: id, Fields: in.Rest()}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -98,7 +99,20 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 			why = err.Error()
 		}
 	}
-	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
+	base := a.Base
+	if p.Plan.Recomputes() && !base.Log.IsZero() && !a.Thorough {
+		requests := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return !history.Recomputes(part.Writer) })
+		others := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return history.Recomputes(part.Writer) })
+		p.Plan, putOff, err = kin.Plan(ctx, base, others)
+		putOff = append(putOff, history.RunsOf(requests)...)
+	} else if p.Plan.Recomputes() && !base.Log.IsZero() {
+		kin, base, p.From = f.kin, f.db.Empty(), new(f.db.Empty())
+		p.Plan, err = f.planAfresh(ctx, a.Base, offered)
+	}
+	if err != nil {
+		return p, err
+	}
+	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), base); err != nil {
 		return p, err
 	}
 	next := history.Root{Log: p.Log}
@@ -119,10 +133,15 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		})
 	}
 	for i, part := range p.Plan.Parts {
-		p.Verdicts[holder[part.Hash]].Used = true
+		if at, ok := holder[part.Hash]; ok {
+			p.Verdicts[at].Used = true
+		} else {
+			p.Unsorted = append(p.Unsorted, part.Info)
+		}
 		p.Plan.Parts[i].Marks = nil // owners have no use for them
 	}
 	if p.Plan.Repair != nil {
+		p.Unsorted = append(p.Unsorted, history.RunsOf(p.Plan.Repair.Again)...)
 		for _, chain := range p.Plan.Repair.Chains {
 			f.log.Warn("a writer has signed two histories; settling both", "writer", chain.Trunk.Writer, "after", chain.Trunk.Seq, "commits", len(chain.Twigs))
 		}
@@ -286,7 +305,7 @@ func (d *driver) keep(ctx context.Context, a epoch.Keep) {
 
 func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
 	ctx, e := op.WithTimeout(ctx, learnPatience), epoch.Compared{Tip: a.Tip, Head: a.Head}
-	held, err := d.kin.Contains(ctx, a.Tip, a.Head)
+	held, err := d.supersedes(ctx, a.Tip, a.Head)
 	if e.Err = textOf(err); held || err != nil {
 		return e
 	}
@@ -297,6 +316,13 @@ func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
 	}
 	if !newer {
 		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
+	}
+	// A request to recompute costs as much as all edits together.
+	inTip, inHead, _ := history.RecomputedApart(ctx, d.shop.Reader, a.Tip, a.Head)
+	if inTip {
+		e.Behind = math.MaxUint64
+	} else if inHead {
+		e.Ahead = math.MaxUint64
 	}
 	return e
 }

@@ -49,6 +49,8 @@ type relayed struct {
 }
 
 type inbox struct {
+	copies inboxCopies
+
 	mu       sync.Mutex
 	seen     map[chunk.Hash]time.Time // when the loop first found each run
 	senders  map[chunk.Hash]member.ID // who relayed it

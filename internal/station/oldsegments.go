@@ -81,7 +81,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 }
 
 func (s *Station) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {
-	missing, _ := fetch.Missing(ctx, s.store, []prolly.Subtree{seg}, spans.Spans, fetch.Leaves)
+	missing, _ := fetch.Missing(ctx, s.store, []prolly.Subtree{seg}, prolly.Spans(spans.Spans), fetch.Leaves)
 	return len(missing) > 0
 }
 

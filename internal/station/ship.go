@@ -196,15 +196,15 @@ func (y *yard) secure(ctx context.Context) error {
 	return errors.Join(err, <-synced)
 }
 
-// shipPatience is how long a station waits for the nodes that a shipped segment shares with its old versions.
-const shipPatience = 30 * time.Second
+// sharedNodesPatience is how long a station waits for the nodes that a shipped segment shares with its old versions.
+const sharedNodesPatience = 30 * time.Second
 
 // maxOrphans bounds the deltas that wait in memory for their bases.
 const maxOrphans = 16 << 10
 
 func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	defer s.db.Work()()
-	ctx, builder := op.WithTimeout(ctx, shipPatience), stream.Peer().ID
+	ctx, builder := op.WithTimeout(ctx, sharedNodesPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
 	var frames []chunk.Hash

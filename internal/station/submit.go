@@ -161,23 +161,33 @@ func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	defer d.db.Work()()
 	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, learnPatience))
 	defer cancel(nil)
-	tips, err := d.kin.Beyond(ctx, base, root)
-	if err != nil || len(tips) == 0 {
+	runs, err := d.runsBeyond(ctx, base, root)
+	if err != nil || len(runs) == 0 {
 		return err
 	}
-	parts, err := d.db.Gather(ctx, base, tips)
-	if err != nil {
-		return err
-	}
-	return d.deliver(ctx, history.RunsOf(parts), false, func(t epoch.Tell) {
+	return d.deliver(ctx, runs, false, func(t epoch.Tell) {
 		if t.Waiting != "" {
 			cancel(errors.New(t.Waiting))
 		}
 	})
 }
 
+// runsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
+func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
+	tips, err := s.kin.Beyond(ctx, base, root)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := s.db.Gather(ctx, base, tips)
+	return history.RunsOf(parts), err
+}
+
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
 func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
+	// The station that took them may have lost its disk, or they may have come from a boat.
+	if _, err := d.copyRuns(ctx, runs); err != nil {
+		return err
+	}
 	req := request{trusted: bases}
 	for _, h := range basesOf(runs) {
 		root, err := d.holdBase(ctx, h)

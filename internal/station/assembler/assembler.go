@@ -63,8 +63,9 @@ type Epoch struct {
 	Name   epoch.Name
 	Large  bool
 	epoch.Commits
-	Log    chunk.Hash    // of the root
-	Offers []epoch.Offer // whose rows the plan needs
+	Log      chunk.Hash     // of the root
+	Offers   []epoch.Offer  // whose rows the plan needs
+	Unsorted []history.Info // the other runs that it needs
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
 }
@@ -100,8 +101,13 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
 			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
 	}
-	if repair := e.Plan.Repair; repair != nil && len(repair.Again) > 0 {
-		sorting.add(&share{runs: history.RunsOf(repair.Again), lost: true}) // nobody has sorted these yet
+	// Sorting these is shared out by writer, as if some station had done it and been lost.
+	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
+	for _, run := range e.Unsorted {
+		if runs := byWriter[run.Writer]; runs != nil {
+			sorting.add(&share{runs: runs, lost: true})
+			delete(byWriter, run.Writer)
+		}
 	}
 	a.advance(now)
 	return a
@@ -143,6 +149,9 @@ func (a *Assembler) Owners() (ids []member.ID) {
 
 // SetBase gives the whole base, in place of the partial one.
 func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
+	if !a.Partial {
+		return
+	}
 	a.Base, a.Partial = base, false
 	documents := &a.stages[epoch.Documents]
 	for _, sh := range documents.all {

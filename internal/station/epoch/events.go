@@ -69,11 +69,15 @@ type (
 type (
 	// Planned answers Plan.
 	Planned struct {
-		Flight   Flight
-		Plan     history.Plan
-		Log      chunk.Hash // of the root to come
-		Forked   bool       // some writer in it has forked
-		Verdicts []Verdict  // one for each offer
+		Flight Flight
+		Plan   history.Plan
+		Log    chunk.Hash // of the root to come
+		Forked bool       // some writer in it has forked
+		// From is set if the plan starts from another root than the base: the empty one, to recompute everything.
+		From *history.Root
+		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
+		Unsorted []history.Info
+		Verdicts []Verdict // one for each offer
 		Err      string
 	}
 	// Divided answers Divide.

@@ -193,9 +193,10 @@ func (l *lane) batch(limit uint64) []*call {
 func (s *Sequencer) rebase() {
 	var done *flight
 	for _, f := range s.large.flights {
-		if f.root() != nil {
-			done = f
+		if f.root() == nil {
+			break
 		}
+		done = f
 	}
 	if done == nil || slices.ContainsFunc(s.small.flights, func(f *flight) bool { return f.onto != nil || f.assembler == nil }) {
 		return
@@ -245,9 +246,13 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		}
 	}
 	s.sortOut(f, e.Verdicts[len(f.carried):])
-	f.name = epoch.NameOf(f.base, e.Log)
-	f.assembler = assembler.New(now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Log: e.Log, Offers: used, Found: s.found[f.name],
-		Commits: epoch.Commits{Plan: e.Plan, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}}, &s.fleet, s.out)
+	commits := epoch.Commits{Plan: e.Plan, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
+	if e.From != nil {
+		commits.Base, commits.Partial = *e.From, false
+	}
+	f.name = epoch.NameOf(commits.Base, e.Log)
+	f.assembler = assembler.New(now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name]}, &s.fleet, s.out)
 	if s.moved = true; f.large {
 		s.backUp()
 	}
