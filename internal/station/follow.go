@@ -127,6 +127,7 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(d.ctx, cancel)()
 	from, m := stream.Peer().ID, &mailbox{cancel: cancel}
 	d.mu.Lock()
 	d.callers[from].close()
