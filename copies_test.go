@@ -204,7 +204,7 @@ func TestAllCopiesWaitsForTheCommitsOfASecondHead(t *testing.T) {
 	// The station hears of a root that was settled apart, with a commit that it can't get.
 	s, far := f.stations[0], history.Tip{Writer: record.Writer{1}, Seq: 1, Hash: chunk.Hash{1}}
 	apart := history.NewRoot(5, chunk.Hash{}, must(history.Root{}.AdvanceLog(patient, s.store, s.store, []history.Tip{far})))
-	must(link.Call[map[int]any, any](patient, s.node, link.Target{ID: s.self.ID()}, link.Method{Name: "ping"}, map[int]any{2: []history.Root{apart}}))
+	must(link.Call[map[int]any, any](patient, s.node, link.Target{ID: s.self.ID()}, link.Method{Name: "ping"}, map[int]any{1: chunk.Hash{}, 2: []history.Root{apart}, 15: nil}))
 	var st Status
 	eventually(t, "it held its share of both roots", func() bool {
 		st = must(s.Status(patient))

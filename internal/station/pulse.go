@@ -36,7 +36,7 @@ type ping struct {
 	Pedigrees []history.Pedigree `cbor:"15,keyasint"` // of the heads
 	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
 	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
-	Life      uint64             `cbor:"7,keyasint"`           // changes when it restarts
+	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	// From the coordinator of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`

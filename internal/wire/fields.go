@@ -150,6 +150,11 @@ func fieldsOf(t reflect.Type) (fields []field) {
 		switch {
 		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Struct:
 			fields = append(fields, fieldsOf(f.Type)...)
+		case f.Anonymous && name == "" && f.Type.Kind() == reflect.Pointer:
+			for _, embedded := range fieldsOf(f.Type.Elem()) {
+				embedded.optional = true // a nil one is written as none of its fields
+				fields = append(fields, embedded)
+			}
 		case f.IsExported() && tag != "-":
 			number, _ := strconv.ParseUint(name, 10, 64)
 			numbered := strings.Contains(options, "keyasint")
