@@ -78,9 +78,9 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	}
 	must(prolly.Segments(patient, idler.store, top, nil))
 
-	settles := station.served("settle")
-	if r := must(idler.Peer.sync(patient, link.Target{}, true)); r.Root != root || r.Fresh || station.served("settle") != settles {
-		t.Errorf("an automatic sync with nothing to hand over went to the coordinator, or missed root %s: %+v", root, r)
+	votes := station.served("vote")
+	if r := must(idler.Peer.sync(patient, link.Target{}, true)); r.Root != root || r.Fresh || station.served("vote") != votes {
+		t.Errorf("an automatic sync with nothing to hand over caused a vote, or missed root %s: %+v", root, r)
 	}
 	if r := idler.sync(); !r.Fresh {
 		t.Errorf("a sync that was asked for is not fresh: %+v", r)
