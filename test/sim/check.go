@@ -1,0 +1,157 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/quorum"
+)
+
+// A checker is what the promises are held against. A root is checked in the step
+// that puts it to the vote, before any station can save it, and an answer in the step that gives it.
+type checker struct {
+	right map[history.Root]bool
+	fresh set // the commits of all roots that have been found fresh
+	safe  set // and of all that have been found to be on two stations
+	sums  string
+}
+
+// checkRoot demands that a root is what one peer computes from its commits, and that its segments have reached two disks.
+func (w *world) checkRoot(root history.Root) {
+	m, commits := w.model, w.model.commitsOf(root)
+	if w.checker.right[root] {
+		return
+	}
+	for n := range commits.all() {
+		if !commits.holds(m.commits[n].past) {
+			w.violate("wrong root: %s holds commit %d without its past", root.Hash.Short(), n)
+		}
+	}
+	if want := m.rootOf(commits); root != want {
+		w.violate("wrong root: %s was put to the vote, where one peer computes %s", root.Hash.Short(), want.Hash.Short())
+	}
+	for _, seg := range m.tops[root.Top] {
+		if it := m.byHash[seg.Hash]; !seg.Hash.IsZero() && (!it.twice || it.copies == 0) {
+			w.violate("unsafe root: segment %s of %s is on %d disks", seg.Hash.Short(), root.Hash.Short(), it.copies)
+		}
+	}
+	if w.checker.right == nil {
+		w.checker.right = map[history.Root]bool{}
+	}
+	w.checker.right[root] = true
+	w.counts["root checked"]++
+}
+
+func (w *world) noteVote(root history.Root, outcome quorum.Outcome) {
+	if outcome.Safe {
+		w.checker.safe = w.checker.safe.union(w.model.commitsOf(root))
+	}
+	if outcome.Safe && outcome.Fresh {
+		w.checker.fresh = w.checker.fresh.union(w.model.commitsOf(root))
+	}
+}
+
+// noteSums remembers sums that did not agree. No fault here damages data, so only a
+// bug can cause that. The run goes on, to show that no wrong root comes of it.
+func (w *world) noteSums(err string) {
+	if w.checker.sums == "" {
+		w.checker.sums = err
+	}
+}
+
+func (w *world) notePlan(plan epoch.Plan, planned epoch.Planned) {
+	if planned.Plan.Repair != nil {
+		w.counts["repair planned"]++
+	}
+	if planned.From != nil {
+		w.counts["recomputation planned"]++
+	}
+	for i, o := range plan.Offers {
+		if p := w.station(o.Station).process; p != nil && p.waiting[o.Call] != nil && len(planned.Verdicts[i].Held) < len(o.Runs) {
+			p.waiting[o.Call].partial = true
+		}
+	}
+}
+
+// checkAnswer demands that fresh means fresh, and that the root has the call's commits. A call's station
+// checks the latter itself, so the sequencer may fail in it, but only for the two reasons that it documents.
+func (w *world) checkAnswer(c *call, f epoch.Finish) {
+	root := f.Answer.Root
+	commits := w.model.commitsOf(root)
+	switch {
+	case !w.checker.right[root] || !w.checker.safe.holds(commits):
+		w.violate("unsafe answer: call %d at station %d got root %s, which no vote had put on two stations", c.number, c.at.number, root.Hash.Short())
+	case f.Answer.Fresh && !commits.holds(c.floor):
+		w.violate("stale answer: call %d at station %d got root %s as fresh, without commits %v", c.number, c.at.number, root.Hash.Short(), c.floor.minus(commits).list())
+	case !commits.holds(c.runs) && !c.partial && !c.at.up[f.Sequencer].far.p.mayLose:
+		w.violate("short answer: call %d at station %d got root %s, without its commits %v", c.number, c.at.number, root.Hash.Short(), c.runs.minus(commits).list())
+	}
+}
+
+// calmTimeout is far more than any backlog takes to settle.
+const calmTimeout = 10 * time.Minute
+
+// awaitCalls demands that all calls end.
+func (w *world) awaitCalls() {
+	open := func() int { return slices.IndexFunc(w.boats, func(b *boat) bool { return b.call != nil }) }
+	if !w.runUntil(calmTimeout, func() bool { return open() < 0 }) {
+		c := w.boats[open()].call
+		w.violate("stuck call: call %d at station %d has not ended, and was last told %+v", c.number, c.at.number, c.told)
+	}
+}
+
+// checkEnd is for when all faults are over. It demands that every call ends, that the fleet comes
+// to rest on one head with nothing left over, and that each station then gives that head as fresh.
+func (w *world) checkEnd() {
+	for _, b := range w.boats {
+		if b.call == nil && len(b.pending()) > 0 {
+			b.callAt(w.station(pick(w.dice, w.roster().ids...)).process, b.pending())
+		}
+	}
+	w.awaitCalls()
+	if !w.runUntil(calmTimeout, func() bool { return w.unrest() == "" }) {
+		w.violate("%s", w.unrest())
+	}
+	var last []*call
+	for _, id := range w.roster().ids {
+		last = append(last, w.addBoat().callAt(w.station(id).process, nil))
+	}
+	w.awaitCalls()
+	for _, c := range last {
+		if !c.answer.Fresh || !w.model.commitsOf(c.answer.Root).holds(w.checker.safe) {
+			w.violate("the last call at station %d got a root that is not fresh, or lacks commits that were settled", c.at.number)
+		}
+	}
+	if w.checker.sums != "" {
+		w.violate("sums disagreed: %s", w.checker.sums)
+	}
+}
+
+// unrest says what keeps the fleet from being at rest, if anything does.
+func (w *world) unrest() string {
+	first := w.station(w.roster().ids[0])
+	for _, id := range w.roster().ids {
+		switch p := w.station(id).process; {
+		case len(p.heads) > 1 || p.heads[0] != first.heads[0]:
+			return "no one head: " + p.name() + " has another"
+		case p.machine.Sequencer() != first.id:
+			return "no one sequencer: " + p.name() + " does not follow the first"
+		case !p.witness.CaughtUp():
+			return "stuck witness: " + p.name() + " has not caught up"
+		case len(p.waiting) > 0:
+			return "stuck call: " + p.name() + " has one of its own"
+		case len(p.flights) > 0:
+			return "leak: " + p.name() + " has a flight"
+		case len(p.jobs) > 0:
+			return "leak: " + p.name() + " has a job of epoch " + p.jobs[slices.Min(slices.Collect(maps.Keys(p.jobs)))].order.Epoch.String()
+		case len(p.held) > 0:
+			return "leak: " + p.name() + " holds rows"
+		case slices.ContainsFunc(p.machine.Roots(), func(root history.Root) bool { return root != p.heads[0] }):
+			return "leak: " + p.name() + " keeps an old root from being collected"
+		}
+	}
+	return ""
+}

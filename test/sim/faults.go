@@ -1,0 +1,222 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+)
+
+// A fault begins something, and returns what ends it. It returns nil if it can't be done now.
+type fault struct {
+	name  string
+	begin func(w *world, victim *station) (end func())
+}
+
+var faults = []fault{
+	{"station killed", func(w *world, st *station) func() { return w.takeDown(false, st) }},
+	{"station lost power", func(w *world, st *station) func() { return w.takeDown(true, st) }},
+	{"station paused", (*world).pause},
+	{"station slowed", (*world).slowDown},
+	{"disk hung", (*world).hangDisk},
+	{"disk old", func(w *world, st *station) func() { return w.forget(st, w.between(0, w.now)) }},
+	{"disk empty", func(w *world, st *station) func() { return w.forget(st, 0) }},
+	{"group down", func(w *world, st *station) func() { return w.takeDown(w.chance(0.5), w.groupOf(st)...) }},
+	{"station cut off", func(w *world, st *station) func() { return w.split([]*station{st}, w.fleet, true) }},
+	{"link cut", func(w *world, st *station) func() { return w.split([]*station{st}, w.some(0.25), true) }},
+	{"split", func(w *world, st *station) func() { return w.split(append(w.some(0.4), st), w.fleet, true) }},
+	{"split one way", func(w *world, st *station) func() { return w.split(append(w.some(0.3), st), w.fleet, false) }},
+	{"stream reset", (*world).resetStream},
+	{"station joined", (*world).join},
+	{"station retired", (*world).retire},
+}
+
+// minorFaults are those of single messages and actions, which are counted apart.
+var minorFaults = []string{"message lost", "message late", "message repeated", "message reordered", "action failed"}
+
+// victim picks a station, and two times in five one that another follows as its sequencer.
+func (w *world) victim() *station {
+	st := w.station(pick(w.dice, w.roster().ids...))
+	if st.process != nil && w.chance(0.4) {
+		if id := st.process.machine.Sequencer(); !id.IsZero() {
+			return w.station(id)
+		}
+	}
+	return st
+}
+
+func (w *world) some(share float64) []*station {
+	return slices.DeleteFunc(slices.Clone(w.fleet), func(*station) bool { return !w.chance(share) })
+}
+
+func (w *world) groupOf(st *station) (group []*station) {
+	ids := w.roster().ids
+	for k := range member.Copies {
+		group = append(group, w.station(ids[(max(slices.Index(ids, st.id), 0)+k)%len(ids)]))
+	}
+	return group
+}
+
+func (w *world) takeDown(power bool, stations ...*station) (end func()) {
+	stations = slices.DeleteFunc(stations, func(st *station) bool { return st.process == nil })
+	if len(stations) == 0 {
+		return nil
+	}
+	for _, st := range stations {
+		st.stop(power)
+	}
+	return func() {
+		for _, st := range stations {
+			if !st.gone {
+				st.start()
+			}
+		}
+	}
+}
+
+func (w *world) pause(st *station) (end func()) {
+	if !st.process.running() {
+		return nil
+	}
+	st.process.paused = true
+	return st.process.resume
+}
+
+func (w *world) slowDown(st *station) (end func()) {
+	if st.slow > 1 {
+		return nil
+	}
+	st.slow = pick(w.dice, 3, 10, 50)
+	return func() { st.slow = 1 }
+}
+
+func (w *world) hangDisk(st *station) (end func()) {
+	if st.hung || st.process == nil {
+		return nil
+	}
+	st.hung = true
+	return st.unhang
+}
+
+// canLose reports whether the promises outlive a station's disk: another has all that was ever
+// confirmed as being on two, and another witness has every root that was fresh.
+func (w *world) canLose(st *station) bool {
+	for it := range st.items {
+		if it.key != nil && it.twice && it.copies == 1 {
+			return false
+		}
+	}
+	var anywhere, witnessed set
+	for _, id := range w.roster().ids {
+		for _, head := range w.station(id).heads {
+			if id == st.id {
+				continue
+			}
+			if anywhere = anywhere.union(w.model.commitsOf(head)); slices.Contains(w.roster().witnesses(), id) {
+				witnessed = witnessed.union(w.model.commitsOf(head))
+			}
+		}
+	}
+	return anywhere.holds(w.checker.safe) && witnessed.holds(w.checker.fresh)
+}
+
+// forget restarts a station on its disk as it was at some time.
+func (w *world) forget(st *station, at time.Duration) (end func()) {
+	if st.process == nil || !w.canLose(st) {
+		return nil
+	}
+	end = w.takeDown(w.chance(0.5), st)
+	st.goBack(at)
+	return end
+}
+
+// split parts some stations from those of the others that are not among them.
+func (w *world) split(side, others []*station, bothWays bool) (end func()) {
+	others = slices.DeleteFunc(slices.Clone(others), func(st *station) bool { return slices.Contains(side, st) })
+	if len(others) == 0 {
+		return nil
+	}
+	cuts := []*cut{{side, others}, {others, side}}
+	if !bothWays {
+		cuts = []*cut{pick(w.dice, cuts...)}
+	}
+	w.cuts = append(w.cuts, cuts...)
+	w.record(side[0], "!", [][]member.ID{idsOf(cuts[0].from), idsOf(cuts[0].to)})
+	return func() { w.cuts = slices.DeleteFunc(w.cuts, func(c *cut) bool { return slices.Contains(cuts, c) }) }
+}
+
+func idsOf(stations []*station) (ids []member.ID) {
+	for _, st := range stations {
+		ids = append(ids, st.id)
+	}
+	return ids
+}
+
+// resetStream breaks all of a station's streams with some other, as when their connection fails.
+func (w *world) resetStream(st *station) (end func()) {
+	if st.process == nil || len(st.process.ends) == 0 {
+		return nil
+	}
+	other := pick(w.dice, st.process.ends...).far.at
+	if other == st {
+		return nil
+	}
+	for _, e := range st.process.ends {
+		if e.far.at == other {
+			e.stalled, e.far.stalled = true, true
+			w.after(0, e.reset)
+			w.after(w.between(0, 2*time.Second), e.far.reset)
+		}
+	}
+	return func() {}
+}
+
+// rosterIsSettled reports whether the last change is over. Freshness is not promised if the witnesses change twice while some are cut off.
+func (w *world) rosterIsSettled() bool {
+	return !slices.ContainsFunc(w.fleet, func(st *station) bool {
+		return !st.gone && (st.roster != w.roster() || st.process != nil && !st.process.witness.CaughtUp())
+	})
+}
+
+func (w *world) changeRoster(at *station) {
+	w.rosters = append(w.rosters, newRoster(len(w.rosters), w.fleet))
+	at.process.takeRoster(w.roster())
+}
+
+func (w *world) join(through *station) (end func()) {
+	if !through.process.running() || through.retired || len(w.roster().ids) > w.stations+1 || !w.rosterIsSettled() {
+		return nil
+	}
+	st := w.addStation()
+	w.changeRoster(through)
+	st.roster = w.roster()
+	st.start()
+	return func() {}
+}
+
+// retire takes a station off the roster, whether it is up or not. When the fault ends, it has handed over its data and is switched off.
+func (w *world) retire(st *station) (end func()) {
+	at := w.station(pick(w.dice, w.roster().ids...))
+	if st.retired || at == st || !at.process.running() || len(w.roster().ids) <= max(member.Copies, w.stations-2) || !w.rosterIsSettled() || !w.canLose(st) {
+		return nil
+	}
+	st.retired = true
+	w.changeRoster(at)
+	return func() {
+		if st.process != nil {
+			st.stop(true)
+		}
+		for _, it := range w.model.items {
+			if st.has(it) && it.key != nil && it.twice {
+				for _, id := range w.roster().custodians(it.key) {
+					w.station(id).store(it)
+				}
+			}
+		}
+		for _, id := range w.roster().witnesses() {
+			w.station(id).addHeads(st.heads)
+		}
+		st.gone = true
+		st.goBack(0)
+	}
+}

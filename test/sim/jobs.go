@@ -1,0 +1,211 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+)
+
+// A job is what the I/O layer keeps for an attempt, from Fetch to Drop.
+type job struct {
+	p        *process
+	attempt  epoch.Attempt
+	order    *epoch.Order
+	rows     []row
+	pulls    []*end
+	building bool
+	dropped  bool
+	holds    epoch.Name
+	movedAt  time.Duration
+}
+
+// heldRows may be pulled for as long as some call or job holds them.
+type heldRows struct {
+	rows    []row
+	holders int
+}
+
+// offerRows describes rows, and holds them unless they are few and may travel inline. The cover lists them exactly.
+func (p *process) offerRows(name epoch.Name, rows []row, hold bool) epoch.Rows {
+	if !hold && weightOf(rows) <= p.w.costs.inlineEdits {
+		return epoch.Rows{Inline: [][]byte{encodeRows(rows)}}
+	}
+	if p.held[name] == nil {
+		p.held[name] = &heldRows{rows: rows}
+	}
+	p.held[name].holders++
+	return epoch.Rows{Name: name, Cover: settle.Cover{Cells: encodeRows(rows)}, Sample: make([][]byte, weightOf(rows)/settle.SampleEvery)}
+}
+
+func (p *process) releaseRows(name epoch.Name) {
+	if h := p.held[name]; h != nil {
+		if h.holders--; h.holders == 0 {
+			delete(p.held, name)
+		}
+	}
+}
+
+func (p *process) doForOwner(action epoch.Action) bool {
+	switch a := action.(type) {
+	case epoch.Fetch:
+		p.jobs[a.Attempt] = &job{p: p, attempt: a.Attempt, order: a.Order}
+		p.jobs[a.Attempt].fetch()
+	case epoch.Pull:
+		p.job(a.Attempt).pull(a)
+	case epoch.Build:
+		p.job(a.Attempt).build(a.Order)
+	case epoch.Drop:
+		j := p.job(a.Attempt)
+		j.dropped = true
+		j.stopPulls()
+		p.releaseRows(j.holds)
+		delete(p.jobs, a.Attempt)
+	default:
+		return false
+	}
+	return true
+}
+
+func (p *process) job(attempt epoch.Attempt) *job {
+	if p.jobs[attempt] == nil {
+		p.w.violate("station %d asked for something in attempt %d, which was dropped or never began", p.number, attempt)
+	}
+	return p.jobs[attempt]
+}
+
+func (j *job) moved() {
+	if now := j.p.w.now; now-j.movedAt >= time.Second {
+		j.movedAt = now
+		j.p.step(epoch.Moved{Attempt: j.attempt})
+	}
+}
+
+func (j *job) fetch() {
+	p, m := j.p, j.p.w.model
+	items := m.itemsOf(j.order.Runs)
+	for _, t := range j.order.Tasks {
+		for _, old := range t.Old {
+			items = append(items, m.byHash[old.Hash])
+		}
+	}
+	p.fetch(items, j.moved, func(missing *item) {
+		e := epoch.Fetched{Attempt: j.attempt}
+		if missing != nil {
+			down := slices.DeleteFunc(p.roster.custodians(missing.key), func(id member.ID) bool { return !slices.Contains(j.order.Down, id) })
+			e.Failure = &epoch.Failure{Kind: epoch.Missing, Why: "no station in reach has some data", WaitsFor: down}
+		}
+		p.step(e)
+	})
+}
+
+// pull gets rows in pieces, so that a stream may break between them.
+func (j *job) pull(a epoch.Pull) {
+	p, result := j.p, epoch.Pulled{Attempt: a.Attempt, Pull: a.Pull}
+	e := p.dial(p.w.station(a.Holder), func(*end) {}, func() {
+		p.w.counts["pull broken"]++
+		p.step(result)
+	})
+	j.pulls = append(j.pulls, e)
+	finish := func(gone epoch.Name) {
+		e.close()
+		result.Done, result.Gone = gone.IsZero(), gone
+		p.onDisk(func() { p.step(result) })
+	}
+	serve := func(holder *process) {
+		var rows []row
+		for _, name := range a.Names {
+			if holder.held[name] == nil {
+				e.far.send(0, func() { finish(name) })
+				return
+			}
+			for _, r := range holder.held[name].rows {
+				if r.key >= string(a.From) && taskAt(j.order.Tasks, r.key) >= 0 {
+					rows = append(rows, r)
+				}
+			}
+		}
+		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
+			e.far.send(int(weightOf(piece))*p.w.costs.rowBytes, func() {
+				// The last key may have more rows in the next piece.
+				j.rows, result.Reached = append(j.rows, piece...), []byte(piece[len(piece)-1].key)
+				if !p.hung {
+					j.moved()
+				}
+			})
+		}
+		e.far.send(0, func() { finish(epoch.Name{}) })
+	}
+	e.send(0, func() { e.far.p.onDisk(func() { serve(e.far.p) }) })
+}
+
+func (j *job) stopPulls() {
+	for _, e := range j.pulls {
+		e.close()
+	}
+}
+
+func (j *job) build(order *epoch.Order) {
+	p, m, costs := j.p, j.p.w.model, j.p.w.costs
+	if j.building {
+		p.w.violate("station %d built attempt %d twice", p.number, j.attempt)
+	}
+	j.building = true
+	j.stopPulls()
+	rows := append(j.rows, decodeRows(order.Inline...)...)
+	result, made, cost := new(epoch.Result), []row(nil), times(len(order.Tasks), costs.buildSegment)
+	var err error
+	switch order.Stage {
+	case epoch.Sort:
+		made, result.Anchors = m.sort(order.Runs)
+		cost += times(weightOf(made), costs.sortEdit)
+	case epoch.Documents:
+		result, made, err = m.build(order, rows)
+		cost += times(weightOf(rows), costs.documentEdit)
+	case epoch.Indexes:
+		result, _, err = m.build(order, rows)
+		cost += times(weightOf(rows), costs.indexEdit)
+	}
+	var failure *epoch.Failure
+	if err != nil {
+		p.w.counts["job too early"]++
+		failure, cost = &epoch.Failure{Kind: epoch.Early, Why: err.Error()}, cost/2
+	} else if p.w.chance(p.w.noise.failed) {
+		p.w.counts["action failed"]++
+		failure = &epoch.Failure{Why: "the disk is full"}
+	}
+	p.compute(&work{left: cost, large: order.Large, dropped: &j.dropped, moved: j.moved, done: func() {
+		p.onDisk(func() {
+			if failure != nil {
+				p.step(epoch.Built{Attempt: j.attempt, Failure: failure})
+			} else if !j.dropped {
+				j.deliver(order, result, made)
+			}
+		})
+	}})
+}
+
+// deliver reports what a job has built, and copies its segments to a second disk.
+func (j *job) deliver(order *epoch.Order, result *epoch.Result, rows []row) {
+	p := j.p
+	var items []*item
+	for _, seg := range result.Segments {
+		if !seg.Hash.IsZero() {
+			items = append(items, p.w.model.byHash[seg.Hash])
+		}
+	}
+	if p.store(items...); order.Stage != epoch.Indexes {
+		result.Rows = p.offerRows(order.Name, rows, order.Hold)
+		j.holds = result.Rows.Name
+	}
+	p.step(epoch.Built{Attempt: j.attempt, Result: result})
+	p.copyOut(items, order.Down, func(ok bool) {
+		e := epoch.Copied{Attempt: j.attempt}
+		if !ok {
+			e.Failure = &epoch.Failure{Why: "no second station takes its segments"}
+		}
+		p.step(e)
+	})
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/quorum"
+)
+
+// A roster stands in for a member.Roster, whose keys are random. Each station
+// and the two after it are a group, and the five oldest are the witnesses.
+type roster struct {
+	version int
+	ids     []member.ID // of the active stations, oldest first
+}
+
+func newRoster(version int, fleet []*station) *roster {
+	r := &roster{version: version}
+	for _, st := range fleet {
+		if !st.retired {
+			r.ids = append(r.ids, st.id)
+		}
+	}
+	return r
+}
+
+// idOf gives ids an order other than that of age.
+func idOf(number int) (id member.ID) {
+	binary.BigEndian.PutUint64(id[:], hashOf("station", uint64(number)))
+	binary.BigEndian.PutUint16(id[len(id)-2:], uint16(number))
+	return id
+}
+
+func numberOf(id member.ID) int { return int(binary.BigEndian.Uint16(id[len(id)-2:])) }
+
+func (r *roster) Succession() []member.ID { return slices.Clone(r.ids) }
+
+func (r *roster) Order(key []byte) iter.Seq[member.ID] {
+	h := xxh3.Hash(key)
+	// The group is that of the next station by number, so a change of roster moves only some keys.
+	group, _ := slices.BinarySearchFunc(r.ids, int(h>>8%uint64(numberOf(r.ids[len(r.ids)-1])+1)),
+		func(id member.ID, n int) int { return cmp.Compare(numberOf(id), n) })
+	size := min(member.Copies, len(r.ids))
+	return func(yield func(member.ID) bool) {
+		for k := range r.ids {
+			if k < size {
+				k = (k + int(h&0xff)) % size
+			}
+			if !yield(r.ids[(group+k)%len(r.ids)]) {
+				return
+			}
+		}
+	}
+}
+
+// firstOf returns the first n stations in a key's order that are not among some.
+func (r *roster) firstOf(key []byte, n int, except []member.ID) (ids []member.ID) {
+	for id := range r.Order(key) {
+		if len(ids) == n {
+			break
+		} else if !slices.Contains(except, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (r *roster) custodians(key []byte) []member.ID { return r.firstOf(key, member.Copies, nil) }
+
+func (r *roster) witnesses() []member.ID { return slices.Clip(r.ids[:min(5, len(r.ids))]) }
+
+func (r *roster) forQuorum(self member.ID) quorum.Roster {
+	return quorum.Roster{Witnesses: r.witnesses(), Others: r.firstOf(self[:], len(r.ids), []member.ID{self})}
+}

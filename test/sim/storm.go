@@ -1,0 +1,141 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A storm is one seed's run: boats call while faults come and go, and then there is calm.
+// Each seed draws its own fleet, data, load and kinds of fault, as a mixture of everything hides the bugs that need one thing often.
+type storm struct {
+	*world
+	length    time.Duration
+	faults    []fault
+	faultGap  time.Duration // the longest between two faults
+	faultTime time.Duration // the longest that one lasts
+	callGap   time.Duration // the longest between two of a boat's calls
+	large     float64       // the share of commits that are
+	forked    float64       // and of those that have a twin; a quarter as many recompute everything
+	active    []*func()     // what ends the faults that are under way
+}
+
+func newStorm(c config) *storm {
+	dice := rand.New(rand.NewPCG(c.seed, 0))
+	c.stations = pick(dice, 3, 4, 5, 6, 6, 7, 9, 12)
+	if dice.IntN(50) == 0 {
+		c.stations = 27 // so that the sequencer leaves the building to others
+	}
+	c.shape = shape{documents: pick(dice, 40, 150, 400), anchorEvery: pick[uint64](dice, 3, 8, 20), crowdedEvery: pick[uint64](dice, 0, 0, 10, 60)}
+	c.costs = usualCosts
+	if dice.IntN(3) == 0 {
+		c.costs.leastRoundTrip, c.costs.mostRoundTrip = time.Millisecond, 20*time.Millisecond
+	}
+	s := &storm{world: newWorld(c), length: 2 * time.Minute,
+		faultGap:  pick(dice, time.Second, 3*time.Second, 6*time.Second, 15*time.Second),
+		faultTime: pick(dice, 2*time.Second, 8*time.Second, 20*time.Second, 45*time.Second),
+		callGap:   pick(dice, 2*time.Second, 8*time.Second, 20*time.Second),
+		large:     pick(dice, 0, 0.1, 0.3, 0.8), forked: pick(dice, 0, 0, 0.1)}
+	for len(s.faults) == 0 {
+		share := pick(dice, 0.15, 0.4, 1)
+		s.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return dice.Float64() > share })
+	}
+	s.noise = noise{lost: pick(dice, 0, 0.001, 0.01), late: pick(dice, 0, 0.003, 0.03), repeated: pick(dice, 0, 0.02), failed: pick(dice, 0, 0, 0.02)}
+	for range 2 + dice.IntN(9) {
+		s.addBoat()
+	}
+	return s
+}
+
+func (s *storm) blow() {
+	for _, b := range s.boats {
+		s.every(s.callGap, func() { s.sail(b) })
+	}
+	s.every(s.faultGap, s.strike)
+	s.run(s.length)
+	s.noise = noise{}
+	for len(s.active) > 0 {
+		s.endFault(s.active[0])
+	}
+	s.record(s.fleet[0], "!", "calm")
+	s.run(2 * silenceTimeout) // for the streams that have lost a message to break
+	s.checkEnd()
+}
+
+// every does something again and again, until the storm is over.
+func (s *storm) every(gap time.Duration, f func()) {
+	s.after(s.between(0, gap), func() {
+		if s.now < s.length {
+			f()
+			s.every(gap, f)
+		}
+	})
+}
+
+// maxFaults at once leaves the fleet able to get somewhere now and then.
+const maxFaults = 4
+
+func (s *storm) strike() {
+	if len(s.active) >= maxFaults {
+		return
+	}
+	f, victim := pick(s.dice, s.faults...), s.victim()
+	leads := victim.process != nil && victim.process.machine.Sequencer() == victim.id
+	end := f.begin(s.world, victim)
+	if end == nil {
+		return
+	}
+	if s.counts[f.name]++; leads {
+		s.counts["victim was the sequencer"]++
+	}
+	s.record(victim, "!", f.name)
+	ending := func() {
+		s.record(victim, "!", "end of: "+f.name)
+		end()
+	}
+	s.active = append(s.active, &ending)
+	s.after(s.between(0, pick(s.dice, s.faultTime/8, s.faultTime)), func() { s.endFault(&ending) })
+}
+
+func (s *storm) endFault(end *func()) {
+	if i := slices.Index(s.active, end); i >= 0 {
+		s.active = slices.Delete(s.active, i, i+1)
+		(*end)()
+	}
+}
+
+// sail is a boat's turn. It may give up its call. Otherwise it may swap with another boat, commits, and calls.
+func (s *storm) sail(b *boat) {
+	if b.call != nil {
+		if s.chance(0.03) {
+			b.call.end(nil)
+		}
+		return
+	}
+	other := pick(s.dice, s.boats...)
+	var foreign set
+	if s.chance(0.2) {
+		foreign, b.known = other.known.minus(b.known), b.known.union(other.known)
+	}
+	for range s.dice.IntN(3) {
+		c := s.someCommit(b)
+		if c.recomputes = s.chance(s.forked / 4); other != b && s.chance(s.forked) {
+			c.twin = s.someCommit(other)
+			c.twin.twin = c
+		}
+	}
+	runs := b.pending()
+	if s.chance(0.3) {
+		runs = runs.minus(foreign) // so it must wait for the other boat
+	}
+	if p := s.station(pick(s.dice, s.roster().ids...)).process; p.running() {
+		b.callAt(p, runs)
+	}
+}
+
+func (s *storm) someCommit(b *boat) *commit {
+	if s.chance(s.large) {
+		return b.commit(s.someDocuments(1+s.dice.IntN(40)), pick[uint64](s.dice, 5_000, 30_000, 100_000, 300_000))
+	}
+	return b.commit(s.someDocuments(1+s.dice.IntN(5)), pick[uint64](s.dice, 5, 100, 900))
+}

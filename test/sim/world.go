@@ -1,0 +1,139 @@
+package main
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+// A config describes a fleet and its data.
+type config struct {
+	seed     uint64
+	stations int
+	costs    costs
+	shape    shape
+	noSums   bool      // the assembler's check of the sums always passes
+	trace    io.Writer // gets every event and action, unless it is nil
+}
+
+// A world is a fleet, its network and its boats. All of it runs in one goroutine,
+// takes its chances from one generator, and never depends on the order of a map.
+type world struct {
+	config
+	dice   *rand.Rand
+	now    time.Duration
+	agenda agenda
+	posted uint64
+
+	model    *model
+	rosters  []*roster  // every version, oldest first
+	fleet    []*station // retired ones too
+	boats    []*boat
+	calls    []*call // that boats have made
+	noise    noise
+	cuts     []*cut
+	history  recorder
+	counts   map[string]int // of faults, and of what else is worth knowing
+	checker  checker
+	observer func(*process, epoch.Action) // may be nil
+}
+
+func newWorld(c config) *world {
+	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}}
+	w.history.out = c.trace
+	for range c.stations {
+		w.addStation()
+	}
+	w.rosters = []*roster{newRoster(0, w.fleet)}
+	for _, st := range w.fleet {
+		st.roster = w.rosters[0]
+		st.start()
+	}
+	return w
+}
+
+func (w *world) roster() *roster { return w.rosters[len(w.rosters)-1] }
+
+func (w *world) station(id member.ID) *station { return w.fleet[numberOf(id)] }
+
+// after has something happen later. Things that are due together happen in the order in which they were posted.
+func (w *world) after(d time.Duration, f func()) {
+	w.posted++
+	heap.Push(&w.agenda, appointment{w.now + d, w.posted, f})
+}
+
+// runUntil goes on until a condition holds, which it tests ten times a second, and reports whether it did so in time.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; !done(); w.run(epoch.TickInterval) {
+		if w.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) run(d time.Duration) {
+	end := w.now + d
+	for len(w.agenda) > 0 && w.agenda[0].at <= end {
+		next := heap.Pop(&w.agenda).(appointment)
+		w.now = next.at
+		next.do()
+	}
+	w.now = end
+}
+
+// A violation ends a run, by way of a panic.
+type violation string
+
+func (w *world) violate(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
+
+// attempt runs a script, and returns the violation or the panic that ended it.
+func (w *world) attempt(script func()) (err error) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %s", w.now.Round(time.Millisecond), r)
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", w.now.Round(time.Millisecond), r, debug.Stack())
+		}
+	}()
+	script()
+	return nil
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.dice.Float64() < p }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.dice.Int64N(int64(most-least)+1))
+}
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+type appointment struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+type agenda []appointment
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(x any)   { *a = append(*a, x.(appointment)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
