@@ -131,11 +131,8 @@ func (a *Assembler) Conflicts() []settle.Conflicts {
 	return sum.Conflicts
 }
 
-// Owners lists the stations that have been given jobs, or were found to have some.
+// Owners lists the stations that have been given jobs.
 func (a *Assembler) Owners() (ids []member.ID) {
-	for _, found := range a.Found {
-		ids = append(ids, found.Owner)
-	}
 	for _, st := range a.stages {
 		for _, sh := range st.all {
 			if st.kind != epoch.Sort || sh.parent != nil {

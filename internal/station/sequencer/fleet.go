@@ -89,8 +89,7 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 // attach takes a station's hello.
 func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
-	if !s.started {
-		s.inherit(st.id, hello)
+	if s.inherit(st.id, hello); !s.started {
 		return
 	}
 	s.sendLive(st.id)

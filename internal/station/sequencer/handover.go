@@ -16,8 +16,9 @@ import (
 type handover struct {
 	standby member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
-	found   map[epoch.Name][]assembler.Found
-	script  []scripted // the inherited epochs that are yet to be cut
+	script  []scripted    // the inherited epochs that are yet to be cut
+	// found is, by epoch, the jobs that no assembler in flight has given out. Their stations must be told when it is over.
+	found map[epoch.Name][]assembler.Found
 }
 
 type scripted struct {
@@ -54,12 +55,9 @@ func (s *Sequencer) backUp() {
 
 // inherit takes what a station brings from the last sequencer.
 func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
-	if s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
+	if !s.started && s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
 		s.backup = hello.Backup
 		s.out.Do(epoch.Keep{Root: s.backup.Base, From: from})
-	}
-	if s.found == nil {
-		s.found = map[epoch.Name][]assembler.Found{}
 	}
 	for _, job := range hello.Jobs {
 		s.found[job.Epoch] = append(s.found[job.Epoch], assembler.Found{Owner: from, Job: job})
@@ -71,7 +69,6 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 func (s *Sequencer) resume() {
 	backup := s.backup
 	if s.backup = nil; backup == nil {
-		s.found = nil
 		return
 	}
 	inScript := map[*call]bool{}
@@ -100,6 +97,7 @@ func (s *Sequencer) resume() {
 // follow makes f the next epoch of the script.
 func (s *Sequencer) follow(f *flight) {
 	next := s.script[0]
+	f.name = next.name // keeps its jobs while it is planned
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
 		f.base = *next.base
 	}
@@ -111,9 +109,7 @@ func (s *Sequencer) dropScript() (calls []*call) {
 	s.script = nil
 	for _, next := range script {
 		calls = append(calls, next.calls...)
-		for _, found := range s.found[next.name] {
-			s.send(found.Owner, epoch.Down{Release: &next.name})
-		}
 	}
+	s.release()
 	return calls
 }

@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"tidewater/internal/history"
@@ -390,13 +392,30 @@ func (s *Sequencer) abandon(l *lane, i int) {
 // end lets go of an epoch that is no longer listed anywhere.
 func (s *Sequencer) end(f *flight) {
 	s.out.Do(epoch.End{Flight: f.number})
-	if f.assembler == nil || slices.Contains(s.live(), f.name) {
-		return
+	if f.assembler != nil {
+		for _, id := range f.assembler.Owners() {
+			s.found[f.name] = append(s.found[f.name], assembler.Found{Owner: id})
+		}
 	}
-	for _, id := range f.assembler.Owners() {
-		s.send(id, epoch.Down{Release: &f.name})
+	s.release()
+}
+
+// release tells the stations that have jobs of epochs that are no longer live.
+func (s *Sequencer) release() {
+	live := s.live()
+	for _, name := range slices.SortedFunc(maps.Keys(s.found), func(a, b epoch.Name) int { return bytes.Compare(a[:], b[:]) }) {
+		if slices.Contains(live, name) {
+			continue
+		}
+		told := map[member.ID]bool{}
+		for _, found := range s.found[name] {
+			if !told[found.Owner] {
+				told[found.Owner] = true
+				s.send(found.Owner, epoch.Down{Release: &name})
+			}
+		}
+		delete(s.found, name)
 	}
-	delete(s.found, f.name)
 }
 
 // live lists the epochs whose jobs may still be of use.

@@ -46,6 +46,7 @@ import (
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
 
@@ -93,6 +94,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	}
 	if leading {
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
+		s.found = map[epoch.Name][]assembler.Found{}
 	} else {
 		for _, f := range s.inFlight() {
 			s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
