@@ -91,13 +91,19 @@ func (w *world) checkAnswer(c *call, f epoch.Finish) {
 	}
 }
 
-// calmTimeout is far more than any backlog takes to settle.
-const calmTimeout = 10 * time.Minute
+// calmTimeout is far more than any backlog takes: ten minutes, and what one core needs to settle all commits three times.
+func (w *world) calmTimeout() time.Duration {
+	var edits uint64
+	for _, c := range w.model.commits {
+		edits += c.info.Edits
+	}
+	return 10*time.Minute + times(3*edits, w.costs.sortEdit+w.costs.documentEdit+w.costs.indexEdit)
+}
 
 // awaitCalls demands that all calls end.
 func (w *world) awaitCalls() {
 	open := func() int { return slices.IndexFunc(w.boats, func(b *boat) bool { return b.call != nil }) }
-	if !w.runUntil(calmTimeout, func() bool { return open() < 0 }) {
+	if !w.runUntil(w.calmTimeout(), func() bool { return open() < 0 }) {
 		c := w.boats[open()].call
 		w.violate("stuck call: call %d at station %d has not ended, and was last told %+v", c.number, c.at.number, c.told)
 	}
@@ -112,7 +118,7 @@ func (w *world) checkEnd() {
 		}
 	}
 	w.awaitCalls()
-	if !w.runUntil(calmTimeout, func() bool { return w.unrest() == "" }) {
+	if !w.runUntil(w.calmTimeout(), func() bool { return w.unrest() == "" }) {
 		w.violate("%s", w.unrest())
 	}
 	var last []*call
