@@ -166,9 +166,8 @@ func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
 		if !in.lost || !in.result.Rows.Held() {
 			continue
 		}
-		pullers := slices.DeleteFunc(slices.Clone(next.all), func(sh *share) bool {
-			return sh.result != nil || sh.lost || !slices.Contains(sh.inputs, in)
-		})
+		// A share that is built but not yet copied counts: its owner may restart, and do it again.
+		pullers := slices.DeleteFunc(slices.Clone(next.all), func(sh *share) bool { return !sh.open() || !slices.Contains(sh.inputs, in) })
 		if len(pullers) > 0 {
 			a.replace(now, st, in.share, (*share).hasRows)
 		}
