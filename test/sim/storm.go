@@ -10,14 +10,15 @@ import (
 // Each seed draws its own fleet, data, load and kinds of fault, as a mixture of everything hides the bugs that need one thing often.
 type storm struct {
 	*world
-	length    time.Duration
-	faults    []fault
-	faultGap  time.Duration // the longest between two faults
-	faultTime time.Duration // the longest that one lasts
-	callGap   time.Duration // the longest between two of a boat's calls
-	large     float64       // the share of commits that are
-	forked    float64       // and of those that have a twin; a quarter as many recompute everything
-	active    []*func()     // what ends the faults that are under way
+	length     time.Duration
+	faults     []fault
+	faultGap   time.Duration // the longest between two faults
+	faultTime  time.Duration // the longest that one lasts
+	callGap    time.Duration // the longest between two of a boat's calls
+	large      float64       // the share of commits that are
+	forked     float64       // and of those that have a twin
+	recomputes int           // how many more may have everything recomputed
+	active     []*func()     // what ends the faults that are under way
 }
 
 func newStorm(c config) *storm {
@@ -35,7 +36,7 @@ func newStorm(c config) *storm {
 		faultGap:  pick(dice, time.Second, 3*time.Second, 6*time.Second, 15*time.Second),
 		faultTime: pick(dice, 2*time.Second, 8*time.Second, 20*time.Second, 45*time.Second),
 		callGap:   pick(dice, 2*time.Second, 8*time.Second, 20*time.Second),
-		large:     pick(dice, 0, 0.1, 0.3, 0.8), forked: pick(dice, 0, 0, 0.1)}
+		large:     pick(dice, 0, 0.1, 0.3, 0.8), forked: pick(dice, 0, 0, 0.1), recomputes: pick(dice, 0, 0, 2)}
 	for len(s.faults) == 0 {
 		share := pick(dice, 0.15, 0.4, 1)
 		s.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return dice.Float64() > share })
@@ -119,7 +120,10 @@ func (s *storm) sail(b *boat) {
 	}
 	for range s.dice.IntN(3) {
 		c := s.someCommit(b)
-		if c.recomputes = s.chance(s.forked / 4); other != b && s.chance(s.forked) {
+		if c.recomputes = s.recomputes > 0 && s.chance(0.03); c.recomputes {
+			s.recomputes--
+		}
+		if other != b && other.call == nil && s.chance(s.forked) {
 			c.twin = s.someCommit(other)
 			c.twin.twin = c
 		}
