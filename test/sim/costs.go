@@ -6,6 +6,8 @@ import "time"
 type costs struct {
 	// Processor time for each edit, in the three stages.
 	sortEdit, documentEdit, indexEdit time.Duration
+	// skipEdit is that for each edit that a job reads, whether or not its plan has it.
+	skipEdit time.Duration
 	// Processor time for each segment that is built, and for each that is listed or put in the top tree.
 	buildSegment, listSegment time.Duration
 	// Processor time for planning one offer, and for one event of a state machine.
@@ -25,7 +27,8 @@ type costs struct {
 
 // usualCosts are guesses, by which one core settles 100,000 edits in 5.5 s. They are not calibrated.
 var usualCosts = costs{
-	sortEdit: 5 * time.Microsecond, documentEdit: 25 * time.Microsecond, indexEdit: 25 * time.Microsecond,
+	sortEdit: 5 * time.Microsecond, documentEdit: 24 * time.Microsecond, indexEdit: 25 * time.Microsecond,
+	skipEdit:     time.Microsecond,
 	buildSegment: time.Millisecond, listSegment: 20 * time.Microsecond,
 	planOffer: 50 * time.Microsecond, event: 20 * time.Microsecond,
 	disk:     3 * time.Millisecond,

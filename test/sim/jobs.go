@@ -163,7 +163,9 @@ func (j *job) build(order *epoch.Order) {
 		cost += times(weightOf(made), costs.sortEdit)
 	case epoch.Documents:
 		result, made, err = m.build(order, rows)
-		cost += times(weightOf(rows), costs.documentEdit)
+		if cost += times(weightOf(rows), costs.skipEdit); err == nil {
+			cost += times(result.Sums.Edits, costs.documentEdit)
+		}
 	case epoch.Indexes:
 		result, _, err = m.build(order, rows)
 		cost += times(weightOf(rows), costs.indexEdit)
@@ -171,7 +173,7 @@ func (j *job) build(order *epoch.Order) {
 	var failure *epoch.Failure
 	if err != nil {
 		p.w.counts["job too early"]++
-		failure, cost = &epoch.Failure{Kind: epoch.Early, Why: err.Error()}, cost/2
+		failure = &epoch.Failure{Kind: epoch.Early, Why: err.Error()}
 	} else if p.w.chance(p.w.noise.failed) {
 		p.w.counts["action failed"]++
 		failure = &epoch.Failure{Why: "the disk is full"}
