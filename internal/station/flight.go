@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -87,6 +88,17 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	if err := f.store.Put(a.Base.Chunk(), chunk.Chunk{}); err != nil {
 		return p, err
 	}
+	if a.Holding != nil {
+		runs, err := f.runsBeyond(ctx, a.Base, *a.Holding)
+		if err = cmp.Or(err, f.holdBasesOf(ctx, runs)); err != nil {
+			return p, err
+		}
+		for _, r := range runs {
+			if _, seen := holder[r.Hash]; !seen {
+				offered = append(offered, r.Whole())
+			}
+		}
+	}
 	var putOff []history.Info
 	if p.Plan, putOff, err = f.kin.AtHand().Plan(ctx, a.Base, offered); err != nil {
 		return p, err
@@ -123,6 +135,12 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	lacks := map[history.Tip]bool{}
 	for _, t := range lacking {
 		lacks[t] = true
+	}
+	if a.Holding != nil && slices.ContainsFunc(offered, func(part history.Part) bool {
+		_, hasOffer := holder[part.Hash]
+		return !hasOffer && lacks[part.EndTip()]
+	}) {
+		return p, errors.New("commits that an earlier sequencer settled can't be applied again: " + why)
 	}
 	p.Verdicts = make([]epoch.Verdict, len(a.Offers))
 	for i, o := range a.Offers {

@@ -77,7 +77,7 @@ func (w *world) notePlan(plan epoch.Plan, planned epoch.Planned) {
 }
 
 // checkAnswer demands that fresh means fresh, and that the root has the call's commits. A call's station
-// checks the latter itself, so the sequencer may fail in it, but only for the two reasons that it documents.
+// checks the latter itself, so the sequencer may fail in it, but only if it took a part of the call, or has adopted another root.
 func (w *world) checkAnswer(c *call, f epoch.Finish) {
 	root := f.Answer.Root
 	commits := w.model.commitsOf(root)

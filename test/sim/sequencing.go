@@ -13,6 +13,7 @@ import (
 type flight struct {
 	ended  bool
 	inline [3][]row // by stage
+	frames []*item  // its root, which goes with the vote
 }
 
 func (p *process) doForSequencer(action epoch.Action) bool {
@@ -41,11 +42,12 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 		p.flight(a.Flight).ended = true
 		delete(p.flights, a.Flight)
 	case epoch.Vote:
+		var frames []*item
 		for _, number := range a.Flights {
-			p.flight(number)
+			frames = append(frames, p.flight(number).frames...)
 		}
 		p.w.checkRoot(a.Root)
-		p.vote(a)
+		p.vote(a, frames)
 	case epoch.Compare:
 		p.onDisk(func() {
 			tip, head := m.commitsOf(a.Tip), m.commitsOf(a.Head)
@@ -65,7 +67,6 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 		p.gather(a)
 	case epoch.Keep:
 		p.fetch([]*item{m.byHash[a.Root.Hash]}, func() {}, func(*item) {})
-		p.mayLose = p.mayLose || p.machine.Sequencer() != a.From || a.From == p.id && len(p.flights) == 0
 	case epoch.Warn:
 		p.w.counts[a.Text]++
 	default:
@@ -110,7 +111,9 @@ func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 		return epoch.Assembled{Flight: a.Flight, Err: err}
 	}
 	root := m.assemble(a.From, a.Tasks, a.Segments, a.Log)
-	p.store(m.byHash[root.Hash])
+	if p.store(m.byHash[root.Hash]); a.Check != nil && p.flights[a.Flight] != nil {
+		p.flights[a.Flight].frames = []*item{m.byHash[root.Hash]}
+	}
 	return epoch.Assembled{Flight: a.Flight, Root: root}
 }
 

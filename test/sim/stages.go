@@ -23,7 +23,10 @@ func (m *model) plan(a epoch.Plan) epoch.Planned {
 		offered = offered.union(m.setOf(o.Runs))
 	}
 	log, known := base, base.union(offered)
-	for n := range offered.minus(base).all() { // a commit's past has lower numbers
+	if a.Holding != nil {
+		known = known.union(m.commitsOf(*a.Holding))
+	}
+	for n := range known.minus(base).all() { // a commit's past has lower numbers
 		if c := m.commits[n]; !a.Thorough && (c.recomputes || c.twin != nil && known.has(c.twin.number)) {
 			putOff = putOff.with(n)
 		} else if log.holds(c.past) {

@@ -127,7 +127,7 @@ func (p *process) tell(st *station) {
 }
 
 // vote follows the steps in the documentation of package quorum, and then broadcasts the root.
-func (p *process) vote(v epoch.Vote) {
+func (p *process) vote(v epoch.Vote, frames []*item) {
 	roster, lives := p.roster.forQuorum(p.id), p.witness.Lives()
 	tally := quorum.NewTally(quorum.Proposal{Self: p.id, Roster: roster, Askers: v.Askers, Bytes: len(v.Flights) * p.w.costs.segmentBytes, Down: p.seemsDown})
 	answered := false
@@ -147,6 +147,7 @@ func (p *process) vote(v epoch.Vote) {
 	}
 	for _, id := range tally.Audience() {
 		p.request(p.w.station(id), 0, quorum.VoteTimeout, func(q *process, reply reply) {
+			q.store(frames...)
 			q.serveVote(v.Root, roster.Witnesses, lives, func(b quorum.Ballot) {
 				reply(0, func() {
 					p.learn(b.Beyond, func() {

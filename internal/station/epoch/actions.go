@@ -55,6 +55,8 @@ type (
 		Flight Flight
 		Base   history.Root
 		Offers []Offer
+		// Holding, if set, is a root all of whose commits the plan must take too, although no offer may have them.
+		Holding *history.Root
 		// Thorough allows for reading runs, which it takes to settle a writer that has forked.
 		Thorough bool
 	}

@@ -64,8 +64,7 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 	}
 }
 
-// resume turns the backup into the large lane's first epochs. What the tip has
-// beyond their base is gathered, so that their rebase carries it.
+// resume turns the backup into the large lane's first epochs.
 func (s *Sequencer) resume() {
 	backup := s.backup
 	if s.backup = nil; backup == nil {
@@ -88,9 +87,6 @@ func (s *Sequencer) resume() {
 	s.script[0].base = &backup.Base
 	for _, l := range []*lane{&s.small, &s.large} {
 		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
-	}
-	if backup.Base != s.tip {
-		s.out.Do(epoch.Gather{Base: backup.Base, Root: s.tip})
 	}
 }
 

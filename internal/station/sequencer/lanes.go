@@ -61,7 +61,7 @@ type flight struct {
 	// A large epoch holds the first upTo of the recent offers. A rebase is onto such an epoch's root.
 	upTo int
 	onto *flight
-	// inherited says that it builds on an earlier sequencer's epochs, and so may lack something that the tip has.
+	// inherited says that it is an earlier sequencer's epoch, and so may lack more of the tip than the recent offers.
 	inherited bool
 
 	assembler *assembler.Assembler
@@ -153,13 +153,13 @@ func (s *Sequencer) cut(l *lane) {
 	if len(l.queue) == 0 && !resuming {
 		return
 	}
-	f := &flight{large: l.large, base: s.tip}
+	f, lagging := &flight{large: l.large, base: s.tip}, false
 	if n := len(l.flights); n > 0 {
 		last := l.flights[n-1]
 		if last.assembler == nil || last.assembler.PartialRoot() == nil || last.failed() != nil {
 			return
 		}
-		f.upTo, f.inherited = last.upTo, last.inherited && l.large
+		f.upTo, lagging = last.upTo, last.inherited && !resuming
 		if f.base, f.parent = *last.assembler.PartialRoot(), last; last.root() != nil {
 			f.base, f.parent = *last.root(), nil
 		}
@@ -174,7 +174,7 @@ func (s *Sequencer) cut(l *lane) {
 	} else {
 		f.calls = l.batch(smallEdits)
 	}
-	s.plan(l, f)
+	s.plan(l, f, lagging)
 }
 
 // batch takes calls from the head of the queue, up to a limit of edits.
@@ -207,13 +207,18 @@ func (s *Sequencer) rebase() {
 	for _, before := range s.small.flights {
 		f.carried = append(f.carried, before.taken...)
 	}
-	s.plan(&s.small, f)
+	s.plan(&s.small, f, done.inherited)
 }
 
-func (s *Sequencer) plan(l *lane, f *flight) {
+// plan puts a new flight in its lane. One whose base is an inherited epoch lags, and must take whatever else the tip has.
+func (s *Sequencer) plan(l *lane, f *flight, lagging bool) {
 	s.flights++
 	f.number, l.flights = s.flights, append(l.flights, f)
-	s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.offers(), Thorough: f.large || f.onto != nil})
+	plan := epoch.Plan{Flight: f.number, Base: f.base, Offers: f.offers(), Thorough: f.large || f.onto != nil}
+	if lagging {
+		plan.Holding = new(s.tip)
+	}
+	s.out.Do(plan)
 }
 
 func (f *flight) offers() []epoch.Offer {
@@ -307,9 +312,7 @@ func (s *Sequencer) moveTip(f *flight) {
 	if f.onto != nil {
 		n := slices.Index(s.large.flights, f.onto) + 1
 		landed, s.large.flights = append(slices.Clone(s.large.flights[:n]), f), s.large.flights[n:]
-		if s.trimRecent(f.onto.upTo); f.onto.inherited {
-			s.replaceTip(s.tip)
-		}
+		s.trimRecent(f.onto.upTo)
 	} else if len(s.large.flights) > 0 {
 		s.recent = append(s.recent, f.taken...)
 		for _, o := range f.taken {
