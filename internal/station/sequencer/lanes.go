@@ -424,7 +424,7 @@ func (s *Sequencer) release() {
 // live lists the epochs whose jobs may still be of use.
 func (s *Sequencer) live() []epoch.Name {
 	names := []epoch.Name{}
-	for _, f := range s.inFlight() {
+	for _, f := range append(s.inFlight(), s.published...) {
 		names = append(names, f.name)
 	}
 	for _, b := range s.script {

@@ -192,6 +192,10 @@ func (s *Sequencer) Tick(now epoch.Time) {
 			f.assembler.Tick(now)
 		}
 	}
+	if s.published != nil && now >= s.backedUpBy {
+		s.published = nil
+		s.release()
+	}
 	if s.moved && now-s.told >= progressInterval {
 		s.tellProgress()
 	}

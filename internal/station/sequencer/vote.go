@@ -77,11 +77,12 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
 		}
 	}
+	if large := slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return !f.large }); len(large) > 0 {
+		s.published, s.backedUpBy = large, now+backupTime
+		s.backUp()
+	}
 	for _, f := range flights {
 		s.end(f)
-	}
-	if slices.ContainsFunc(flights, func(f *flight) bool { return f.large }) {
-		s.backUp()
 	}
 	s.advance(now)
 }
