@@ -1,0 +1,289 @@
+package sequencer_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/scenario"
+	"tidewater/internal/station/sequencer"
+)
+
+// TestScenarios runs the files in testdata. Station a leads a fleet of five, and the head is {}.
+// Call 12 hands in commits 1 and 2. Epochs are labelled E1, E2 and so on by their names, so an epoch
+// that is made twice has one label. Each has one job in each stage, which d does, or else e.
+// Plans, comparisons and top trees take no time. Only the lines in shown appear at first.
+//
+//	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
+//	                   commit "after=2", have last waited "for=d", or be party to a "conflict"
+//	ask b 9            makes a call without commits
+//	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
+//	moves E1           says that its job has moved
+//	block E1 for=d     says that its job lacks data that only d has
+//	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
+//	head 34            has the station learn of a root; each of its commits may have "edits=9"
+//	gathered 34        ends the call that gathered its commits
+//	down cd, up cd     end these stations' streams, and open new ones
+//	resign             has the sequencer cease to lead
+//	succeed b          has b begin to lead, with no streams yet
+//	roots              shows what collections must spare
+func TestScenarios(t *testing.T) {
+	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
+}
+
+var shown = []string{"cut", "vote", "answer", "return", "gather", "roots"}
+
+const fleet = scenario.Roster("abcde")
+
+type world struct {
+	*scenario.Script
+	out       epoch.Outbox
+	sequencer *sequencer.Sequencer
+
+	offered map[rune]scenario.Command // that brought each commit
+	heads   []history.Root
+	labels  map[epoch.Name]string
+	orders  map[string]epoch.SendDown // the latest, by epoch and stage
+	hellos  map[member.ID]*epoch.Hello
+	ballot  epoch.Vote
+}
+
+func newWorld(s *scenario.Script) *world {
+	w := &world{Script: s, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
+		orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
+	for _, id := range fleet.Succession() {
+		w.hellos[id] = &epoch.Hello{Ready: true}
+	}
+	w.Only(shown...)
+	w.Do(scenario.Command{"succeed", "a"})
+	w.Do(scenario.Command{"up", string(fleet)})
+	return w
+}
+
+func (w *world) Tick() {
+	w.sequencer.Tick(w.Now)
+	w.carryOut()
+}
+
+func (w *world) Do(c scenario.Command) bool {
+	defer w.carryOut()
+	switch s := w.sequencer; c[0] {
+	case "offer", "ask":
+		s.Got(w.Now, c.Station(1), epoch.Up{Offer: w.offer(c)})
+	case "documents", "indexes":
+		w.finish(w.orders[c[1]+c[0]])
+	case "build":
+		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
+	case "moves":
+		w.report(w.orders[c[1]+"documents"], epoch.Report{Moved: true})
+	case "block":
+		w.report(w.orders[c[1]+"documents"], epoch.Report{Failure: &epoch.Failure{Kind: epoch.Missing, Why: "a segment is out of reach", WaitsFor: scenario.IDs(c.Value("for"))}})
+	case "voted":
+		w.learn(w.ballot.Root)
+		s.Voted(w.Now, epoch.Voted{Number: w.ballot.Number, Safe: c[1] != "unsafe", Fresh: c[1] == "fresh", Hopeful: c[1] == "fresh" || c[1] == "stale"})
+	case "head":
+		for _, commit := range c[1] {
+			if w.offered[commit] == nil {
+				w.offered[commit] = c
+			}
+		}
+		w.learn(scenario.Root(c[1]))
+	case "gathered":
+		s.Gathered(w.Now, epoch.Gathered{Root: scenario.Root(c[1])})
+	case "down":
+		for _, id := range scenario.IDs(c[1]) {
+			s.Closed(w.Now, id)
+		}
+	case "up":
+		for _, id := range scenario.IDs(c[1]) {
+			s.Opened(w.Now, id, 0)
+			s.Got(w.Now, id, epoch.Up{Hello: w.hellos[id]})
+		}
+	case "resign":
+		s.Lead(w.Now, false)
+	case "succeed":
+		w.sequencer = sequencer.New(c.Station(1), &w.out)
+		w.sequencer.SetRoster(w.Now, fleet)
+		w.sequencer.SetHeads(w.Now, w.heads)
+		w.sequencer.Lead(w.Now, true)
+	case "roots":
+		w.Say("roots %s", scenario.Join(slices.Compact(s.Roots()), " ", scenario.Show))
+	default:
+		return false
+	}
+	return true
+}
+
+func (w *world) offer(c scenario.Command) *epoch.Offer {
+	offer := &epoch.Offer{Call: scenario.Number(c[2]), Casual: c.Has("casual"), WaitsFor: scenario.IDs(c.Value("for"))}
+	if c[0] == "offer" {
+		for _, commit := range c[2] {
+			w.offered[commit] = c
+		}
+		offer.Runs = scenario.Runs(c[2], w.edits(c[2][:1]))
+	}
+	if c.Has("large") {
+		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
+	}
+	return offer
+}
+
+func (w *world) edits(commits string) (n uint64) {
+	for _, commit := range commits {
+		n += cmp.Or(scenario.Number(w.offered[commit].Value("edits")), 1)
+	}
+	return n
+}
+
+// beyond returns the commits of a that b lacks.
+func beyond(a, b history.Root) string {
+	return strings.Map(func(commit rune) rune {
+		if b.Log[commit-'0'] == 1 {
+			return -1
+		}
+		return commit
+	}, scenario.Digits(a))
+}
+
+func (w *world) learn(root history.Root) {
+	if !slices.ContainsFunc(w.heads, func(head history.Root) bool { return beyond(root, head) == "" }) {
+		w.heads = append(slices.DeleteFunc(slices.Clone(w.heads), func(head history.Root) bool { return beyond(head, root) == "" }), root)
+		w.sequencer.SetHeads(w.Now, w.heads)
+	}
+}
+
+func (w *world) report(sent epoch.SendDown, r epoch.Report) {
+	r.Epoch, r.Name = sent.Order.Epoch, sent.Order.Name
+	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
+}
+
+func (w *world) finish(sent epoch.SendDown) {
+	result := &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}
+	for _, t := range sent.Order.Tasks {
+		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
+	}
+	if commits := sent.Order.Commits; commits != nil {
+		for _, part := range commits.Plan.Parts {
+			if w.offered[rune(part.Hash[0])].Has("conflict") {
+				result.Conflicts = append(result.Conflicts, settle.Conflicts{Writer: part.Writer, Count: 1})
+			}
+		}
+	}
+	w.report(sent, epoch.Report{Result: result, Copied: true, Moved: true})
+}
+
+// carryOut shows the sequencer's actions, and answers those that take no time.
+func (w *world) carryOut() {
+	for actions := w.out.Take(); len(actions) > 0; actions = append(actions[1:], w.out.Take()...) {
+		switch a := actions[0].(type) {
+		case epoch.Plan:
+			w.sequencer.Planned(w.Now, w.plan(a))
+		case epoch.Divide:
+			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
+			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1}, Touches: make([]epoch.Bits, len(a.Inputs))})
+		case epoch.Assemble:
+			root := history.Root{Hash: a.Log, Log: a.Log}
+			if a.Check == nil {
+				root = scenario.Partial(root)
+			}
+			w.sequencer.Assembled(w.Now, epoch.Assembled{Flight: a.Flight, Root: root})
+		case epoch.Compare:
+			w.sequencer.Compared(w.Now, epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))})
+		case epoch.Vote:
+			w.ballot = a
+			w.Say("vote on %s", scenario.Show(a.Root))
+		case epoch.Gather:
+			w.Say("gather the commits of %s that %s lacks", scenario.Show(a.Root), scenario.Show(a.Base))
+		case epoch.SendDown:
+			w.deliver(a)
+		}
+	}
+}
+
+func (w *world) plan(a epoch.Plan) epoch.Planned {
+	p, has := epoch.Planned{Flight: a.Flight}, scenario.Digits(a.Base)
+	take := func(run history.Info) {
+		has, p.Plan.Parts = has+string(run.Hash[:1]), append(p.Plan.Parts, run.Whole())
+	}
+	if a.Holding != nil {
+		p.Unsorted = scenario.Runs(beyond(*a.Holding, a.Base), 1)
+	}
+	for _, o := range a.Offers {
+		v := epoch.Verdict{Why: "its past is missing"}
+		for _, run := range o.Runs {
+			p.Unsorted = slices.DeleteFunc(p.Unsorted, func(other history.Info) bool { return other.Hash == run.Hash })
+			switch c := w.offered[rune(run.Hash[0])]; {
+			case strings.Contains(has, string(run.Hash[:1])):
+			case c.Has("forked") && !a.Thorough:
+				v.PutOff = true
+				continue
+			case !strings.Contains(has, c.Value("after")):
+				continue
+			default:
+				take(run)
+				v.Used = true
+			}
+			v.Held = append(v.Held, run)
+		}
+		p.Verdicts = append(p.Verdicts, v)
+	}
+	for _, run := range p.Unsorted {
+		take(run)
+	}
+	p.Log = scenario.Root(has).Log
+	name := epoch.NameOf(a.Base, p.Log)
+	w.labels[name] = cmp.Or(w.labels[name], fmt.Sprint("E", len(w.labels)+1))
+	w.Say("cut %s: %s + {%s}", w.labels[name], scenario.Show(a.Base), scenario.Commits(history.RunsOf(p.Plan.Parts)))
+	return p
+}
+
+// deliver shows a message, and has its station keep what it would list in its next hello.
+func (w *world) deliver(m epoch.SendDown) {
+	hello := w.hellos[m.To]
+	keep := func(live func(epoch.Name) bool) {
+		hello.Jobs = slices.DeleteFunc(hello.Jobs, func(j epoch.Job) bool {
+			if !live(j.Epoch) {
+				w.Say("release a job of %s at %s", w.labels[j.Epoch], m.To)
+			}
+			return !live(j.Epoch)
+		})
+	}
+	switch {
+	case m.Order != nil && m.Order.Stage == epoch.Sort:
+		w.finish(m)
+	case m.Order != nil:
+		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m
+		had := slices.ContainsFunc(hello.Jobs, func(j epoch.Job) bool { return j.Name == m.Order.Name })
+		if !had {
+			hello.Jobs = append(hello.Jobs, epoch.Job{Epoch: m.Order.Epoch, Name: m.Order.Name, Anchors: [][]byte{m.Order.Tasks[0].Span.Lo}})
+		}
+		w.Say("order the %s of %s from %s%s", m.Order.Stage, w.labels[m.Order.Epoch], m.To, scenario.If(had, ", which has that job"))
+	case m.Live != nil:
+		hello.Backup = nil
+		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
+	case m.Release != nil:
+		keep(func(name epoch.Name) bool { return name != *m.Release })
+	case m.Backup != nil:
+		hello.Backup = m.Backup
+		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)
+	case m.Queue != nil && m.Queue.Ticket > 0:
+		w.Say("ticket %d for call %d", m.Queue.Ticket, m.Queue.Call)
+	case m.Queue != nil:
+		w.Say("tell %s that %d are served", m.To, m.Queue.Served)
+	case m.Returned != nil:
+		w.Say("return %d%s%s", m.Returned.Call, scenario.If(m.Returned.Why != "", ": "+m.Returned.Why),
+			scenario.If(len(m.Returned.WaitsFor) > 0, "; it waits for "+scenario.Letters(m.Returned.WaitsFor...)))
+	case m.Answer != nil:
+		for _, c := range m.Answer.Calls {
+			w.Say("answer %d at %s with %s%s%s", c.Call, m.To, scenario.Show(m.Answer.Root), scenario.If(!m.Answer.Fresh, ", not fresh"),
+				scenario.If(len(c.Conflicts) > 0, ", and its conflicts"))
+		}
+	}
+}
