@@ -235,7 +235,7 @@ func (l *look) takeShare(ctx context.Context, h chunk.Hash, settled time.Time) (
 		return err
 	})
 	// Fetching what is being shipped would cost both ends several times as much, in the middle of a burst.
-	for len(segments) > 0 && time.Since(settled) < shipPatience && l.serving("ship", "build") && op.Sleep(ctx, custodyDelay/4) == nil {
+	for len(segments) > 0 && time.Since(settled) < shipPatience && (l.driver.busy.Load() > 0 || l.serving("ship")) && op.Sleep(ctx, custodyDelay/4) == nil {
 		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return l.holdsWhole(seg.Hash) })
 	}
 	if len(segments) > 0 && h == l.head.Hash {
