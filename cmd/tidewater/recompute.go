@@ -24,7 +24,7 @@ It takes about as long as importing the whole atlas. The request is saved as a
 commit, so if the command is cut short, run sync to wait for the result.`,
 		Example: `  tidewater recompute
   tidewater verify --ashore`,
-		Args:    cobra.NoArgs,
+		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
 				return db.Sync(ctx, tidewater.SyncOptions{Recompute: true})
