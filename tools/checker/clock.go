@@ -73,13 +73,17 @@ func (m *machine) setClock(wrong time.Duration) error {
 	return errors.Join(binary.Write(file, binary.NativeEndian, int64(wrong.Seconds())), file.Close())
 }
 
+const (
+	day           = 24 * time.Hour
+	farthestClock = 3650 * day
+)
+
 // clockJump lasts until the next. Retention goes by the clock, so only runs that do without
 // old roots have clocks that are further apart than that.
 func (b *blow) clockJump() {
-	const day = 24 * time.Hour
 	sizes := []time.Duration{0, 5 * time.Second, 2 * time.Minute, time.Hour, 10 * day}
 	if b.traffic.Forgetful {
-		sizes = append(sizes, 3650*day)
+		sizes = append(sizes, farthestClock)
 	}
 	wrong := sizes[b.dice.IntN(len(sizes))] * time.Duration(1-2*b.dice.IntN(2))
 	b.note("%s is off by %v", b.victim.name, wrong)
