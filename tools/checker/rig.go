@@ -65,6 +65,9 @@ func newRig(ctx context.Context, o options, w *history.Writer) *rig {
 	r.spare = rand.New(rand.NewPCG(o.seed, 2))
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	r.traffic.Forgetful = o.seed%4 == 0
+	if o.isLarge() {
+		r.traffic.Forgetful, r.traffic.Surveyed = true, o.records
+	}
 	// Runs side by side on loopback must not meet.
 	r.subnet = [2]byte{byte(1 + os.Getpid()>>8%250), byte(os.Getpid())}
 	return r
@@ -83,7 +86,11 @@ func (r *rig) record() error {
 	for _, m := range r.machines {
 		r.traffic.Drive(m.client)
 	}
-	r.play()
+	if r.isLarge() {
+		r.playLarge()
+	} else {
+		r.play()
+	}
 	r.traffic.Stop()
 	r.noteDeaths()
 	if r.ctx.Err() == nil && r.traffic.Deliver() {
@@ -104,15 +111,29 @@ func (r *rig) segmentBits() int {
 	return int(4 + r.seed%3)
 }
 
+// retention is that of a run in which old roots are collected. A large commit's parent must outlast the making of it.
+func (r *rig) retention() time.Duration {
+	if r.isLarge() {
+		return 40 * time.Second
+	}
+	return 3 * time.Second
+}
+
 func (r *rig) found() {
 	r.must(os.Mkdir(r.volumes(), 0o755))
 	if !r.plain {
-		r.must(unix.Mount("tmpfs", r.volumes(), "tmpfs", 0, ""))
+		if !r.isLarge() {
+			r.must(unix.Mount("tmpfs", r.volumes(), "tmpfs", 0, ""))
+		}
 		r.must(resetVolatile())
 		r.network.SetDistance(r.network.roundTrip)
 	}
 	founder := r.newMachine(fleet.Station, "site0")
-	_, err := founder.server.Do(r.ctx, "init", fmt.Sprint("--segment-bits=", r.segmentBits()))
+	args := []string{"init"}
+	if !r.isLarge() {
+		args = append(args, fmt.Sprint("--segment-bits=", r.segmentBits()))
+	}
+	_, err := founder.server.Do(r.ctx, args...)
 	r.must(err)
 	r.launch(founder)
 	founder.id = r.traffic.Try(founder.client, traffic.Patient, "status", "--json").Report().Peer
@@ -134,7 +155,7 @@ func (r *rig) newMachine(role, site string) *machine {
 	// The log is named after the folder, and must not share the folder's faults.
 	folder := filepath.Join(r.dir, m.name)
 	r.must(os.Symlink(m.disk.folder(), folder))
-	m.server = &fleet.Peer{Binary: r.binary, Dir: folder, Role: role, Site: site, Manual: role == fleet.Boat && r.made%3 != 0, Timeout: traffic.Patient}
+	m.server = &fleet.Peer{Binary: r.binary, Dir: folder, Role: role, Site: site, Manual: role == fleet.Boat && (r.made%3 != 0 || r.isLarge()), Timeout: traffic.Patient}
 	if !r.plain {
 		m.addr = netip.AddrFrom4([4]byte{10, 0, 0, byte(r.made)})
 		port, err := r.network.AddMachine(m.addr, netem.Link{NAT: role == fleet.Boat && r.made%4 == 0})
@@ -150,7 +171,7 @@ func (r *rig) newMachine(role, site string) *machine {
 		m.server.Env = append(m.server.Env, clockVariable+"="+m.clockFile())
 	}
 	if r.traffic.Forgetful {
-		m.server.Retention = 3 * time.Second
+		m.server.Retention = r.retention()
 	}
 	m.client = &traffic.Peer{Dir: folder, Addr: m.server.Listen, Station: role == fleet.Station, Within: m.server.Within, Env: m.server.Env}
 	return m

@@ -27,7 +27,11 @@ type options struct {
 	only, without         string
 	plain, keep           bool
 	clocks                bool
+	profile               string
+	records, edits        int
 }
+
+func (o *options) isLarge() bool { return o.profile == "large" }
 
 func (o *options) trafficFlags(flags *flag.FlagSet) {
 	flags.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
@@ -57,7 +61,20 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
 	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; this builds its own binary")
+	flags.StringVar(&o.profile, "profile", "small", "small, or large: default segments and large commits, with faults while they settle")
+	flags.IntVar(&o.records, "records", 1_000_000, "records that the large profile starts with")
+	flags.IntVar(&o.edits, "edits", 100_000, "edits in each of its commits")
 	flags.Parse(args)
+	switch o.profile {
+	case "small":
+	case "large":
+		for name, value := range map[string]string{"stations": "8", "boats": "3", "rounds": "10", "pace": "500ms"} {
+			flags.Set(name, value) // they are all good
+		}
+		flags.Parse(args)
+	default:
+		return fmt.Errorf("--profile is small or large, not %q", o.profile)
+	}
 	if o.clocks && o.binary != "" {
 		return errors.New("--clocks needs a binary whose clock can be set, so leave out --binary")
 	}

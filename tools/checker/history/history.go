@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +25,13 @@ import (
 const (
 	MarkerPrefix = "~m/"
 	MarkerEnd    = "~m0" // the first id after all markers
+)
+
+// The large profile's records have ids that are SurveyPrefix and SurveyDigits digits. Only
+// good input edits them, so that the judge can take them a share at a time.
+const (
+	SurveyPrefix = "s/"
+	SurveyDigits = 7
 )
 
 // Exit statuses that no process returned.
@@ -153,7 +162,7 @@ type Writer struct {
 
 	mu    sync.Mutex
 	file  *os.File
-	ranks map[string]int
+	ranks map[[sha256.Size]byte]int
 	calls int
 	err   error
 }
@@ -161,7 +170,7 @@ type Writer struct {
 // Create starts a history file, which must not exist.
 func Create(path string) (*Writer, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	return &Writer{Now: time.Now, file: file, ranks: map[string]int{}}, err
+	return &Writer{Now: time.Now, file: file, ranks: map[[sha256.Size]byte]int{}}, err
 }
 
 // Begin records a call before it is made, so that it counts as unknown if the recorder
@@ -187,17 +196,26 @@ func (w *Writer) Note(kind, format string, args ...any) {
 }
 
 func (w *Writer) write(e entry) {
+	var keys [][sha256.Size]byte
+	if e.Call != nil {
+		for _, line := range slices.Concat(e.Call.Stdin, e.Call.Stdout) {
+			keys = append(keys, sha256.Sum256([]byte(line)))
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var buf bytes.Buffer
 	enc := json.NewEncoder(&buf)
 	rank := func(lines []string) (ranks []int) {
 		for _, line := range lines {
-			if _, ok := w.ranks[line]; !ok {
-				w.ranks[strings.Clone(line)] = len(w.ranks)
+			key := keys[0]
+			rank, ok := w.ranks[key]
+			if !ok {
+				rank = len(w.ranks)
+				w.ranks[key] = rank
 				enc.Encode(entry{Text: &line})
 			}
-			ranks = append(ranks, w.ranks[line])
+			ranks, keys = append(ranks, rank), keys[1:]
 		}
 		return ranks
 	}
@@ -248,6 +266,13 @@ func (h *History) load(path string) error {
 			break
 		} else if err != nil {
 			return err
+		}
+		// Nearly all lines are texts, and this reads one several times faster.
+		if quoted, ok := bytes.CutPrefix(line, []byte(`{"text":`)); ok {
+			if text, err := strconv.Unquote(string(bytes.TrimSuffix(quoted, []byte("}\n")))); err == nil {
+				texts = append(texts, text)
+				continue
+			}
 		}
 		var e entry
 		if err := json.Unmarshal(line, &e); err != nil {

@@ -11,6 +11,15 @@ import (
 
 // This file checks what peers say about commits and answers, rather than the answers themselves.
 
+func (j *judge) checkAccounts() {
+	for _, c := range j.calls {
+		if c.Exit == 0 && (c.Args[0] == "log" || c.Args[0] == "history") {
+			j.checkListing(c)
+		}
+	}
+	j.compareAnswers()
+}
+
 // checkListing checks that log, or history for one record, lists each commit of a root once.
 // An import has no message to know it by, so imports are only counted.
 func (j *judge) checkListing(c *history.Call) {
@@ -58,7 +67,7 @@ const mostSearched = 250_000
 // editsSent is the most edits that any root can hold.
 func (j *judge) editsSent() (n int) {
 	for _, c := range j.commits {
-		n += len(c.edits)
+		n += len(c.edits) + len(c.call.Stdin) - len(j.stdin[c.call])
 	}
 	return n
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,13 +28,11 @@ func (j *judge) checkAnswers() {
 			j.checkConflicts(c)
 		case "diff":
 			j.checkDiff(c)
-		case "log", "history":
-			j.checkListing(c)
 		}
 	}
-	j.compareAnswers()
-	for _, check := range j.later {
-		check()
+	// All checks take a few records in turn, which stay in the processor's cache meanwhile.
+	for records := range slices.Chunk(j.sorted, 128) {
+		j.later = slices.DeleteFunc(j.later, func(check func([]*record) bool) bool { return check(records) })
 	}
 }
 
@@ -100,14 +99,14 @@ func counts(c *history.Call) bool { return slices.Contains(c.Args, "--count") }
 
 func (j *judge) checkQuery(c *history.Call) {
 	root := j.reports[c].Root
-	if asked, ok := c.Flag("root"); ok && asked != root {
+	if asked, ok := c.Flag("root"); ok && asked != root && j.number == 0 {
 		j.fail(Snapshot, "a query used another root than the one asked for", c)
 	}
 	s, f, printed := j.at(root), parseFilter(c), map[string]bool{}
 	if s == nil || counts(c) {
 		return
 	}
-	for _, line := range c.Stdout {
+	for _, line := range j.stdout[c] {
 		d := j.doc(line)
 		wrong := j.misfit(line, s)
 		if printed[d.id] {
@@ -121,17 +120,18 @@ func (j *judge) checkQuery(c *history.Call) {
 		}
 		printed[d.id] = true
 	}
-	j.later = append(j.later, func() {
-		start, _ := slices.BinarySearchFunc(j.sorted, f.idFrom, func(r *record, id string) int { return strings.Compare(r.id, id) })
-		for _, r := range j.sorted[start:] {
+	j.later = append(j.later, func(records []*record) (done bool) {
+		start, _ := slices.BinarySearchFunc(records, f.idFrom, func(r *record, id string) int { return strings.Compare(r.id, id) })
+		for _, r := range records[start:] {
 			if !f.spans(r.id) {
-				return
+				return true
 			}
-			if v := r.at(s); v.live && !printed[r.id] && j.surelyMatches(v, f) {
-				j.fail(Snapshot, fmt.Sprintf("an answer of %d records lacks %q, last written by %s", len(printed), r.id, describe(v.fields[deleted])), c)
-				return
+			if v := r.at(s); j.surelyMatches(v, f) && !printed[r.id] {
+				j.fail(Snapshot, fmt.Sprintf("an answer of %d records lacks %q, last written by %s", len(c.Stdout), r.id, describe(v.fields[deleted])), c)
+				return true
 			}
 		}
+		return false
 	})
 }
 
@@ -141,7 +141,7 @@ func (j *judge) surelyMatches(v *view, f filter) bool {
 
 func (j *judge) checkGet(c *history.Call) {
 	root, _ := c.Flag("root")
-	if s := j.at(root); s != nil {
+	if s := j.at(root); s != nil && shareOf(strconv.Quote(c.Operands()[0])) == j.number {
 		if wrong := j.misfitSide(c.Operands()[0], strings.Join(c.Stdout, "\n"), s); wrong != "" {
 			j.fail(Snapshot, wrong, c)
 		}
@@ -197,7 +197,7 @@ func (j *judge) checkConflicts(c *history.Call) {
 	if s == nil {
 		return
 	}
-	for _, line := range c.Stdout {
+	for _, line := range j.stdout[c] {
 		got := j.conflict(line)
 		v, key := j.records[got.ID].at(s), [2]string{got.ID, got.Field}
 		if v.unsure {
@@ -252,7 +252,7 @@ func (j *judge) checkDiff(c *history.Call) {
 	if a == nil || b == nil {
 		return
 	}
-	for _, line := range c.Stdout {
+	for _, line := range j.stdout[c] {
 		var got struct {
 			ID            string
 			Before, After json.RawMessage
@@ -268,13 +268,14 @@ func (j *judge) checkDiff(c *history.Call) {
 		}
 		printed[got.ID] = true
 	}
-	j.later = append(j.later, func() {
-		for _, r := range j.sorted {
+	j.later = append(j.later, func(records []*record) (done bool) {
+		for _, r := range records {
 			if !printed[r.id] && j.surelyChanged(r.at(a), r.at(b)) {
 				j.fail(Diff, fmt.Sprintf("a diff lacks %q", r.id), c)
-				return
+				return true
 			}
 		}
+		return false
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,9 +42,15 @@ func parseFilter(c *history.Call) filter {
 	if hasFrom || hasTo {
 		start, _ := instant(from)
 		end, _ := instant(to)
+		known := map[string]bool{}
 		f.tests["eventDate"] = func(value string) bool {
-			t, ok := instant(unquote(value))
-			return ok && (!hasFrom || !t.Before(start)) && (!hasTo || t.Before(end))
+			passes, ok := known[value]
+			if !ok {
+				t, ok := instant(unquote(value))
+				passes = ok && (!hasFrom || !t.Before(start)) && (!hasTo || t.Before(end))
+				known[value] = passes
+			}
+			return passes
 		}
 	}
 	return f
@@ -64,6 +71,9 @@ func (f filter) passes(options func(field string) []string) bool {
 }
 
 func unquote(value string) (s string) {
+	if len(value) >= 2 && value[0] == '"' && !strings.Contains(value, `\`) {
+		return value[1 : len(value)-1]
+	}
 	json.Unmarshal([]byte(value), &s) // what isn't a string matches no name and is no date
 	return s
 }
@@ -73,7 +83,13 @@ func between(low, high string, limit int64) func(string) bool {
 	lo, _ := new(big.Rat).SetString(low)
 	hi, _ := new(big.Rat).SetString(high)
 	wraps, bound := lo.Cmp(hi) > 0, big.NewRat(limit, 1)
+	roughLo, _ := lo.Float64()
+	roughHi, _ := hi.Float64()
 	return func(value string) bool {
+		// Exact numbers are slow, and most values are plainly outside.
+		if x, err := strconv.ParseFloat(value, 64); err == nil && !wraps && (x < roughLo-1e-6 || x > roughHi+1e-6) {
+			return false
+		}
 		x, ok := new(big.Rat).SetString(value)
 		if !ok || new(big.Rat).Abs(x).Cmp(bound) > 0 {
 			return false

@@ -78,6 +78,7 @@ type judge struct {
 	reports map[*history.Call]history.Report
 	slack   time.Duration
 	foreign map[string]string
+	share
 
 	commits []*commit // by bit
 	named   map[string]*commit
@@ -90,26 +91,25 @@ type judge struct {
 	docs      map[string]doc
 	conflicts map[string]*conflict // by line
 	fitted    map[fit]bool
-	later     []func() // checks that wait until the ranking is complete
+	// later holds checks that wait until the ranking is complete. They are given the records in order.
+	later []func([]*record) (done bool)
 }
 
 // Check judges a history. Its clocks may disagree by up to slack.
 func Check(h *history.History, slack time.Duration) Verdict {
-	j := &judge{
-		calls: h.Calls, foreign: h.Foreign, slack: slack, reports: map[*history.Call]history.Report{},
-		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
-		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
+	reports := map[*history.Call]history.Report{}
+	for _, c := range h.Calls {
+		reports[c] = c.Report()
 	}
-	j.Faults, j.Calls = map[string]int{}, map[string]int{}
-	j.readNotes(h.Notes)
-	for _, c := range j.calls {
-		j.reports[c] = c.Report()
-		j.checkStatus(c)
-		j.readCommit(c)
-	}
-	j.sorted = slices.SortedFunc(maps.Values(j.records), func(a, b *record) int { return strings.Compare(a.id, b.id) })
+	shares := divide(h.Calls)
+	j := newJudge(h.Calls, reports, shares[0])
+	j.foreign, j.slack = h.Foreign, slack
 	j.readMarkers()
 	j.learnPasts()
+	j.readNotes(h.Notes)
+	for _, c := range j.calls {
+		j.checkStatus(c)
+	}
 	j.checkCommits()
 	j.checkRoots()
 	j.checkHeads()
@@ -118,7 +118,24 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j.checkRevoked()
 	j.checkEnd()
 	j.checkAnswers()
+	j.checkAccounts()
+	j.checkShares(shares[1:])
 	return j.Verdict
+}
+
+// newJudge reads the edits of one share of the records.
+func newJudge(calls []*history.Call, reports map[*history.Call]history.Report, s share) *judge {
+	j := &judge{
+		calls: calls, reports: reports, share: s,
+		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
+		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
+	}
+	j.Faults, j.Calls = map[string]int{}, map[string]int{}
+	for _, c := range j.calls {
+		j.readCommit(c)
+	}
+	j.sorted = slices.SortedFunc(maps.Values(j.records), func(a, b *record) int { return strings.Compare(a.id, b.id) })
+	return j
 }
 
 func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
@@ -178,7 +195,7 @@ func (j *judge) readCommit(call *history.Call) {
 		return
 	}
 	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}}
-	for i, line := range call.Stdin {
+	for i, line := range j.stdin[call] {
 		if c.add(line); c.malformed && c.badLine == 0 {
 			c.badLine = i + 1
 		}
@@ -210,7 +227,7 @@ func (j *judge) readMarkers() {
 			continue
 		}
 		s := new(big.Int)
-		for _, line := range c.Stdout {
+		for _, line := range j.stdout[c] {
 			if name, ok := strings.CutPrefix(j.doc(line).id, history.MarkerPrefix); ok && j.named[name] != nil {
 				s.SetBit(s, j.named[name].bit, 1)
 			}

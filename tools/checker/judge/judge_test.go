@@ -84,12 +84,31 @@ func honest() *story {
 	s.add("history", "one", "history y --json --root="+root("b"), nil, `{"changes":[{"message":"b"},{"message":"a"}]}`)
 	s.commit("two", "e", "", `{"op":"put","doc":{"occurrenceID":"x"}}`, `{"op":"put","doc":{"occurrenceID":"x","_n":1}}`)
 	s.call["commit e"].Exit, s.call["commit e"].Stderr = 2, "line 2: a reserved name"
+	s.surveyed()
 	s.add("at anchor", "one", "status --json", nil, settled("S2")...)
 	s.add("still at anchor", "one", "status --json", nil, settled("S2")...).Unmoved = true
 	s.add("end of one", "one", "status --json", nil, settled("S2")...).Final = true
 	s.add("end of two", "two", "status --json", nil, settled("S2")...).Final = true
 	return s
 }
+
+// surveyed adds two records of different shares, which commits f and g both write, neither knowing of the other.
+func (s *story) surveyed() {
+	edits := func(n int) []string {
+		return []string{`{"op":"put","doc":` + fish(1, n) + `}`, `{"op":"put","doc":` + fish(2, n) + `}`}
+	}
+	s.commit("three", "f", "--root="+root("a"), edits(1)...)
+	s.commit("four", "g", "--root="+root("a"), edits(2)...)
+	s.reveal("S3", "afg")
+	s.query("survey", "S3", "--species=ray", fish(1, 2), fish(2, 2))
+	s.add("survey's conflicts", "one", "conflicts --root="+root("S3"), nil, fishClash(1), fishClash(2))
+}
+
+func fish(id, n int) string {
+	return fmt.Sprintf(`{"occurrenceID":"s/%07d","scientificName":"ray","n":%d}`, id, n)
+}
+
+func fishClash(id int) string { return strings.Replace(clash, `"x"`, fmt.Sprintf(`"s/%07d"`, id), 1) }
 
 func TestAnHonestHistoryPasses(t *testing.T) {
 	if v := Check(&honest().History, 0); len(v.Violations) > 0 || v.Merged != 3 || v.Unread+v.Unsure > 0 {
@@ -162,8 +181,14 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a history ends early for no reason": {Listed, prints("history", `{"changes":[{"message":"b"}],"truncated":true}`)},
 		"an edit is listed twice":            {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
 		"a peer outgrows its memory":         {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},
-		"peers end apart":                    {Converges, prints("end of one", settled("twin")...)},
-		"a peer doesn't survive a restart":   {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+		"an index lacks a surveyed record":   {Snapshot, prints("survey", fish(1, 2))},
+		"a surveyed record is made up":       {Snapshot, prints("survey", fish(1, 2), fish(2, 2), fish(3, 2))},
+		"a surveyed conflict is dropped":     {Conflicts, prints("survey's conflicts", fishClash(2))},
+		"two shares rank commits differently": {Conflicts, func(s *story) {
+			s.call["survey"].Stdout, s.call["survey's conflicts"].Exit = []string{fish(1, 1), fish(2, 2)}, 3
+		}},
+		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
 		s := honest()
 		lie.tell(s)

@@ -222,6 +222,8 @@ func (r ranking) beats(a, b *commit, seen map[*commit]bool) bool {
 func (r ranking) options(versions []version) (values []string) {
 	if len(versions) == 0 {
 		return []string{null}
+	} else if len(versions) == 1 {
+		return []string{versions[0].value}
 	}
 	for _, x := range versions {
 		if !slices.ContainsFunc(versions, func(y version) bool { return r[y.by][x.by] }) {

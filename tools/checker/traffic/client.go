@@ -24,13 +24,17 @@ type client struct {
 }
 
 func (c *client) step() {
-	steps := []struct {
+	type step struct {
 		weight int
 		do     func()
-	}{
+	}
+	steps := []step{
 		{60, c.edit}, {2, c.editMany}, {3, c.importNew}, {24, c.sync}, {8, c.swap},
 		{12, c.queryHead}, {12, c.queryOld}, {3, c.get}, {5, c.conflicts}, {4, c.diff}, {3, c.merge},
 		{6, c.keep}, {1, c.release}, {5, c.status}, {3, c.maintain},
+	}
+	if c.t.Surveyed > 0 {
+		steps = []step{{30, c.edit}, {24, c.sync}, {1, c.queryNarrow}, {3, c.get}, {5, c.status}}
 	}
 	total := 0
 	for _, s := range steps {
@@ -310,7 +314,7 @@ func (t *Traffic) portCall(p *Peer, why string, fresh bool) {
 	d := t.client(p).spareDice()
 	t.Put(p, why)
 	if sync := t.mustSync(p, why, fresh); sync.Exit == 0 {
-		t.Must(p, why, append([]string{"query"}, d.filter()...)...)
+		t.Must(p, why, append([]string{"query"}, t.filter(d)...)...)
 	}
 }
 

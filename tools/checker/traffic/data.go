@@ -31,9 +31,11 @@ func (d dice) skewed(n int) int { return int(float64(n) * d.Float64() * d.Float6
 func (d dice) hotID() string { return fmt.Sprintf("h/%03d", d.skewed(hotRecords)) }
 func bulkID(i int) string    { return fmt.Sprintf("b/%04d", i) }
 
-func (d dice) species() string {
+func (d dice) species() string { return speciesNames()[d.skewed(12)%8] }
+
+func speciesNames() []string {
 	long := strings.Repeat("Parastratiosphecomyia ", 15) // alike for longer than a key is
-	return []string{"Gadus morhua", "Gadus", "Clupea harengus", "gadus morhua", "Sébastes 鱈", long + "a", long + "b", "Mola mola"}[d.skewed(12)%8]
+	return []string{"Gadus morhua", "Gadus", "Clupea harengus", "gadus morhua", "Sébastes 鱈", long + "a", long + "b", "Mola mola"}
 }
 
 func (d dice) degrees(limit int) string {

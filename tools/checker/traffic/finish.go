@@ -116,6 +116,7 @@ func (t *Traffic) Finish() {
 	var wg sync.WaitGroup
 	wg.Go(func() { t.examine(first, final); t.readTagged(); t.readRest(first, final) })
 	wg.Go(func() { t.examine(last, final); t.verifyAfar(first, last, final) })
+	wg.Go(func() { t.readIndexes(peers[len(peers)-2], final) })
 	wg.Wait()
 }
 
@@ -127,10 +128,14 @@ func (t *Traffic) examine(p *Peer, final string) {
 	t.Must(p, healed, "query", "--scan")
 	if hot := t.Must(p, healed, queryAt(final, hotFilter())...).Stdout; len(hot) > 0 {
 		call := &history.Call{Args: []string{"history", idOf(hot[d.skewed(len(hot))]), "--json", "--root=" + final}, Must: healed, Forgetful: t.Forgetful}
-		t.call(p, call, Patient)
+		timeout := Patient
+		if t.Surveyed > 0 { // it may wait that long for each root that only some stations have collected
+			call.Must, timeout = "", Brief
+		}
+		t.call(p, call, timeout)
 	}
 	for range 4 {
-		t.Must(p, healed, queryAt(final, d.filter())...)
+		t.Must(p, healed, queryAt(final, t.filter(d))...)
 	}
 }
 

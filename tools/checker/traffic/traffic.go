@@ -20,6 +20,9 @@ type Traffic struct {
 	Forgetful bool
 	// Large is the number of edits in a large commit.
 	Large int
+	// Surveyed is the number of records that the large profile starts with, or else zero. Clients
+	// then leave out the calls whose cost grows with the atlas.
+	Surveyed int
 	// Pace is the mean pause between a client's steps.
 	Pace time.Duration
 
@@ -32,6 +35,8 @@ type Traffic struct {
 	known   map[string]*root
 	tagged  []root
 	stopped bool
+	// surveys counts the large profile's commits.
+	surveys int
 	// recalled holds the disks of an earlier history, if there was one.
 	recalled map[string]bool
 }
@@ -98,7 +103,9 @@ func (t *Traffic) Drive(p *Peer) {
 			}
 			c.busy.RUnlock()
 			t.gate.RUnlock()
-			time.Sleep(rand.N(2 * pause))
+			for end := time.Now().Add(rand.N(2 * pause)); time.Now().Before(end) && t.client(p) != nil; {
+				time.Sleep(min(time.Until(end), time.Second))
+			}
 		}
 	}
 	pace := t.Pace
