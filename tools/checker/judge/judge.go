@@ -194,11 +194,9 @@ func (j *judge) readCommit(call *history.Call) {
 	if call.Args[0] != "commit" && call.Args[0] != "import" {
 		return
 	}
-	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}}
+	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}, needs: map[string]int{}}
 	for i, line := range j.stdin[call] {
-		if c.add(line); c.malformed && c.badLine == 0 {
-			c.badLine = i + 1
-		}
+		c.add(i+1, line)
 	}
 	if call.Forged != "" {
 		j.Forged++

@@ -66,7 +66,7 @@ func honest() *story {
 	s.commit("one", "b", "", `{"op":"patch","id":"x","set":{"n":1}}`, `{"op":"delete","id":"y"}`)
 	s.commit("two", "c", "--root="+root("a"), `{"op":"patch","id":"x","set":{"n":2,"m":2}}`, `{"op":"patch","id":"y","set":{"n":2}}`)
 	s.commit("two", "d", "--root="+root("a"), `{"op":"delete","id":"absent"}`)
-	s.call["commit d"].Exit = 2
+	s.call["commit d"].Exit, s.call["commit d"].Stderr = 2, "line 1: no such record"
 	s.add("first sync", "one", "sync --json", nil, settled("S1")...)
 	s.add("second sync", "two", "sync --json", nil, settled("S2")...)
 	s.add("merge", "one", "merge --json "+root("b")+" "+root("c"), nil, settled("S2")...)
@@ -84,6 +84,8 @@ func honest() *story {
 	s.add("history", "one", "history y --json --root="+root("b"), nil, `{"changes":[{"message":"b"},{"message":"a"}]}`)
 	s.commit("two", "e", "", `{"op":"put","doc":{"occurrenceID":"x"}}`, `{"op":"put","doc":{"occurrenceID":"x","_n":1}}`)
 	s.call["commit e"].Exit, s.call["commit e"].Stderr = 2, "line 2: a reserved name"
+	s.commit("two", "h", "--root="+root("a"), `{"op":"patch","id":"y"}`, `{"op":"delete","id":"x"}`, `{"op":"patch","id":"x"}`, `{"op":`, `{"op":`)
+	s.call["commit h"].Exit, s.call["commit h"].Stderr = 2, "line 4: not JSON"
 	s.surveyed()
 	s.add("at anchor", "one", "status --json", nil, settled("S2")...)
 	s.add("still at anchor", "one", "status --json", nil, settled("S2")...).Unmoved = true
@@ -167,11 +169,14 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a whole shore isn't fresh": {Fresh, func(s *story) {
 			s.call["second sync"].MustBeFresh, s.call["second sync"].Stdout = true, []string{`{"root":"` + root("S2") + `","settled":true}`}
 		}},
-		"a reserved name is accepted":   {Atomic, exits("commit e", 0)},
-		"an error names the wrong line": {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
-		"a count is wrong":              {Snapshot, prints("count", "2")},
-		"a head moves by itself":        {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
-		"the log lacks a commit":        {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
+		"a reserved name is accepted":      {Atomic, exits("commit e", 0)},
+		"an error names the wrong line":    {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
+		"an error names a good patch":      {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 1: no such record" }},
+		"an error passes over a like line": {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 5: not JSON" }},
+		"an error names no line":           {Atomic, func(s *story) { s.call["commit d"].Stderr = "no such record" }},
+		"a count is wrong":                 {Snapshot, prints("count", "2")},
+		"a head moves by itself":           {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
+		"the log lacks a commit":           {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
 		"a history ends early and silently": {Listed, func(s *story) {
 			s.call["history"].Forgetful, s.call["history"].Stdout = true, []string{`{"changes":[{"message":"b"}]}`}
 		}},

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -34,13 +35,15 @@ type commit struct {
 	call  *history.Call
 	past  set
 	edits map[string]*edit
-	// needs lists the records that must exist in the past.
-	needs []string
-	// malformed is true if the input is bad whatever the past.
-	malformed bool
-	// badLine is the first line that makes it so, from 1.
-	badLine int
+	// needs has the records that must exist in the past, each with the first line that says so.
+	needs map[string]int
+	// unreadable is the first line that is bad by itself, and misplaced the first that edits
+	// a record which an earlier line deleted. Lines count from 1.
+	unreadable, misplaced int
 }
+
+// malformed reports whether the input is bad whatever the past.
+func (c *commit) malformed() bool { return c.unreadable+c.misplaced > 0 }
 
 // An edit is all that one commit does to one record. Values are JSON text.
 type edit struct {
@@ -76,7 +79,7 @@ func (f fields) allowed() bool {
 }
 
 // add folds one line of input into the commit.
-func (c *commit) add(line string) {
+func (c *commit) add(number int, line string) {
 	var in struct {
 		Op, ID   string
 		Doc, Set fields
@@ -86,34 +89,38 @@ func (c *commit) add(line string) {
 		line = `{"op":"put","doc":` + line + `}`
 	}
 	if json.Unmarshal([]byte(line), &in) != nil {
-		c.malformed = true
+		c.unreadable = cmp.Or(c.unreadable, number)
 		return
 	}
 	switch in.Op {
 	case "put":
-		c.malformed = c.malformed || !in.Doc.allowed()
+		if !in.Doc.allowed() {
+			c.unreadable = cmp.Or(c.unreadable, number)
+		}
 		c.edits[in.Doc.id()] = &edit{c, true, in.Doc.text()}
 		c.edits[in.Doc.id()].values[deleted] = "false"
 	case "patch":
-		e := c.existing(in.ID)
+		e := c.existing(number, in.ID)
 		maps.Copy(e.values, in.Set.text())
 		for _, name := range in.Unset {
 			e.values[name] = null
 		}
 	case "delete":
-		*c.existing(in.ID) = edit{c, false, map[string]string{deleted: "true"}}
+		*c.existing(number, in.ID) = edit{c, false, map[string]string{deleted: "true"}}
 	default:
-		c.malformed = true
+		c.unreadable = cmp.Or(c.unreadable, number)
 	}
 }
 
 // existing returns the edit so far of a record that has to exist.
-func (c *commit) existing(id string) *edit {
+func (c *commit) existing(line int, id string) *edit {
 	if c.edits[id] == nil {
-		c.needs = append(c.needs, id)
+		c.needs[id] = line
 		c.edits[id] = &edit{c, false, map[string]string{deleted: "false"}}
 	}
-	c.malformed = c.malformed || c.edits[id].values[deleted] == "true"
+	if c.edits[id].values[deleted] == "true" {
+		c.misplaced = cmp.Or(c.misplaced, line)
+	}
 	return c.edits[id]
 }
 

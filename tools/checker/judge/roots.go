@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"maps"
 	"math/big"
 	"regexp"
 	"slices"
@@ -29,8 +30,8 @@ func (j *judge) checkCommits() {
 		switch s := j.held(c.call); {
 		case sure && bad && c.call.Exit == 0:
 			j.fail(Atomic, "bad input was committed", c.call)
-		case c.malformed && c.call.Exit == 2 && !namesLine(c):
-			j.fail(Atomic, fmt.Sprint("the error doesn't name the bad line, ", c.badLine), c.call)
+		case sure && bad && c.call.Exit == 2 && c.call.MustNot == "" && !slices.Contains(j.firstBadLines(c), namedLine(c.call)):
+			j.fail(Atomic, fmt.Sprint("the error doesn't name the first bad line, one of ", j.firstBadLines(c)), c.call)
 		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "":
 			j.fail(Atomic, "a good commit was refused as bad input", c.call)
 		case s != nil && c.past != nil && s.Cmp(with(c.past, c)) != 0:
@@ -43,27 +44,44 @@ func (j *judge) checkCommits() {
 	}
 }
 
-var namedLine = regexp.MustCompile(`\bline (\d+)`)
+var lineInError = regexp.MustCompile(`\bline (\d+)`)
 
-// namesLine allows any line, if the commit also edits records that may not exist.
-func namesLine(c *commit) bool {
-	named := namedLine.FindStringSubmatch(c.call.Stderr)
-	return named != nil && (len(c.needs) > 0 || named[1] == fmt.Sprint(c.badLine))
+func namedLine(c *history.Call) (line int) {
+	if named := lineInError.FindStringSubmatch(c.Stderr); named != nil {
+		fmt.Sscan(named[1], &line)
+	}
+	return line
+}
+
+// firstBadLines returns the lines that an error may name. A peer may find each kind of bad line
+// in a pass of its own, so those are the first that is bad by itself, the first that follows a
+// delete, and the first whose record doesn't exist, with any before it whose record may not.
+func (j *judge) firstBadLines(c *commit) []int {
+	lines := []int{c.unreadable, c.misplaced}
+	for _, id := range slices.SortedFunc(maps.Keys(c.needs), func(a, b string) int { return c.needs[a] - c.needs[b] }) {
+		if c.past == nil || j.records[id].at(c.past).unsure {
+			lines = append(lines, c.needs[id])
+		} else if !j.records[id].at(c.past).live {
+			lines = append(lines, c.needs[id])
+			break
+		}
+	}
+	return slices.DeleteFunc(lines, func(line int) bool { return line == 0 })
 }
 
 func (j *judge) badInput(c *commit) (bad, sure bool) {
-	if c.malformed {
+	if c.malformed() {
 		return true, true
 	}
-	for _, id := range c.needs {
+	sure = true
+	for id := range c.needs {
 		if c.past == nil || j.records[id].at(c.past).unsure {
-			return false, false
-		}
-		if !j.records[id].at(c.past).live {
+			sure = false
+		} else if !j.records[id].at(c.past).live {
 			return true, true
 		}
 	}
-	return false, true
+	return false, sure
 }
 
 func (j *judge) checkRoots() {
@@ -103,7 +121,7 @@ func (j *judge) checkMembers(call *history.Call, s set) {
 			continue
 		case c.call.Forged != "" || c.call.MustNot != "":
 			j.fail(Refuses, "a root holds a commit that nobody may accept: "+c.call.Forged+c.call.MustNot, c.call, call)
-		case c.call.Exit == 2 || c.malformed:
+		case c.call.Exit == 2 || c.malformed():
 			j.fail(Atomic, "a root holds a refused commit", c.call, call)
 		case j.before(call, c.call):
 			j.fail(Snapshot, "a root gained a commit after it was returned", call, c.call)

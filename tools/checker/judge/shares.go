@@ -77,7 +77,7 @@ func (j *judge) checkShares(shares []share) {
 			other.checkAnswers()
 			verdicts[i], rankings[i] = other.Verdict, other.ranking
 			for _, c := range other.commits {
-				c.edits = nil // the ranking would keep them all
+				c.edits, c.needs = nil, nil // the ranking would keep them all
 			}
 			return nil
 		})
