@@ -23,6 +23,9 @@ import (
 func campaignCommand(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("campaign [FLAGS] [-- FLAGS OF RUN]", flag.ExitOnError)
 	binary := flags.String("binary", "", "the tidewater binary (default: build it)")
+	clockBinary := flags.String("clock-binary", "", "the tidewater-clocks of checker build, for every fifth seed (default: build it)")
+	older := flags.String("older", "", "an older tidewater binary, from which about a third of the seeds upgrade")
+	profile := flags.String("profile", "small", "small or large; a large run wants 8 cores, so give --parallel 1")
 	dir := flags.String("dir", "", "a new folder for the runs that fail (default: a temporary one)")
 	first := flags.Int("first", 1, "the first seed")
 	seeds := flags.Int("seeds", 50, "the number of seeds")
@@ -35,15 +38,24 @@ func campaignCommand(ctx context.Context, args []string) error {
 	if *binary, err = fleet.Locate(ctx, *binary, folder); err != nil {
 		return err
 	}
+	small := *profile == "small"
+	if small {
+		if *clockBinary, err = locateWithClock(ctx, *clockBinary, folder); err != nil {
+			return err
+		}
+	}
 	c := campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}}}
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
-		name, build := fmt.Sprint(seed), "--binary="+*binary
-		if seed%5 == 0 {
-			build = "--clocks"
+		name := fmt.Sprint(seed)
+		args := []string{"run", "--seed", name, "--profile", *profile, "--binary", *binary, "--dir", filepath.Join(folder, name)}
+		if small && seed%5 == 0 {
+			args = append(args, "--clocks", "--binary", *clockBinary)
+		} else if small && *older != "" && seed%13%3 == 0 {
+			args = append(args, "--older", *older)
 		}
-		args := append([]string{"run", "--seed", name, build, "--dir", filepath.Join(folder, name)}, flags.Args()...)
+		args = append(args, flags.Args()...)
 		group.Go(func() error { c.run(ctx, seed, args); return nil })
 	}
 	group.Wait()

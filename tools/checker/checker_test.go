@@ -12,7 +12,7 @@ import (
 func TestEveryEditStillApplies(t *testing.T) {
 	edits := settableClock()
 	for _, m := range mutants() {
-		edits = append(edits, m.edit)
+		edits = append(edits, m.edits...)
 	}
 	for _, e := range edits {
 		if _, _, err := e.apply(t.Context()); err != nil {

@@ -3,11 +3,14 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -60,6 +63,19 @@ var clockError = func() *atomic.Int64 {
 	return (*atomic.Int64)(unsafe.Pointer(&page[0]))
 }()
 `}}
+}
+
+// locateWithClock is fleet.Locate for a binary whose clock can be set.
+func locateWithClock(ctx context.Context, binary, dir string) (string, error) {
+	if binary == "" {
+		return buildEdited(ctx, filepath.Join(dir, "tidewater-clocks"), settableClock()...)
+	}
+	if code, err := os.ReadFile(binary); err != nil {
+		return "", err
+	} else if !bytes.Contains(code, []byte(clockVariable)) {
+		return "", fmt.Errorf("the clock of %s can't be set; give the tidewater-clocks that checker build makes", binary)
+	}
+	return filepath.Abs(binary)
 }
 
 func (m *machine) clockFile() string { return m.server.Dir + ".clock" }

@@ -24,6 +24,7 @@ const usage = `usage: checker COMMAND [FLAGS]
   run       one seed on a local fleet: record, then check
   campaign  many seeds, several at once, with totals
   mutants   show that deliberately broken builds are caught
+  build     build all that a campaign needs into a folder
   drive     record traffic on peers that something else runs and breaks
   finish    record the end of such a run, once the fleet has healed
   misbehave take a stopped peer's place, as a hostile member
@@ -32,7 +33,7 @@ const usage = `usage: checker COMMAND [FLAGS]
 func main() {
 	fleet.Main("checker", func(ctx context.Context) error {
 		commands := map[string]func(context.Context, []string) error{
-			"run": runCommand, "campaign": campaignCommand, "mutants": mutantsCommand,
+			"run": runCommand, "campaign": campaignCommand, "mutants": mutantsCommand, "build": buildCommand,
 			"drive": driveCommand, "finish": finishCommand, "misbehave": misbehaveCommand, "check": checkCommand,
 		}
 		if len(os.Args) < 2 || commands[os.Args[1]] == nil {

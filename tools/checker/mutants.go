@@ -18,42 +18,48 @@ import (
 
 // A mutant is the product with one deliberate bug, which the checker must find.
 type mutant struct {
-	name string
-	edit edit
-	// faults are those that bring the bug out.
+	name  string
+	edits []edit
+	// faults are those that bring the bug out, or else largeProfile.
 	faults string
 	// breaks lists the promises that count as finding it. Calls that merely fail don't,
 	// nor does the product's own verify.
 	breaks []judge.Promise
 }
 
+const largeProfile = ""
+
 func mutants() []mutant {
 	lost := []judge.Promise{judge.Saved, judge.HeadGrows, judge.Fresh, judge.HandedOver}
 	return []mutant{
-		{"skip-journal-fsync", edit{"tidewater/internal/chunk/journal.go",
+		{"skip-journal-fsync", []edit{{"tidewater/internal/chunk/journal.go",
 			"err = j.file.SyncData()", "err = nil",
-		}, "power-loss", lost},
-		{"skip-pack-fsync", edit{"tidewater/internal/chunk/appender.go",
+		}}, "power-loss", lost},
+		{"skip-pack-fsync", []edit{{"tidewater/internal/chunk/appender.go",
 			"err := syncFile(a.file)", "var err error",
-		}, "power-loss,blackout", lost},
+		}}, "power-loss,blackout", lost},
 		// The value that is shown stays right: only the loser of a conflict vanishes.
-		{"drop-concurrent-value", edit{"tidewater/internal/record/merge.go",
+		{"drop-concurrent-value", []edit{{"tidewater/internal/record/merge.go",
 			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
-		}, "pause", []judge.Promise{judge.Conflicts}},
+		}}, "pause", []judge.Promise{judge.Conflicts}},
 		// An index entry whose key stays the same keeps its old value.
-		{"skip-index-update", edit{"tidewater/internal/index/derive.go",
+		{"skip-index-update", []edit{{"tidewater/internal/index/derive.go",
 			"if len(d.newKey) == 0 {", "if len(d.newKey) == 0 || bytes.Equal(d.oldKey, d.newKey) {",
-		}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
+		}}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
+		// Indexes lose a few rows, and only in large commits.
+		{"incomplete-rows", []edit{{"tidewater/internal/settle/build.go",
+			"return e.out.Add(key, value)", "if e.changes == 30_000 && !prolly.IsAnchor(key, e.bits) { return nil }; return e.out.Add(key, value)",
+		}}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
-		{"cut-answer-short", edit{"tidewater/internal/atlas/query.go",
+		{"cut-answer-short", []edit{{"tidewater/internal/atlas/query.go",
 			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
-		}, "pause", []judge.Promise{judge.Snapshot}},
-		{"stale-as-fresh", edit{"tidewater/internal/station/publish.go",
+		}}, "pause", []judge.Promise{judge.Snapshot}},
+		{"stale-as-fresh", []edit{{"tidewater/internal/station/publish.go",
 			"r.answer(tip, pedigree, result.fresh)", "r.answer(tip, pedigree, true)",
-		}, "partition,split", []judge.Promise{judge.Fresh}},
-		{"skip-signature", edit{"tidewater/internal/history/run.go",
+		}}, "partition,split", []judge.Promise{judge.Fresh}},
+		{"skip-signature", []edit{{"tidewater/internal/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
-		}, "hostile", []judge.Promise{judge.Refuses}},
+		}}, "hostile", []judge.Promise{judge.Refuses}},
 	}
 }
 
@@ -86,14 +92,18 @@ func (m mutant) hunt(ctx context.Context, dir string) error {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
-	binary, err := buildEdited(ctx, dir, m.edit)
+	binary, err := buildEdited(ctx, filepath.Join(dir, "tidewater"), m.edits...)
 	if err != nil {
 		fmt.Printf("%s: NOT BUILT: %v\n", m.name, err)
 		return err
 	}
 	for _, seed := range []string{"1", "2", "3"} {
 		run := filepath.Join(dir, seed)
-		out, _ := self(ctx, []string{"run", "--binary", binary, "--seed", seed, "--dir", run, "--keep", "--rounds=6", "--only", m.faults}).CombinedOutput()
+		args := []string{"--rounds=6", "--only", m.faults}
+		if m.faults == largeProfile {
+			args = []string{"--profile=large", "--rounds=2"}
+		}
+		out, _ := self(ctx, append([]string{"run", "--binary", binary, "--seed", seed, "--dir", run, "--keep"}, args...)).CombinedOutput()
 		verdict, err := checkRun(run)
 		if err != nil {
 			return fmt.Errorf("%s: %w: %s", m.name, err, out)

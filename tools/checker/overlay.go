@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -41,8 +42,13 @@ func (e edit) apply(ctx context.Context) (name string, text []byte, err error) {
 	return name, bytes.Replace(text, []byte(e.old), []byte(e.new), 1), nil
 }
 
-// buildEdited builds the binary into dir, with at most one edit to each file, and returns its path.
-func buildEdited(ctx context.Context, dir string, edits ...edit) (string, error) {
+// buildEdited builds the product as binary, with at most one edit to each file, and returns that path.
+func buildEdited(ctx context.Context, binary string, edits ...edit) (string, error) {
+	dir, err := os.MkdirTemp("", "overlay")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
 	replace := map[string]string{}
 	for i, e := range edits {
 		name, text, err := e.apply(ctx)
@@ -54,10 +60,26 @@ func buildEdited(ctx context.Context, dir string, edits ...edit) (string, error)
 			return "", err
 		}
 	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tidewater")
+	overlay := filepath.Join(dir, "overlay.json")
 	text, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
 	if err := os.WriteFile(overlay, text, 0o644); err != nil {
 		return "", err
 	}
-	return binary, command("env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-overlay", overlay, "-o", binary, "tidewater/cmd/tidewater")
+	return binary, goBuild("-overlay", overlay, "-o", binary, "tidewater/cmd/tidewater")
+}
+
+func goBuild(args ...string) error {
+	return command("env", append([]string{"CGO_ENABLED=0", "go", "build", "-trimpath"}, args...)...)
+}
+
+// buildCommand builds all that a campaign needs, for machines that have neither Go nor the source.
+func buildCommand(ctx context.Context, args []string) error {
+	if len(args) != 1 {
+		return errors.New("usage: checker build DIR")
+	}
+	if err := goBuild("-o", args[0]+"/", "tidewater/cmd/tidewater", "tidewater/tools/checker"); err != nil {
+		return err
+	}
+	_, err := locateWithClock(ctx, "", args[0])
+	return err
 }

@@ -45,6 +45,8 @@ type rig struct {
 	// fragile is true from the loss of a station's data until all has its copies again.
 	fragile bool
 	flipped bool
+	// upgraded is true once no peer runs the older build.
+	upgraded bool
 }
 
 // A machine is a peer with its own address and, given root, its own network and file system.
@@ -86,6 +88,9 @@ func (r *rig) record() error {
 	for _, m := range r.machines {
 		r.traffic.Drive(m.client)
 	}
+	if r.older != "" && r.ctx.Err() == nil {
+		r.newBlow("upgrade", nil).upgrade()
+	}
 	if r.isLarge() {
 		r.playLarge()
 	} else {
@@ -96,6 +101,9 @@ func (r *rig) record() error {
 	if r.ctx.Err() == nil && r.traffic.Deliver() {
 		r.traffic.Finish()
 		r.noteDeaths()
+		if r.ctx.Err() == nil && !r.isLarge() && r.trials > 0 && r.allowed("total-loss", false) && (r.only != "" || r.seed%11%3 == 0) {
+			r.newBlow("total-loss", nil).totalLoss()
+		}
 	}
 	return context.Cause(r.ctx)
 }
@@ -174,6 +182,10 @@ func (r *rig) newMachine(role, site string) *machine {
 		m.server.Retention = r.retention()
 	}
 	m.client = &traffic.Peer{Dir: folder, Addr: m.server.Listen, Station: role == fleet.Station, Within: m.server.Within, Env: m.server.Env}
+	if r.older != "" && !r.upgraded {
+		m.server.Binary = r.older
+		m.client.UseOlder(r.older)
+	}
 	return m
 }
 

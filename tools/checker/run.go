@@ -19,7 +19,7 @@ import (
 )
 
 type options struct {
-	binary, dir           string
+	binary, older, dir    string
 	seed                  uint64
 	stations, boats       int
 	rounds, trials, large int
@@ -60,7 +60,8 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
-	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; this builds its own binary")
+	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; a --binary must be the tidewater-clocks of checker build")
+	flags.StringVar(&o.older, "older", "", "an older tidewater `binary` that founds the fleet, which is then upgraded under traffic")
 	flags.StringVar(&o.profile, "profile", "small", "small, or large: default segments and large commits, with faults while they settle")
 	flags.IntVar(&o.records, "records", 1_000_000, "records that the large profile starts with")
 	flags.IntVar(&o.edits, "edits", 100_000, "edits in each of its commits")
@@ -75,8 +76,8 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	default:
 		return fmt.Errorf("--profile is small or large, not %q", o.profile)
 	}
-	if o.clocks && o.binary != "" {
-		return errors.New("--clocks needs a binary whose clock can be set, so leave out --binary")
+	if o.isLarge() && (o.clocks || o.older != "") {
+		return errors.New("--clocks and --older go only with the small profile")
 	}
 	if o.stations < 5 || o.boats < 2 {
 		return errors.New("the faults need at least 5 stations and 2 boats")
@@ -93,9 +94,12 @@ func runCommand(ctx context.Context, args []string) (err error) {
 		return err
 	}
 	if o.clocks {
-		o.binary, err = buildEdited(ctx, o.dir, settableClock()...)
+		o.binary, err = locateWithClock(ctx, o.binary, o.dir)
 	} else {
 		o.binary, err = fleet.Locate(ctx, o.binary, o.dir)
+	}
+	if err == nil && o.older != "" {
+		o.older, err = fleet.Locate(ctx, o.older, o.dir)
 	}
 	if err != nil {
 		return err

@@ -56,6 +56,8 @@ type Call struct {
 	MustBeFresh bool `json:"must_be_fresh,omitempty"`
 	// Unmoved is true of a status if nothing since the last may have moved the head.
 	Unmoved bool `json:"unmoved,omitempty"`
+	// Older is true if the command was of an older build than the one under test.
+	Older bool `json:"older,omitempty"`
 	// Forgetful is true of a history if old roots may have been collected.
 	Forgetful bool `json:"forgetful,omitempty"`
 	// Forged says what is wrong with a hostile member's commit, if anything.
@@ -101,7 +103,13 @@ type Report struct {
 	AllCopies                      bool `json:"all_copies"`
 	Commits, Changes               []struct{ Message, Root string }
 	Peers                          []Station
+	Tags                           map[string]string
+	Kept                           []json.RawMessage
+	Version                        Version
 }
+
+// A Version is what status says of a build. It is zero for those from before there were versions.
+type Version struct{ Folder, Protocol int }
 
 // A Station is one that status lists.
 type Station struct {
@@ -135,6 +143,9 @@ const (
 	Healed  = "healed"
 	Memory  = "memory"  // a peer's name, and the most MiB that its process has had resident
 	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
+	Changed = "changed" // a folder lost something to an upgrade, or was changed by a build that is too old for it
+	// Destroyed is a fault after which some data has no copy left.
+	Destroyed = "destroyed"
 )
 
 // A Note is something that happened outside any call.

@@ -40,6 +40,7 @@ const (
 	Refuses     Promise = 27
 	Bounded     Promise = 31
 	Listed      Promise = 41
+	Upgrades    Promise = 49
 )
 
 // A Violation is a broken promise, with the calls that show it.
@@ -78,6 +79,8 @@ type judge struct {
 	reports map[*history.Call]history.Report
 	slack   time.Duration
 	foreign map[string]string
+	// destroyed is when some data lost its last copy, if it did.
+	destroyed time.Time
 	share
 
 	commits []*commit // by bit
@@ -148,11 +151,16 @@ func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
 func (j *judge) readNotes(notes []history.Note) {
 	for _, n := range notes {
 		switch n.Kind {
+		case history.Destroyed:
+			j.destroyed = n.Time
+			fallthrough
 		case history.Fault:
 			kind, _, _ := strings.Cut(n.Text, " ")
 			j.Faults[kind]++
 		case history.Memory:
 			j.checkMemory(n)
+		case history.Changed:
+			j.fail(Upgrades, n.Time.Format("15:04:05.000 ")+n.Text)
 		case history.Trouble:
 			j.fail(Recovers, n.Time.Format("15:04:05.000 ")+n.Text)
 		}
@@ -177,7 +185,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Fresh, "a root isn't called fresh, although "+c.Must, c)
 	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0 && !slices.Contains(c.Args, "--stream"):
 		j.fail(Snapshot, "a failed query printed records", c)
-	case c.Exit == 2 && command != "get" && (reads || command == "sync"):
+	case c.Exit == 2 && !c.Older && command != "get" && (reads || command == "sync"):
 		j.fail(Statuses, "good input was called bad", c)
 	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
 		j.fail(Statuses, "a command named no root", c)

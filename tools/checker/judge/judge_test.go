@@ -106,6 +106,10 @@ func (s *story) surveyed() {
 	s.add("survey's conflicts", "one", "conflicts --root="+root("S3"), nil, fishClash(1), fishClash(2))
 }
 
+func (s *story) destroyAfter(label string) {
+	s.Notes = []history.Note{{Time: s.call[label].End, Kind: history.Destroyed}}
+}
+
 func fish(id, n int) string {
 	return fmt.Sprintf(`{"occurrenceID":"s/%07d","scientificName":"ray","n":%d}`, id, n)
 }
@@ -192,8 +196,11 @@ func TestEachLieIsCaught(t *testing.T) {
 		"two shares rank commits differently": {Conflicts, func(s *story) {
 			s.call["survey"].Stdout, s.call["survey's conflicts"].Exit = []string{fish(1, 1), fish(2, 2)}, 3
 		}},
-		"peers end apart":                  {Converges, prints("end of one", settled("twin")...)},
-		"a peer doesn't survive a restart": {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+		"an upgrade drops a tag":                    {Upgrades, func(s *story) { s.Notes = []history.Note{{Kind: history.Changed}} }},
+		"an answer is cut short after a total loss": {Snapshot, func(s *story) { s.destroyAfter("commit a"); prints("all", cod)(s) }},
+		"a root is stale before a total loss":       {Fresh, func(s *story) { s.destroyAfter("merge"); prints("second sync", settled("stale")...)(s) }},
+		"peers end apart":                           {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart":          {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
 		s := honest()
 		lie.tell(s)

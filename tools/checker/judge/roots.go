@@ -32,7 +32,7 @@ func (j *judge) checkCommits() {
 			j.fail(Atomic, "bad input was committed", c.call)
 		case sure && bad && c.call.Exit == 2 && c.call.MustNot == "" && !slices.Contains(j.firstBadLines(c), namedLine(c.call)):
 			j.fail(Atomic, fmt.Sprint("the error doesn't name the first bad line, one of ", j.firstBadLines(c)), c.call)
-		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "":
+		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "" && !c.call.Older:
 			j.fail(Atomic, "a good commit was refused as bad input", c.call)
 		case s != nil && c.past != nil && s.Cmp(with(c.past, c)) != 0:
 			want := with(c.past, c)
@@ -202,7 +202,8 @@ func (j *judge) checkSyncs() {
 		if !r.Settled {
 			j.fail(SyncSettles, "sync with the shore exited 0 without a settled root", c)
 		}
-		if s := j.held(c); s != nil && r.Fresh {
+		// Witnesses that have all lost a root can't know that there was one.
+		if s := j.held(c); s != nil && r.Fresh && (j.destroyed.IsZero() || c.End.Before(j.destroyed)) {
 			j.expect(Fresh, "a root called fresh", fresh, c, s)
 			fresh = append(fresh, claim{c, s})
 		}

@@ -170,3 +170,68 @@ func (t *Traffic) ClaimLate(p *Peer, root string) {
 		t.Must(p, "this peer tagged the root, and sync didn't say that the tag came too late", queryAt(root, nil)...)
 	}
 }
+
+func (c *client) stretch(parent string, count int) *history.Call {
+	d := c.spareDice()
+	var edits []string
+	for i := d.IntN(bulkRecords - count + 1); len(edits) < count; i++ {
+		edits = append(edits, put(d.doc(bulkID(i), 450)))
+	}
+	return c.t.call(c.peer, c.newCommit(parent, edits), Patient)
+}
+
+// Stretch rewrites some of the bulk records in a commit on parent, and settles that.
+func (t *Traffic) Stretch(p *Peer, parent string) {
+	t.client(p).stretch(parent, 300)
+	t.Must(p, healed, "sync", "--json")
+}
+
+// Batch makes a large commit on the head.
+func (t *Traffic) Batch(p *Peer) {
+	parent := ""
+	if t.Forgetful {
+		parent = t.Try(p, Patient, "status", "--json").Report().Root
+	}
+	t.client(p).stretch(parent, min(t.Large, bulkRecords))
+}
+
+// CallAcross has a boat bring a large commit to each of some peers, whatever builds they run.
+func (t *Traffic) CallAcross(boat *Peer, others ...*Peer) {
+	t.Batch(boat)
+	each(others, func(p *Peer) {
+		call := &history.Call{Args: []string{"sync", "--json", "--peer=" + p.Addr}}
+		if !p.Station {
+			call.Other = p.Disk()
+		}
+		if p != boat && t.call(boat, call, Brief).Exit == 0 {
+			t.Try(boat, Brief, "query")
+		}
+	})
+}
+
+// Commands returns one of each kind of call that reads or writes a folder, for Make.
+func (t *Traffic) Commands(p *Peer) []*history.Call {
+	c := t.client(p)
+	calls := []*history.Call{c.newCommit("", nil)}
+	for _, args := range [][]string{{"status", "--json"}, append([]string{"query"}, hotFilter()...), {"sync", "--json"}, {"gc"}, {"repair"}} {
+		calls = append(calls, &history.Call{Args: args})
+	}
+	return calls
+}
+
+// Make makes a call on a peer that has no client.
+func (t *Traffic) Make(p *Peer, call *history.Call) { t.run(p, call, Brief) }
+
+// Salvage tries each way of reading and mending a root, some of which may be lost for good.
+// It reports whether all the root's commits were found.
+func (t *Traffic) Salvage(p *Peer, root string) (whole bool) {
+	for _, args := range [][]string{
+		queryAt(root, []string{"--scan"}), queryAt(root, []string{"--from=0001-01-01"}), queryAt(root, []string{"--count"}),
+		{"conflicts", "--root=" + root}, {"log", "--json", "--root=" + root, "--limit=1000000"}, {"history", "h/000", "--json", "--root=" + root},
+		{"merge", root, "--json"}, {"repair", "--json"}, {"gc", "--json"}, {"sync", "--json"},
+		{"verify", "--json", "--root=" + root}, {"verify", "--json", "--ashore", "--root=" + root},
+	} {
+		t.call(p, &history.Call{Args: args, Forgetful: t.Forgetful}, Brief)
+	}
+	return t.Try(p, Brief, "verify", "--json", "--commits", "--root="+root).Exit == 0
+}

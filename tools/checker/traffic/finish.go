@@ -88,7 +88,8 @@ func (t *Traffic) Tag(p *Peer) {
 	t.tagged = append(t.tagged, root{hash: hash, peer: p, disk: p.Disk()})
 }
 
-func (t *Traffic) readTagged() {
+// ReadTagged reads in full each root that Tag has named on a disk that survives. The fleet must be healed.
+func (t *Traffic) ReadTagged() {
 	for _, r := range t.tagged {
 		if r.survived() {
 			t.Must(r.peer, "this peer tagged the root", queryAt(r.hash, nil)...)
@@ -114,7 +115,7 @@ func (t *Traffic) Finish() {
 	}
 	first, last := peers[0], peers[len(peers)-1]
 	var wg sync.WaitGroup
-	wg.Go(func() { t.examine(first, final); t.readTagged(); t.readRest(first, final) })
+	wg.Go(func() { t.examine(first, final); t.ReadTagged(); t.readRest(first, final) })
 	wg.Go(func() { t.examine(last, final); t.verifyAfar(first, last, final) })
 	wg.Go(func() { t.readIndexes(peers[len(peers)-2], final) })
 	wg.Wait()

@@ -4,6 +4,7 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -37,6 +38,7 @@ type Peer struct {
 
 	mu      sync.Mutex
 	disk    string
+	older   string
 	closed  bool
 	running map[*os.Process]bool
 	calls   sync.WaitGroup
@@ -47,6 +49,13 @@ func (p *Peer) Disk() string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.disk
+}
+
+// UseOlder has the calls made by an older binary or, if that is empty, by the one under test.
+func (p *Peer) UseOlder(binary string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.older = binary
 }
 
 // Open lets calls be made, and records them under the name disk.
@@ -108,9 +117,13 @@ func (t *Traffic) run(p *Peer, c *history.Call, timeout time.Duration) {
 		c.Disk = p.Disk()
 	}
 	c.Revoked = p.Revoked.Load()
+	p.mu.Lock()
+	binary := cmp.Or(p.older, t.Binary)
+	c.Older = p.older != ""
+	p.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+grace)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, t.Binary, slices.Concat(c.Args, []string{"--dir=" + p.Dir, "--timeout=" + timeout.String()})...)
+	cmd := exec.CommandContext(ctx, binary, slices.Concat(c.Args, []string{"--dir=" + p.Dir, "--timeout=" + timeout.String()})...)
 	var stdout, stderr bytes.Buffer
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(strings.Join(c.Stdin, "\n")+"\n"), &stdout, &stderr
 	cmd.Env = append(os.Environ(), p.Env...)

@@ -131,6 +131,13 @@ func (t *Traffic) Stop() {
 	t.workers.Wait()
 }
 
+// Restart lets clients be driven again after Stop.
+func (t *Traffic) Restart() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.stopped = false
+}
+
 // Try makes a call that may fail.
 func (t *Traffic) Try(p *Peer, timeout time.Duration, args ...string) *history.Call {
 	return t.call(p, &history.Call{Args: args}, timeout)
