@@ -42,13 +42,15 @@ func mutants() []mutant {
 		{"drop-concurrent-value", []edit{{"tidewater/internal/record/merge.go",
 			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
 		}}, "pause", []judge.Promise{judge.Conflicts}},
-		// An index entry whose key stays the same keeps its old value.
+		// An index entry whose key stays the same keeps its old value. The sums agree, as both sides leave it out.
 		{"skip-index-update", []edit{{"tidewater/internal/index/derive.go",
-			"if len(d.newKey) == 0 {", "if len(d.newKey) == 0 || bytes.Equal(d.oldKey, d.newKey) {",
+			"if err := f(d.oldKey, d.newKey); err != nil {", "if bytes.Equal(d.oldKey, d.newKey) { continue }; if err := f(d.oldKey, d.newKey); err != nil {",
 		}}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
-		// Indexes lose a few rows, and only in large commits.
+		// Indexes lose a few rows, only in large commits, and the sums that would stop that are not compared.
 		{"incomplete-rows", []edit{{"tidewater/internal/settle/build.go",
 			"return e.out.Add(key, value)", "if e.changes == 30_000 && !prolly.IsAnchor(key, e.bits) { return nil }; return e.out.Add(key, value)",
+		}, {"tidewater/internal/settle/sums.go",
+			"case total.Indexed != total.Implied:", "case false:",
 		}}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
 		{"cut-answer-short", []edit{{"tidewater/internal/atlas/query.go",
