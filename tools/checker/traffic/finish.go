@@ -117,7 +117,7 @@ func (t *Traffic) Finish() {
 	var wg sync.WaitGroup
 	wg.Go(func() { t.examine(first, final); t.ReadTagged(); t.readRest(first, final) })
 	wg.Go(func() { t.examine(last, final); t.verifyAfar(first, last, final) })
-	wg.Go(func() { t.readIndexes(peers[len(peers)-2], final) })
+	wg.Go(func() { t.readIndexes(peers[len(peers)/2], final) })
 	wg.Wait()
 }
 
