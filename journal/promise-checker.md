@@ -240,3 +240,56 @@ partition and no setting of clocks.
 | 11f8728 | 30 (2) | 4,327 | 19.4 million | none |
 
 Every answer could be checked, and no log has a panic. Once more, no commit merged although its call had failed.
+
+## A large profile
+
+**Problem.** `8de336e` published indexes built from incomplete rows, and no campaign noticed. The checker's commits had at most 4,000
+records and settled in milliseconds, so no builder was ever late, and no fault came between two stages of one round. And the judge's
+model takes kilobytes a record.
+
+**When to strike.** The stages could be read from the coordinator's log or metrics, but the rounds are to be replaced, and a checker
+that knows the stages only tests the ones that it knows. A fraction of the elapsed time would drift with the machine's load. So the checker reads
+the stations' CPU time in `/proc`. Two commits of 100,000 edits take about 8 s of it, and 1.3 to 2 s from the first stage to the root.
+
+**A wrong guess: that a pause would do.** The first `straggler` stopped the busiest station for 4 to 6 s and then killed another. In three rounds
+it caught nothing, although each had a hedge. The log suggests why: in two the paused station was then given up as silent, and in the other it was the coordinator. So now
+the straggler crawls, and goes on answering, and it is never the coordinator.
+
+**The judge** takes the records in 101 shares by id, eight at a time, and then checks that all shares agree on one order of commits. For one history of
+6.8 million records read, on 8 cores, it took 35 s once the filters were made cheaper. Nearly half of the CPU went on looking for records that an answer lacks, probably in
+misses of the processor's cache. Taking 128 records through all the answers at a time brought it to 27 s, of which 8 are the reading of the file.
+
+Each run is `checker run --profile large` on 8 cores of a machine that had other work:
+
+| Build | Seed | Records checked | Time | The checker's memory | Verdict |
+|---|---|---|---|---|---|
+| f704318, which has the bug | 1 | 11.6 million | 308 s | 7.1 GiB | Caught, by promises 3 and 4. In the third `straggler` round at the latest, a box had 18,308 records by the index and 18,341 by a scan |
+| With the hedge reverted and the sums added | 2 | 13.8 million | 330 s | 7.3 GiB | No violation |
+
+No peer used more than 578 MiB. The checker's own peak comes once the peers have ended. One seed of one is little evidence of how often the bug would be caught.
+The mutant `incomplete-rows` stands in for it from now on. It needs no fault, so it shows only that the answers are checked, and not that the faults land where they should.
+
+**What else it found.** `history` on a boat took 96 s, and exited 0. It seems to wait out its whole `--timeout` for a root that only some stations have
+collected. At 6495e7a, a query of a root that had been collected likewise took its full 90 s to say so. That is within what promise 14 checks, but twice is a hung call. The large
+profile always has such roots, so it gives `history` 2 s and lets it fail.
+
+## Two failed seeds that were the checker's fault
+
+| Seed | Cause | Now |
+|---|---|---|
+| 31020 | It failed again in the same way. The cloned boat's clock was ten years ahead. The checker's clocks don't date files, so the boat deleted as stale the note that had just been put back, and rightly began a new writer | The note is dated beyond any clock, and the seed passes. A run still stops unless the writer forks. Another peer with such a clock could still delete a note in the moment before the checker reads it |
+| 31027 | Its history was not kept, so this is inferred. A put, a delete and a patch of one record, and then a line that isn't JSON, make the product name line 4 and the judge expect line 3. Both are bad, and the contract doesn't say which is named | The line must be the first bad one of some kind. That is now also demanded of commits that patch or delete, where any line used to do |
+
+## Mixed versions, and the loss of every copy
+
+Each of these is `checker run --rounds 0 --only none`, with `--older` and `--binary`:
+
+| Older | Newer | Verdict |
+|---|---|---|
+| 42b709d | 6495e7a | A tagged root was collected, which is a known bug of that upgrade |
+| 42b709d | f704318 | The older build's `repair` never ended on an upgraded folder |
+| f704318 | The first with versions | No violation, in two seeds |
+| The first with versions | The same | No violation |
+
+`total-loss` is no trial among the seven, because nothing can follow it. It comes after the end has been recorded, so the rest of a run is judged as strictly as before,
+and only `fresh` is excused afterwards. At f704318 it took about 35 s, and every call ended. The fleet did not recover in that time: 35 of 41 syncs handed over, but could not settle.
