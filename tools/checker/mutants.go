@@ -31,6 +31,8 @@ const largeProfile = ""
 
 func mutants() []mutant {
 	lost := []judge.Promise{judge.Saved, judge.HeadGrows, judge.Fresh, judge.HandedOver}
+	// Without this, the product would refuse a wrong index before the checker could see it.
+	noSums := edit{"tidewater/internal/settle/sums.go", "case total.Indexed != total.Implied:", "case false:"}
 	return []mutant{
 		{"skip-journal-fsync", []edit{{"tidewater/internal/chunk/journal.go",
 			"err = j.file.SyncData()", "err = nil",
@@ -42,16 +44,14 @@ func mutants() []mutant {
 		{"drop-concurrent-value", []edit{{"tidewater/internal/record/merge.go",
 			"!replaced[old[0].source] || old[0].name.Compare(written.name) != 0", "old[0].name.Compare(written.name) != 0",
 		}}, "pause", []judge.Promise{judge.Conflicts}},
-		// An index entry whose key stays the same keeps its old value. The sums agree, as both sides leave it out.
+		// An index entry whose key stays the same keeps its old value.
 		{"skip-index-update", []edit{{"tidewater/internal/index/derive.go",
 			"if err := f(d.oldKey, d.newKey); err != nil {", "if bytes.Equal(d.oldKey, d.newKey) { continue }; if err := f(d.oldKey, d.newKey); err != nil {",
-		}}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
-		// Indexes lose a few rows, only in large commits, and the sums that would stop that are not compared.
+		}, noSums}, "pause", []judge.Promise{judge.Snapshot, judge.IndexIsScan}},
+		// Indexes lose a few rows, and only in large commits.
 		{"incomplete-rows", []edit{{"tidewater/internal/settle/build.go",
 			"return e.out.Add(key, value)", "if e.changes == 30_000 && !prolly.IsAnchor(key, e.bits) { return nil }; return e.out.Add(key, value)",
-		}, {"tidewater/internal/settle/sums.go",
-			"case total.Indexed != total.Implied:", "case false:",
-		}}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
+		}, noSums}, largeProfile, []judge.Promise{judge.Snapshot, judge.IndexIsScan, judge.Conflicts}},
 		// The markers are spared, so the checker has to miss the records themselves.
 		{"cut-answer-short", []edit{{"tidewater/internal/atlas/query.go",
 			"return fetch.Entries(n, entry)", "if reading.Leaves > 8 && r != index.Documents { return Stop }; return fetch.Entries(n, entry)",
