@@ -18,6 +18,7 @@ func visits() []scenario {
 		{"at-anchor", false, (*blow).atAnchor},
 		{"full-query", true, (*blow).fullQuery},
 		{"late-tag", true, (*blow).lateTag},
+		{"tour", false, (*blow).tour},
 	}
 }
 
@@ -81,6 +82,14 @@ func (b *blow) fullQuery() {
 		}
 	}
 	b.traffic.PortCall(boat.client, "there is room again")
+}
+
+func (b *blow) tour() {
+	defer b.steady()()
+	boat := b.visitor(fleet.Boat)
+	defer b.discard(boat)
+	b.traffic.Must(boat.client, undisturbed, "sync", "--json")
+	b.traffic.Tour(boat.client, undisturbed)
 }
 
 // lateTag tags a root at sea, and lets the stations collect it before they hear of that.

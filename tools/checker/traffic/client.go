@@ -165,14 +165,16 @@ func (c *client) editMany() {
 }
 
 // importNew adds only new ids: an import can't name its parent, and then its past doesn't matter.
-func (c *client) importNew() {
+func (c *client) importNew() { c.t.call(c.peer, c.newImport(c.dice), Brief) }
+
+func (c *client) newImport(d dice) *history.Call {
 	disk := c.peer.Disk()
 	name := fmt.Sprintf("%s/%d.%d", disk, c.t.Seed, c.commits.Add(1))
 	docs := []string{marker(name)}
-	for i := range 1 + c.skewed(c.t.Large/5) {
-		docs = append(docs, c.doc(fmt.Sprintf("i/%s/%d", name, i), 0))
+	for i := range 1 + d.skewed(c.t.Large/5) {
+		docs = append(docs, d.doc(fmt.Sprintf("i/%s/%d", name, i), 0))
 	}
-	c.t.call(c.peer, &history.Call{Disk: disk, Args: []string{"import", "-", "--json"}, Stdin: docs}, Brief)
+	return &history.Call{Disk: disk, Args: []string{"import", "-", "--json"}, Stdin: docs}
 }
 
 func (c *client) other(station bool) *Peer {

@@ -151,6 +151,19 @@ func (t *Traffic) LieAtAnchor(p, boat, station *Peer) {
 	t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: why, Unmoved: true}, Patient)
 }
 
+// Tour makes the kinds of call that may otherwise always fail, as they are made only among faults.
+func (t *Traffic) Tour(p *Peer, why string) {
+	c := t.client(p)
+	before, call := t.Survey(p, why), c.newImport(c.spareDice())
+	call.Must = why
+	if after := t.call(p, call, Patient).Report().Root; before != "" && after != "" {
+		t.Survey(p, why)
+		t.atOld(p, why, "diff", before, after)
+	}
+	t.Must(p, why, "sync", "--json")
+	t.Must(p, why, append([]string{"keep", "--json"}, hotFilter()...)...)
+}
+
 // Collect has every station collect now.
 func (t *Traffic) Collect() {
 	each(t.peers(), func(p *Peer) {
