@@ -293,3 +293,19 @@ Each of these is `checker run --rounds 0 --only none`, with `--older` and `--bin
 
 `total-loss` is no trial among the seven, because nothing can follow it. It comes after the end has been recorded, so the rest of a run is judged as strictly as before,
 and only `fresh` is excused afterwards. At f704318 it took about 35 s, and every call ended. The fleet did not recover in that time: 35 of 41 syncs handed over, but could not settle.
+
+## The first campaign with them, which failed
+
+`checker campaign --first 41004 --seeds 6 --parallel 2`, with f704318 as `--older`, ran from prebuilt binaries, on 8 cores of a machine with a load of up to 60. The build had the sums,
+the versions and the new import, but not the fixes to custody and queries. The four seeds that passed took 111 to 160 s. **Both that played `total-loss` failed**, by promise 14. No answer was wrong.
+
+| Seed | What never ended |
+|---|---|
+| 41006 | A boat's `sync`, while the coordinator's rounds failed 47 times. Probably each new round counts as progress. At 16dddda a station's `sync` was again still waiting after 47 s, with a timeout of 4 s |
+| 41008 | `query --scan` of the lost root, on two stations with empty stores, where old roots are soon collected. Boats exited 3 in 2 s. The cause is not known |
+
+Both were open when this was written. The campaign also showed a hole in the checker: in that build 93 of one seed's 98 imports exited 1, and no seed failed for it, as imports were made only
+where any call may fail. The visit `tour` now demands `import`, `diff` and `keep`, and fails on that build.
+
+With the sums, `skip-index-update` was missed by two seeds: in the one that we looked at, the product refused to settle, so no answer was wrong. It and `incomplete-rows` now turn that comparison off,
+and at 02369f4 each was caught by its first seed, 21 and 48 times.
