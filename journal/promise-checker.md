@@ -308,4 +308,4 @@ Both were open when this was written. The campaign also showed a hole in the che
 where any call may fail. The visit `tour` now demands `import`, `diff` and `keep`, and fails on that build.
 
 With the sums, `skip-index-update` was missed by two seeds: in the one that we looked at, the product refused to settle, so no answer was wrong. It and `incomplete-rows` now turn that comparison off,
-and at 02369f4 each was caught by its first seed, 21 and 48 times.
+and at 02369f4 each was caught by its first seed, 21 and 48 times. So were the other six, at 16dddda.
