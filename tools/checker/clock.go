@@ -3,11 +3,14 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,6 +65,19 @@ var clockError = func() *atomic.Int64 {
 `}}
 }
 
+// locateWithClock is fleet.Locate for a binary whose clock can be set.
+func locateWithClock(ctx context.Context, binary, dir string) (string, error) {
+	if binary == "" {
+		return buildEdited(ctx, filepath.Join(dir, "tidewater-clocks"), settableClock()...)
+	}
+	if code, err := os.ReadFile(binary); err != nil {
+		return "", err
+	} else if !bytes.Contains(code, []byte(clockVariable)) {
+		return "", fmt.Errorf("the clock of %s can't be set; give the tidewater-clocks that checker build makes", binary)
+	}
+	return filepath.Abs(binary)
+}
+
 func (m *machine) clockFile() string { return m.server.Dir + ".clock" }
 
 // setClock makes a machine's clock wrong by so much, at once, for all its processes.
@@ -73,13 +89,17 @@ func (m *machine) setClock(wrong time.Duration) error {
 	return errors.Join(binary.Write(file, binary.NativeEndian, int64(wrong.Seconds())), file.Close())
 }
 
+const (
+	day           = 24 * time.Hour
+	farthestClock = 3650 * day
+)
+
 // clockJump lasts until the next. Retention goes by the clock, so only runs that do without
 // old roots have clocks that are further apart than that.
 func (b *blow) clockJump() {
-	const day = 24 * time.Hour
 	sizes := []time.Duration{0, 5 * time.Second, 2 * time.Minute, time.Hour, 10 * day}
 	if b.traffic.Forgetful {
-		sizes = append(sizes, 3650*day)
+		sizes = append(sizes, farthestClock)
 	}
 	wrong := sizes[b.dice.IntN(len(sizes))] * time.Duration(1-2*b.dice.IntN(2))
 	b.note("%s is off by %v", b.victim.name, wrong)
