@@ -6,7 +6,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-page test-tools lint golden demo campaign mutants dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint golden demo sim campaign mutants dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -78,6 +78,12 @@ golden:
 
 demo: build
 	go run ./tools/demo --binary ./tidewater
+
+# The shore's state machines under faults, on simulated time. SEEDS=N runs that many from SEED on, and TRACE=1 prints the history of one.
+SEED ?= 1
+sim: SEEDS = 1
+sim:
+	@GOGC=400 go run ./test/sim --seed $(SEED) --seeds $(SEEDS) $(if $(TRACE),--trace)
 
 # Many seeds of the promise checker. Network faults, power loss and full disks need root.
 FIRST    ?= 1

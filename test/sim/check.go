@@ -45,6 +45,15 @@ func (w *world) checkRoot(root history.Root) {
 	w.counts["root checked"]++
 }
 
+// checkTip demands that a sequencer's roots only grow, unless it has adopted another's.
+func (p *process) checkTip(root history.Root) {
+	commits := p.w.model.commitsOf(root)
+	if !commits.holds(p.voted) && !p.mayLose {
+		p.w.violate("lost commits: station %d put root %s to the vote, without commits %v of its last", p.number, root.Hash.Short(), p.voted.minus(commits).list())
+	}
+	p.voted = commits
+}
+
 func (w *world) noteVote(root history.Root, outcome quorum.Outcome) {
 	if outcome.Safe {
 		w.checker.safe = w.checker.safe.union(w.model.commitsOf(root))

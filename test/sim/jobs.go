@@ -91,14 +91,26 @@ func (j *job) fetch() {
 			items = append(items, m.byHash[old.Hash])
 		}
 	}
-	p.fetch(items, j.moved, func(missing *item) {
+	end := func(missing *item, waitsFor []member.ID) {
 		e := epoch.Fetched{Attempt: j.attempt}
 		if missing != nil {
-			down := slices.DeleteFunc(p.roster.custodians(missing.key), func(id member.ID) bool { return !slices.Contains(j.order.Down, id) })
-			e.Failure = &epoch.Failure{Kind: epoch.Missing, Why: "no station in reach has some data", WaitsFor: down}
+			e.Failure = &epoch.Failure{Kind: epoch.Missing, Why: "no station in reach has some data", WaitsFor: waitsFor}
 		}
 		p.step(e)
-	})
+	}
+	// A job doesn't wait for a segment whose custodians are all down. The station looks for it in the background.
+	for _, it := range items[len(j.order.Runs):] {
+		custodians := p.roster.custodians(it.key)
+		if p.has(it) || slices.ContainsFunc(custodians, func(id member.ID) bool { return !slices.Contains(j.order.Down, id) }) {
+			continue
+		} else if !p.notFound[it] {
+			custodians = nil
+		}
+		p.fetch([]*item{it}, func() {}, func(missing *item) { p.notFound[it] = missing != nil })
+		p.onDisk(func() { end(it, custodians) })
+		return
+	}
+	p.fetch(items, j.moved, func(missing *item) { end(missing, nil) })
 }
 
 // pull gets rows in pieces, so that a stream may break between them.

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
 )
 
-// loaded returns a fleet at rest that holds some data, in about 180 segments.
-func loaded(seed uint64, stations int) *world {
-	w := newWorld(config{seed: seed, stations: stations, costs: usualCosts, shape: shape{documents: 2000, anchorEvery: 22}})
+// loaded returns a fleet at rest that holds some documents, in a quarter as many segments.
+func loaded(seed uint64, stations, documents int) *world {
+	w := newWorld(config{seed: seed, stations: stations, costs: usualCosts, shape: shape{documents: documents, anchorEvery: 8}})
 	w.run(3 * time.Second)
 	b, all := w.addBoat(), make([]int, w.shape.documents)
 	for i := range all {
@@ -144,7 +146,7 @@ func TestWhenOneStationIsLostOnlyItsShareIsDoneAgain(t *testing.T) {
 				t.Parallel()
 				var built, wasted int
 				for at := time.Second; at < 26*time.Second; at += 2500 * time.Millisecond {
-					w := loaded(uint64(at), 9)
+					w := loaded(uint64(at), 9, 400)
 					play(t, w, func() {
 						l := loseOne(w, w.fleet[victim], lose, at)
 						b, x := l.waste(w.fleet[victim])
@@ -156,5 +158,116 @@ func TestWhenOneStationIsLostOnlyItsShareIsDoneAgain(t *testing.T) {
 				t.Logf("other stations built %d of %d segments in vain", wasted, built)
 			})
 		}
+	}
+}
+
+// needsLostData reports whether a call's commit, applied alone to a root, changes a segment that no running station has.
+func needsLostData(w *world, c *call, root history.Root) bool {
+	m, p := w.model, w.fleet[0].process
+	after := m.tops[m.rootOf(m.commitsOf(root).union(c.runs)).Top]
+	return slices.ContainsFunc(m.tops[root.Top], func(seg prolly.Subtree) bool {
+		kept := slices.ContainsFunc(after, func(s prolly.Subtree) bool { return s.Hash == seg.Hash })
+		return !kept && !seg.Hash.IsZero() && p.holderOf(m.byHash[seg.Hash]) == nil
+	})
+}
+
+func spread(times []time.Duration) (median, most time.Duration) {
+	slices.Sort(times)
+	return times[len(times)/2].Round(10 * time.Millisecond), times[len(times)-1].Round(10 * time.Millisecond)
+}
+
+func TestAGroupThatIsDownHoldsUpOnlyTheCallsThatNeedIt(t *testing.T) {
+	// The target is no delay at all, and it is missed: a call that shares an epoch with one that
+	// needs the group is settled again without it. The limits only keep that from getting worse.
+	for _, c := range []struct {
+		name         string
+		calls        int
+		gap          time.Duration
+		edits        uint64
+		median, most float64 // times as long as with all stations up
+	}{
+		{"small calls", 120, 500 * time.Millisecond, 10, 1.25, 2},
+		{"a burst of large calls", 30, 0, 20_000, 6, 6},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			load := func(w *world) {
+				for i := range c.calls {
+					w.newCall(w.fleet[i%6], []int{i * 16}, c.edits)
+					w.run(c.gap)
+				}
+				w.run(time.Minute)
+			}
+			calm, w := loaded(1, 15, 2000), loaded(1, 15, 2000)
+			play(t, calm, func() { load(calm) })
+			play(t, w, func() {
+				end := w.takeDown(true, w.groupOf(w.fleet[9])...)
+				w.run(10 * time.Second)
+				load(w)
+				var usual, now []time.Duration
+				for i, call := range w.calls {
+					switch {
+					case call.answer != nil:
+						usual, now = append(usual, calm.calls[i].took), append(now, call.took)
+					case !needsLostData(w, call, w.fleet[0].heads[0]):
+						t.Errorf("call %d needs nothing of the group, and was not answered", i)
+					case call.told.Waiting == "":
+						t.Errorf("call %d is not told what it waits for", i)
+					}
+				}
+				usualMedian, usualMost := spread(usual)
+				median, most := spread(now)
+				t.Logf("%d calls wait. The other %d took a median of %v and at most %v, against %v and %v", c.calls-len(now), len(now), median, most, usualMedian, usualMost)
+				if len(now) == c.calls {
+					t.Error("no call needed the group")
+				} else if median.Seconds() > c.median*usualMedian.Seconds() || most.Seconds() > c.most*usualMost.Seconds() {
+					t.Error("that is too long")
+				}
+				end()
+				w.checkEnd()
+			})
+		})
+	}
+}
+
+// burst hands in large calls all at once, and returns how many edits were settled in a second.
+func burst(t *testing.T, stations, calls int) (rate float64) {
+	w := loaded(1, stations, 3000)
+	play(t, w, func() {
+		l, began, before := keepLedger(w, nil), w.now, w.model.editsOf(w.checker.fresh)
+		for i := range calls {
+			w.newCall(w.fleet[i%stations], w.someDocuments(40), 100_000)
+		}
+		w.awaitCalls()
+		took := w.now - began
+		rate = float64(w.model.editsOf(w.checker.fresh)-before) / took.Seconds()
+		var busy, most time.Duration
+		for _, st := range w.fleet {
+			busy, most = busy+st.busy, max(most, st.busy)
+		}
+		mean := busy.Seconds() / float64(stations)
+		t.Logf("%d calls took %v, at %.0f edits a second. The cores were %.0f%% busy, and the busiest did %.2fx the mean",
+			calls, took, rate, 100*mean/took.Seconds(), most.Seconds()/mean)
+		if _, wasted := l.waste(nil); wasted > 0 || len(l.troubles) > 0 {
+			t.Errorf("with %d calls, %d segments were built in vain; troubles: %q", calls, wasted, slices.Compact(l.troubles))
+		}
+		if i := slices.IndexFunc(w.calls, func(c *call) bool { return !c.queued }); i >= 0 {
+			t.Errorf("call %d of %d was never told its place", i, calls)
+		}
+		w.checkEnd()
+	})
+	return rate
+}
+
+func TestUnderOverloadCallsQueueAndThroughputHolds(t *testing.T) {
+	t.Parallel()
+	// Twelve stations settle about 50 such calls in the 30 s that a port call should take.
+	var peak, rate float64
+	for _, calls := range []int{10, 50, 150, 500} {
+		rate = burst(t, 12, calls)
+		peak = max(peak, rate)
+	}
+	if rate < 0.9*peak {
+		t.Errorf("at ten times what the shore can take, throughput is %.0f%% of its peak", 100*rate/peak)
 	}
 }

@@ -47,6 +47,7 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 			frames = append(frames, p.flight(number).frames...)
 		}
 		p.w.checkRoot(a.Root)
+		p.checkTip(a.Root)
 		p.vote(a, frames)
 	case epoch.Compare:
 		p.onDisk(func() {

@@ -54,8 +54,10 @@ type process struct {
 	jobs     map[epoch.Attempt]*job
 	waiting  map[uint64]*call
 	held     map[epoch.Name]*heldRows
+	notFound map[*item]bool // by the last search
 	// mayLose says that as sequencer it has had cause to move its tip to a root that lacks some of it.
 	mayLose bool
+	voted   set // the commits of its last root in this term
 
 	witness *quorum.Witness
 	ballots map[uint64]func(quorum.Ballot)
@@ -73,7 +75,7 @@ func (w *world) addStation() *station {
 func (st *station) start() {
 	p := &process{station: st, started: st.w.now, machine: shore.New(st.id, st.roster, st.heads),
 		up: map[member.ID]*end{}, down: map[member.ID]*end{}, flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{},
-		waiting: map[uint64]*call{}, held: map[epoch.Name]*heldRows{}, ballots: map[uint64]func(quorum.Ballot){}}
+		waiting: map[uint64]*call{}, held: map[epoch.Name]*heldRows{}, notFound: map[*item]bool{}, ballots: map[uint64]func(quorum.Ballot){}}
 	st.process, st.off = p, false
 	p.startWitness()
 	p.after(st.w.between(0, epoch.TickInterval), p.tick)
@@ -184,6 +186,8 @@ func (p *process) doForStreams(action epoch.Action) bool {
 	case epoch.SendDown:
 		if a.Order != nil {
 			a.Order = p.withInlineRows(a.Flight, *a.Order)
+		} else if a.Leading != nil && a.To == p.id {
+			p.voted = nil
 		}
 		if e := p.down[a.To]; e != nil {
 			e.send(0, func() { e.far.p.step(epoch.GotDown{From: p.id, Down: a.Down}) })

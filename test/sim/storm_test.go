@@ -1,0 +1,38 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
+	outcomes := runSeeds(config{seed: 1}, 60)
+	var out strings.Builder
+	if !report(&out, outcomes) {
+		t.Errorf("replay one with `make sim SEED=N TRACE=1`:\n%s", &out)
+	}
+	// Seeds that never came to these would prove little.
+	wanted := append([]string{"victim was the sequencer", "pull broken", "job too early", "repair planned", "recomputation planned", "gathered another root"}, minorFaults...)
+	for _, f := range faults {
+		wanted = append(wanted, f.name)
+	}
+	for _, name := range wanted {
+		if !strings.Contains(out.String(), "  "+name+"\n") || strings.Contains(out.String(), " 0  "+name+"\n") {
+			t.Errorf("no seed had: %s", name)
+		}
+	}
+}
+
+func TestOneSeedGivesOneHistory(t *testing.T) {
+	t.Parallel()
+	first, again, digests := runSeeds(config{seed: 101}, 12), runSeeds(config{seed: 101}, 12), map[uint64]bool{}
+	for i, o := range first {
+		if digests[o.digest] = true; o.digest != again[i].digest {
+			t.Errorf("seed %d gave two histories", o.seed)
+		}
+	}
+	if len(digests) < len(first) {
+		t.Error("two seeds gave one history")
+	}
+}
