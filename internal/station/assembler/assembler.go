@@ -101,6 +101,7 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
 			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
 	}
+	sorting.offered = len(sorting.all)
 	// Sorting these is shared out by writer, as if some station had done it and been lost.
 	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
 	for _, run := range e.Unsorted {
@@ -170,18 +171,21 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID) {
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
-	for _, sh := range a.shares() {
-		if sh.owner == id {
-			sh.lose("it is down")
+	for _, st := range a.stages {
+		for _, sh := range st.all {
+			if sh.owner == id {
+				sh.lose("it is down")
+			}
 		}
 	}
 	a.advance(now)
 }
 
+// shares leaves out those that came sorted with the offers, so that a report or a tick costs nothing for each call.
 func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 	return func(yield func(*stage, *share) bool) {
 		for i := range a.stages {
-			for _, sh := range a.stages[i].all {
+			for _, sh := range a.stages[i].all[a.stages[i].offered:] {
 				if a.over() || !yield(&a.stages[i], sh) {
 					return
 				}

@@ -23,6 +23,8 @@ type stage struct {
 	built   []prolly.Subtree // of each task, once anyone has reported it
 	first   []*share         // have each task once
 	all     []*share         // with their parts
+	offered int              // how many at the head of all are the offers' own rows
+	anyLost bool
 }
 
 // An input is the rows of one share of the stage before.
@@ -34,6 +36,7 @@ type input struct {
 
 // A share is one job, given to one station.
 type share struct {
+	stage  *stage
 	name   epoch.Name
 	owner  member.ID
 	tasks  []int          // ascending
@@ -55,6 +58,7 @@ type share struct {
 
 func (sh *share) lose(why string) {
 	if !sh.lost {
+		sh.stage.anyLost = true
 		sh.lost, sh.why = true, fmt.Sprintf("station %s: %s", sh.owner, why)
 	}
 }
@@ -96,6 +100,7 @@ func (sh *share) cover(property func(*share) bool) (shares []*share) {
 }
 
 func (st *stage) add(sh *share) {
+	sh.stage, st.anyLost = st, st.anyLost || sh.lost
 	if st.all = append(st.all, sh); sh.parent == nil {
 		st.first = append(st.first, sh)
 	} else {
@@ -156,6 +161,9 @@ func (st *stage) fits(sh *share, result *epoch.Result) bool {
 // replaceLost has the lost shares of a stage done again, as far as their segments
 // aren't safe or the next stage still needs their rows, and tells that stage where those are.
 func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
+	if !st.anyLost {
+		return
+	}
 	for _, sh := range st.first {
 		a.replace(now, st, sh, (*share).safe)
 	}
