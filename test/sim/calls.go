@@ -150,3 +150,12 @@ func (b *boat) callAt(p *process, runs set) *call {
 }
 
 func (b *boat) pending() set { return b.known.minus(b.settled) }
+
+// newCall has a boat that is up to date make one commit, and hand it in.
+func (w *world) newCall(at *station, docs []int, edits uint64) *call {
+	b := w.addBoat()
+	b.settled = w.model.commitsOf(at.heads[0])
+	b.known = b.settled
+	b.commit(docs, edits)
+	return b.callAt(at.process, b.pending())
+}

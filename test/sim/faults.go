@@ -13,23 +13,27 @@ type fault struct {
 	begin func(w *world, victim *station) (end func())
 }
 
-var faults = []fault{
+// lastingFaults take one station away altogether.
+var lastingFaults = []fault{
 	{"station killed", func(w *world, st *station) func() { return w.takeDown(false, st) }},
 	{"station lost power", func(w *world, st *station) func() { return w.takeDown(true, st) }},
 	{"station paused", (*world).pause},
+	{"station cut off", func(w *world, st *station) func() { return w.split([]*station{st}, w.fleet, true) }},
+}
+
+var faults = append(slices.Clone(lastingFaults), []fault{
 	{"station slowed", (*world).slowDown},
 	{"disk hung", (*world).hangDisk},
 	{"disk old", func(w *world, st *station) func() { return w.forget(st, w.between(0, w.now)) }},
 	{"disk empty", func(w *world, st *station) func() { return w.forget(st, 0) }},
 	{"group down", func(w *world, st *station) func() { return w.takeDown(w.chance(0.5), w.groupOf(st)...) }},
-	{"station cut off", func(w *world, st *station) func() { return w.split([]*station{st}, w.fleet, true) }},
 	{"link cut", func(w *world, st *station) func() { return w.split([]*station{st}, w.some(0.25), true) }},
 	{"split", func(w *world, st *station) func() { return w.split(append(w.some(0.4), st), w.fleet, true) }},
 	{"split one way", func(w *world, st *station) func() { return w.split(append(w.some(0.3), st), w.fleet, false) }},
 	{"stream reset", (*world).resetStream},
 	{"station joined", (*world).join},
 	{"station retired", (*world).retire},
-}
+}...)
 
 // minorFaults are those of single messages and actions, which are counted apart.
 var minorFaults = []string{"message lost", "message late", "message repeated", "message reordered", "action failed"}

@@ -27,15 +27,6 @@ func loaded(seed uint64, stations, documents int) *world {
 	return w
 }
 
-// newCall has a boat that is up to date make one commit, and hand it in.
-func (w *world) newCall(at *station, docs []int, edits uint64) *call {
-	b := w.addBoat()
-	b.settled = w.model.commitsOf(at.heads[0])
-	b.known = b.settled
-	b.commit(docs, edits)
-	return b.callAt(at.process, b.pending())
-}
-
 func play(t *testing.T, w *world, script func()) {
 	t.Helper()
 	if err := w.attempt(script); err != nil {

@@ -61,6 +61,51 @@ func (s *storm) blow() {
 	s.record(s.fleet[0], "!", "calm")
 	s.run(2 * silenceTimeout) // for the streams that have lost a message to break
 	s.checkEnd()
+	s.loseTwo()
+}
+
+// loseTwo checks that work goes on while any two stations stay down, from a state in which all data has its copies.
+func (s *storm) loseTwo() {
+	ids := s.roster().Succession()
+	if len(ids) < 5 {
+		return
+	}
+	for _, id := range ids {
+		s.station(id).process.refill()
+	}
+	s.run(time.Second)
+	s.dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	if s.chance(0.5) {
+		i := slices.Index(ids, s.roster().ids[0])
+		ids[0], ids[i] = ids[i], ids[0]
+	}
+	var ends []func()
+	for _, id := range ids[:2] {
+		s.after(s.between(0, 6*time.Second), func() {
+			f := pick(s.dice, lastingFaults...)
+			s.counts[f.name]++
+			s.record(s.station(id), "!", f.name)
+			ends = append(ends, f.begin(s.world, s.station(id)))
+		})
+	}
+	var calls []*call
+	for range 8 {
+		edits := pick[uint64](s.dice, 5, 900, 5_000, 50_000)
+		calls = append(calls, s.newCall(s.station(pick(s.dice, ids[2:]...)), s.someDocuments(1+s.dice.IntN(20)), edits))
+		s.run(s.between(0, 2*time.Second))
+	}
+	s.run(6 * time.Second)
+	s.runUntil(84*time.Second, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.over }) })
+	for _, c := range calls {
+		if c.answer == nil || !c.answer.Fresh {
+			s.violate("no progress: with two stations down, call %d at station %d got no fresh root in 90 s, and was last told %+v", c.number, c.at.number, c.told)
+		}
+	}
+	for _, end := range ends {
+		end()
+	}
+	s.run(2 * silenceTimeout)
+	s.checkEnd()
 }
 
 // every does something again and again, until the storm is over.
