@@ -51,6 +51,8 @@ type Fleet interface {
 	Up(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
+	// Suspect says that a station has held up a job, though it seems to be up. It is spared for a while.
+	Suspect(id member.ID, now epoch.Time)
 	// Distance is the round trip to it.
 	Distance(member.ID) time.Duration
 	// Down lists the stations that are not up.
@@ -171,14 +173,18 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID) {
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
-	for _, st := range a.stages {
+	loseAll(a.stages[:], id, "it is down")
+	a.advance(now)
+}
+
+func loseAll(stages []stage, id member.ID, why string) {
+	for _, st := range stages {
 		for _, sh := range st.all {
 			if sh.owner == id {
-				sh.lose("it is down")
+				sh.lose(why)
 			}
 		}
 	}
-	a.advance(now)
 }
 
 // shares leaves out those that came sorted with the offers, so that a report or a tick costs nothing for each call.
@@ -256,6 +262,7 @@ const stallPatience = 10 * time.Second
 
 // Tick gives up on shares that have stopped moving. The first time, one that is waiting
 // for rows blames their holder. If new rows don't help either, the fault is its own.
+// Whoever is at fault loses its other shares too, as each would cost another wait.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
@@ -264,8 +271,11 @@ func (a *Assembler) Tick(now epoch.Time) {
 			sh.sent, sh.moved = now, now
 		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.sent, sh.moved, sh.blamed = now, now, true
+			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
+			a.fleet.Suspect(sh.awaits.Holder, now)
 		default:
-			sh.lose("it has stopped getting anywhere")
+			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
+			a.fleet.Suspect(sh.owner, now)
 		}
 	}
 	a.advance(now)

@@ -18,6 +18,8 @@ const (
 	crowdPatience    = 5 * time.Second
 	// In a fleet of more than this, the sequencer leaves building to the others: everyone is waiting for its core.
 	largeFleet = 24
+	// suspectTime is how long a station that has held up a job gets another only if no other custodian can.
+	suspectTime = 2 * time.Minute
 )
 
 // A fleet is the stations that have opened streams to this one. A stream is the
@@ -40,6 +42,7 @@ type station struct {
 	left     epoch.Time
 	ready    bool
 	calls    int
+	suspect  epoch.Time // until when; 0 if it is not
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
@@ -53,7 +56,13 @@ func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(ke
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
 func (f *fleet) Spared(id member.ID) bool {
-	return !f.stations[id].ready || id == f.self && len(f.succession) > largeFleet
+	return !f.stations[id].ready || f.stations[id].suspect > 0 || id == f.self && len(f.succession) > largeFleet
+}
+
+func (f *fleet) Suspect(id member.ID, now epoch.Time) {
+	if st := f.stations[id]; st != nil {
+		st.suspect = now + suspectTime
+	}
 }
 
 func (f *fleet) Distance(id member.ID) time.Duration { return f.stations[id].distance }
@@ -123,6 +132,9 @@ func (s *Sequencer) noteLosses() {
 	var missing []*station
 	up := 0
 	for _, st := range s.listed() {
+		if s.now >= st.suspect {
+			st.suspect = 0
+		}
 		if st.up && !st.attached {
 			missing = append(missing, st)
 		} else if st.up {
