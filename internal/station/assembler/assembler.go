@@ -26,8 +26,9 @@
 // documents, whose jobs need sorted edits, which any custodian of the runs can
 // sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
 //
-// There is one timeout, for a share that has stopped moving. It changes who is
-// asked. The epoch as a whole fails only if some data is out of everyone's
+// There are two timeouts, for a share that has stopped moving and for one that is far
+// slower than the rest of its stage. They change who is asked, in later epochs too.
+// The epoch as a whole fails only if some data is out of everyone's
 // reach, if one share is lost many times over, or if the sums disagree.
 package assembler
 
@@ -226,7 +227,7 @@ func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
 		a.loseSource(st, *r.Awaits, "it no longer has its rows")
 	}
 	if r.Result != nil && (r.Result.Rows.Held() || !a.holds(st, sh)) {
-		a.accept(st, sh, r.Result)
+		a.accept(now, st, sh, r.Result)
 	}
 	sh.copied = sh.copied || r.Copied && sh.result != nil
 	switch {
@@ -266,6 +267,9 @@ const stallPatience = 10 * time.Second
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
+		case st.straggles(now, sh):
+			sh.lose("it is far slower than the others")
+			a.fleet.Suspect(sh.owner, now)
 		case !sh.open() || now-sh.moved <= stallPatience+sh.moved-sh.sent:
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
 			sh.sent, sh.moved = now, now

@@ -146,6 +146,9 @@ func (a *Assembler) start(now epoch.Time, st *stage, sh *share) {
 	if sh.name = a.nameOf(st, sh.tasks); st.kind == epoch.Sort {
 		sh.name = epoch.NameOfRuns(sh.runs)
 	}
+	for _, t := range sh.tasks {
+		sh.weight += st.weights[t]
+	}
 	for _, in := range st.inputs {
 		if slices.ContainsFunc(sh.tasks, in.touches.Has) {
 			sh.inputs = append(sh.inputs, in)

@@ -25,6 +25,11 @@ type stage struct {
 	all     []*share         // with their parts
 	offered int              // how many at the head of all are the offers' own rows
 	anyLost bool
+
+	// Of the first shares that their own owners have built: how many, and the most time and weight.
+	finished int
+	longest  epoch.Time
+	heaviest int
 }
 
 // An input is the rows of one share of the stage before.
@@ -41,6 +46,7 @@ type share struct {
 	owner  member.ID
 	tasks  []int          // ascending
 	runs   []history.Info // or these, to sort
+	weight int            // of its tasks
 	inputs []*input
 	parent *share
 	parts  []*share // that take its place once it is lost
@@ -128,7 +134,7 @@ func (st *stage) results() (shares []*share) {
 }
 
 // accept takes an owner's segments, which must be what anyone else has made of the same tasks.
-func (a *Assembler) accept(st *stage, sh *share, result *epoch.Result) {
+func (a *Assembler) accept(now epoch.Time, st *stage, sh *share, result *epoch.Result) {
 	if sh.result != nil {
 		return
 	}
@@ -142,7 +148,22 @@ func (a *Assembler) accept(st *stage, sh *share, result *epoch.Result) {
 		}
 		st.built[t] = result.Segments[i]
 	}
-	sh.result = result
+	if sh.result = result; sh.parent == nil {
+		st.finished, st.longest, st.heaviest = st.finished+1, max(st.longest, now-sh.sent), max(st.heaviest, sh.weight)
+	}
+}
+
+// straggleFactor is how many times as long as the others a share may take, for its weight.
+const straggleFactor = 4
+
+// straggles reports whether a share has all its rows and is still being built, long after half of
+// its stage was. Parts never do: if they are as slow, then the work is harder than its weight says.
+func (st *stage) straggles(now epoch.Time, sh *share) bool {
+	if sh.parent != nil || sh.lost || sh.result != nil || sh.early || sh.awaits != nil || 2*st.finished < len(st.first) {
+		return false
+	}
+	scale := max(1, float64(sh.weight)/float64(max(st.heaviest, 1)))
+	return now-sh.sent > stallPatience+epoch.Time(straggleFactor*scale*float64(st.longest))
 }
 
 func (st *stage) fits(sh *share, result *epoch.Result) bool {
