@@ -130,8 +130,8 @@ func loseOne(w *world, victim *station, lose func(*world, *station) func(), at t
 }
 
 func TestWhenOneStationIsLostOnlyItsShareIsDoneAgain(t *testing.T) {
-	// Station 0 is the sequencer, 1 its standby, 3 another witness, and 7 none of these. All own segments and take calls.
-	for _, victim := range []int{0, 1, 3, 7} {
+	// Station 0 is the sequencer, 1 its standby and a witness, and 7 neither. All own segments and take calls.
+	for _, victim := range []int{0, 1, 7} {
 		for how, lose := range losses {
 			t.Run(fmt.Sprint("station ", victim, " ", how), func(t *testing.T) {
 				t.Parallel()
@@ -149,6 +149,25 @@ func TestWhenOneStationIsLostOnlyItsShareIsDoneAgain(t *testing.T) {
 				t.Logf("other stations built %d of %d segments in vain", wasted, built)
 			})
 		}
+	}
+}
+
+func TestAStationThatSeemsUpButHoldsUpJobsIsPassedOver(t *testing.T) {
+	for how, hamper := range map[string]func(*world, *station) (end func()){
+		"its disk hangs":           (*world).hangDisk,
+		"it can't reach one other": func(w *world, st *station) func() { return w.split([]*station{st}, w.fleet[5:6], true) },
+		"it is 50 times slower": func(_ *world, st *station) func() {
+			st.slow = 50
+			return func() { st.slow = 1 }
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			for _, at := range []time.Duration{time.Second, 6 * time.Second, 11 * time.Second} {
+				w := loaded(uint64(at), 9, 400)
+				play(t, w, func() { loseOne(w, w.fleet[7], hamper, at) })
+			}
+		})
 	}
 }
 
