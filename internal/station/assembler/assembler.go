@@ -26,8 +26,9 @@
 // documents, whose jobs need sorted edits, which any custodian of the runs can
 // sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
 //
-// There is one timeout, for a share that has stopped moving. It changes who is
-// asked. The epoch as a whole fails only if some data is out of everyone's
+// There are two timeouts, for a share that has stopped moving and for one that is far
+// slower than the rest of its stage. They change who is asked, in later epochs too.
+// The epoch as a whole fails only if some data is out of everyone's
 // reach, if one share is lost many times over, or if the sums disagree.
 package assembler
 
@@ -51,6 +52,8 @@ type Fleet interface {
 	Up(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
+	// Suspect says that a station has held up a job, though it seems to be up. It is spared for a while.
+	Suspect(id member.ID, now epoch.Time)
 	// Distance is the round trip to it.
 	Distance(member.ID) time.Duration
 	// Down lists the stations that are not up.
@@ -101,6 +104,7 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
 			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
 	}
+	sorting.offered = len(sorting.all)
 	// Sorting these is shared out by writer, as if some station had done it and been lost.
 	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
 	for _, run := range e.Unsorted {
@@ -170,18 +174,25 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID) {
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
-	for _, sh := range a.shares() {
-		if sh.owner == id {
-			sh.lose("it is down")
-		}
-	}
+	loseAll(a.stages[:], id, "it is down")
 	a.advance(now)
 }
 
+func loseAll(stages []stage, id member.ID, why string) {
+	for _, st := range stages {
+		for _, sh := range st.all {
+			if sh.owner == id {
+				sh.lose(why)
+			}
+		}
+	}
+}
+
+// shares leaves out those that came sorted with the offers, so that a report or a tick costs nothing for each call.
 func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 	return func(yield func(*stage, *share) bool) {
 		for i := range a.stages {
-			for _, sh := range a.stages[i].all {
+			for _, sh := range a.stages[i].all[a.stages[i].offered:] {
 				if a.over() || !yield(&a.stages[i], sh) {
 					return
 				}
@@ -216,7 +227,7 @@ func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
 		a.loseSource(st, *r.Awaits, "it no longer has its rows")
 	}
 	if r.Result != nil && (r.Result.Rows.Held() || !a.holds(st, sh)) {
-		a.accept(st, sh, r.Result)
+		a.accept(now, st, sh, r.Result)
 	}
 	sh.copied = sh.copied || r.Copied && sh.result != nil
 	switch {
@@ -252,16 +263,23 @@ const stallPatience = 10 * time.Second
 
 // Tick gives up on shares that have stopped moving. The first time, one that is waiting
 // for rows blames their holder. If new rows don't help either, the fault is its own.
+// Whoever is at fault loses its other shares too, as each would cost another wait.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
+		case st.straggles(now, sh):
+			sh.lose("it is far slower than the others")
+			a.fleet.Suspect(sh.owner, now)
 		case !sh.open() || now-sh.moved <= stallPatience+sh.moved-sh.sent:
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
 			sh.sent, sh.moved = now, now
 		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.sent, sh.moved, sh.blamed = now, now, true
+			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
+			a.fleet.Suspect(sh.awaits.Holder, now)
 		default:
-			sh.lose("it has stopped getting anywhere")
+			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
+			a.fleet.Suspect(sh.owner, now)
 		}
 	}
 	a.advance(now)
