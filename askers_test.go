@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestCallsWithNothingToHandInShareRequestsAndStayFresh(t *testing.T) {
+func TestCallsWithNothingToHandInShareVotesAndStayFresh(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, 6)
 	writer, station := f.join("boat"), f.stations[2]
@@ -14,19 +14,20 @@ func TestCallsWithNothingToHandInShareRequestsAndStayFresh(t *testing.T) {
 		boats = append(boats, f.join("reader"))
 		boats[len(boats)-1].syncWith(station.addr())
 	}
-	settles := func() (n int64) {
+	// Every vote goes to every witness.
+	votes := func() (n int64) {
 		for _, s := range f.stations {
 			for _, u := range s.node.Usage() {
-				if u.Method == "settle" {
-					n += u.Calls
+				if u.Method == "vote" {
+					n = max(n, u.Calls)
 				}
 			}
 		}
 		return n
 	}
-	// Each boat calls again at once, so that most calls begin while another's request is out.
+	// Each boat calls again at once, so that most calls begin while another's vote is under way.
 	const rounds = 4
-	before := settles()
+	before := votes()
 	var wg sync.WaitGroup
 	for i, boat := range boats {
 		wg.Go(func() {
@@ -42,7 +43,7 @@ func TestCallsWithNothingToHandInShareRequestsAndStayFresh(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	if n := settles() - before - rounds; n >= int64(len(boats)*rounds) {
-		t.Errorf("%d calls made %d requests", len(boats)*rounds, n)
+	if n := votes() - before - rounds; n <= 0 || n >= int64(len(boats)*rounds) {
+		t.Errorf("%d calls took %d votes", len(boats)*rounds, n)
 	}
 }
