@@ -73,6 +73,7 @@ func TestAppendShown(t *testing.T) {
 		{stateOf(t, always, put(`,"x":1,"y":2`), unsetY), true},
 		{stateOf(t, never, put(`,"x":1`), put(`,"x":1`)), true},
 		{stateOf(t, never, put(`,"x":1`), put(`,"x":2`)), false},
+		{stateOf(t, never, put(`,"x":2`), put(`,"x":1`)), true}, // though it has a conflict
 		{stateOf(t, always, put(`,"x":1`), remove), false},
 		{stateOf(t, always, put(`,"x":1.0`)), false},
 		{stateOf(t, always, put(`,"x":1,"y":2`)), false},

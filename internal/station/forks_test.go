@@ -63,7 +63,7 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if p.Plan.Repair != nil || len(p.Plan.Parts) != 1 || !p.Verdicts[3].Used {
+	if p.Plan.Repair != nil || len(p.Plan.Parts) != 1 || !p.Verdicts[3].Used || p.Verdicts[3].PutOff || len(p.Verdicts[3].Held) != 1 {
 		t.Errorf("the small lane takes %d runs, with the repair %+v; want only the bystander's", len(p.Plan.Parts), p.Plan.Repair)
 	}
 	for i, v := range p.Verdicts[:3] {
@@ -71,7 +71,12 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 			t.Errorf("offer %d is not put off whole: %+v", i, v)
 		}
 	}
-	if p, err = f.choose(t.Context(), epoch.Plan{Base: base, Offers: offers, Thorough: true}); err != nil || len(p.Plan.Parts) != 5 {
-		t.Errorf("the large lane takes %d runs, with the repair %+v: %v; want all 5", len(p.Plan.Parts), p.Plan.Repair, err)
+	if p, err = f.choose(t.Context(), epoch.Plan{Base: base, Offers: offers, Thorough: true}); err != nil || len(p.Plan.Parts) != 5 || p.Plan.Repair == nil {
+		t.Fatalf("the large lane takes %d runs, with the repair %+v: %v; want all 5", len(p.Plan.Parts), p.Plan.Repair, err)
+	}
+	for i, v := range p.Verdicts {
+		if !v.Used || len(v.Held) != len(offers[i].Runs) {
+			t.Errorf("the large lane does not take all of offer %d: %+v", i, v)
+		}
 	}
 }
