@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -13,11 +14,19 @@ import (
 // station and at a standby. Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
 
+// backupTime is how long a backup may take to reach the standby.
+const backupTime = time.Second
+
 type handover struct {
+	// The standby may list the epochs that were last published until backedUpBy. Their jobs stay, or the next sequencer would do them again.
+	published  []*flight
+	backedUpBy epoch.Time
+
 	standby member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
-	found   map[epoch.Name][]assembler.Found
-	script  []scripted // the inherited epochs that are yet to be cut
+	script  []scripted    // the inherited epochs that are yet to be cut
+	// found is, by epoch, the jobs that no assembler in flight has given out. Their stations must be told when it is over.
+	found map[epoch.Name][]assembler.Found
 }
 
 type scripted struct {
@@ -54,24 +63,19 @@ func (s *Sequencer) backUp() {
 
 // inherit takes what a station brings from the last sequencer.
 func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
-	if s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
+	if !s.started && s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
 		s.backup = hello.Backup
 		s.out.Do(epoch.Keep{Root: s.backup.Base, From: from})
-	}
-	if s.found == nil {
-		s.found = map[epoch.Name][]assembler.Found{}
 	}
 	for _, job := range hello.Jobs {
 		s.found[job.Epoch] = append(s.found[job.Epoch], assembler.Found{Owner: from, Job: job})
 	}
 }
 
-// resume turns the backup into the large lane's first epochs. What the tip has
-// beyond their base is gathered, so that their rebase carries it.
+// resume turns the backup into the large lane's first epochs.
 func (s *Sequencer) resume() {
 	backup := s.backup
 	if s.backup = nil; backup == nil {
-		s.found = nil
 		return
 	}
 	inScript := map[*call]bool{}
@@ -92,14 +96,12 @@ func (s *Sequencer) resume() {
 	for _, l := range []*lane{&s.small, &s.large} {
 		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
 	}
-	if backup.Base != s.tip {
-		s.out.Do(epoch.Gather{Base: backup.Base, Root: s.tip})
-	}
 }
 
 // follow makes f the next epoch of the script.
 func (s *Sequencer) follow(f *flight) {
 	next := s.script[0]
+	f.name = next.name // keeps its jobs while it is planned
 	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
 		f.base = *next.base
 	}
@@ -111,9 +113,7 @@ func (s *Sequencer) dropScript() (calls []*call) {
 	s.script = nil
 	for _, next := range script {
 		calls = append(calls, next.calls...)
-		for _, found := range s.found[next.name] {
-			s.send(found.Owner, epoch.Down{Release: &next.name})
-		}
 	}
+	s.release()
 	return calls
 }
