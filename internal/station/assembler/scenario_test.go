@@ -24,12 +24,12 @@ import (
 // between, or as run1 if it sorts commit 1. D-abc@a is the rows of that job that station a holds.
 //
 //	epoch 1@g 2@h             starts an epoch on {0}, from commits that g and h have sorted; "3" alone is unsorted.
-//	                          It may be "large", have a "partial" base, and have "found=D-abc@c"
+//	                          It may be "large", or have a "partial" base, a job "found=D-abc@c", or stations "down=gh"
 //	base                      makes the base whole
 //	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, and D-def*9 weighs 9 times as much
 //	built a D-abc             reports a job built, perhaps "differently", with "no-segments" or with its rows "inline"
 //	copied a D-abc            reports it copied, and "done" both
-//	moves a D-abc             reports that it has moved
+//	moves a D-abc             reports that it has moved; "moves ab D-abc" has two stations do so
 //	awaits a D-abc run1@g     reports that it waits for those rows, which may be "gone"
 //	fails a D-abc             reports a failure, which may be that data is "missing" or that it is "early"
 //	assembled                 answers Assemble; "wrong" says that the sums disagree
@@ -56,6 +56,10 @@ func (w *world) Spared(id member.ID) bool            { return slices.Contains(w.
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }
 
+func (w *world) Suspect(id member.ID, _ epoch.Time) {
+	w.Say("suspect %s", id)
+}
+
 func (w *world) Tick() {
 	w.assembler.Tick(w.Now)
 	w.show()
@@ -70,7 +74,9 @@ func (w *world) Do(c scenario.Command) bool {
 	case "divided":
 		w.assembler.Divided(w.Now, w.divided(c[1:]))
 	case "built", "copied", "done", "moves", "awaits", "fails":
-		w.assembler.Report(w.Now, c.Station(1), w.report(c))
+		for _, id := range scenario.IDs(c[1]) {
+			w.assembler.Report(w.Now, id, w.report(c))
+		}
 	case "assembled":
 		e := epoch.Assembled{Root: history.Root{Log: w.assemble.Log}, Err: scenario.If(c.Has("wrong"), "the sums disagree")}
 		if w.assemble.Check == nil {
@@ -117,7 +123,7 @@ func (w *world) source(text string) (epoch.Source, []prolly.Task) {
 }
 
 func (w *world) start(c scenario.Command) {
-	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, nil, nil, false
+	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, false
 	e := assembler.Epoch{Large: c.Has("large"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
 	if e.Partial = c.Has("partial"); e.Partial {
 		e.Base = scenario.Partial(e.Base)

@@ -22,7 +22,7 @@ import (
 // Plans, comparisons and top trees take no time. Only the lines in shown appear at first.
 //
 //	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
-//	                   commit "after=2", have last waited "for=d", or be party to a "conflict"
+//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	moves E1           says that its job has moved
@@ -171,8 +171,10 @@ func (w *world) finish(sent epoch.SendDown) {
 	}
 	if commits := sent.Order.Commits; commits != nil {
 		for _, part := range commits.Plan.Parts {
-			if w.offered[rune(part.Hash[0])].Has("conflict") {
-				result.Conflicts = append(result.Conflicts, settle.Conflicts{Writer: part.Writer, Count: 1})
+			for _, other := range scenario.Runs(w.offered[rune(part.Hash[0])].Value("conflict"), 1) {
+				if strings.Contains(scenario.Digits(commits.Base), string(other.Hash[:1])) {
+					result.Conflicts = append(result.Conflicts, settle.Conflicts{Writer: part.Writer, Count: 1}, settle.Conflicts{Writer: other.Writer, Count: 1})
+				}
 			}
 		}
 	}
