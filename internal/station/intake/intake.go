@@ -45,10 +45,11 @@ type Intake struct {
 	out *epoch.Outbox
 	election
 
-	calls  []*call // oldest first
-	served uint64  // tickets
-	issued uint64  // likewise, as far as this station has heard
-	heard  epoch.Time
+	calls     []*call          // oldest first
+	withdrawn map[uint64]*call // whose offers the sequencer still has, and which count towards the station's share
+	served    uint64           // tickets
+	issued    uint64           // likewise, as far as this station has heard
+	heard     epoch.Time
 }
 
 type state uint8
@@ -72,7 +73,7 @@ type call struct {
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
 func New(self member.ID, out *epoch.Outbox) *Intake {
-	return &Intake{out: out, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
+	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
 }
 
 // Submit begins a call.
@@ -98,6 +99,9 @@ func sizeOf(o epoch.Offer) int {
 
 // Withdraw ends a call.
 func (in *Intake) Withdraw(number uint64) {
+	if c := in.find(number, offered); c != nil {
+		in.withdrawn[number] = c
+	}
 	in.calls = slices.DeleteFunc(in.calls, func(c *call) bool { return c.offer.Call == number })
 }
 
@@ -136,11 +140,13 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 			}
 		}
 	case m.Returned != nil:
+		delete(in.withdrawn, m.Returned.Call)
 		if c := in.find(m.Returned.Call, offered); c != nil {
 			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
 		}
 	case m.Answer != nil:
 		for _, settled := range m.Answer.Calls {
+			delete(in.withdrawn, settled.Call)
 			if c := in.find(settled.Call, offered); c != nil {
 				c.state = answered
 				in.out.Do(epoch.Finish{Settled: settled, Answer: m.Answer, Sequencer: in.leader})
@@ -152,6 +158,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 // Restart has all offers made again, as the stream to the sequencer is new or gone.
 func (in *Intake) Restart(now epoch.Time) {
 	in.heard, in.served, in.issued = now, 0, 0
+	clear(in.withdrawn)
 	for _, c := range in.calls {
 		if c.state == offered {
 			c.state, c.ticket = queued, 0
@@ -166,6 +173,9 @@ func (in *Intake) Advance(now epoch.Time) {
 		if c.state == offered {
 			out[c.lane()] += c.bytes
 		}
+	}
+	for _, c := range in.withdrawn {
+		out[c.lane()] += c.bytes
 	}
 	if out == [2]int{} && !in.leader.IsZero() {
 		in.heard = now // it owes this station nothing
