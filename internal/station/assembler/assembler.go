@@ -28,8 +28,8 @@
 //
 // There are two timeouts, for a share that has stopped moving and for one that is far
 // slower than the rest of its stage. They change who is asked, in later epochs too.
-// The epoch as a whole fails only if some data is out of everyone's
-// reach, if one share is lost many times over, or if the sums disagree.
+// The epoch as a whole fails only if some data is out of everyone's reach, if one share is
+// lost many times over, if two stations build a segment differently, or if the sums disagree.
 package assembler
 
 import (

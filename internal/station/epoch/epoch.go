@@ -163,7 +163,7 @@ type Commits struct {
 	Forked bool
 }
 
-// A Report is what has become of a job. Each repeats all that is true so far.
+// A Report is what has become of a job. It has the Result when that is new, and whenever the job is ordered again.
 type Report struct {
 	Epoch, Name Name
 	Result      *Result  `cbor:",omitempty"`

@@ -7,7 +7,8 @@
 //
 // # Lanes
 //
-// Offers wait in two queues, so that a small call never waits for a large one.
+// Offers wait in two queues, so that a small call does not wait for a large one, unless
+// its writer has forked or so many small calls have passed that a rebase would be long.
 // Each lane is a chain of epochs in flight. The next is cut as soon as the last has
 // its documents, and takes all that is waiting, up to a limit. One epoch's
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
@@ -27,13 +28,14 @@
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
 // as when a whole group of custodians is down, it is cut again in halves, until the
-// offers at fault are alone and go back too. That is the only way in which work is thrown away.
+// offers at fault are alone and go back too. The epochs that built on it are cut again.
+// Work is thrown away only then, and when another sequencer's root is adopted.
 //
 // # Other sequencers
 //
-// A head that the tip lacks is adopted if it holds the tip or is far ahead of it.
-// Otherwise its commits are gathered into an ordinary call. A standby holds a backup of
-// the large lane, and hands it to the next sequencer, which makes the same epochs.
+// A head that the tip lacks is adopted if it is far ahead, or if it holds the tip and no large
+// epoch is in flight. Otherwise its commits are gathered into an ordinary call. A standby holds
+// a backup of the large lane, and hands it to the next sequencer, which makes the same epochs.
 //
 // # Cost
 //

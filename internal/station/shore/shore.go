@@ -14,6 +14,8 @@
 //  4. The assembler makes the root, and the sequencer puts it to the witnesses,
 //     whose own machines are in package quorum.
 //  5. The answer goes back to the intake.
+//
+// Each of those packages shows its machine at work in the text files of its testdata folder.
 package shore
 
 import (
