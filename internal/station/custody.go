@@ -53,6 +53,7 @@ type custody struct {
 	wanted  int                      // how often stock has been asked for
 	losses  int64                    // the store's, as of the last thorough look
 	owed    map[chunk.Hash]time.Time // roots to see to, and when each was settled, if just now
+
 	counted counted
 }
 

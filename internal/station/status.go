@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -79,33 +80,42 @@ func (s *Station) Status(ctx context.Context) Status {
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
 
-// counted is how many segments of a head are in this station's custody, under a roster.
+// counted is how many segments in this station's custody each node of a top tree lists, under one
+// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
 type counted struct {
-	top, roster chunk.Hash
-	segments    int64
+	mu     sync.Mutex
+	roster chunk.Hash
+	under  map[chunk.Hash]int64
 }
 
-func (s *Station) countShare(ctx context.Context) int64 {
-	c, now := &s.custody, counted{top: s.Head().Top, roster: s.roster().Digest()}
+func (s *Station) countShare(ctx context.Context) (segments int64) {
+	c, roster := &s.custody.counted, s.roster().Digest()
 	c.mu.Lock()
-	last := c.counted
-	c.mu.Unlock()
-	if last.top == now.top && last.roster == now.roster {
-		return last.segments
+	defer c.mu.Unlock()
+	if c.roster != roster || len(c.under) > maxSeen {
+		c.roster, c.under = roster, map[chunk.Hash]int64{}
 	}
-	count := func(sub prolly.Subtree) bool {
-		if sub.Anchor != nil && s.inCustody(sub.Anchor) {
-			now.segments++
+	segments, _ = s.countUnder(ctx, history.Tree(s.Head().Top), c.under) // custody reports a top tree that is damaged
+	return segments
+}
+
+func (s *Station) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
+	unknown := func(sub prolly.Subtree) bool {
+		n, ok := known[sub.Hash]
+		if segments += n; sub.Anchor != nil && s.inCustody(sub.Anchor) {
+			segments++
 		}
-		return sub.Anchor == nil
+		return !ok && sub.Anchor == nil
 	}
-	err := prolly.Walk(ctx, s.store, history.Tree(now.top), nil, count, func(prolly.Subtree, *prolly.Node) error { return nil })
-	if err == nil { // custody reports a top tree that is damaged
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.counted = now
-	}
-	return now.segments
+	err = prolly.Walk(ctx, s.store, trees, nil, unknown, func(sub prolly.Subtree, node *prolly.Node) error {
+		n, err := s.countUnder(ctx, node.Children(sub), known)
+		if segments += n; err != nil {
+			return err
+		}
+		known[sub.Hash] = n
+		return prolly.SkipChildren
+	})
+	return segments, err
 }
 
 func (s *Station) whyNotCaughtUp() string {
