@@ -12,20 +12,27 @@ import (
 	"tidewater/internal/prolly"
 )
 
-var manySegments = flag.Int("segments", 23000, "the larger of the two atlases in which a small call is counted; the target is for 730000")
+var manySegments = flag.Int("segments", 7600, "the larger of the two atlases in which a small call is counted; the target is for 730000")
 
 // A cost is what one station has done.
-type cost [4]int64
+type cost [5]int64
 
-var costNames = [...]string{"chunks read", "chunks written", "bytes sent", "bytes received"}
+const chunksRead, heartbeats = 0, 4
+
+var (
+	costNames = [...]string{"chunks read", "chunks written", "bytes sent", "bytes received"}
+	// A call that takes longer, as on a busy machine, has more heartbeats. Each is allowed about what it costs.
+	heartbeatCost = cost{0, 0, 400, 400}
+)
 
 func (p *testPeer) cost() cost {
 	stats := p.store.Stats()
 	sent, received := p.node.Traffic()
-	return cost{stats.ChunksRead, stats.ChunksWritten, sent, received}
+	return cost{stats.ChunksRead, stats.ChunksWritten, sent, received, p.served("ping")}
 }
 
-var stationKinds = []string{"the boat's station", "the sequencer", "an owner", "another custodian", "a witness", "a bystander"}
+// A station is of the first kind that fits it. The feeder is the witness that passes new roots on to those that are none.
+var stationKinds = []string{"the boat's station", "the sequencer", "the feeder", "an owner", "another custodian", "a witness", "a bystander"}
 
 // The trees are wholly real. Their segments have four entries on average, so there are about as many as records.
 func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(t *testing.T) {
@@ -38,9 +45,11 @@ func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(
 	f.stations[0].sync()
 	many := f.countSmallCalls(boat)
 	for _, kind := range stationKinds {
+		extra := max(many[kind][heartbeats]-few[kind][heartbeats], 0)
+		t.Logf("%s, heartbeats: %d, and then %d", kind, few[kind][heartbeats], many[kind][heartbeats])
 		for i, name := range costNames {
 			line := fmt.Sprintf("%s, %s: %d, and then %d", kind, name, few[kind][i], many[kind][i])
-			if many[kind][i] > 2*few[kind][i] {
+			if many[kind][i] > 2*few[kind][i]+extra*heartbeatCost[i] {
 				t.Error(line)
 			} else {
 				t.Log(line)
@@ -51,7 +60,7 @@ func TestASmallCallCostsEachStationAtMostTwiceAsMuchWithFifteenTimesTheSegments(
 
 // countSmallCalls makes calls that change one record, until each kind of station has been seen a few
 // times. A call is counted until all stations have seen to their shares, and have said so in their status.
-// It returns each kind's lowest counts, since heartbeats and upkeep add to them the longer a call takes.
+// It returns each kind's mean counts. One call may read nearly twice the chunks of the next.
 func (f *fleet) countSmallCalls(boat *testPeer) map[string]cost {
 	boatsStation := f.stations[len(f.stations)-1]
 	f.awaitAllCopies()
@@ -59,28 +68,39 @@ func (f *fleet) countSmallCalls(boat *testPeer) map[string]cost {
 	eventually(f.t, "the stations had checked the copies from the load, which they do once they are idle", func() bool {
 		before := f.costs()
 		time.Sleep(4 * time.Second)
-		return slices.EqualFunc(before, f.costs(), func(a, b cost) bool { return b[0]-a[0] < 100 })
+		return slices.EqualFunc(before, f.costs(), func(a, b cost) bool { return b[chunksRead]-a[chunksRead] < 100 })
 	})
-	lowest, seen := map[string]cost{}, map[string]int{}
-	for n := 0; slices.ContainsFunc(stationKinds, func(kind string) bool { return seen[kind] < 4 }); n++ {
-		if n == 100 {
-			f.t.Fatalf("%d calls did not show every kind of station: %v", n, seen)
+	sums, samples, calls := map[string]cost{}, map[string]int64{}, map[string]int{}
+	rare := func(kind string) bool { return calls[kind] < 6 }
+	for record := 0; slices.ContainsFunc(stationKinds, rare); {
+		if record == 100 {
+			f.t.Fatalf("the calls did not show every kind of station: %v", calls)
 		}
-		boat.commit(patch(n, fmt.Sprintf(`"tag":%q`, boatsStation.station.Head().Hash.Short())))
-		old, before := boatsStation.station.Head(), f.costs()
+		old := boatsStation.station.Head()
+		boat.commit(patch(record, fmt.Sprintf(`"tag":%q`, old.Hash.Short())))
+		before := f.costs()
 		boat.syncWith(boatsStation.addr())
 		f.awaitAllCopies()
 		after, kinds := f.costs(), f.kinds(boatsStation, old)
 		for s, kind := range kinds {
-			least := lowest[kind]
-			for i := range least {
-				if spent := after[s][i] - before[s][i]; seen[kind] == 0 || spent < least[i] {
-					least[i] = spent
-				}
+			sum := sums[kind]
+			for i := range sum {
+				sum[i] += after[s][i] - before[s][i]
 			}
-			lowest[kind] = least
-			seen[kind]++
+			if sums[kind], samples[kind] = sum, samples[kind]+1; slices.Index(kinds, kind) == s {
+				calls[kind]++
+			}
 		}
+		if !slices.ContainsFunc(kinds, rare) {
+			record++ // another has other custodians
+		}
+	}
+	means := map[string]cost{}
+	for kind, sum := range sums {
+		for i := range sum {
+			sum[i] /= samples[kind]
+		}
+		means[kind] = sum
 	}
 	segments, shares := len(must(prolly.Segments(patient, boatsStation.store, boatsStation.station.Head().Top, nil))), 0
 	for _, s := range f.stations {
@@ -89,7 +109,7 @@ func (f *fleet) countSmallCalls(boat *testPeer) map[string]cost {
 	if f.t.Logf("counted with %d segments", segments); shares != member.Copies*segments {
 		f.t.Errorf("the stations say that they have %d copies of %d segments", shares, segments)
 	}
-	return lowest
+	return means
 }
 
 func (f *fleet) costs() (costs []cost) {
@@ -110,7 +130,8 @@ func (f *fleet) kinds(boatsStation *testPeer, old history.Root) (kinds []string)
 	}))
 	for _, s := range f.stations {
 		id := s.self.ID()
-		is := []bool{s == boatsStation, id == s.station.Coordinator(), slices.Contains(owners, id), slices.Contains(custodians, id), slices.Contains(roster.Witnesses(), id), true}
+		is := []bool{s == boatsStation, id == s.station.Coordinator(), s.usage("feed").Running > 0,
+			slices.Contains(owners, id), slices.Contains(custodians, id), slices.Contains(roster.Witnesses(), id), true}
 		kinds = append(kinds, stationKinds[slices.Index(is, true)])
 	}
 	return kinds

@@ -10,27 +10,31 @@ have tried to fetch its segments. With four entries to a segment, 730,000 record
     go test . -run ASmallCallCosts -v -segments 730000
 
 A call changes one record, and so four segments. It is counted until every station has seen to its share and has said so in its
-status. Each figure is the lowest of at least four, as heartbeats add to the bytes the longer a call takes. So the test does not see
-work that is done only for some roots. `make test` counts at 1,500 and 23,000 segments, which is the same ratio.
+status. Each figure is a mean over at least six calls. Heartbeats add to the bytes the longer a call takes, and have doubled a
+bystander's, so the test allows for any more that there are with the larger atlas. `make test` counts at 500 and 7,600 segments, which is the same ratio.
 
 ## What it found
 Status counted the station's segments by walking the whole top tree whenever the head had changed, and so did every scrape of the
-metrics. From 1,513 to 23,017 segments, a bystander's reads for a call rose from 99 chunks to 814. Status now remembers the count under
+metrics. From 1,513 to 23,017 segments, a bystander's fewest reads for a call rose from 99 chunks to 814. Status now remembers the count under
 each node, and reads only the nodes that are new: 48 and 62 chunks.
 
 | From 48,012 to 729,357 segments, in one run | Chunks read | Chunks written | Bytes sent | Bytes received |
 |---|---|---|---|---|
-| The boat's station | 78, 102 | 14, 21 | 9,619, 9,101 | 11,583, 13,233 |
-| The sequencer | 131, 165 | 13, 20 | 20,695, 27,001 | 8,239, 9,230 |
-| An owner | 56, 80 | 13, 20 | 6,108, 6,384 | 7,920, 9,345 |
-| Another custodian | 55, 79 | 13, 20 | 4,820, 5,545 | 7,713, 9,461 |
-| A witness | 62, 79 | 12, 19 | 5,070, 5,833 | 8,182, 9,280 |
-| A bystander | 60, 84 | 12, 19 | 4,876, 5,344 | 6,965, 8,620 |
+| The boat's station | 102; 134 | 15; 22 | 10,663; 11,433 | 14,905; 20,689 |
+| The sequencer | 140; 188 | 13; 21 | 22,423; 28,355 | 10,635; 12,018 |
+| The witness that passes roots on | 75; 100 | 14; 21 | 16,173; 22,013 | 10,669; 12,482 |
+| An owner | 80; 105 | 15; 21 | 9,266; 10,004 | 10,924; 12,268 |
+| Another custodian | 82; 103 | 13; 21 | 8,158; 8,378 | 10,681; 11,786 |
+| A witness | 71; 98 | 12; 19 | 7,984; 8,597 | 9,732; 11,183 |
+| A bystander | 85; 100 | 14; 19 | 7,027; 8,585 | 11,597; 11,149 |
 
 The most is 1.6x, as the top tree is taller. The bytes include heartbeats. An owner of a real segment, with 16,384 entries, does more than these at either size.
 
 The first run at that size failed, with 808 reads on a witness. Stations check the copies that were shipped to them once they are idle,
 and the test had not waited for them to finish with those of the load. It now waits until their reads have stopped.
+
+The test first took the lowest or the median of four samples, and failed now and then. One call may read 47 chunks on a witness and the next 80,
+at either size. And the witness that passes roots on sends twice as much as the others or more, so it is now counted apart.
 
 ## What still lists every segment
 - Custody's repair pass does after a start, a change of roster or damage, once a day, and when it has noted 262,144 nodes and segments and forgets them.
