@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/member"
+	"tidewater/internal/station/quorum"
 )
 
 // A fault begins something, and returns what ends it. It returns nil if it can't be done now.
@@ -30,6 +31,7 @@ var faults = append(slices.Clone(lastingFaults), []fault{
 	{"link cut", func(w *world, st *station) func() { return w.split([]*station{st}, w.some(0.25), true) }},
 	{"split", func(w *world, st *station) func() { return w.split(append(w.some(0.4), st), w.fleet, true) }},
 	{"split one way", func(w *world, st *station) func() { return w.split(append(w.some(0.3), st), w.fleet, false) }},
+	{amnesia, (*world).changeSides},
 	{"stream reset", (*world).resetStream},
 	{"station joined", (*world).join},
 	{"station retired", (*world).retire},
@@ -147,6 +149,37 @@ func (w *world) split(side, others []*station, bothWays bool) (end func()) {
 	w.cuts = append(w.cuts, cuts...)
 	w.record(side[0], "!", [][]member.ID{idsOf(cuts[0].from), idsOf(cuts[0].to)})
 	return func() { w.cuts = slices.DeleteFunc(w.cuts, func(c *cut) bool { return slices.Contains(cuts, c) }) }
+}
+
+// amnesia is the fault of changeSides, which needs amnesiaTime for both sides to settle.
+const (
+	amnesia     = "witness forgot and changed sides"
+	amnesiaTime = 40 * time.Second
+)
+
+// changeSides cuts off a minority of the witnesses. Once the others have had time to
+// settle, one of those loses its disk and joins the minority, which then looks like a majority.
+func (w *world) changeSides(*station) (end func()) {
+	var side []*station
+	witnesses := w.roster().witnesses()
+	for _, i := range w.dice.Perm(len(witnesses))[:quorum.Majority(len(witnesses))] {
+		side = append(side, w.station(witnesses[i]))
+	}
+	heal := w.split(side[1:], w.fleet, true)
+	w.after(amnesiaTime/2, func() {
+		if heal == nil {
+			return
+		}
+		if restart := w.forget(side[0], 0); restart != nil {
+			heal()
+			heal = w.split(side, w.fleet, true)
+			restart()
+		}
+	})
+	return func() {
+		heal()
+		heal = nil
+	}
 }
 
 func idsOf(stations []*station) (ids []member.ID) {

@@ -120,7 +120,9 @@ func (j *job) pull(a epoch.Pull) {
 		p.w.counts["pull broken"]++
 		p.step(result)
 	})
-	j.pulls = append(j.pulls, e)
+	if j.pulls = append(j.pulls, e); a.From != nil {
+		p.w.counts["pull resumed from a key"]++
+	}
 	finish := func(gone epoch.Name) {
 		e.close()
 		result.Done, result.Gone = gone.IsZero(), gone

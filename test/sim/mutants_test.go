@@ -30,6 +30,8 @@ var mutants = []mutant{
 		"case len(offer.Runs) == 0:", "case len(offer.Runs) <= 1:", "short answer"},
 	{"a witness's objection is ignored", "quorum/tally.go",
 		"b.Counts && len(b.Beyond) == 0", "b.Counts", "stale answer"},
+	{"a witness votes before it has caught up", "quorum/witness.go",
+		"Counts: w.caughtUp && ", "Counts: ", "stale answer"},
 	{"calls aren't offered to the next sequencer", "intake/intake.go",
 		"c.state, c.ticket = queued, 0", "c.ticket = 0", "stuck call"},
 	{"jobs that a hello lists are never released", "sequencer/handover.go",

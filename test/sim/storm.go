@@ -122,10 +122,10 @@ func (s *storm) every(gap time.Duration, f func()) {
 const maxFaults = 4
 
 func (s *storm) strike() {
-	if len(s.active) >= maxFaults {
+	f, victim := pick(s.dice, s.faults...), s.victim()
+	if len(s.active) >= maxFaults || f.name == amnesia && len(s.active) > 0 {
 		return
 	}
-	f, victim := pick(s.dice, s.faults...), s.victim()
 	leads := victim.process != nil && victim.process.machine.Sequencer() == victim.id
 	end := f.begin(s.world, victim)
 	if end == nil {
@@ -140,7 +140,11 @@ func (s *storm) strike() {
 		end()
 	}
 	s.active = append(s.active, &ending)
-	s.after(s.between(0, pick(s.dice, s.faultTime/8, s.faultTime)), func() { s.endFault(&ending) })
+	lasts := s.between(0, pick(s.dice, s.faultTime/8, s.faultTime))
+	if f.name == amnesia {
+		lasts = amnesiaTime
+	}
+	s.after(lasts, func() { s.endFault(&ending) })
 }
 
 func (s *storm) endFault(end *func()) {
