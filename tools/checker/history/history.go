@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +25,13 @@ import (
 const (
 	MarkerPrefix = "~m/"
 	MarkerEnd    = "~m0" // the first id after all markers
+)
+
+// The large profile's records have ids that are SurveyPrefix and SurveyDigits digits. Only
+// good input edits them, so that the judge can take them a share at a time.
+const (
+	SurveyPrefix = "s/"
+	SurveyDigits = 7
 )
 
 // Exit statuses that no process returned.
@@ -47,6 +56,8 @@ type Call struct {
 	MustBeFresh bool `json:"must_be_fresh,omitempty"`
 	// Unmoved is true of a status if nothing since the last may have moved the head.
 	Unmoved bool `json:"unmoved,omitempty"`
+	// Older is true if the command was of an older build than the one under test.
+	Older bool `json:"older,omitempty"`
 	// Forgetful is true of a history if old roots may have been collected.
 	Forgetful bool `json:"forgetful,omitempty"`
 	// Forged says what is wrong with a hostile member's commit, if anything.
@@ -92,7 +103,13 @@ type Report struct {
 	AllCopies                      bool `json:"all_copies"`
 	Commits, Changes               []struct{ Message, Root string }
 	Peers                          []Station
+	Tags                           map[string]string
+	Kept                           []json.RawMessage
+	Version                        Version
 }
+
+// A Version is what status says of a build. It is zero for those from before there were versions.
+type Version struct{ Folder, Protocol int }
 
 // A Station is one that status lists.
 type Station struct {
@@ -126,6 +143,9 @@ const (
 	Healed  = "healed"
 	Memory  = "memory"  // a peer's name, and the most MiB that its process has had resident
 	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
+	Changed = "changed" // a folder lost something to an upgrade, or was changed by a build that is too old for it
+	// Destroyed is a fault after which some data has no copy left.
+	Destroyed = "destroyed"
 )
 
 // A Note is something that happened outside any call.
@@ -153,7 +173,7 @@ type Writer struct {
 
 	mu    sync.Mutex
 	file  *os.File
-	ranks map[string]int
+	ranks map[[sha256.Size]byte]int
 	calls int
 	err   error
 }
@@ -161,7 +181,7 @@ type Writer struct {
 // Create starts a history file, which must not exist.
 func Create(path string) (*Writer, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	return &Writer{Now: time.Now, file: file, ranks: map[string]int{}}, err
+	return &Writer{Now: time.Now, file: file, ranks: map[[sha256.Size]byte]int{}}, err
 }
 
 // Begin records a call before it is made, so that it counts as unknown if the recorder
@@ -187,17 +207,26 @@ func (w *Writer) Note(kind, format string, args ...any) {
 }
 
 func (w *Writer) write(e entry) {
+	var keys [][sha256.Size]byte
+	if e.Call != nil {
+		for _, line := range slices.Concat(e.Call.Stdin, e.Call.Stdout) {
+			keys = append(keys, sha256.Sum256([]byte(line)))
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var buf bytes.Buffer
 	enc := json.NewEncoder(&buf)
 	rank := func(lines []string) (ranks []int) {
 		for _, line := range lines {
-			if _, ok := w.ranks[line]; !ok {
-				w.ranks[strings.Clone(line)] = len(w.ranks)
+			key := keys[0]
+			rank, ok := w.ranks[key]
+			if !ok {
+				rank = len(w.ranks)
+				w.ranks[key] = rank
 				enc.Encode(entry{Text: &line})
 			}
-			ranks = append(ranks, w.ranks[line])
+			ranks, keys = append(ranks, rank), keys[1:]
 		}
 		return ranks
 	}
@@ -248,6 +277,13 @@ func (h *History) load(path string) error {
 			break
 		} else if err != nil {
 			return err
+		}
+		// Nearly all lines are texts, and this reads one several times faster.
+		if quoted, ok := bytes.CutPrefix(line, []byte(`{"text":`)); ok {
+			if text, err := strconv.Unquote(string(bytes.TrimSuffix(quoted, []byte("}\n")))); err == nil {
+				texts = append(texts, text)
+				continue
+			}
 		}
 		var e entry
 		if err := json.Unmarshal(line, &e); err != nil {

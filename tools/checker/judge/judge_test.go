@@ -66,7 +66,7 @@ func honest() *story {
 	s.commit("one", "b", "", `{"op":"patch","id":"x","set":{"n":1}}`, `{"op":"delete","id":"y"}`)
 	s.commit("two", "c", "--root="+root("a"), `{"op":"patch","id":"x","set":{"n":2,"m":2}}`, `{"op":"patch","id":"y","set":{"n":2}}`)
 	s.commit("two", "d", "--root="+root("a"), `{"op":"delete","id":"absent"}`)
-	s.call["commit d"].Exit = 2
+	s.call["commit d"].Exit, s.call["commit d"].Stderr = 2, "line 1: no such record"
 	s.add("first sync", "one", "sync --json", nil, settled("S1")...)
 	s.add("second sync", "two", "sync --json", nil, settled("S2")...)
 	s.add("merge", "one", "merge --json "+root("b")+" "+root("c"), nil, settled("S2")...)
@@ -84,12 +84,37 @@ func honest() *story {
 	s.add("history", "one", "history y --json --root="+root("b"), nil, `{"changes":[{"message":"b"},{"message":"a"}]}`)
 	s.commit("two", "e", "", `{"op":"put","doc":{"occurrenceID":"x"}}`, `{"op":"put","doc":{"occurrenceID":"x","_n":1}}`)
 	s.call["commit e"].Exit, s.call["commit e"].Stderr = 2, "line 2: a reserved name"
+	s.commit("two", "h", "--root="+root("a"), `{"op":"patch","id":"y"}`, `{"op":"delete","id":"x"}`, `{"op":"patch","id":"x"}`, `{"op":`, `{"op":`)
+	s.call["commit h"].Exit, s.call["commit h"].Stderr = 2, "line 4: not JSON"
+	s.surveyed()
 	s.add("at anchor", "one", "status --json", nil, settled("S2")...)
 	s.add("still at anchor", "one", "status --json", nil, settled("S2")...).Unmoved = true
 	s.add("end of one", "one", "status --json", nil, settled("S2")...).Final = true
 	s.add("end of two", "two", "status --json", nil, settled("S2")...).Final = true
 	return s
 }
+
+// surveyed adds two records of different shares, which commits f and g both write, neither knowing of the other.
+func (s *story) surveyed() {
+	edits := func(n int) []string {
+		return []string{`{"op":"put","doc":` + fish(1, n) + `}`, `{"op":"put","doc":` + fish(2, n) + `}`}
+	}
+	s.commit("three", "f", "--root="+root("a"), edits(1)...)
+	s.commit("four", "g", "--root="+root("a"), edits(2)...)
+	s.reveal("S3", "afg")
+	s.query("survey", "S3", "--species=ray", fish(1, 2), fish(2, 2))
+	s.add("survey's conflicts", "one", "conflicts --root="+root("S3"), nil, fishClash(1), fishClash(2))
+}
+
+func (s *story) destroyAfter(label string) {
+	s.Notes = []history.Note{{Time: s.call[label].End, Kind: history.Destroyed}}
+}
+
+func fish(id, n int) string {
+	return fmt.Sprintf(`{"occurrenceID":"s/%07d","scientificName":"ray","n":%d}`, id, n)
+}
+
+func fishClash(id int) string { return strings.Replace(clash, `"x"`, fmt.Sprintf(`"s/%07d"`, id), 1) }
 
 func TestAnHonestHistoryPasses(t *testing.T) {
 	if v := Check(&honest().History, 0); len(v.Violations) > 0 || v.Merged != 3 || v.Unread+v.Unsure > 0 {
@@ -148,11 +173,14 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a whole shore isn't fresh": {Fresh, func(s *story) {
 			s.call["second sync"].MustBeFresh, s.call["second sync"].Stdout = true, []string{`{"root":"` + root("S2") + `","settled":true}`}
 		}},
-		"a reserved name is accepted":   {Atomic, exits("commit e", 0)},
-		"an error names the wrong line": {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
-		"a count is wrong":              {Snapshot, prints("count", "2")},
-		"a head moves by itself":        {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
-		"the log lacks a commit":        {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
+		"a reserved name is accepted":      {Atomic, exits("commit e", 0)},
+		"an error names the wrong line":    {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
+		"an error names a good patch":      {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 1: no such record" }},
+		"an error passes over a like line": {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 5: not JSON" }},
+		"an error names no line":           {Atomic, func(s *story) { s.call["commit d"].Stderr = "no such record" }},
+		"a count is wrong":                 {Snapshot, prints("count", "2")},
+		"a head moves by itself":           {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},
+		"the log lacks a commit":           {Listed, prints("log", `{"commits":[{"message":"c"},{"message":"a"}]}`)},
 		"a history ends early and silently": {Listed, func(s *story) {
 			s.call["history"].Forgetful, s.call["history"].Stdout = true, []string{`{"changes":[{"message":"b"}]}`}
 		}},
@@ -162,8 +190,17 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a history ends early for no reason": {Listed, prints("history", `{"changes":[{"message":"b"}],"truncated":true}`)},
 		"an edit is listed twice":            {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
 		"a peer outgrows its memory":         {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},
-		"peers end apart":                    {Converges, prints("end of one", settled("twin")...)},
-		"a peer doesn't survive a restart":   {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
+		"an index lacks a surveyed record":   {Snapshot, prints("survey", fish(1, 2))},
+		"a surveyed record is made up":       {Snapshot, prints("survey", fish(1, 2), fish(2, 2), fish(3, 2))},
+		"a surveyed conflict is dropped":     {Conflicts, prints("survey's conflicts", fishClash(2))},
+		"two shares rank commits differently": {Conflicts, func(s *story) {
+			s.call["survey"].Stdout, s.call["survey's conflicts"].Exit = []string{fish(1, 1), fish(2, 2)}, 3
+		}},
+		"an upgrade drops a tag":                    {Upgrades, func(s *story) { s.Notes = []history.Note{{Kind: history.Changed}} }},
+		"an answer is cut short after a total loss": {Snapshot, func(s *story) { s.destroyAfter("commit a"); prints("all", cod)(s) }},
+		"a root is stale before a total loss":       {Fresh, func(s *story) { s.destroyAfter("merge"); prints("second sync", settled("stale")...)(s) }},
+		"peers end apart":                           {Converges, prints("end of one", settled("twin")...)},
+		"a peer doesn't survive a restart":          {Recovers, func(s *story) { s.Notes = []history.Note{{Kind: history.Trouble}} }},
 	} {
 		s := honest()
 		lie.tell(s)

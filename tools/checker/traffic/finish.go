@@ -88,7 +88,8 @@ func (t *Traffic) Tag(p *Peer) {
 	t.tagged = append(t.tagged, root{hash: hash, peer: p, disk: p.Disk()})
 }
 
-func (t *Traffic) readTagged() {
+// ReadTagged reads in full each root that Tag has named on a disk that survives. The fleet must be healed.
+func (t *Traffic) ReadTagged() {
 	for _, r := range t.tagged {
 		if r.survived() {
 			t.Must(r.peer, "this peer tagged the root", queryAt(r.hash, nil)...)
@@ -114,8 +115,9 @@ func (t *Traffic) Finish() {
 	}
 	first, last := peers[0], peers[len(peers)-1]
 	var wg sync.WaitGroup
-	wg.Go(func() { t.examine(first, final); t.readTagged(); t.readRest(first, final) })
+	wg.Go(func() { t.examine(first, final); t.ReadTagged(); t.readRest(first, final) })
 	wg.Go(func() { t.examine(last, final); t.verifyAfar(first, last, final) })
+	wg.Go(func() { t.readIndexes(peers[len(peers)/2], final) })
 	wg.Wait()
 }
 
@@ -127,10 +129,14 @@ func (t *Traffic) examine(p *Peer, final string) {
 	t.Must(p, healed, "query", "--scan")
 	if hot := t.Must(p, healed, queryAt(final, hotFilter())...).Stdout; len(hot) > 0 {
 		call := &history.Call{Args: []string{"history", idOf(hot[d.skewed(len(hot))]), "--json", "--root=" + final}, Must: healed, Forgetful: t.Forgetful}
-		t.call(p, call, Patient)
+		timeout := Patient
+		if t.Surveyed > 0 { // it may wait that long for each root that only some stations have collected
+			call.Must, timeout = "", Brief
+		}
+		t.call(p, call, timeout)
 	}
 	for range 4 {
-		t.Must(p, healed, queryAt(final, d.filter())...)
+		t.Must(p, healed, queryAt(final, t.filter(d))...)
 	}
 }
 
