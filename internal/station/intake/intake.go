@@ -60,6 +60,8 @@ const (
 )
 
 type call struct {
+	whole   epoch.Offer // as it was submitted
+	session int         // in which it was last answered
 	offer   epoch.Offer
 	bytes   int
 	state   state
@@ -81,7 +83,7 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 		in.heard = now
 	}
 	offer.Station = in.self
-	in.calls = append(in.calls, &call{offer: offer, bytes: sizeOf(offer), told: epoch.Tell{Call: offer.Call}})
+	in.calls = append(in.calls, &call{whole: offer, offer: offer, bytes: sizeOf(offer), told: epoch.Tell{Call: offer.Call}})
 }
 
 // sizeOf estimates the memory that an offer takes.
@@ -112,12 +114,17 @@ func (in *Intake) find(number uint64, s state) *call {
 // Unmet has a call offered again, as its root lacked something.
 func (in *Intake) Unmet(now epoch.Time, e epoch.Unmet) {
 	if c := in.find(e.Call, answered); c != nil {
-		if e.RunsHeld {
-			c.offer = epoch.Offer{Station: in.self, Call: e.Call, Casual: c.offer.Casual}
-			c.bytes = sizeOf(c.offer)
-		}
+		c.bring(!e.RunsHeld || c.session != in.session)
 		c.putBack(now, e.Why, nil)
 	}
+}
+
+// bring says whether the call is offered with its runs. Only the sequencer that has settled them can do without.
+func (c *call) bring(runs bool) {
+	if c.offer = c.whole; !runs {
+		c.offer = epoch.Offer{Station: c.whole.Station, Call: c.whole.Call, Casual: c.whole.Casual}
+	}
+	c.bytes = sizeOf(c.offer)
 }
 
 func (c *call) putBack(now epoch.Time, why string, waitsFor []member.ID) {
@@ -142,7 +149,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Answer != nil:
 		for _, settled := range m.Answer.Calls {
 			if c := in.find(settled.Call, offered); c != nil {
-				c.state = answered
+				c.state, c.session = answered, in.session
 				in.out.Do(epoch.Finish{Settled: settled, Answer: m.Answer, Sequencer: in.leader})
 			}
 		}
@@ -153,7 +160,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 func (in *Intake) Restart(now epoch.Time) {
 	in.heard, in.served, in.issued = now, 0, 0
 	for _, c := range in.calls {
-		if c.state == offered {
+		if c.bring(true); c.state == offered {
 			c.state, c.ticket = queued, 0
 		}
 	}
