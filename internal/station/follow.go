@@ -128,6 +128,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(d.ctx, cancel)()
+	defer context.AfterFunc(ctx, func() { stream.Close() })() // deliver may be waiting for a caller that doesn't read
 	from, m := stream.Peer().ID, &mailbox{cancel: cancel}
 	d.mu.Lock()
 	d.callers[from].close()
