@@ -120,7 +120,10 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 
 // Close stops the station's own work. The caller closes the node to stop its handlers.
 func (s *Station) Close() {
+	// A step that ends a job while no goroutine may start would wait for the job, and the job for the step.
+	s.driver.mu.Lock()
 	s.stop()
+	s.driver.mu.Unlock()
 	s.tasks.wait()
 	s.driver.stop()
 }
