@@ -35,7 +35,7 @@ type peer struct {
 	since   epoch.Time
 	greeted bool // on it
 	leads   bool
-	failed  bool // the last stream broke, and no later one has been greeted
+	failed  bool // the last stream broke, and no later one has been greeted and lasted
 }
 
 // Leader returns the sequencer that the station follows, or zero, and a number that changes with every stream to one.
@@ -57,7 +57,7 @@ func (e *election) SetRoster(roster epoch.Roster) {
 // Greeted takes a station's word on whether it leads.
 func (e *election) Greeted(id member.ID, leads bool) {
 	if p := e.peers[id]; p != nil && p.open {
-		p.greeted, p.failed, p.leads = true, false, leads
+		p.greeted, p.leads = true, leads
 		e.leave(id) // it may have begun a new term
 	}
 }
@@ -95,7 +95,7 @@ func (e *election) Elect(now epoch.Time) {
 			break
 		}
 		p := e.keep(now, id)
-		if wanted = append(wanted, p); p.leads {
+		if wanted = append(wanted, p); p.leads && !p.failed {
 			leader = id
 		} else if p.failed && id != e.self {
 			failed++
@@ -119,6 +119,10 @@ func (e *election) keep(now epoch.Time, id member.ID) *peer {
 	if p == nil {
 		p = &peer{id: id}
 		e.peers[id] = p
+	}
+	// One that greets and then breaks would otherwise end its successor's term each time that it was dialled.
+	if p.greeted && now-p.since >= redialPause {
+		p.failed = false
 	}
 	if p.open && !p.greeted && now-p.since > greetingPatience {
 		e.out.Do(epoch.HangUp{To: id})
