@@ -32,6 +32,19 @@ func (p Plan) All() []Part {
 	return slices.Concat(p.Parts, p.Repair.Again)
 }
 
+// WellFormed reports whether a plan from another peer is safe to carry out. Its parts need no marks.
+func (p Plan) WellFormed() bool {
+	for _, part := range p.All() {
+		if part.From == 0 || part.From > part.To || part.To-part.From >= MaxCommits {
+			return false
+		}
+	}
+	return p.Repair == nil || !slices.ContainsFunc(p.Repair.Chains, func(c Chain) bool {
+		return !slices.IsSortedFunc(c.Twigs, func(a, b Twig) int { return compareTips(a.Tip, b.Tip) }) ||
+			slices.ContainsFunc(c.Twigs, func(t Twig) bool { return t.Writer != c.Trunk.Writer || t.Seq <= c.Trunk.Seq })
+	})
+}
+
 // Log returns the log of base once the plan is applied to it.
 func (p Plan) Log(ctx context.Context, src chunk.Source, sink chunk.Sink, base Root) (chunk.Hash, error) {
 	if p.Repair == nil {

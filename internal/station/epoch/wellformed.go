@@ -27,5 +27,5 @@ func (b *Backup) wellFormed() bool {
 }
 
 func (o *Order) wellFormed() bool {
-	return o == nil || o.Stage <= Indexes && wellFormed(o.Runs) && (o.Stage != Documents || o.Commits != nil)
+	return o == nil || o.Stage <= Indexes && wellFormed(o.Runs) && (o.Stage != Documents || o.Commits != nil && o.Commits.Plan.WellFormed())
 }
