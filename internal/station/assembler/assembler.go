@@ -26,13 +26,14 @@
 // documents, whose jobs need sorted edits, which any custodian of the runs can
 // sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
 //
-// There is one timeout, for a share that has stopped moving. It changes who is
-// asked. The epoch as a whole fails only if some data is out of everyone's
+// There is one timeout, for a share that has stopped moving or never ends. It changes
+// who is asked. The epoch as a whole fails only if some data is out of everyone's
 // reach, if one share is lost many times over, or if the sums disagree.
 package assembler
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -250,16 +251,37 @@ func (a *Assembler) loseSource(st *stage, from epoch.Source, why string) (news b
 // The long jobs of a busy fleet thus get more.
 const stallPatience = 10 * time.Second
 
-// Tick gives up on shares that have stopped moving. The first time, one that is waiting
+// A share that does move gets movePatience, and rowPatience for each of its rows, or its owner could
+// hold up the lane for ever. Each later owner of the same work gets twice as long as the last.
+const (
+	movePatience = 30 * time.Second
+	rowPatience  = time.Millisecond
+)
+
+// overdue reports whether a share has stopped moving, or has moved for too long.
+func (st *stage) overdue(now epoch.Time, sh *share) bool {
+	if now-sh.moved > stallPatience+sh.moved-sh.sent {
+		return true
+	} else if now-sh.began <= movePatience {
+		return false
+	}
+	rows := min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
+	for _, t := range sh.tasks {
+		rows += uint64(st.weights[t])
+	}
+	return now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+}
+
+// Tick gives up on shares that are overdue. The first time, one that is waiting
 // for rows blames their holder. If new rows don't help either, the fault is its own.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
-		case !sh.open() || now-sh.moved <= stallPatience+sh.moved-sh.sent:
+		case !sh.open() || !st.overdue(now, sh):
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
-			sh.sent, sh.moved = now, now
+			sh.began, sh.sent, sh.moved = now, now, now
 		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
-			sh.sent, sh.moved, sh.blamed = now, now, true
+			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
 		default:
 			sh.lose("it has stopped getting anywhere")
 		}

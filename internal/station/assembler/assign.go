@@ -151,6 +151,7 @@ func (a *Assembler) start(now epoch.Time, st *stage, sh *share) {
 			sh.inputs = append(sh.inputs, in)
 		}
 	}
+	sh.began = now
 	st.add(sh)
 	a.send(now, st, sh)
 }

@@ -47,6 +47,7 @@ type share struct {
 	lost   bool
 	why    string // it was
 
+	began       epoch.Time // or last had a good reason to wait
 	sent, moved epoch.Time
 	awaits      *epoch.Source
 	blamed      bool // a source, for a stall
