@@ -90,6 +90,7 @@ func (s *Station) startWitness() {
 	heard := s.witness.heard.listen()
 	s.spawn(s.witnessLoop)
 	<-heard
+	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
 }
 
 func (s *Station) witnessLoop(ctx context.Context) {

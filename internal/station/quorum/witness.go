@@ -181,6 +181,14 @@ func (w *Witness) Tick(now time.Duration) []Action {
 	return w.flush()
 }
 
+// Retry is a Tick that cuts short the pause after a hearing that did not suffice.
+func (w *Witness) Retry(now time.Duration) []Action {
+	if w.hearing == nil {
+		w.retryAt = now
+	}
+	return w.Tick(now)
+}
+
 // Deadline is when the next Tick is due, which may be in the past or [Never].
 func (w *Witness) Deadline() time.Duration {
 	at := Never
