@@ -27,6 +27,8 @@ const (
 	inboxInterval = 2 * time.Second
 	// inboxAge is how long the first custodian leaves a run to the station that took it. Each later one waits that long more.
 	inboxAge = 5 * time.Second
+	// inHandPatience is how long a station leaves a run to another that says it is having it settled.
+	inHandPatience = 10 * time.Minute
 	// maxDeliveries bounds the inbox's runs being settled at once, by writer.
 	maxDeliveries = 16
 	// maxLongShots is the same for runs whose past is not ashore. Anyone can make those, so they have slots of their own.
@@ -48,11 +50,14 @@ type relayed struct {
 	Run   *history.Info `cbor:"2,keyasint,omitempty"`
 }
 
+// A sighting is when the inbox first found a run, and since when it has left that to others without a word.
+type sighting struct{ first, since time.Time }
+
 type inbox struct {
 	copies inboxCopies
 
 	mu       sync.Mutex
-	seen     map[chunk.Hash]time.Time // when the loop first found each run
+	seen     map[chunk.Hash]sighting
 	senders  map[chunk.Hash]member.ID // who relayed it
 	settling map[record.Writer]int    // requests under way from this station
 	waiting  map[record.Writer]string // and why they get nowhere
@@ -154,7 +159,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 			s.log.Warn("can't read the inbox", "error", err)
 			continue
 		}
-		groups := s.notInHand(ctx, s.inbox.overdue(runs, s.inboxAge))
+		groups := s.notInHand(ctx, s.inbox.overdue(time.Now(), runs, s.inboxAge))
 		if len(groups) == 0 {
 			continue
 		}
@@ -186,20 +191,20 @@ func (s *Station) inboxAge(w record.Writer) time.Duration {
 }
 
 // overdue groups by writer the runs that have waited too long with no request of this station's under way.
-func (in *inbox) overdue(runs []history.Info, age func(record.Writer) time.Duration) (groups [][]history.Info) {
+func (in *inbox) overdue(now time.Time, runs []history.Info, age func(record.Writer) time.Duration) (groups [][]history.Info) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	seen, byWriter := map[chunk.Hash]time.Time{}, map[record.Writer][]history.Info{}
+	seen, byWriter := map[chunk.Hash]sighting{}, map[record.Writer][]history.Info{}
 	for _, r := range runs {
-		if seen[r.Hash] = in.seen[r.Hash]; seen[r.Hash].IsZero() {
-			seen[r.Hash] = time.Now()
+		if seen[r.Hash] = in.seen[r.Hash]; seen[r.Hash].first.IsZero() {
+			seen[r.Hash] = sighting{now, now}
 		}
 		byWriter[r.Writer] = append(byWriter[r.Writer], r)
 	}
-	maps.DeleteFunc(in.senders, func(h chunk.Hash, _ member.ID) bool { return seen[h].IsZero() })
+	maps.DeleteFunc(in.senders, func(h chunk.Hash, _ member.ID) bool { return seen[h].first.IsZero() })
 	in.seen = seen
 	for w, group := range byWriter { // in random order, so that stuck ones can't keep all the slots
-		if in.settling[w] == 0 && time.Since(seen[group[0].Hash]) >= age(w) {
+		if in.settling[w] == 0 && now.Sub(seen[group[0].Hash].since) >= age(w) {
 			groups = append(groups, group)
 		}
 	}
@@ -234,8 +239,8 @@ func (in *inbox) note(runs []history.Info, waiting string) {
 }
 
 // notInHand returns the groups of runs that no other holder says it is having settled.
-// The others count as newly seen. The sequencer isn't asked: it would hear of every waiting call again and again.
-func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left [][]history.Info) {
+// The sequencer isn't asked: it would hear of every waiting call again and again.
+func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) [][]history.Info {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	questions := map[member.ID][]record.Writer{}
@@ -258,11 +263,19 @@ func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) (left 
 		})
 	}
 	wg.Wait()
-	s.inbox.mu.Lock()
-	defer s.inbox.mu.Unlock()
+	return s.inbox.leave(time.Now(), groups, func(w record.Writer) bool {
+		_, ok := inHand.Load(w)
+		return ok
+	})
+}
+
+// leave starts the wait again for the groups that are in another's hand, unless they have been here too long. It returns the rest.
+func (in *inbox) leave(now time.Time, groups [][]history.Info, inHand func(record.Writer) bool) (left [][]history.Info) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	for _, runs := range groups {
-		if _, ok := inHand.Load(runs[0].Writer); ok {
-			s.inbox.seen[runs[0].Hash] = time.Now()
+		if first := in.seen[runs[0].Hash].first; inHand(runs[0].Writer) && now.Sub(first) < inHandPatience {
+			in.seen[runs[0].Hash] = sighting{first, now}
 		} else {
 			left = append(left, runs)
 		}

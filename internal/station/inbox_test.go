@@ -1,0 +1,61 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/record"
+)
+
+func TestOneHolderOffersARunUnlessItFailsTo(t *testing.T) {
+	var s Station
+	runs, start := []history.Info{firstRun(1, "one", history.Version{}), firstRun(2, "other", history.Version{})}, time.Now()
+	// offered returns the writers whose runs a custodian with a turn of ten seconds offers, while another says that it has some in hand.
+	offered := func(at time.Duration, inHand ...byte) (writers []byte) {
+		groups := s.inbox.overdue(start.Add(at), runs, func(record.Writer) time.Duration { return 10 * time.Second })
+		for _, group := range s.inbox.leave(start.Add(at), groups, func(w record.Writer) bool { return slices.Contains(inHand, w[0]) }) {
+			writers = append(writers, group[0].Writer[0])
+		}
+		slices.Sort(writers)
+		return writers
+	}
+	want := func(why string, got []byte, writers ...byte) {
+		t.Helper()
+		if !slices.Equal(got, writers) {
+			t.Errorf("%s, it offers the runs of writers %v, not %v", why, got, writers)
+		}
+	}
+	want("at first", offered(0))
+	want("before its turn", offered(9*time.Second))
+	want("with one in another's hand", offered(10*time.Second, 1), 2)
+	done := s.inbox.begin(runs[1:])
+	want("with that one waiting for another turn, and the other under way", offered(19*time.Second))
+	done()
+	want("once both requests have ended", offered(20*time.Second), 1, 2)
+	want("with both in another's hand", offered(inHandPatience-10*time.Second, 1, 2))
+	want("when they have been for too long", offered(inHandPatience, 1, 2), 1, 2)
+}
+
+func TestARunIsInHandOnlyWhileItsRequestGetsSomewhere(t *testing.T) {
+	var s Station
+	runs := []history.Info{firstRun(1, "one", history.Version{})}
+	want := func(when string, inHand ...record.Writer) {
+		t.Helper()
+		if got, _ := s.serveInHand(t.Context(), member.Member{}, []record.Writer{{1}, {2}}); !slices.Equal(got, inHand) {
+			t.Errorf("%s, the writers in hand are %v", when, got)
+		}
+	}
+	want("at first")
+	first, second := s.inbox.begin(runs), s.inbox.begin(runs)
+	want("with two requests", runs[0].Writer)
+	s.inbox.note(runs, "a group is down")
+	want("while they wait")
+	s.inbox.note(runs, "")
+	first()
+	want("with one request left", runs[0].Writer)
+	second()
+	want("with none")
+}
