@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-	"github.com/klauspost/compress/s2"
+	"github.com/zeebo/xxh3"
 
 	"tidewater"
 	"tidewater/internal/chunk"
@@ -28,18 +28,31 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/recipe"
 	"tidewater/internal/record"
+	"tidewater/internal/rowpack"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/wire"
 )
 
 // enlist puts a rogue station on the roster, where it answers pings and nothing else that only stations do.
-func (f *fleet) enlist() *rogue {
+func (f *fleet) enlist() *rogue { return f.enlistSince(time.Now()) }
+
+// enlistSince has it say when it joined, which decides its rank.
+func (f *fleet) enlistSince(joined time.Time) *rogue {
+	// A station that has just joined could not catch up without the rogue's help.
+	for _, s := range f.stations {
+		eventually(f.t, "the stations caught up", func() bool {
+			return !slices.ContainsFunc(must(s.Status(patient)).Waiting, func(why string) bool {
+				return strings.HasPrefix(why, "this station is catching up") || strings.HasPrefix(why, "this station can't be sure")
+			})
+		})
+	}
 	r, l := f.rogue("station"), must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Node.Serve(l)
 	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", pingOf(nil))
 	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Ping": pingOf(nil)})
-	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", time.Now()))))
+	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", joined))))
 	for _, s := range f.stations {
 		check(f.t, r.ShareRoster(patient, s.target()))
 	}
@@ -55,8 +68,9 @@ func (r *rogue) answer(method string, with any) {
 // A mangler makes messages of the right shape out of true parts in the wrong places.
 type mangler struct {
 	*rand.Rand
-	root  history.Root
-	nodes []prolly.Subtree
+	root     history.Root
+	nodes    []prolly.Subtree
+	stations []member.ID
 }
 
 func newMangler(r *rogue) *mangler {
@@ -125,13 +139,23 @@ func (m *mangler) part() history.Part {
 
 // rows returns a block of rows that look like edits of the run with no hash, or like nothing.
 func (m *mangler) rows() []byte {
-	var raw []byte
+	var rows [][2][]byte
 	for _, key := range some(m, m.key) {
-		value := append(make([]byte, len(settle.RunTag{})), 1, 0, byte(m.IntN(5)))
-		value = append(value, m.key()...)
-		raw = wire.AppendBytes(wire.AppendBytes(raw, append(slices.Clip(key), 'a')), value[:len(value)*min(m.IntN(4), 1)])
+		value := append([]byte{byte(m.IntN(4))}, make([]byte, len(settle.RunTag{}))...)
+		value = append(append(value, byte(1+m.IntN(2)), 0, byte(m.IntN(5))), m.key()...) // its commit, time and place
+		rows = append(rows, [2][]byte{append(slices.Clip(key), 'a'), value[:len(value)*min(m.IntN(4), 1)]})
 	}
-	return append([]byte{2}, s2.Encode(nil, raw)...)
+	return blockOf(rows...)
+}
+
+// blockOf makes a block of keys and values, with a true checksum.
+func blockOf(rows ...[2][]byte) []byte {
+	const plain = 2
+	text := []byte{0}
+	for _, row := range rows {
+		text = wire.AppendBytes(wire.AppendBytes(append(text, 0), row[0]), row[1])
+	}
+	return binary.LittleEndian.AppendUint64(rowpack.Streams{Text: text}.Compress([]byte{plain}), xxh3.Hash(text))
 }
 
 func (m *mangler) readerRequests() map[string]any {
@@ -147,20 +171,21 @@ func (m *mangler) readerRequests() map[string]any {
 
 func (m *mangler) stationRequests() map[string]any {
 	return map[string]any{
-		"build": map[string]any{"Tasks": some(m, m.task), "Inline": some(m, m.rows), "Base": m.root, "Grid": m.root, "Parts": some(m, m.part), "Unshipped": true, "Down": nil, "Bulk": false},
-		"count": map[int]any{1: some(m, m.subtree), 3: m.selection()},
-		"seek":  map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
-		"rows":  map[string]any{"Sets": some(m, m.number), "Spans": some(m, m.span)},
-		"relay": map[int]any{2: m.part().Info},
-		"ping":  pingOf([]history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]),
-		"vote":  map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}, "Pedigree": history.Pedigree{}, "Witnesses": nil, "Lives": nil},
-		"holds": map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}, "Roster": chunk.Hash{}, "Segments": nil, "Root": chunk.Hash{}},
+		"count":   map[int]any{1: some(m, m.subtree), 3: m.selection()},
+		"seek":    map[int]any{1: some(m, m.subtree), 3: m.selection(), 4: m.IntN(5)},
+		"rows":    map[string]any{"Names": some(m, m.name), "Spans": some(m, m.span)},
+		"in-hand": some(m, func() record.Writer { return record.Writer{byte(m.number())} }),
+		"relay":   map[int]any{2: m.part().Info},
+		"ping":    pingOf([]history.Root{{}, {Hash: m.root.Hash, Bits: -1}}[:m.IntN(3)]),
+		"vote":    map[string]any{"Root": history.Root{Hash: m.node().Hash}, "Frames": []chunk.Frame{{Hash: chunk.Sum(nil), Body: m.key()}}, "Pedigree": history.Pedigree{}, "Witnesses": nil, "Lives": nil},
+		"holds":   map[string]any{"Runs": []any{[]any{m.number(), history.Tip{Seq: m.number()}}}, "Roster": chunk.Hash{}, "Segments": nil, "Root": chunk.Hash{}},
 	}
 }
 
-// askWithoutPanic fails the test if the handler panics, or if the request is not even decoded, and so tries nothing. A panic anywhere else ends it.
+// askWithoutPanic fails the test if the handler panics, or if the request is not even served or decoded, and so tries nothing. A panic anywhere else ends it.
 func (r *rogue) askWithoutPanic(at *peer, method string, req any) {
-	if err := r.ask(at, method, req); strings.Contains(err.Error(), "internal error") || strings.Contains(err.Error(), "unreadable message") {
+	err := r.ask(at, method, req)
+	if slices.ContainsFunc([]string{"internal error", "unreadable message", "does not serve"}, func(s string) bool { return strings.Contains(err.Error(), s) }) {
 		r.f.t.Fatalf("%s of %+v: %v", method, req, err)
 	}
 }
@@ -201,46 +226,44 @@ func TestMangledRequestsCrashNoStation(t *testing.T) {
 	boat.holds(boat.sync(station).Root, append(ids, "honest")...)
 }
 
+// endless writes noise. Read as frames or as messages, it soon has one that is wrong.
+func endless(ctx context.Context, s *link.Stream) (err error) {
+	for noise := slices.Repeat([]byte{0, 0, 0, 3, 1, 2, 3}, 1<<10); err == nil; {
+		_, err = s.Write(noise)
+		err = errors.Join(err, s.Flush(), op.Sleep(ctx, 10*time.Millisecond))
+	}
+	return err
+}
+
+func swallow(_ context.Context, s *link.Stream) error {
+	_, err := io.Copy(io.Discard, s)
+	return err
+}
+
 func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
-	// Read as frames or as messages, the noise soon has one that is wrong.
-	endless := func(ctx context.Context, s *link.Stream) (err error) {
-		for noise := slices.Repeat([]byte{0, 0, 0, 3, 1, 2, 3}, 1<<10); err == nil; {
-			_, err = s.Write(noise)
-			err = errors.Join(err, s.Flush(), op.Sleep(ctx, 10*time.Millisecond))
-		}
-		return err
-	}
-	builders := map[string]func(context.Context, *link.Stream) error{
-		"noise": endless,
-		"segments that can't be": func(_ context.Context, s *link.Stream) error {
-			var whole any
-			var req struct{ Tasks []prolly.Task }
-			err := s.Recv(&whole)
-			err = errors.Join(err, cbor.Unmarshal(history.Marshal(whole), &req))
-			outcome := settle.Outcome{Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
-			for _, task := range req.Tasks {
-				outcome.Segments = append(outcome.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
+	owners := map[string]owner{
+		"noise": func(ctx context.Context, s *link.Stream, _ *epoch.Order) error { return endless(ctx, s) },
+		"segments that can't be": func(_ context.Context, s *link.Stream, o *epoch.Order) error {
+			result := epoch.Result{Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
+			for _, task := range o.Tasks {
+				result.Segments = append(result.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
 			}
-			return errors.Join(err, s.Send(map[string]any{"Outcome": outcome}), s.Send(struct{}{}))
+			return report(s, o, epoch.Report{Result: &result, Copied: true})
 		},
-		"silence": func(_ context.Context, s *link.Stream) error {
-			_, err := io.Copy(io.Discard, s)
-			return err
+		"a receipt for nothing": func(_ context.Context, s *link.Stream, o *epoch.Order) error {
+			return errors.Join(report(s, o, epoch.Report{Copied: true}), s.Close())
 		},
+		"silence": func(context.Context, *link.Stream, *epoch.Order) error { return nil },
 	}
-	for name, build := range builders {
+	for name, build := range owners {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3)
 			boat, reader := f.join("boat"), f.join("reader")
 			r := f.enlist()
-			var asked atomic.Bool
-			r.Node.Handle(link.Method{Name: "build", Idle: link.Forever}, func(ctx context.Context, s *link.Stream) error {
-				asked.Store(true)
-				return build(ctx, s)
-			})
-			// It takes copies as if it were sound, so as to be given work.
+			asked := r.work(build)
+			// It takes copies as if it were sound.
 			for _, method := range []string{"ship", "relay"} {
-				r.Node.Handle(link.Method{Name: method}, builders["silence"])
+				r.Node.Handle(link.Method{Name: method}, swallow)
 			}
 			for _, method := range []string{"walk", "walk.bulk", "stock"} {
 				r.Node.Handle(link.Method{Name: method}, endless)
@@ -262,22 +285,20 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 }
 
 // Each new attempt at such a call is at first getting somewhere, for all that the stations can tell.
-func TestACallWhoseRoundsKeepFailingRunsOutOfTime(t *testing.T) {
+func TestACallWhoseEpochsKeepFailingRunsOutOfTime(t *testing.T) {
 	f := newFleet(t, 2)
 	boat, r := f.join("boat"), f.enlist()
-	r.Node.Handle(link.Method{Name: "build", Idle: link.Forever}, func(ctx context.Context, s *link.Stream) error {
-		return errors.Join(op.Sleep(ctx, 2*time.Second), s.Send(map[string]any{"LostData": "a segment is out of reach"}))
+	r.work(func(ctx context.Context, s *link.Stream, o *epoch.Order) error {
+		lost := &epoch.Failure{Kind: epoch.Missing, Why: "a segment is out of reach"}
+		return errors.Join(op.Sleep(ctx, 2*time.Second), report(s, o, epoch.Report{Failure: lost, Moved: true}))
 	})
 	for _, method := range []string{"ship.bulk", "relay"} { // or it would be taken to be down
-		r.Node.Handle(link.Method{Name: method}, func(_ context.Context, s *link.Stream) error {
-			_, err := io.Copy(io.Discard, s)
-			return err
-		})
+		r.Node.Handle(link.Method{Name: method}, swallow)
 	}
 	for _, s := range f.stations {
 		eventually(t, "the stations met", func() bool { return len(must(s.Status(patient)).Stations) == 3 })
 	}
-	var edits strings.Builder // enough for a large round, in which every station has a share
+	var edits strings.Builder // enough for a large epoch, in which every station has a share
 	for _, id := range names("r", 400) {
 		fmt.Fprintf(&edits, `{"op":"put","doc":{"occurrenceID":%q,"note":"%06000d"}}`+"\n", id, 0)
 	}

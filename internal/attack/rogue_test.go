@@ -119,6 +119,7 @@ type signed struct {
 	history.Info
 	nonce  history.Nonce
 	chunks []chunk.Chunk
+	edits  []record.Edit
 }
 
 func newNonce() history.Nonce { return history.NewNonce(time.Now()) }
@@ -157,7 +158,7 @@ func (r *rogue) sign(run history.Run, edits []record.Edit) signed {
 	run.Commits = []history.Commit{{Time: 1, Edits: uint64(len(edits))}}
 	run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, digest.Sum())
 	c := run.Sign(r)
-	s := signed{history.NewInfo(r.put(c), &run, []chunk.Hash{run.Tip}), run.Nonce, []chunk.Chunk{c, block}}
+	s := signed{history.NewInfo(r.put(c), &run, []chunk.Hash{run.Tip}), run.Nonce, []chunk.Chunk{c, block}, edits}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.runs = append(r.runs, s.Info)

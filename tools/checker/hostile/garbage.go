@@ -20,7 +20,7 @@ import (
 const (
 	hashed   = "walk walk.bulk recipes recipes.pages parcel deliver"
 	unhashed = "estimate runs locate roster join sync swap seek count warm warm.bulk relay relay.bulk " +
-		"settle in-hand expect build rows ship ship.bulk vote stock holds claim claims redeem verify audit feed recall"
+		"follow in-hand rows ship ship.bulk vote stock holds claim claims redeem verify audit feed recall"
 )
 
 func method(name string) link.Method {
