@@ -26,8 +26,9 @@
 // documents, whose jobs need sorted edits, which any custodian of the runs can
 // sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
 //
-// There is one timeout, for a share that has stopped moving or never ends. It changes
-// who is asked. The epoch as a whole fails only if some data is out of everyone's
+// There are two timeouts, for a share that has stopped moving or never ends, and for one that is far
+// slower than the rest of its stage. They change who is asked, in later epochs too.
+// The epoch as a whole fails only if some data is out of everyone's
 // reach, if one share is lost many times over, or if the sums disagree.
 package assembler
 
@@ -52,6 +53,8 @@ type Fleet interface {
 	Up(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
+	// Suspect says that a station has held up a job, though it seems to be up. It is spared for a while.
+	Suspect(id member.ID, now epoch.Time)
 	// Distance is the round trip to it.
 	Distance(member.ID) time.Duration
 	// Down lists the stations that are not up.
@@ -102,6 +105,7 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
 			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
 	}
+	sorting.offered = len(sorting.all)
 	// Sorting these is shared out by writer, as if some station had done it and been lost.
 	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
 	for _, run := range e.Unsorted {
@@ -171,18 +175,25 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID) {
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
-	for _, sh := range a.shares() {
-		if sh.owner == id {
-			sh.lose("it is down")
-		}
-	}
+	loseAll(a.stages[:], id, "it is down")
 	a.advance(now)
 }
 
+func loseAll(stages []stage, id member.ID, why string) {
+	for _, st := range stages {
+		for _, sh := range st.all {
+			if sh.owner == id {
+				sh.lose(why)
+			}
+		}
+	}
+}
+
+// shares leaves out those that came sorted with the offers, so that a report or a tick costs nothing for each call.
 func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 	return func(yield func(*stage, *share) bool) {
 		for i := range a.stages {
-			for _, sh := range a.stages[i].all {
+			for _, sh := range a.stages[i].all[a.stages[i].offered:] {
 				if a.over() || !yield(&a.stages[i], sh) {
 					return
 				}
@@ -217,7 +228,7 @@ func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
 		a.loseSource(st, *r.Awaits, "it no longer has its rows")
 	}
 	if r.Result != nil && (r.Result.Rows.Held() || !a.holds(st, sh)) {
-		a.accept(st, sh, r.Result)
+		a.accept(now, st, sh, r.Result)
 	}
 	sh.copied = sh.copied || r.Copied && sh.result != nil
 	switch {
@@ -259,31 +270,30 @@ const (
 )
 
 // overdue reports whether a share has stopped moving, or has moved for too long.
-func (st *stage) overdue(now epoch.Time, sh *share) bool {
-	if now-sh.moved > stallPatience+sh.moved-sh.sent {
-		return true
-	} else if now-sh.began <= movePatience {
-		return false
-	}
-	rows := min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
-	for _, t := range sh.tasks {
-		rows += uint64(st.weights[t])
-	}
-	return now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+func (sh *share) overdue(now epoch.Time) bool {
+	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
+	return now-sh.moved > stallPatience+sh.moved-sh.sent || now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
 }
 
 // Tick gives up on shares that are overdue. The first time, one that is waiting
 // for rows blames their holder. If new rows don't help either, the fault is its own.
+// Whoever is at fault loses its other shares too, as each would cost another wait.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
-		case !sh.open() || !st.overdue(now, sh):
+		case st.straggles(now, sh):
+			sh.lose("it is far slower than the others")
+			a.fleet.Suspect(sh.owner, now)
+		case !sh.open() || !sh.overdue(now):
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
 			sh.began, sh.sent, sh.moved = now, now, now
 		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
+			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
+			a.fleet.Suspect(sh.awaits.Holder, now)
 		default:
-			sh.lose("it has stopped getting anywhere")
+			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
+			a.fleet.Suspect(sh.owner, now)
 		}
 	}
 	a.advance(now)

@@ -23,6 +23,13 @@ type stage struct {
 	built   []prolly.Subtree // of each task, once anyone has reported it
 	first   []*share         // have each task once
 	all     []*share         // with their parts
+	offered int              // how many at the head of all are the offers' own rows
+	anyLost bool
+
+	// Of the first shares that their own owners have built: how many, and the most time and weight.
+	finished int
+	longest  epoch.Time
+	heaviest int
 }
 
 // An input is the rows of one share of the stage before.
@@ -34,10 +41,12 @@ type input struct {
 
 // A share is one job, given to one station.
 type share struct {
+	stage  *stage
 	name   epoch.Name
 	owner  member.ID
 	tasks  []int          // ascending
 	runs   []history.Info // or these, to sort
+	weight int            // of its tasks
 	inputs []*input
 	parent *share
 	parts  []*share // that take its place once it is lost
@@ -56,6 +65,7 @@ type share struct {
 
 func (sh *share) lose(why string) {
 	if !sh.lost {
+		sh.stage.anyLost = true
 		sh.lost, sh.why = true, fmt.Sprintf("station %s: %s", sh.owner, why)
 	}
 }
@@ -97,6 +107,7 @@ func (sh *share) cover(property func(*share) bool) (shares []*share) {
 }
 
 func (st *stage) add(sh *share) {
+	sh.stage, st.anyLost = st, st.anyLost || sh.lost
 	if st.all = append(st.all, sh); sh.parent == nil {
 		st.first = append(st.first, sh)
 	} else {
@@ -124,7 +135,7 @@ func (st *stage) results() (shares []*share) {
 }
 
 // accept takes an owner's segments, which must be what anyone else has made of the same tasks.
-func (a *Assembler) accept(st *stage, sh *share, result *epoch.Result) {
+func (a *Assembler) accept(now epoch.Time, st *stage, sh *share, result *epoch.Result) {
 	if sh.result != nil {
 		return
 	}
@@ -138,7 +149,22 @@ func (a *Assembler) accept(st *stage, sh *share, result *epoch.Result) {
 		}
 		st.built[t] = result.Segments[i]
 	}
-	sh.result = result
+	if sh.result = result; sh.parent == nil {
+		st.finished, st.longest, st.heaviest = st.finished+1, max(st.longest, now-sh.sent), max(st.heaviest, sh.weight)
+	}
+}
+
+// straggleFactor is how many times as long as the others a share may take, for its weight.
+const straggleFactor = 4
+
+// straggles reports whether a share has all its rows and is still being built, long after half of
+// its stage was. Parts never do: if they are as slow, then the work is harder than its weight says.
+func (st *stage) straggles(now epoch.Time, sh *share) bool {
+	if sh.parent != nil || sh.lost || sh.result != nil || sh.early || sh.awaits != nil || 2*st.finished < len(st.first) {
+		return false
+	}
+	scale := max(1, float64(sh.weight)/float64(max(st.heaviest, 1)))
+	return now-sh.sent > stallPatience+epoch.Time(straggleFactor*scale*float64(st.longest))
 }
 
 func (st *stage) fits(sh *share, result *epoch.Result) bool {
@@ -157,6 +183,9 @@ func (st *stage) fits(sh *share, result *epoch.Result) bool {
 // replaceLost has the lost shares of a stage done again, as far as their segments
 // aren't safe or the next stage still needs their rows, and tells that stage where those are.
 func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
+	if !st.anyLost {
+		return
+	}
 	for _, sh := range st.first {
 		a.replace(now, st, sh, (*share).safe)
 	}

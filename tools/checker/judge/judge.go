@@ -40,6 +40,7 @@ const (
 	Refuses     Promise = 27
 	Bounded     Promise = 31
 	Listed      Promise = 41
+	Upgrades    Promise = 49
 )
 
 // A Violation is a broken promise, with the calls that show it.
@@ -78,6 +79,9 @@ type judge struct {
 	reports map[*history.Call]history.Report
 	slack   time.Duration
 	foreign map[string]string
+	// destroyed is when some data lost its last copy, if it did.
+	destroyed time.Time
+	share
 
 	commits []*commit // by bit
 	named   map[string]*commit
@@ -90,26 +94,25 @@ type judge struct {
 	docs      map[string]doc
 	conflicts map[string]*conflict // by line
 	fitted    map[fit]bool
-	later     []func() // checks that wait until the ranking is complete
+	// later holds checks that wait until the ranking is complete. They are given the records in order.
+	later []func([]*record) (done bool)
 }
 
 // Check judges a history. Its clocks may disagree by up to slack.
 func Check(h *history.History, slack time.Duration) Verdict {
-	j := &judge{
-		calls: h.Calls, foreign: h.Foreign, slack: slack, reports: map[*history.Call]history.Report{},
-		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
-		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
+	reports := map[*history.Call]history.Report{}
+	for _, c := range h.Calls {
+		reports[c] = c.Report()
 	}
-	j.Faults, j.Calls = map[string]int{}, map[string]int{}
-	j.readNotes(h.Notes)
-	for _, c := range j.calls {
-		j.reports[c] = c.Report()
-		j.checkStatus(c)
-		j.readCommit(c)
-	}
-	j.sorted = slices.SortedFunc(maps.Values(j.records), func(a, b *record) int { return strings.Compare(a.id, b.id) })
+	shares := divide(h.Calls)
+	j := newJudge(h.Calls, reports, shares[0])
+	j.foreign, j.slack = h.Foreign, slack
 	j.readMarkers()
 	j.learnPasts()
+	j.readNotes(h.Notes)
+	for _, c := range j.calls {
+		j.checkStatus(c)
+	}
 	j.checkCommits()
 	j.checkRoots()
 	j.checkHeads()
@@ -118,7 +121,24 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j.checkRevoked()
 	j.checkEnd()
 	j.checkAnswers()
+	j.checkAccounts()
+	j.checkShares(shares[1:])
 	return j.Verdict
+}
+
+// newJudge reads the edits of one share of the records.
+func newJudge(calls []*history.Call, reports map[*history.Call]history.Report, s share) *judge {
+	j := &judge{
+		calls: calls, reports: reports, share: s,
+		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
+		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
+	}
+	j.Faults, j.Calls = map[string]int{}, map[string]int{}
+	for _, c := range j.calls {
+		j.readCommit(c)
+	}
+	j.sorted = slices.SortedFunc(maps.Values(j.records), func(a, b *record) int { return strings.Compare(a.id, b.id) })
+	return j
 }
 
 func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
@@ -131,11 +151,16 @@ func (j *judge) fail(p Promise, text string, calls ...*history.Call) {
 func (j *judge) readNotes(notes []history.Note) {
 	for _, n := range notes {
 		switch n.Kind {
+		case history.Destroyed:
+			j.destroyed = n.Time
+			fallthrough
 		case history.Fault:
 			kind, _, _ := strings.Cut(n.Text, " ")
 			j.Faults[kind]++
 		case history.Memory:
 			j.checkMemory(n)
+		case history.Changed:
+			j.fail(Upgrades, n.Time.Format("15:04:05.000 ")+n.Text)
 		case history.Trouble:
 			j.fail(Recovers, n.Time.Format("15:04:05.000 ")+n.Text)
 		}
@@ -160,7 +185,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Fresh, "a root isn't called fresh, although "+c.Must, c)
 	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0 && !slices.Contains(c.Args, "--stream"):
 		j.fail(Snapshot, "a failed query printed records", c)
-	case c.Exit == 2 && command != "get" && (reads || command == "sync"):
+	case c.Exit == 2 && !c.Older && command != "get" && (reads || command == "sync"):
 		j.fail(Statuses, "good input was called bad", c)
 	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
 		j.fail(Statuses, "a command named no root", c)
@@ -177,11 +202,9 @@ func (j *judge) readCommit(call *history.Call) {
 	if call.Args[0] != "commit" && call.Args[0] != "import" {
 		return
 	}
-	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}}
-	for i, line := range call.Stdin {
-		if c.add(line); c.malformed && c.badLine == 0 {
-			c.badLine = i + 1
-		}
+	c := &commit{bit: len(j.commits), call: call, edits: map[string]*edit{}, needs: map[string]int{}}
+	for i, line := range j.stdin[call] {
+		c.add(i+1, line)
 	}
 	if call.Forged != "" {
 		j.Forged++
@@ -210,7 +233,7 @@ func (j *judge) readMarkers() {
 			continue
 		}
 		s := new(big.Int)
-		for _, line := range c.Stdout {
+		for _, line := range j.stdout[c] {
 			if name, ok := strings.CutPrefix(j.doc(line).id, history.MarkerPrefix); ok && j.named[name] != nil {
 				s.SetBit(s, j.named[name].bit, 1)
 			}
