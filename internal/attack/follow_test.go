@@ -3,7 +3,6 @@ package attack
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -480,13 +479,18 @@ func TestAMangledBackupMakesNoRoot(t *testing.T) {
 	r, first := f.enlist(), f.stations[0]
 	f.enlist() // which never attaches, so that each term waits for hellos
 	m.stations = r.Book.Roster().Succession()
+	absent := func() epoch.Offer {
+		offer := m.offer()
+		offer.Station = member.ID{1}
+		return offer
+	}
 	wrong := history.Root{Hash: m.root.Hash, Top: m.root.Log, Log: m.root.Log, Bits: segmentBits}
 	for _, backup := range []epoch.Backup{
 		{Epochs: []epoch.Batch{{}}},
 		{Base: wrong, Epochs: []epoch.Batch{{}, {}}},
 		{Base: history.NewRoot(segmentBits+1, m.root.Top, m.root.Log), Epochs: []epoch.Batch{{}}},
 		{Base: history.NewRoot(segmentBits, chunk.Sum(nil), m.root.Log), Epochs: []epoch.Batch{{}}},
-		{Base: m.root, Epochs: []epoch.Batch{{Offers: []epoch.Offer{m.offer(), m.offer(), m.offer()}}, {Carried: []epoch.Offer{m.offer(), m.offer()}}}},
+		{Base: m.root, Epochs: []epoch.Batch{{Offers: []epoch.Offer{absent(), absent(), absent()}}, {Carried: []epoch.Offer{absent(), absent()}}}},
 	} {
 		first.reopen().serve()
 		hello := m.hello()
@@ -498,16 +502,13 @@ func TestAMangledBackupMakesNoRoot(t *testing.T) {
 			return err == nil && s.Recv(new(epoch.Down)) == nil
 		})
 		check(t, s.Send(epoch.Up{Hello: hello}))
-		go func() {
-			for down := (epoch.Down{}); s.Recv(&down) == nil; down = (epoch.Down{}) {
-				if down.Order != nil {
-					_ = failing(s, epoch.Missing)(down.Order)
-				}
+		for call := range uint64(5) { // the first may be answered before the backup's epochs have ended
+			check(t, s.Send(epoch.Up{Offer: &epoch.Offer{Call: call}}))
+			if down := outcome(t, s, failing(s, epoch.Missing)); down.Answer == nil || down.Answer.Root != m.root {
+				t.Fatalf("after a backup on %+v, a call got %+v, %+v", backup.Base, down.Answer, down.Returned)
 			}
-		}()
-		first.put(fmt.Sprint(len(ids)))
-		ids = append(ids, fmt.Sprint(len(ids)))
-		first.holds(first.sync(first).Root, ids...)
+		}
+		s.Close()
 	}
 	f.recovers(r, ids)
 }

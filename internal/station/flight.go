@@ -89,6 +89,10 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 		return p, err
 	}
 	if a.Holding != nil {
+		// The base comes from a backup. If the plan adds nothing to it, nothing else would read it before it was the tip.
+		if err := f.holdTop(ctx, a.Base, f.self); err != nil {
+			return p, err
+		}
 		runs, err := f.runsBeyond(ctx, a.Base, *a.Holding)
 		if err = cmp.Or(err, f.holdBasesOf(ctx, runs)); err != nil {
 			return p, err
