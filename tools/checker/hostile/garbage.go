@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
 )
 
 // A station is believed when it says something well-formed that no hash can check, such as
@@ -41,12 +42,29 @@ func (t *thief) answerAll() {
 			return errors.New("no") // a clean end might say that something was saved
 		})
 	}
-	// It seems to be up, so that it is given work, and a boat seems to hold every chunk.
+	// It seems to be up, so that it is sent copies, and a boat seems to hold every chunk.
 	t.node.Handle(method("ping"), func(_ context.Context, s *link.Stream) error {
 		return s.Send(map[int]any{1: [32]byte{}, 2: nil, 15: nil})
 	})
 	if t.self.Role() == member.Boat {
 		t.node.Handle(method("seek"), func(_ context.Context, s *link.Stream) error { return s.Send(true) })
+	}
+}
+
+// shirk follows a station if that is the sequencer, so as to be given work, and answers the first order with garbage.
+func (t *thief) shirk(ctx context.Context, at link.Target) {
+	s, err := t.node.Open(ctx, at, method("follow"))
+	if err != nil {
+		return
+	}
+	defer s.Close()
+	for down := new(epoch.Down); s.Recv(down) == nil; down = new(epoch.Down) {
+		if down.Order != nil {
+			t.count("reports of " + babble(ctx, s))
+			return
+		} else if down.Leading != nil && *down.Leading {
+			s.Send(epoch.Up{Hello: &epoch.Hello{Ready: true}})
+		}
 	}
 }
 

@@ -76,6 +76,10 @@ func Run(ctx context.Context, o Options, ready func()) (Tally, error) {
 		for _, s := range t.stations() {
 			wg.Go(func() { repeat(ctx, func(ctx context.Context) { t.node.Attend(ctx, s.ID) }) })
 		}
+	} else if self.Role() == member.Station {
+		for _, s := range t.stations() {
+			wg.Go(func() { repeat(ctx, func(ctx context.Context) { t.shirk(ctx, s) }) })
+		}
 	}
 	<-ctx.Done()
 	closed := t.node.Close()
