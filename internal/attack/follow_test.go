@@ -190,11 +190,24 @@ func (f *fleet) recovers(r *rogue, ids []string) {
 	f.audit()
 }
 
+func rowsAreGone(_ context.Context, s *link.Stream) error {
+	var req struct {
+		Names []epoch.Name
+		Spans prolly.Spans
+	}
+	if err := s.Recv(&req); err != nil {
+		return err
+	}
+	return s.Send(map[int]any{2: req.Names[0]})
+}
+
 func TestMangledOffersCrashNoSequencer(t *testing.T) {
 	f, m, ids := stocked(t, 2)
 	r := f.enlist()
 	m.stations = r.Book.Roster().Succession()
+	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
 	s := must(r.attach(t.Context()))
+	check(t, s.Send(epoch.Up{Ready: new(false)})) // so that the honest stations get the rows
 	for range 40 {
 		// Each is dealt with before the next, or most would only ever fail for another's fault.
 		offer := m.offer()
@@ -209,13 +222,7 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 	r, more := f.enlist(), names("s", 200)
 	m.stations = r.Book.Roster().Succession()
 	r.Node.Handle(link.Method{Name: "ship.bulk"}, swallow)
-	r.Node.Handle(link.Method{Name: "rows"}, func(_ context.Context, s *link.Stream) error {
-		var req struct {
-			Names []epoch.Name
-			Spans prolly.Spans
-		}
-		return errors.Join(s.Recv(&req), s.Send(map[int]any{2: req.Names[0]}))
-	})
+	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
 	s, orders := must(r.attach(t.Context())), 0
 	// A large epoch is shared among all custodians, however far away.
 	for call := 0; orders < 60; call++ {

@@ -253,6 +253,9 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 		"a receipt for nothing": func(_ context.Context, s *link.Stream, o *epoch.Order) error {
 			return errors.Join(report(s, o, epoch.Report{Copied: true}), s.Close())
 		},
+		"progress without end": func(ctx context.Context, s *link.Stream, o *epoch.Order) error {
+			return repeating(epoch.Up{Report: &epoch.Report{Epoch: o.Epoch, Name: o.Name, Moved: true, Awaits: new(epoch.Source)}})(ctx, s)
+		},
 		"silence": func(context.Context, *link.Stream, *epoch.Order) error { return nil },
 	}
 	for name, build := range owners {

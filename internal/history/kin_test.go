@@ -45,6 +45,9 @@ func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
 	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
 		t.Errorf("numbers were taken for proof: %v, %v", held, err)
 	}
+	if bystander.Pedigrees.prove(roots[0].Hash, roots[3].Hash) || !bystander.Pedigrees.prove(roots[3].Hash, roots[0].Hash) {
+		t.Error("of two roots in one line, it is not just the later that holds the other")
+	}
 	// It adopts a root that lacks its last one.
 	if again := first.Publish(ctx, roots[2]); again.holds(first.Pedigrees.Of(roots[3].Hash).Own) {
 		t.Errorf("a root is said to hold all that was published before it: %v", again)

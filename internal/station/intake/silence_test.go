@@ -1,0 +1,48 @@
+package intake
+
+import (
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+type pairOfStations [2]member.ID
+
+func (p pairOfStations) Succession() []member.ID          { return p[:] }
+func (p pairOfStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(p[:]) }
+
+func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
+	var out epoch.Outbox
+	stations := pairOfStations{{1}, {2}}
+	in, waiting := New(stations[1], &out), ""
+	advance := func(now epoch.Time) {
+		in.Elect(now)
+		in.Advance(now)
+		for _, action := range out.Take() {
+			if tell, ok := action.(epoch.Tell); ok {
+				waiting = tell.Waiting
+			}
+		}
+	}
+	in.SetRoster(stations)
+	advance(0)
+	in.Greeted(stations[0], true)
+	in.Submit(0, epoch.Offer{Call: 1})
+	now := epoch.Time(0)
+	for ; now <= silencePatience; now += time.Second {
+		if advance(now); waiting != "" {
+			t.Fatalf("after %v, the call is told that %s", now, waiting)
+		}
+	}
+	if advance(now); waiting == "" {
+		t.Error("the call is still said to be getting somewhere, so its boat would wait for ever")
+	}
+	in.Got(now, epoch.Down{Queue: new(epoch.Queue)})
+	if advance(now); waiting != "" {
+		t.Errorf("after word from the sequencer, the call is told that %s", waiting)
+	}
+}
