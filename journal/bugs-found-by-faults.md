@@ -107,7 +107,7 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Seen:** with the shore split in halves, syncs that needed a segment on the other side ran for 90 to 110 s, until the checker killed them (promise 14).
 - **Cause:** after eight seconds of waiting a boat tries another station, whose request is getting somewhere until its first round
   fails. That counted as progress, so any timeout longer than those eight seconds started again for ever.
-- **Fix:** a304886. **Test:** `TestACallWhoseRoundsKeepFailingRunsOutOfTime`.
+- **Fix:** a304886. **Test:** `TestACallWhoseEpochsKeepFailingRunsOutOfTime`.
 
 ## Retries starved a large round
 
@@ -256,7 +256,7 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 | `TestVerifyAshoreFailsOverAndChecksCopies` | The old one did race with mending. The new one had lost the flipped bit, could pass without the pass over the other copies, and still raced with the scrub. With these put right, a build that ignores damage to the other copies fails 8 of 8 |
 | The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` does not |
 | The checker's acceptance of `"truncated": true` | Any history, even an empty one, could be cut short in a run with short retention. Now only beyond the documented 250,000 edits |
-| `TestACallWhoseRoundsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
+| `TestACallWhoseEpochsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
 | `TestPaddingIsBoundedByTheUploadAndByALimit` | After a stall its boat dialled again, by the roster's address and so past the delay, and rightly got no padding. The roster now has the delayed address. With the process stopped at random it failed often, and now passes 480 runs of 480 |
 | `TestACircleOfReferralsIsBroken` | It failed once at `31e6923`, where a request whose stream was reset went uncounted. Since `6914897` counts those, 700 runs of 700 passed |
 | The tests of twins and forks; `TestARecordCannotOutgrowALeaf` | Made false by settling both branches, and by crowded records. Their successors demand more: the exact records, and an audit |
