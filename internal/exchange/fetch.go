@@ -172,15 +172,21 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 		if len(tops) > 0 {
 			top := &job{x: j.x, want: j.want, sel: j.sel, got: j.got, advanced: j.advanced, stall: j.stall, glancing: j.glancing, requests: j.requests}
 			top.want.Depth = fetch.Top
-			if left := top.fromCustodians(ctx, tops); len(left) > 0 {
+			left := top.fromCustodians(ctx, tops)
+			if len(left) > 0 {
 				j.fatal, j.cause, j.unsought = top.fatal, top.cause, top.unsought
-				return todo
 			}
 			below, err := fetch.Missing(ctx, j.x.Store, tops, j.sel, j.want.Depth)
-			if j.fatal = err; err != nil {
+			if err != nil {
+				if ctx.Err() == nil {
+					j.fatal = err
+				}
 				return todo
 			}
-			todo = inKeyOrder(append(rest, below...))
+			// What has come must not be asked for again: it would count as progress in every pass.
+			if todo = inKeyOrder(append(rest, below...)); len(left) > 0 {
+				return todo
+			}
 		}
 	}
 	todo = j.stillLacking(ctx, j.inTurn(ctx, todo, j.holders))
