@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/boat"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
@@ -87,8 +88,16 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 		}
 	default:
 		result.Peer = peer.ID.String()
+		setbacks := 0 // each attempt starts from the beginning
 		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
-			given, err := p.boat.Swap(op.WithProgress(ctx, func(Progress) { advanced() }), link.Target{ID: peer.ID, Addr: with.Addr})
+			var hopeful atomic.Bool
+			if setbacks < boat.MaxSetbacks {
+				ctx = op.WithProgress(ctx, func(Progress) { advanced(); hopeful.Store(true) })
+			}
+			given, err := p.boat.Swap(ctx, link.Target{ID: peer.ID, Addr: with.Addr})
+			if hopeful.Load() {
+				setbacks++
+			}
 			result.Commits, result.Edits = given.Commits, given.Edits
 			return !errors.Is(err, op.ErrUnreachable), err
 		})

@@ -45,7 +45,8 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
 	handedOver bool
-	gotStuck   int    // at so many stations
+	hopeful    bool   // it has got somewhere since its last setback
+	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
 	waiting    string // what the station last said the call was waiting for
 }
 
@@ -103,6 +104,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		// A link that broke says nothing against the station, which has what was sent so far.
 		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errGarbled) {
 			b.X.Health.Failed(report.Station)
+			c.setBack()
 		}
 		if resuming = true; first != b.X.Self.ID() {
 			first = member.ID{}
@@ -240,6 +242,16 @@ func (c *call) finish(ctx context.Context, report Report) error {
 // that the call is waiting before another is tried.
 const stuckNotices = 8
 
+// MaxSetbacks is how often a sync's work may come to nothing before more of it
+// no longer counts as progress. The sync then has one more timeout in which to succeed.
+const MaxSetbacks = 3
+
+func (c *call) setBack() {
+	if c.hopeful {
+		c.hopeful, c.setbacks = false, c.setbacks+1
+	}
+}
+
 var (
 	errStuck   = errors.New("the station can't get the call settled")
 	errGarbled = errors.New("the station's answer makes no sense")
@@ -295,13 +307,15 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 				return exchange.Result{}, err
 			}
 		}
-		// Sending the same commits again is no progress, and neither is yet another round
+		// Sending the same commits again is no progress, and neither is yet another try
 		// that has not failed so far, or a call that can't settle would never end.
-		if n.Working && (settling && c.gotStuck < 2 || !repeated) {
+		if n.Working && (settling || !repeated) && c.setbacks < MaxSetbacks {
 			advanced()
+			c.hopeful = true
 		}
 		if n.Waiting != "" {
 			c.waiting, stuck = n.Waiting, stuck+1
+			c.setBack()
 		} else if n.Working {
 			stuck = 0
 		}
@@ -314,6 +328,5 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			op.Report(ctx, op.Progress{Stage: "settling"})
 		}
 	}
-	c.gotStuck++
 	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
 }
