@@ -177,6 +177,8 @@ func TestEachLieIsCaught(t *testing.T) {
 		"an error names the wrong line":    {Atomic, func(s *story) { s.call["commit e"].Stderr = "line 1: a reserved name" }},
 		"an error names a good patch":      {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 1: no such record" }},
 		"an error passes over a like line": {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 5: not JSON" }},
+		"an error passes over bad JSON":    {Atomic, func(s *story) { s.call["commit h"].Stderr = "line 3: no such record" }},
+		"a forbidden commit names no line": {Atomic, func(s *story) { s.call["commit e"].MustNot, s.call["commit e"].Stderr = "it is a reader", "no" }},
 		"an error names no line":           {Atomic, func(s *story) { s.call["commit d"].Stderr = "no such record" }},
 		"a count is wrong":                 {Snapshot, prints("count", "2")},
 		"a head moves by itself":           {HeadGrows, prints("at anchor", `{"root":"`+root("S2")+`","settled":true,"pending":1}`)},

@@ -30,7 +30,7 @@ func (j *judge) checkCommits() {
 		switch s := j.held(c.call); {
 		case sure && bad && c.call.Exit == 0:
 			j.fail(Atomic, "bad input was committed", c.call)
-		case sure && bad && c.call.Exit == 2 && c.call.MustNot == "" && !slices.Contains(j.firstBadLines(c), namedLine(c.call)):
+		case sure && bad && c.call.Exit == 2 && (c.malformed() || c.call.MustNot == "") && !slices.Contains(j.firstBadLines(c), namedLine(c.call)):
 			j.fail(Atomic, fmt.Sprint("the error doesn't name the first bad line, one of ", j.firstBadLines(c)), c.call)
 		case sure && !bad && c.call.Exit == 2 && c.call.MustNot == "" && !c.call.Older:
 			j.fail(Atomic, "a good commit was refused as bad input", c.call)
@@ -53,11 +53,14 @@ func namedLine(c *history.Call) (line int) {
 	return line
 }
 
-// firstBadLines returns the lines that an error may name. A peer may find each kind of bad line
-// in a pass of its own, so those are the first that is bad by itself, the first that follows a
+// firstBadLines returns the lines that an error may name. A peer reads all lines before it applies any,
+// so that is the first which is bad by itself, if there is one. Otherwise they are the first that follows a
 // delete, and the first whose record doesn't exist, with any before it whose record may not.
 func (j *judge) firstBadLines(c *commit) []int {
-	lines := []int{c.unreadable, c.misplaced}
+	if c.unreadable > 0 {
+		return []int{c.unreadable}
+	}
+	lines := []int{c.misplaced}
 	for _, id := range slices.SortedFunc(maps.Keys(c.needs), func(a, b string) int { return c.needs[a] - c.needs[b] }) {
 		if c.past == nil || j.records[id].at(c.past).unsure {
 			lines = append(lines, c.needs[id])
