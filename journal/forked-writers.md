@@ -53,9 +53,9 @@ with a false claim, and all that it wrote afterwards would wait for ever. Going 
 whether the claimed commit came first. So the claim is void, and the log notes who made it. Any new fork goes over those commits again.
 
 A wrong guess: that void claims made it safe to take in anything at sea. The checker found heads that held a commit without its
-ancestor. A boat now wants proof for the tips that a swapped commit names, and otherwise carries it, with the branch. For older
-bases it still presumes, or boats on different bases could seldom read each other's commits. That is a
-[known exception](../docs/promises.md#known-exceptions) to promise 7.
+ancestor. A boat then wanted proof for the tips that a swapped commit names, and otherwise carried it, with the branch. For older
+bases it still presumed, or boats on different bases could seldom have read each other's commits. That was an exception to promise 7, until
+the stations' [vouchers](proof-of-ancestry.md#what-changed) gave boats the proof.
 
 ## Cost
 `go test ./internal/atlas -run - -bench Fork -benchtime 5x -cpu 1` at 70de1a1, on a busy machine. It settles 10,000 edits beside
