@@ -25,9 +25,10 @@ func (b *blow) totalLoss() {
 		spared[stations[0]] = true
 	}
 	// Each commit is by a new writer, and so has custodians of its own. The spared boat hears of
-	// them all, but fetches only their markers.
+	// them all, but fetches only their markers. The station that takes a call keeps its commits for
+	// a while too, so that must not be the spared one.
 	for range 12 {
-		b.traffic.Stretch(boats[1].client, b.empty)
+		b.traffic.Stretch(boats[1].client, b.empty, "--peer="+stations[1].server.Listen)
 	}
 	b.traffic.Must(boats[0].client, undisturbed, "sync", "--json")
 	root := b.traffic.Survey(boats[0].client, undisturbed)

@@ -193,10 +193,10 @@ func (c *client) stretch(parent string, count int) *history.Call {
 	return c.t.call(c.peer, c.newCommit(parent, edits), Patient)
 }
 
-// Stretch rewrites some of the bulk records in a commit on parent, and settles that.
-func (t *Traffic) Stretch(p *Peer, parent string) {
+// Stretch rewrites some of the bulk records in a commit on parent, and settles that by a sync with the given flags.
+func (t *Traffic) Stretch(p *Peer, parent string, flags ...string) {
 	t.client(p).stretch(parent, 300)
-	t.Must(p, healed, "sync", "--json")
+	t.Must(p, healed, append([]string{"sync", "--json"}, flags...)...)
 }
 
 // Batch makes a large commit on the head.
