@@ -282,3 +282,24 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
   fails as it does when a base is lost, and the check of shipped frames took that for damage.
 - **Fix:** the check goes by the store's count of frames that failed their checksum or hash.
   **Test:** `TestShippedFramesThatAreBeingCollectedAreNotCalledWrong`.
+
+## A query of a partly lost root never ended
+
+- **Seen:** in seed 41008 (promise 14), on two stations with empty stores. Later queries of the same root on the same stations exited 3 in 2 s.
+- **Cause:** when some nodes of a top tree could be had and others could not, a station's fetch went back to all that it had been asked for.
+  Each pass brought the surviving nodes again, and each node counted as progress. A later query found them in the store, and so asked only for the lost ones.
+  That fits the history, but the logs don't name the nodes. Short retention, which we suspected, plays no part in it.
+- **Fix:** a pass leaves only what is still missing. **Test:** `TestAFetchOfATopTreeThatIsPartlyLostEnds`.
+
+## A sync that was tried again and again never ended
+
+- **Seen:** in seed 41006 (promise 14), while the old rounds failed 47 times.
+- **Cause:** a station says `Working` of each try that has not failed yet. The boat stopped believing that only after two attempts had each heard `Waiting` eight
+  times in a row. The rounds took back `Waiting` in several places, and the logs don't show which it was here. The intake that replaced them keeps a call's last failure,
+  and with it this seed passed twice, unfixed. But the boat's fault remained, and also showed when a station failed each attempt after saying `Working`.
+  A swap had the same fault: each attempt starts over, and the chunks that came again counted as progress.
+- **Fix:** a sync's work may come to nothing three times. After that it has one more timeout, whatever it hears. Counting only new bytes was the other option, but settling
+  has none to count, and a swap over a slow link would run out of time while it caught up with its last attempt.
+- **Tests:** `TestACallThatIsTriedAgainAndAgainRunsOutOfTime` and `TestASwapThatKeepsFailingRunsOutOfTime`. Without the fix, all three cases were still going after a minute.
+- **The other waits** were read for the same fault. `verify --ashore`, `retire` and the search for bases count only what is newly done. A job's wait for a late segment
+  counts nothing, so its share is given to another station. `submit` stops counting at a call's first failure. A refresh repeats a segment's pages only if the link breaks each time.

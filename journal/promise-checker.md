@@ -304,8 +304,26 @@ the versions and the new import, but not the fixes to custody and queries. The f
 | 41006 | A boat's `sync`, while the coordinator's rounds failed 47 times. Probably each new round counts as progress. At 16dddda a station's `sync` was again still waiting after 47 s, with a timeout of 4 s |
 | 41008 | `query --scan` of the lost root, on two stations with empty stores, where old roots are soon collected. Boats exited 3 in 2 s. The cause is not known |
 
-Both were open when this was written. The campaign also showed a hole in the checker: in that build 93 of one seed's 98 imports exited 1, and no seed failed for it, as imports were made only
+Both are [fixed](bugs-found-by-faults.md#a-query-of-a-partly-lost-root-never-ended) now. The campaign also showed a hole in the checker: in that build 93 of one seed's 98 imports exited 1, and no seed failed for it, as imports were made only
 where any call may fail. The visit `tour` now demands `import`, `diff` and `keep`, and fails on that build.
 
 With the sums, `skip-index-update` was missed by two seeds: in the one that we looked at, the product refused to settle, so no answer was wrong. It and `incomplete-rows` now turn that comparison off,
 and at 02369f4 each was caught by its first seed, 21 and 48 times. So were the other six, at 16dddda.
+
+## `total-loss` after those fixes
+
+With the new shore, on a machine with a load of 20 to 50, it was played 25 times on 20 seeds, 11 of them with short retention. Seeds 41006 and 41008 were also run whole,
+and two more with three rounds. The rest were `--rounds 0 --only total-loss`. Every call ended, and no answer was wrong. In the eight histories that were kept, the slowest call
+after the loss took 16 s. The trial seldom meets those two faults, though: before the fixes, the same shore passed 41006 whole, and both seeds without rounds.
+
+One of the 25 stopped, because nothing was lost. In seed 41028 the spared station had every commit, and the fleet rebuilt the lost segments from them. A station keeps for a while what it takes in
+a call, and the boat that wrote the doomed commits called at any. When it was made to call at the spared one, 1 run of 3 stopped in the same way. It now calls at one that is emptied, and
+none of 8 did. The run still stops if nothing is lost.
+
+## Three changes to the checker, held against f704318
+
+| Change | As strict as before? |
+|---|---|
+| A clone's note is dated beyond any clock | Yes. A note's date decides only whether it is deleted as stale, and the run still stops unless both copies write as one writer |
+| An error may name the first bad line of any kind | Not quite. It was stricter for commits that edit existing records. But where one line had been demanded it allowed two, and it excused malformed commits that must be refused anyway. Now the first line that is bad by itself is the only one allowed, if there is one, and no malformed commit is excused. The judge's tests tell both lies, and the histories of 41006 and 41008 get the same verdicts |
+| Two mutants also turn off the comparison of sums | Yes. f704318 had no sums, and the promises that count as catching them are the same. `skip-index-update` now spares the conflicts range, so it is if anything harder to see, and its first seed caught it 11 times. With only the comparison off, `TestSumsShowWhatWentWrong` fails, so that stays tested. `incomplete-rows` is new, and was not run again |
