@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
@@ -135,7 +134,7 @@ func (p *Peer) autoSync() {
 		if p.isStation() && len(p.db.Holdings().Tips()) == 0 {
 			continue // its head follows the shore's by itself
 		}
-		_, err := p.sync(p.ctx, link.Target{}, true)
+		_, err := p.sync(p.ctx, SyncOptions{}, true)
 		if err == nil || p.ctx.Err() != nil {
 			continue
 		}

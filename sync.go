@@ -8,9 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/atlas"
+	"tidewater/internal/boat"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -20,7 +23,7 @@ import (
 type syncer struct {
 	turn     op.Turn
 	progress atomic.Pointer[Progress]
-	broken   atomic.Bool // the last sync failed, so a station may hold part of the upload
+	broken   atomic.Bool // the last sync failed or didn't wait, so a station may hold part of the upload
 	periodic atomic.Bool // the peer syncs by itself
 
 	mu       sync.Mutex
@@ -66,21 +69,34 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	if o.Recompute {
 		return p.recompute(ctx)
 	}
-	return p.sync(ctx, link.Target{Addr: o.Peer}, false)
+	return p.sync(ctx, o, false)
 }
 
-func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (result SyncResult, err error) {
+func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {
+	var next *atlas.Prefetch
+	if o.Filter != nil {
+		if next, err = p.db.NewPrefetch(index.Filter(*o.Filter)); err != nil {
+			return result, err
+		}
+	}
 	ctx, end, err := p.syncer.begin(ctx, automatic)
 	if err != nil {
 		return result, err
 	}
 	defer end()
 	sent, received := p.node.Traffic()
+	caller, with := p.boat, link.Target{Addr: o.Peer}
+	caller.Casual, caller.NoWait = automatic, o.NoWait
+	if next != nil {
+		defer p.db.Work()()
+		caller.Prefetcher = caller.StartPrefetch(ctx, next)
+		defer caller.Prefetcher.Close()
+	}
 	peer, err := p.partner(ctx, with)
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		if result, err = p.portCall(ctx, peer.ID, automatic); err == nil {
+		if result, err = p.portCall(ctx, caller, peer.ID); err == nil {
 			p.claimTags(ctx)
 			p.noteVersions()
 			result.LateTags = p.lateTags()
@@ -101,6 +117,11 @@ func (p *Peer) sync(ctx context.Context, with link.Target, automatic bool) (resu
 	if err == nil && result.Root == "" {
 		head, nameErr := p.db.Name(ctx, holdings.Head)
 		result.Root, result.Settled, err = head.Hash.String(), holdings.Head.IsSettled(), nameErr
+	}
+	if next != nil && err == nil {
+		if err := caller.Prefetcher.Finish(ctx); err != nil {
+			result.PrefetchError = err.Error()
+		}
 	}
 	nowSent, nowReceived := p.node.Traffic()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
@@ -128,17 +149,19 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 	return peer, err
 }
 
-func (p *Peer) portCall(ctx context.Context, station member.ID, automatic bool) (SyncResult, error) {
+func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID) (SyncResult, error) {
 	defer p.attendIfSlow(ctx)()
-	caller, began := p.boat, time.Now()
-	caller.Casual = automatic
+	began := time.Now()
 	report, err := caller.Sync(ctx, station, p.syncer.broken.Load())
-	if p.syncer.broken.Store(err != nil); err != nil {
+	if p.syncer.broken.Store(err != nil || report.Left); err != nil {
 		return SyncResult{}, err
+	}
+	if report.Left {
+		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
 	p.noteSynced(began)
 	return SyncResult{
-		Root: report.Root.Hash.String(), Settled: true, Fresh: report.Fresh, Peer: report.Station.String(),
+		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil

@@ -238,8 +238,13 @@ type KeepResult struct {
 // SyncOptions are the optional parts of a sync.
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
+	// Filter names the query that comes next. Its data is fetched during the sync, and is cached, not kept.
+	// The sync succeeds even if that fails; see SyncResult.PrefetchError.
+	Filter *Filter `json:"filter,omitempty"`
+	// NoWait ends the sync once the commits are handed over. The head stays where it is, and pending.
+	NoWait bool `json:"no_wait,omitempty"`
 	// Recompute first adds a commit that has the stations settle all commits again, from
-	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and Peer is then not used.
+	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and the other options are then not used.
 	Recompute bool `json:"recompute,omitempty"`
 }
 
@@ -250,6 +255,7 @@ type SyncResult struct {
 	Fresh         bool     `json:"fresh"`                // it holds every earlier fresh sync
 	Recomputed    bool     `json:"recomputed,omitempty"` // as SyncOptions asked
 	Carried       int64    `json:"carried"`              // commits aboard that the head doesn't hold yet
+	HandedOver    bool     `json:"handed_over"`          // the commits are safe ashore, and settle without this peer
 	Peer          string   `json:"peer"`
 	Commits       int64    `json:"commits"` // handed over, or given to a boat
 	Edits         int64    `json:"edits"`
@@ -258,6 +264,8 @@ type SyncResult struct {
 	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
 	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
 	LateTags      []string `json:"late_tags,omitempty"`    // whose roots the stations had collected before they heard of them
+	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
+	PrefetchError string `json:"prefetch_error,omitempty"`
 }
 
 // Status describes a peer.

@@ -79,7 +79,7 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	must(prolly.Segments(patient, idler.store, top, nil))
 
 	settles := station.served("settle")
-	if r := must(idler.Peer.sync(patient, link.Target{}, true)); r.Root != root || r.Fresh || station.served("settle") != settles {
+	if r := must(idler.Peer.sync(patient, SyncOptions{}, true)); r.Root != root || r.Fresh || station.served("settle") != settles {
 		t.Errorf("an automatic sync with nothing to hand over went to the coordinator, or missed root %s: %+v", root, r)
 	}
 	if r := idler.sync(); !r.Fresh {

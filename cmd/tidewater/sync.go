@@ -15,26 +15,50 @@ const conflictsShown = 10
 
 func (a *app) syncCommand() *cobra.Command {
 	var peer address
+	var filter tidewater.Filter
+	var noWait bool
 	cmd := &cobra.Command{
-		Use:   "sync",
+		Use:   "sync [FILTERS]",
 		Short: "Hand over pending commits, and move to the newest root",
 		Long: `Sync hands over pending commits, waits until they are settled, moves to the
 newest root and refreshes what is kept. With a boat as --peer, it swaps commits
 with that boat. If it could hand over but not settle, it says so and exits 3.
-A sync that was cut short goes on from where it was when it is run again.`,
+A sync that was cut short goes on from where it was when it is run again.
+
+With filters, sync also fetches that query's data while it uploads and waits, so
+that the query then needs next to nothing. The data is cached, not kept. If it
+can't be fetched, sync says so and still exits 0.
+
+With --no-wait, sync exits 0 as soon as the commits are safe ashore, where they
+settle without this peer. The head stays pending until the next sync. With
+filters too, it first fetches their data as it is at that head.
+
+` + filterHelp,
 		Example: `  tidewater sync
+  tidewater sync --bbox=-10,50,5,62 --from 2015
+  tidewater sync --no-wait
   tidewater sync --peer 192.168.1.20:7400`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
+			o := tidewater.SyncOptions{Peer: string(peer), NoWait: noWait}
+			if !noFilter(filter) {
+				a.warnOfScan(filter)
+				o.Filter = &filter
+			}
 			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.SyncResult, error) {
-				return db.Sync(ctx, tidewater.SyncOptions{Peer: string(peer)})
+				return db.Sync(ctx, o)
 			})
 			if err != nil {
 				return err
 			}
+			if result.PrefetchError != "" {
+				a.note("The sync is done, but the query's data is not all aboard, so the query will need a link: %s", printable(result.PrefetchError))
+			}
 			return a.report(result, func(w io.Writer) { describeSync(w, result) })
 		},
 	}
+	addFilterFlags(cmd, &filter)
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "exit once the commits are handed over, without waiting for them to settle")
 	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
 	return cmd
 }
@@ -68,6 +92,8 @@ func describeSync(w io.Writer, r tidewater.SyncResult) {
 
 func describeRoot(w io.Writer, r tidewater.SyncResult) {
 	switch {
+	case !r.Settled && r.HandedOver:
+		fmt.Fprintf(w, "Root:  %s (handed over, and pending until the next sync)\n", r.Root)
 	case !r.Settled:
 		fmt.Fprintf(w, "Root:  %s (pending until a sync with a station)\n", r.Root)
 	case !r.Fresh:

@@ -227,8 +227,16 @@ func (s *server) resolve(out *reply, r *http.Request) error {
 }
 
 func (s *server) sync(out *reply, r *http.Request) error {
-	var o tidewater.SyncOptions
-	if err := readBody(r, &o); err != nil {
+	var body struct {
+		tidewater.SyncOptions
+		Filter json.RawMessage `json:"filter"`
+	}
+	err := readBody(r, &body)
+	o := body.SyncOptions
+	if err == nil && body.Filter != nil {
+		o.Filter, err = parseFilter(body.Filter, "the filter of a sync must be an object")
+	}
+	if err != nil {
 		return err
 	}
 	if o.Recompute {
@@ -237,15 +245,20 @@ func (s *server) sync(out *reply, r *http.Request) error {
 	return out.result(s.db.Sync(r.Context(), o))
 }
 
-// readFilter insists on a body, and on a value for each part, as keeping everything is no default.
-func readFilter(r *http.Request) (f *tidewater.Filter, err error) {
+// readFilter insists on a body, as keeping everything is no default.
+func readFilter(r *http.Request) (*tidewater.Filter, error) {
 	var body json.RawMessage
 	if err := readBody(r, &body); err != nil {
 		return nil, err
 	}
+	return parseFilter(body, r.URL.Path+" needs a filter as its body")
+}
+
+// parseFilter insists on a value for each part. need is the complaint if body is no object.
+func parseFilter(body json.RawMessage, need string) (f *tidewater.Filter, err error) {
 	parts := gjson.ParseBytes(body)
 	if !parts.IsObject() {
-		return nil, op.BadInput(`%s needs a filter as its body, such as {"bbox":"0,50,10,60"}`, r.URL.Path)
+		return nil, op.BadInput(`%s, such as {"bbox":"0,50,10,60"}`, need)
 	}
 	for name, value := range parts.Map() {
 		if value.String() == "" || len(value.Array()) == 0 {

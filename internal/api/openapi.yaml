@@ -233,7 +233,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              properties: {peer: {type: string, description: HOST:PORT of a station or a boat.}}
+              properties:
+                peer: {type: string, description: HOST:PORT of a station or a boat.}
+                filter:
+                  description: The query that comes next. Its data is fetched during the sync, and is cached, not kept.
+                  allOf: [{$ref: "#/components/schemas/Filter"}]
+                no_wait: {type: boolean, description: Answer once the commits are handed over. The head stays pending.}
       responses:
         "200": {description: The sync., content: {application/json: {schema: {$ref: "#/components/schemas/Sync"}}}}
         default: *error
@@ -458,11 +463,12 @@ components:
             properties: {value: {nullable: true}, writer: *string, time: *time}
     Sync:
       type: object
-      required: [root, settled, fresh, carried]
+      required: [root, settled, fresh, handed_over, carried]
       properties:
         root: *hash
         settled: &boolean {type: boolean}
         fresh: {type: boolean, description: The root holds every earlier fresh sync.}
+        handed_over: {type: boolean, description: "The commits are safe ashore, and settle without this peer."}
         carried: {type: integer, description: Commits aboard that the head doesn't hold yet.}
         peer: *string
         commits: {type: integer, description: Handed over.}
@@ -472,6 +478,7 @@ components:
         conflicts: {type: integer, description: Handed-over records that are now in conflict.}
         conflict_ids: *strings
         late_tags: *strings
+        prefetch_error: {type: string, description: Why the filter's data is not all aboard. The sync succeeded all the same.}
     Status:
       type: object
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
@@ -134,7 +135,8 @@ func (v *view) read(ctx context.Context, r index.Range, selection index.Selectio
 	}
 
 	w := fetch.Want{From: history.Tree(v.base.Top), Select: selection}
-	if err := v.db.skipCached(ctx, v.base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
+	s, _ := v.db.snapshot()
+	if err := v.db.skipCached(ctx, s.Earlier, v.base, w); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return reading, err
 	}
 	reading.Fetched, err = v.db.reader.Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error {
@@ -259,9 +261,9 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 const warmLeaves = 64
 
 // skipCached fetches w's inner nodes ahead of its leaves where the same area was
-// read at an earlier base, so that leaves that haven't changed aren't sent again.
+// read under one of the earlier top trees, so that leaves that haven't changed aren't sent again.
 // The other segments are left to come whole, which costs the shore much less.
-func (db *DB) skipCached(ctx context.Context, base history.Root, w fetch.Want) error {
+func (db *DB) skipCached(ctx context.Context, earlier []chunk.Hash, base history.Root, w fetch.Want) error {
 	if db.reader.Alone() {
 		return nil
 	}
@@ -269,8 +271,7 @@ func (db *DB) skipCached(ctx context.Context, base history.Root, w fetch.Want) e
 	if err != nil {
 		return err
 	}
-	s, _ := db.snapshot()
-	for _, top := range s.Earlier {
+	for _, top := range earlier {
 		if top == base.Top {
 			continue
 		}

@@ -69,7 +69,7 @@ func (db *DB) rebuild(ctx context.Context, old history.Version, root history.Roo
 		return err
 	}
 	order := recipe.Order{Select: k}
-	if order.Segments, err = db.lackedSegments(ctx, base, root, k); err != nil || len(order.Segments) == 0 {
+	if order.Segments, err = db.lackedSegments(ctx, base.Top, root, k); err != nil || len(order.Segments) == 0 {
 		return err
 	}
 	if order.Known, err = db.heldBy(ctx, root, base, old.Tips); err != nil {
@@ -83,13 +83,13 @@ func (db *DB) rebuild(ctx context.Context, old history.Version, root history.Roo
 	return db.cfg.Network.Rebuild(ctx, order, own)
 }
 
-// lackedSegments lists the segments of root of which the store lacks something selected.
-func (db *DB) lackedSegments(ctx context.Context, base, root history.Root, k index.Selection) (lacked []recipe.Segment, err error) {
+// lackedSegments lists the segments of root of which the store lacks something selected, each with those that it replaces under oldTop.
+func (db *DB) lackedSegments(ctx context.Context, oldTop chunk.Hash, root history.Root, k index.Selection) (lacked []recipe.Segment, err error) {
 	sel, err := k.Selector()
 	if err != nil {
 		return nil, err
 	}
-	old, oldErr := prolly.Segments(ctx, db.store, base.Top, sel)
+	old, oldErr := prolly.Segments(ctx, db.store, oldTop, sel)
 	if _, damaged := errors.AsType[*chunk.MissingError](oldErr); damaged {
 		return nil, nil // there is nothing to build on
 	}

@@ -28,6 +28,10 @@ type Boat struct {
 	X  *exchange.Exchange
 	// Casual calls that bring no commits don't ask for a fresh root, and so spare the coordinator.
 	Casual bool
+	// NoWait ends a call once its commits are handed over, and leaves the head where it is.
+	NoWait bool
+	// Prefetcher, unless it is nil, is told where to fetch during the call.
+	Prefetcher *Prefetcher
 }
 
 // Report describes a port call.
@@ -35,6 +39,7 @@ type Report struct {
 	exchange.Result
 	Station        member.ID
 	Commits, Edits int64 // handed over
+	Left           bool  // the call ended at the hand-over, so there is no Result
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -81,13 +86,16 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 	if err != nil {
 		return report, err
 	}
-	defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+	if !b.NoWait {
+		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+	}
 	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
 	for _, p := range parts {
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
 		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
 	}
 	c.hello.Edits, c.hello.Carried = report.Edits, carried
+	c.hello.Prefetch = b.Prefetcher != nil
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -116,6 +124,9 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		return report, fmt.Errorf("station %s refused the call: %v", report.Station, err)
 	case err != nil:
 		return report, err
+	case b.NoWait && c.handedOver:
+		report.Left = true
+		return report, nil
 	}
 	return report, c.finish(ctx, report)
 }
@@ -289,6 +300,13 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		if n.Held != nil {
 			up.hear(n.Held)
+		}
+		if n.Head != nil && c.hello.Prefetch {
+			c.prefetch(ctx, *n.Head)
+		}
+		if n.HandedOver && c.NoWait {
+			c.handedOver = true
+			return exchange.Result{}, nil
 		}
 		for _, node := range n.Log {
 			if err := c.X.Store.Put(chunk.New(node), chunk.Chunk{}); err != nil {

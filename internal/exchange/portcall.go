@@ -27,6 +27,8 @@ type Hello struct {
 	Roster  chunk.Hash   // digest
 	// Casual says that, if there are no runs, any recent root will do.
 	Casual bool `cbor:",omitempty"`
+	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
+	Prefetch bool `cbor:",omitempty"`
 }
 
 // Listed names a run, and its last commit.
@@ -44,13 +46,14 @@ type Piece struct {
 
 // A Notice is something that the station has to say.
 type Notice struct {
-	Held       *Held    `cbor:"1,keyasint,omitempty"`
-	Log        [][]byte `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
-	HandedOver bool     `cbor:"3,keyasint,omitempty"` // the runs are on two stations
-	Working    bool     `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
-	Waiting    string   `cbor:"5,keyasint,omitempty"` // or else, for what
-	Result     *Result  `cbor:"6,keyasint,omitempty"`
-	Padding    []byte   `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
+	Held       *Held         `cbor:"1,keyasint,omitempty"`
+	Log        [][]byte      `cbor:"2,keyasint,omitempty"` // nodes of the newest log that the boat lacks
+	HandedOver bool          `cbor:"3,keyasint,omitempty"` // the runs are on two stations
+	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
+	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
+	Result     *Result       `cbor:"6,keyasint,omitempty"`
+	Padding    []byte        `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
+	Head       *history.Root `cbor:"9,keyasint,omitempty"` // the station's, for a boat that prefetches
 }
 
 // Held is what need not be sent.

@@ -53,7 +53,11 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 
 	head := s.Head()
 	held := c.held(ctx, head)
-	if err := stream.Send(exchange.Notice{Held: &held}); err != nil {
+	first := exchange.Notice{Held: &held}
+	if c.hello.Prefetch {
+		first.Head = &head
+	}
+	if err := stream.Send(first); err != nil {
 		return err
 	}
 	c.background.Go(func() {
@@ -186,8 +190,8 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		return result, err
 	}
 	close(sub.copied)
-	// The boat takes "handed over" to be said of all its own commits.
-	if err := c.stream.Send(exchange.Notice{HandedOver: v.stranded == nil, Working: true}); err != nil {
+	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
+	if err := c.stream.Send(exchange.Notice{HandedOver: v.stranded == nil && len(v.refused) == 0, Working: true}); err != nil {
 		return result, err
 	}
 	answer, err := c.await(ctx, sub)
@@ -267,7 +271,7 @@ func (c *call) pad(ctx context.Context) {
 	c.logMu.Lock()
 	sent := c.logBytes
 	c.logMu.Unlock()
-	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && sent+step <= mostPadding; {
+	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
 		if int64(sent+step) <= 2*c.received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
 			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
 				return

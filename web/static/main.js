@@ -18,10 +18,11 @@ form.onSearch = filter => results.search(filter);
 results.onSpecies = names => form.suggest(names);
 results.onRecord = chart.onRecord = id => editor.open(id);
 peer.onShowKept = filter => form.search(filter);
-editor.onSaved = conflicts.onResolved = peer.onSynced = () => {
+const refresh = editor.onSaved = conflicts.onResolved = () => {
   results.refresh();
   peer.poll();
 };
+peer.onSynced = fetched => fetched ? form.search(fetched) : refresh();
 
 let head;
 peer.onStatus = ({ root, kept }) => {

@@ -13,8 +13,11 @@ export class Peer {
 
   constructor(chart, form) {
     this.chart = chart;
-    $('#sync').onclick = busy($('#sync'), () => this.#sync(), error => notify(error.code === 'unreachable'
+    const syncs = (button, work) => button.onclick = busy(button, work, error => notify(error.code === 'unreachable'
       ? `The sync did not finish: ${error.message}. Your edits are safe on this computer.` : error.message, true));
+    syncs($('#sync'), () => this.#sync());
+    syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.filter));
+    syncs($('#hand-over'), () => this.#handOver());
     $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.filter));
   }
 
@@ -38,6 +41,7 @@ export class Peer {
     state($('#link'), status.online, status.role === 'station' ? (status.online ? 'Online' : 'Offline') : status.online ? 'Station in reach' : 'Offline');
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried);
+    $('#hand-over').hidden = !status.pending && !carried;
     this.#renderProgress(status.syncing);
     this.#renderKept(status.kept);
   }
@@ -73,12 +77,22 @@ export class Peer {
     }
   }
 
-  async #sync() {
-    const result = await this.#doing('Syncing…', () => api.post('sync'));
+  async #sync(options) {
+    const result = await this.#doing('Syncing…', () => api.post('sync', options));
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
-      result.fresh ? '' : 'Some stations were out of reach, so the newest records may be missing.'].join(' '));
-    this.onSynced();
+      result.fresh ? '' : 'Some stations were out of reach, so the newest records may be missing.',
+      result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : ''].join(' '));
+    this.onSynced(options?.filter);
+  }
+
+  async #syncSearch(filter) {
+    if (Object.keys(filter).length || await ask('This search has no limits, so it downloads every record of the atlas.', 'Download')) await this.#sync({ filter });
+  }
+
+  async #handOver() {
+    const { edits } = await this.#doing('Handing over…', () => api.post('sync', { no_wait: true }));
+    notify(`${count(edits, 'edit')} handed over and safe ashore. The page shows pending edits until the next sync.`);
   }
 
   async #keep(filter) {

@@ -204,6 +204,19 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await picture(page, 'editor');
   });
 
+  await t.test('hands over without waiting, and syncs while it fetches the search', async () => {
+    boat.run(['put', '{"occurrenceID":"sailed"}']);
+    await press(page, 'Hand over only');
+    await shows(page, '#notice', 'handed over and safe ashore');
+    await shows(page, '#pending', /\d edits? pending/);
+    await page.locator('#kept .show').click();
+    const request = page.waitForRequest(r => r.url().includes('api/sync'));
+    await press(page, 'Sync and fetch this search');
+    assert.ok((await request).postDataJSON().filter.bbox);
+    await shows(page, '#notice', 'Synced');
+    await shows(page, '#pending', 'Nothing pending');
+  });
+
   await t.test('another site cannot write through the browser', async () => {
     const other = createServer((_, response) => response.end('another site')).listen(0, '127.0.0.1');
     await once(other, 'listening');
