@@ -113,6 +113,14 @@ func (b *bench) work(ctx context.Context, t *boat) (err error) {
 	return t.Serve(ctx)
 }
 
+// syncArgs returns the command of a call whose query is next.
+func (b *bench) syncArgs(next survey.Filter) []string {
+	if b.Prefetch {
+		return append([]string{"sync"}, next.Args()...)
+	}
+	return []string{"sync"}
+}
+
 // makeCall is the part on the clock: link up, sync, and a query at the root returned.
 func (b *bench) makeCall(ctx context.Context, t *boat) error {
 	answer, err := os.Create(t.answerPath())
@@ -129,7 +137,7 @@ func (b *bench) makeCall(ctx context.Context, t *boat) error {
 	if b.Outage > 0 && !t.Small {
 		defer b.scheduleOutage(t)()
 	}
-	synced, err := t.Do(ctx, "sync")
+	synced, err := t.Do(ctx, b.syncArgs(t.query)...)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (b *bench) runOneHerd(ctx context.Context, number int, name string) (err er
 	var calls errgroup.Group
 	for i, t := range boats {
 		calls.Go(func() (err error) {
-			digests[i], err = herdCall(ctx, t, root)
+			digests[i], err = b.herdCall(ctx, t, root)
 			return err
 		})
 	}
@@ -92,9 +92,9 @@ func (b *bench) musterHerd(ctx context.Context, afloat *group, number int) ([]*b
 }
 
 // herdCall is the part on the clock. It keeps only a digest of the answer.
-func herdCall(ctx context.Context, t *boat, root string) (uint64, error) {
+func (b *bench) herdCall(ctx context.Context, t *boat, root string) (uint64, error) {
 	usage, traffic, start := t.Peer.Usage(), t.machine.Traffic(), time.Now()
-	synced, err := t.Do(ctx, "sync")
+	synced, err := t.Do(ctx, b.syncArgs(t.query)...)
 	if err != nil {
 		return 0, err
 	}

@@ -33,6 +33,7 @@ type options struct {
 	Results     int64  `json:"results"`
 	Shape       string `json:"shape"`
 	OneRecord   bool   `json:"one_record"`
+	Prefetch    bool   `json:"prefetch"`
 	KeepOn      bool   `json:"keep_on"`
 	KeepAll     bool   `json:"keep_all"`
 	Restart     bool   `json:"restart"`
@@ -99,6 +100,7 @@ func parseOptions(args []string) (*options, error) {
 	fs.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
 	fs.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
 	fs.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
+	fs.BoolVar(&o.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
 	fs.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
 	fs.BoolVar(&o.KeepAll, "keep-all", false, "keep every record, not just those that a boat corrects")
 	fs.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")

@@ -37,6 +37,9 @@ func figures(o *options, small bool) []figure {
 			figure{"changed_mb", "others' changes in the area, zstd, MB", func(c *call) float64 { return mb(c.ChangedByOthers) }, 0},
 			figure{"refresh_ratio", "down in sync / (3x those + 2 MB)", func(c *call) float64 { return mb(c.SyncLink.Down.Bytes) / (3*mb(c.ChangedByOthers) + 2) }, 1})
 	}
+	if o.Prefetch && !small {
+		extra = append(extra, figure{"prefetch_excess_seconds", "time - 1.25 F, s", func(c *call) float64 { return c.Seconds - 1.25*c.Floor }, 5})
+	}
 	if o.Outage > 0 && !small {
 		excessTarget = 0
 		extra = append(extra,

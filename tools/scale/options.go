@@ -29,6 +29,7 @@ type script struct {
 	Results, SmallHits  int64
 	ScatteredCalls      int // percent
 	SmallSite           string
+	Prefetch            bool
 
 	FaultCalls, Probes int
 	FaultsFor, CueWait time.Duration
@@ -69,6 +70,7 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.IntVar(&s.SmallEdits, "small-edits", 1000, "edits of a small call")
 	fs.Int64Var(&s.SmallHits, "small-results", 2000, "about how many records its query returns")
 	fs.IntVar(&s.ScatteredCalls, "scattered-calls", 20, "`percent` of calls that have the scattered profile's edits")
+	fs.BoolVar(&s.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
 	fs.StringVar(&s.SmallSite, "small-site", "", "make the small and the lone calls in this `site`; with --shape, they reach only its stations")
 
 	fs.IntVar(&s.FaultCalls, "fault-calls", 200, "large calls during the faults")

@@ -173,6 +173,7 @@ func (f figures) addCall(c *call, s script) {
 	if c.Answer == nil {
 		return
 	}
+	f.add("over_1.25_floor_s", c.Seconds-1.25*floor)
 	f.add("query_s", c.Seconds-c.Synced.Sub(c.Began).Seconds())
 	f.add("results", float64(c.Answer.Records))
 	f.add("u_mb", u)

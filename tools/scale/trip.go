@@ -132,7 +132,11 @@ func (t *trip) makeCall(ctx context.Context) error {
 }
 
 func (t *trip) sync(ctx context.Context) error {
-	r, err := t.Do(ctx, "sync")
+	args := []string{"sync"}
+	if t.m.Prefetch && t.Filter != nil {
+		args = append(args, t.Filter.Args()...)
+	}
+	r, err := t.Do(ctx, args...)
 	if err == nil {
 		t.Synced, t.Root, t.Fresh = time.Now(), r.Root, r.Fresh
 	}
