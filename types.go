@@ -242,6 +242,7 @@ type SyncOptions struct {
 	// The sync succeeds even if that fails; see SyncResult.PrefetchError.
 	Filter *Filter `json:"filter,omitempty"`
 	// NoWait ends the sync once the commits are handed over. The head stays where it is, and pending.
+	// With no commits to hand over, it changes nothing.
 	NoWait bool `json:"no_wait,omitempty"`
 	// Recompute first adds a commit that has the stations settle all commits again, from
 	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and the other options are then not used.

@@ -28,7 +28,7 @@ type Boat struct {
 	X  *exchange.Exchange
 	// Casual calls that bring no commits don't ask for a fresh root, and so spare the coordinator.
 	Casual bool
-	// NoWait ends a call once its commits are handed over, and leaves the head where it is.
+	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
@@ -86,7 +86,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 	if err != nil {
 		return report, err
 	}
-	if !b.NoWait {
+	if b.NoWait = b.NoWait && len(parts) > 0; !b.NoWait {
 		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
 	}
 	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
