@@ -11,13 +11,15 @@ import (
 	"tidewater/internal/member"
 )
 
-// syncHolding commits a large record and syncs, but doesn't end the upload until meanwhile has returned.
+// syncHolding makes two runs of commits and syncs, but holds the second back until meanwhile has returned.
 func (p *testPeer) syncHolding(o SyncOptions, meanwhile func()) SyncResult {
 	p.t.Helper()
-	p.commit(photo(90000, 200<<10))
+	p.commit(photo(90000, 200<<10)) // too large to wait in a buffer
+	check(p.t, p.db.Seal())
+	p.commit(put(20*prefetchRecords + 17))
 	var once sync.Once
 	result, err := p.Sync(WithProgress(patient, func(progress Progress) {
-		if progress.Stage == "handing over" && progress.Done == progress.Total {
+		if progress.Stage == "handing over" && progress.Done > 0 {
 			once.Do(meanwhile)
 		}
 	}), o)
@@ -61,18 +63,20 @@ func TestASyncFetchesTheNextQueryDuringItsUploadAndThenOnlyTheChanges(t *testing
 			f.awaitCopies()
 			other, cold := f.join("boat"), f.join("boat")
 			coldBytes := cold.received(func() { must(cold.ask(patient, Query{Filter: filter})) })
-			var edits []string
-			for n := 15; n < prefetchRecords; n += 20 * 3 { // a few in nearly every leaf
-				edits = append(edits, patch(n, `"count":2`), patch(n+1, `"decimalLongitude":1`), remove(n+2))
+			edits := []string{patch(15, `"decimalLongitude":1`), patch(1, `"decimalLongitude":16`), remove(17)}
+			for n := 20; n < prefetchRecords; n += 13 { // a few in nearly every leaf
+				edits = append(edits, patch(n, `"count":2`))
 			}
 			other.commit(edits...)
-			boat.commit(put(20*prefetchRecords + 17))
 			downloaded := boat.awaitDownload(eastBytes)
 			result := boat.syncHolding(SyncOptions{Filter: &filter}, func() { downloaded(); other.sync() })
 			if !result.Settled || !result.Fresh || !result.HandedOver || result.PrefetchError != "" || result.ReceivedBytes > coldBytes*3/2 {
 				t.Errorf("%+v, where a cold query takes %d bytes", result, coldBytes)
 			}
 			f.answersOffline(boat, filter, result.Root)
+			if boat.has(idOf(17)) {
+				t.Error("the root lacks what the other boat changed during the upload")
+			}
 			if kept := must(boat.Status(patient)).Kept; len(kept) > 0 {
 				t.Errorf("the boat keeps %+v", kept)
 			}
@@ -92,7 +96,7 @@ func TestASyncDoesNotFetchWhatIsKeptAgain(t *testing.T) {
 	}
 	other.commit(edits...)
 	other.sync()
-	narrower := Filter{BBox: east.BBox, From: "1960", To: "1990"}
+	narrower := Filter{BBox: east.BBox, From: "1960", To: "1972"} // a cold query would read the index of times
 	result := must(boat.Sync(patient, SyncOptions{Filter: &narrower}))
 	if result.ReceivedBytes > eastBytes/2 {
 		t.Errorf("%d bytes came for a few changes to an area of at least %d", result.ReceivedBytes, eastBytes)

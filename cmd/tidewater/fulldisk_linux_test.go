@@ -85,6 +85,25 @@ func TestFullDiskLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAPrefetchLeavesRoomForItsSync(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	station := newFolder(t, filepath.Join(t.TempDir(), "station"))
+	s := station.serve()
+	boat := folder{t, filepath.Join(disk, "boat")}
+	boat.must("", "join", station.must("", "invite", "--role", "boat"), "--peer", s.ready[1])
+	station.must(records("a", 1500, 10_000), "import", "-")
+	station.must("", "sync")
+	boat.must(puts(records("b", 20_000, 20)), "commit", "-")
+
+	const reserve = 8 << 20 // below which the store takes no chunks
+	fill(t, filepath.Join(disk, "ballast"), reserve+2<<20)
+	stdout, stderr, status := boat.run("", "sync", "--id-to", "b", "--json")
+	if status != 0 || !strings.Contains(stdout, `"settled":true`) || !strings.Contains(stderr, "not all aboard") {
+		t.Errorf("exit status %d: %s%s", status, stdout, stderr)
+	}
+}
+
 func TestAQueryThatMustFetchNeedsNoDisk(t *testing.T) {
 	t.Parallel()
 	disk := smallDisk(t)

@@ -205,6 +205,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
   });
 
   await t.test('hands over without waiting, and syncs while it fetches the search', async () => {
+    await page.reload();
     boat.run(['put', '{"occurrenceID":"sailed"}']);
     await press(page, 'Hand over only');
     await shows(page, '#notice', 'handed over and safe ashore');
