@@ -73,6 +73,10 @@ different moments, and logged the notices. Figures are the median and the worst 
 So the aim of not slowing the upload is **missed by 0.6 s** at 300 ms. In three more pairs of runs it was 0.5 to 1.1 s at 300 ms, and at most 0.2 s at 50 ms. Waiting for the
 hand-over avoids that, but the result came no sooner and the call ended later. It would also take the stations' CPU just when they settle.
 
+## With faults
+On 500,000 records and 5 stations, `portcall --prefetch` ran once each with `--kill station --silent`, `--kill coordinator`, `--outage 20s`, `--contested --moves`,
+and `--shape all --profile scattered`. All 25 answers were right. No query took more than 0.4 s, and no call used more than 0.36 of 2 D + 1 MB.
+
 ## A wrong guess
 The first version read whichever range the boat held whole at its own root. A boat that had joined an empty atlas holds every range whole, and fetched
 400 KB where a cold query takes 160. The range is now chosen at the station's head, as a query would choose it.

@@ -155,6 +155,8 @@ func (o *options) validate() error {
 		return errors.New("--sustain, --every, --lead and --slice must be above 0")
 	case o.Sustain > 0 && (o.Waves > 1 || o.Small > 0 || o.Kill != "" || o.Contested || o.KeepOn):
 		return errors.New("--sustain doesn't go with --waves, --small, --kill, --contested or --keep-on")
+	case o.Prefetch && o.KeepOn:
+		return errors.New("--prefetch and --keep-on don't go together: the bytes of the refresh could not be told from those of the query")
 	case o.Contested && o.OneRecord:
 		return errors.New("--contested and --one-record don't go together: the model could not tell how much of a boat's work a root holds")
 	}
