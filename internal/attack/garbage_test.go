@@ -217,7 +217,7 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			var req struct{ Tasks []prolly.Task }
 			err := s.Recv(&whole)
 			err = errors.Join(err, cbor.Unmarshal(history.Marshal(whole), &req))
-			outcome := settle.Outcome{Cells: slices.Repeat([]byte{0xff}, 1<<16), Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
+			outcome := settle.Outcome{Added: [][]byte{nil, []byte("xx")}, Removed: [][]byte{[]byte("xx")}}
 			for _, task := range req.Tasks {
 				outcome.Segments = append(outcome.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
 			}

@@ -122,13 +122,16 @@ func (j *job) lacks(ctx context.Context, s prolly.Subtree) error {
 	return j.x.noneHas(what, s.Anchor)
 }
 
+// ErrLate matches the failure of a fetch whose data may yet come: some source is connected, and has not said no.
+var ErrLate = errors.New("has not answered yet")
+
 // notAnswered is the error for something that may only be late.
 func notAnswered(what string, sources []string) error {
 	who := sources[0]
 	if len(sources) > 1 {
 		who += fmt.Sprintf(" (and %d more)", len(sources)-1)
 	}
-	return op.Unreachable("peer %s may have %s, but has not answered yet; it may be busy, so try again with a longer timeout", who, what)
+	return op.Unreachable("peer %s may have %s, but %w; it may be busy, so try again with a longer timeout", who, what, ErrLate)
 }
 
 // noneHas is the error for something under a key that all who could be asked have denied having.

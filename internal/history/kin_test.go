@@ -27,21 +27,27 @@ func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
 	bystander, store := newKin(&logs)
 
 	var b chunk.Batch
-	bystander.Pedigrees.Add(roots[0].Hash, first.Pedigrees.Publish(roots[0].Hash))
+	bystander.Pedigrees.Add(roots[0].Hash, first.Publish(ctx, roots[0]))
 	bystander.Pedigrees.Save(&b, roots[0].Hash)
 	must(0, store.Apply(&b))
 	// It restarts, and misses a root and a change of coordinator.
 	bystander = NewKin(&logs, store, nil)
-	second.Pedigrees.Add(roots[1].Hash, first.Pedigrees.Publish(roots[1].Hash))
+	first.Pedigrees.Inherit(roots[1].Hash, roots[0].Hash)
+	second.Pedigrees.Add(roots[1].Hash, first.Publish(ctx, roots[1]))
 	second.Pedigrees.Inherit(roots[2].Hash, roots[1].Hash)
-	bystander.Pedigrees.Add(roots[2].Hash, second.Pedigrees.Publish(roots[2].Hash))
+	bystander.Pedigrees.Add(roots[2].Hash, second.Publish(ctx, roots[2]))
 	if held, err := bystander.Contains(ctx, roots[2], roots[0]); !held {
 		t.Errorf("a later root of another coordinator was not proved to hold an earlier one: %v", err)
 	}
 	// The first coordinator has gone on by itself.
-	bystander.Pedigrees.Add(roots[3].Hash, first.Pedigrees.Publish(roots[3].Hash))
+	first.Pedigrees.Inherit(roots[3].Hash, roots[1].Hash)
+	bystander.Pedigrees.Add(roots[3].Hash, first.Publish(ctx, roots[3]))
 	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
 		t.Errorf("numbers were taken for proof: %v, %v", held, err)
+	}
+	// It adopts a root that lacks its last one.
+	if again := first.Publish(ctx, roots[2]); again.holds(first.Pedigrees.Of(roots[3].Hash).Own) {
+		t.Errorf("a root is said to hold all that was published before it: %v", again)
 	}
 }
 

@@ -56,12 +56,12 @@ func (s *Station) inboxIsCopied() bool {
 	}) == nil
 }
 
-// copyLoop sees to the runs that stay in the inbox. During rounds it seldom
+// copyLoop sees to the runs that stay in the inbox. During epochs it seldom
 // does: most are then about to settle, and their third copies may be on the way.
 func (s *Station) copyLoop(ctx context.Context) {
 	var before map[chunk.Hash]bool
 	for last := time.Now(); op.Sleep(ctx, inboxAge) == nil; {
-		if s.serving("relay", "build", "rows", "ship") && time.Since(last) < stuckPatience {
+		if (s.driver.busy.Load() > 0 || s.serving("relay", "rows", "ship")) && time.Since(last) < stuckPatience {
 			continue
 		}
 		last = time.Now()

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
 )
 
 const (
@@ -74,6 +75,13 @@ func (c *custody) needs(d depth) {
 	c.due, c.unsure = max(c.due, d), true
 }
 
+// isStocked reports whether a look has found the station's share complete since it started, and the last one did too.
+func (c *custody) isStocked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.problem == nil && !c.head.Hash.IsZero()
+}
+
 // unfinished reports whether the last look left work for the next.
 func (c *custody) unfinished() bool {
 	c.mu.Lock()
@@ -109,9 +117,7 @@ func (s *Station) Damaged() {
 // Forgot tells the station that its store has lost notes, so that it must do
 // all that it does after a start: it may be on an old disk.
 func (s *Station) Forgot() {
-	s.witness.mu.Lock()
-	s.witness.beginLife(s.self, s.witness.Lives[s.self])
-	s.witness.mu.Unlock()
+	s.stepWitness((*quorum.Witness).Forget)
 	s.stock.asked.Clear()
 	s.Damaged()
 }

@@ -3,12 +3,15 @@ package station
 import (
 	"context"
 	"errors"
-	"slices"
+	"log/slog"
 	"testing"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
 )
 
 // emptyLibrary is that of an atlas in which nothing is settled.
@@ -33,7 +36,7 @@ func firstRun(writer byte, name string, parent history.Version) history.Info {
 	return run
 }
 
-// The main lane applies the original's branch again, to a root from the side lane, just as the clone's call comes.
+// The calls of the original and of its clone come in one small epoch.
 func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	store, err := chunk.Open(t.TempDir(), chunk.Options{})
 	if err != nil {
@@ -44,27 +47,36 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	s := &Station{kin: history.NewKin(store, store, emptyLibrary{})}
+	f := &flight{scope: scope{driver: &driver{Station: &Station{store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
+		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)
 	onBranch := empty.With(branch.LastTip())
-	original := &offer{Runs: []history.Info{firstRun(1, "original", empty)}}
-	clone := &offer{Runs: []history.Info{branch, firstRun(2, "the clone's next writer", onBranch)}}
-	carrier := &offer{Runs: []history.Info{branch, firstRun(3, "a boat that met the clone", onBranch)}}
-	bystander := &offer{Runs: []history.Info{firstRun(4, "bystander", empty)}}
-	all := []*offer{clone, carrier, bystander, original}
+	offers := []epoch.Offer{
+		{Runs: []history.Info{firstRun(1, "original", empty)}},
+		{Runs: []history.Info{branch, firstRun(2, "the clone's next writer", onBranch)}},
+		{Runs: []history.Info{branch, firstRun(3, "a boat that met the clone", onBranch)}},
+		{Runs: []history.Info{firstRun(4, "bystander", empty)}},
+	}
 
-	c, err := s.choose(t.Context(), base, all, all[:3])
+	p, err := f.choose(t.Context(), epoch.Plan{Base: base, Offers: offers})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.Repair != nil || len(c.Parts) != 2 || !slices.Contains(c.used, original) || !slices.Contains(c.used, bystander) {
-		t.Errorf("the main lane takes %d runs, with the repair %+v; want only the original's and the bystander's", len(c.Parts), c.Repair)
+	if p.Plan.Repair != nil || len(p.Plan.Parts) != 1 || !p.Verdicts[3].Used || p.Verdicts[3].PutOff || len(p.Verdicts[3].Held) != 1 {
+		t.Errorf("the small lane takes %d runs, with the repair %+v; want only the bystander's", len(p.Plan.Parts), p.Plan.Repair)
 	}
-	if !slices.Equal(c.postponed, []*offer{clone, carrier}) {
-		t.Errorf("%d offers are postponed; want the clone's and the carrier's", len(c.postponed))
+	for i, v := range p.Verdicts[:3] {
+		if !v.PutOff || v.Used || len(v.Held) > 0 {
+			t.Errorf("offer %d is not put off whole: %+v", i, v)
+		}
 	}
-	if c, err = s.choose(t.Context(), base, all, nil); err != nil || len(c.Parts) != 5 {
-		t.Errorf("the side lane takes %d runs, with the repair %+v: %v; want all 5", len(c.Parts), c.Repair, err)
+	if p, err = f.choose(t.Context(), epoch.Plan{Base: base, Offers: offers, Thorough: true}); err != nil || len(p.Plan.Parts) != 5 || p.Plan.Repair == nil {
+		t.Fatalf("the large lane takes %d runs, with the repair %+v: %v; want all 5", len(p.Plan.Parts), p.Plan.Repair, err)
+	}
+	for i, v := range p.Verdicts {
+		if !v.Used || len(v.Held) != len(offers[i].Runs) {
+			t.Errorf("the large lane does not take all of offer %d: %+v", i, v)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/quorum"
 )
 
 // Pings spread only the heads. Before a station collects, and when it may have
@@ -37,10 +38,10 @@ type stockRequest struct {
 type stockReport struct {
 	Busy   time.Duration // how long its oldest work has been under way
 	Heads  []history.Root
-	Tip    history.Root // as coordinator; it may be unknown to any other
-	Wanted []chunk.Hash // roots to retain
-	Claims []claim      `cbor:",omitempty"`
-	Tokens []redemption `cbor:",omitempty"`
+	Tips   []history.Root // that it is working on as sequencer; they may be unknown to any other
+	Wanted []chunk.Hash   // roots to retain
+	Claims []claim        `cbor:",omitempty"`
+	Tokens []redemption   `cbor:",omitempty"`
 
 	unstored bool // the disk that it was asked for is too full to take in its roots
 }
@@ -142,7 +143,7 @@ func (s *Station) recordKeepers() []member.ID {
 // isMajority reports whether this station and those that answered are most of the witnesses.
 func (s *Station) isMajority(answered func(member.ID) bool) bool {
 	witnesses := s.roster().Witnesses()
-	needed := majority(len(witnesses))
+	needed := quorum.Majority(len(witnesses))
 	return len(slices.DeleteFunc(witnesses, func(id member.ID) bool { return id != s.self && !answered(id) })) >= needed
 }
 
@@ -177,10 +178,12 @@ func (s *Station) takeStock(ctx context.Context, from []member.ID) (inventory, e
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
 	var busy time.Duration
 	for id, r := range reports {
-		busy, inv.wanted = max(busy, r.Busy), append(append(inv.wanted, r.Wanted...), r.Tip.Hash)
+		busy, inv.wanted = max(busy, r.Busy), append(inv.wanted, r.Wanted...)
 		inv.behind = inv.behind || r.unstored
-		if _, named, _ := (history.Names{Store: s.store}).Get(r.Tip.Hash); !named {
-			inv.unnamed[r.Tip] = id
+		for _, tip := range r.Tips {
+			if inv.wanted = append(inv.wanted, tip.Hash); s.isUnknownRoot(tip.Hash) {
+				inv.unnamed[tip] = id
+			}
 		}
 	}
 	inv.busySince = began.Add(-busy)
@@ -211,7 +214,7 @@ func (s *Station) askStock(ctx context.Context, id member.ID, records bool) (rep
 		err = stream.Recv(&page)
 		roots = append(roots, page...)
 	}
-	if err != io.EOF || !report.Tip.Valid() {
+	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
 	}
 	if err := cmp.Or(s.mergeClaims(report.Claims), s.mergeRedemptions(report.Tokens)); err != nil {
@@ -272,9 +275,7 @@ func (s *Station) listRoots(roots []listedRoot) error {
 // that whatever a round has built is accounted for by one or the other.
 func (s *Station) ownReport(ctx context.Context) (r stockReport, err error) {
 	r.Busy = time.Since(s.db.BusySince())
-	s.coordinator.mu.Lock()
-	r.Tip = s.coordinator.tip
-	s.coordinator.mu.Unlock()
+	r.Tips = s.driver.roots()
 	r.Heads = s.heads.list()
 	r.Wanted, err = s.needed(ctx)
 	return r, err

@@ -1,0 +1,119 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+)
+
+// The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
+// station and at a standby. Whoever has one passes it on with its next hello, and every
+// station lists its jobs there. Small epochs take a few round trips, and are simply done again.
+
+// backupTime is how long a backup may take to reach the standby.
+const backupTime = time.Second
+
+type handover struct {
+	// The standby may list the epochs that were last published until backedUpBy. Their jobs stay, or the next sequencer would do them again.
+	published  []*flight
+	backedUpBy epoch.Time
+
+	standby member.ID
+	backup  *epoch.Backup // inherited, until the term's work starts
+	script  []scripted    // the inherited epochs that are yet to be cut
+	// found is, by epoch, the jobs that no assembler in flight has given out. Their stations must be told when it is over.
+	found map[epoch.Name][]assembler.Found
+}
+
+type scripted struct {
+	name    epoch.Name
+	base    *history.Root // of the first
+	calls   []*call
+	carried []epoch.Offer
+}
+
+// backUp sends the large epochs that are planned and not yet published.
+func (s *Sequencer) backUp() {
+	backup := new(epoch.Backup)
+	for _, f := range s.inFlight() {
+		if !f.large || f.assembler == nil {
+			continue
+		}
+		if len(backup.Epochs) == 0 {
+			backup.Base = f.base
+		}
+		batch := epoch.Batch{Name: f.name, Carried: f.carried}
+		for _, c := range f.calls {
+			batch.Offers = append(batch.Offers, c.Offer)
+		}
+		backup.Epochs = append(backup.Epochs, batch)
+	}
+	if !s.Up(s.standby) {
+		if i := slices.IndexFunc(s.succession, func(id member.ID) bool { return id != s.self && s.Up(id) }); i >= 0 {
+			s.standby = s.succession[i]
+		}
+	}
+	s.send(s.self, epoch.Down{Backup: backup})
+	s.send(s.standby, epoch.Down{Backup: backup})
+}
+
+// inherit takes what a station brings from the last sequencer.
+func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
+	if !s.started && s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
+		s.backup = hello.Backup
+		s.out.Do(epoch.Keep{Root: s.backup.Base, From: from})
+	}
+	for _, job := range hello.Jobs {
+		s.found[job.Epoch] = append(s.found[job.Epoch], assembler.Found{Owner: from, Job: job})
+	}
+}
+
+// resume turns the backup into the large lane's first epochs.
+func (s *Sequencer) resume() {
+	backup := s.backup
+	if s.backup = nil; backup == nil {
+		return
+	}
+	inScript := map[*call]bool{}
+	for _, b := range backup.Epochs {
+		next := scripted{name: b.Name, carried: b.Carried}
+		for _, offer := range b.Offers {
+			c := s.calls[callID{offer.Station, offer.Call}]
+			if c == nil {
+				c = s.admit(offer)
+			}
+			if len(c.Runs) > 0 && !inScript[c] {
+				next.calls, inScript[c] = append(next.calls, c), true
+			}
+		}
+		s.script = append(s.script, next)
+	}
+	s.script[0].base = &backup.Base
+	for _, l := range []*lane{&s.small, &s.large} {
+		l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return inScript[c] })
+	}
+}
+
+// follow makes f the next epoch of the script.
+func (s *Sequencer) follow(f *flight) {
+	next := s.script[0]
+	f.name = next.name // keeps its jobs while it is planned
+	if f.calls, f.carried, f.inherited, s.script = next.calls, next.carried, true, s.script[1:]; next.base != nil {
+		f.base = *next.base
+	}
+}
+
+// dropScript gives up the inherited epochs that are yet to be cut, and returns their calls.
+func (s *Sequencer) dropScript() (calls []*call) {
+	script := s.script
+	s.script = nil
+	for _, next := range script {
+		calls = append(calls, next.calls...)
+	}
+	s.release()
+	return calls
+}
