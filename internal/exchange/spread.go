@@ -103,10 +103,10 @@ func (x *Exchange) refer(ahead []member.ID) (r referral) {
 }
 
 // packersOf lists the stations to ask for a parcel. Different selections of one
-// segment start at either of the first two custodians. The third's copy may lag.
+// segment start at different custodians.
 func (x *Exchange) packersOf(l label) []member.ID {
 	ranked, key := x.Book.Roster().Rank(l.Segment.Anchor), l.key()
-	if n := min(len(ranked), member.Copies-1); n > 0 {
+	if n := min(len(ranked), member.Copies); n > 0 {
 		first := int(key[0]) % n
 		ranked = slices.Concat(ranked[first:n], ranked[:first], ranked[n:min(len(ranked), likelyHolders)])
 	}

@@ -41,6 +41,32 @@ type courier struct {
 	closed bool // nothing more will be posted
 }
 
+// dispatch is what a station's couriers share.
+type dispatch struct {
+	spare *semaphore.Weighted
+
+	mu   sync.Mutex
+	last map[member.ID]*courier // of a large round's frames
+}
+
+// follow returns the courier that c must let finish first, or nil. A round's
+// frames are deltas on the last one's, whose third copy may still be on its way.
+func (d *dispatch) follow(to member.ID, c *courier) *courier {
+	d.mu.Lock()
+	before := d.last[to]
+	d.last[to] = c
+	d.mu.Unlock()
+	if before == nil {
+		return nil
+	}
+	before.mu.Lock()
+	defer before.mu.Unlock()
+	if !before.closed {
+		return nil
+	}
+	return before
+}
+
 type posted struct {
 	message any
 	size    int64
@@ -71,10 +97,17 @@ func (cs *couriers) to(id member.ID) *courier {
 	if c := cs.all[id]; c != nil {
 		return c
 	}
-	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.spare, moved: cs.moved}
+	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.dispatch.spare, moved: cs.moved}
 	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
 	cs.all[id] = c
+	var before *courier
+	if cs.method == shipMethod(true) {
+		before = cs.s.dispatch.follow(id, c)
+	}
 	cs.s.spawn(func(context.Context) {
+		if before != nil {
+			await(c.ctx, time.Minute, before.ctx.Done(), nil)
+		}
 		c.abandon(c.deliver(cs.s.x.Node, id, cs.method))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)

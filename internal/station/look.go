@@ -31,8 +31,8 @@ const (
 	maxVainSearches = rootsAtOnce
 	// olderTurn is how long a look goes on with older roots while a new head waits.
 	olderTurn = 2 * time.Second
-	// shipPatience is how long after an epoch its segments may still be on their way here.
-	shipPatience = 2*maxCopyLag + 10*time.Second
+	// shipPatience is how long after a round its segments may still be on their way here.
+	shipPatience = 10 * time.Second
 	// maxSeen bounds the memory of looks. Forgetting costs one more walk of a top tree.
 	maxSeen = 1 << 18
 )

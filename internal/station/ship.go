@@ -35,14 +35,6 @@ type shipped struct {
 	Frames  []byte   // a sealed chunk.Bundle
 	Segment *prolly.Subtree
 	Old     []chunk.Hash // the segments that hold the rest of its nodes
-	PassOn  *passOn
-}
-
-// A passOn asks the first custodian of a segment to give a message to the third.
-type passOn struct {
-	_      struct{} `cbor:",toarray"`
-	To     member.ID
-	Anchor []byte
 }
 
 // crateBytes is how much goes in one message. The more frames are compressed together, the smaller each.
@@ -52,9 +44,6 @@ const crateBytes = 256 << 10
 type crate struct {
 	to     []*courier
 	frames *chunk.Bundle // nil while it is empty
-	passOn *passOn       // for each message
-	keep   bool          // the messages, for this station to pass on
-	kept   []shipped
 }
 
 var bundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
@@ -76,9 +65,6 @@ func (p *crate) post(m shipped) {
 		m.Frames = p.frames.Seal()
 		bundles.Put(p.frames)
 		p.frames = nil
-	}
-	if m.PassOn = p.passOn; p.keep {
-		p.kept = append(p.kept, m)
 	}
 	for _, c := range p.to {
 		c.post(m, len(m.Frames))
@@ -134,25 +120,13 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	// One that is new to this part of the tree gets all of it afterwards.
 	holders := y.holdersOf(t.Span.Lo)
 	var familiar, strangers crate
-	crateOf := func(id member.ID) *crate {
-		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.holdersOf(old.Anchor), id) }) {
-			return &strangers
-		}
-		return &familiar
-	}
-	// The third custodian can wait if it is to get the same as the other of the first two.
-	custodians := y.s.roster().Custodians(t.Span.Lo)
-	place := slices.Index(custodians, y.s.self)
-	if len(holders) == 2 && (place == 0 || place == 1) && holders[1] == custodians[2] && crateOf(holders[0]) == crateOf(holders[1]) {
-		out := crateOf(holders[0])
-		if holders, out.keep = holders[:1], place == 0; !out.keep {
-			out.passOn = &passOn{To: custodians[2], Anchor: t.Span.Lo}
-		}
-	}
 	y.mu.Lock()
 	for _, id := range holders {
-		out := crateOf(id)
-		out.to = append(out.to, y.couriers.to(id))
+		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.holdersOf(old.Anchor), id) }) {
+			strangers.to = append(strangers.to, y.couriers.to(id))
+		} else {
+			familiar.to = append(familiar.to, y.couriers.to(id))
+		}
 	}
 	y.mu.Unlock()
 	sent := map[chunk.Hash]bool{}
@@ -178,13 +152,7 @@ func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (pr
 	y.mu.Lock()
 	y.built, y.holders = append(y.built, segment), append(y.holders, holders)
 	y.mu.Unlock()
-	if err := y.s.shipWhole(ctx, segment, sent, &strangers); err != nil {
-		return segment, err
-	}
-	if kept := append(familiar.kept, strangers.kept...); len(kept) > 0 {
-		y.s.passOn(ctx, custodians[2], kept, y.bulk)
-	}
-	return segment, nil
+	return segment, y.s.shipWhole(ctx, segment, sent, &strangers)
 }
 
 // shipWhole sends all of a segment's nodes, apart from those sent already.
@@ -234,13 +202,12 @@ const sharedNodesPatience = 30 * time.Second
 // maxOrphans bounds the deltas that wait in memory for their bases.
 const maxOrphans = 16 << 10
 
-func (s *Station) serveShip(ctx context.Context, stream *link.Stream, bulk bool) error {
+func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	defer s.db.Work()()
 	ctx, builder := op.WithTimeout(ctx, sharedNodesPatience), stream.Peer().ID
 	var segments, doubtful []prolly.Subtree
 	var orphans []chunk.Frame
 	var frames []chunk.Hash
-	arrived, onward := map[chunk.Hash]bool{}, onward{segments: map[string][]shipped{}}
 	put := func(f chunk.Frame) error {
 		if s.collector.entrust(f); len(frames) < maxUnread {
 			frames = append(frames, f.Hash)
@@ -266,16 +233,11 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream, bulk bool)
 		} else if err != nil {
 			return err
 		}
-		if to, messages := onward.add(m); messages != nil {
-			s.passOn(ctx, to, messages, bulk)
-		}
 		if m.Segment != nil {
-			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !arrived[old] && !s.holdsWhole(old) }) {
-				doubtful = append(doubtful, *m.Segment)
-			} else {
-				arrived[m.Segment.Hash] = true
-			}
 			segments = append(segments, *m.Segment)
+			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
+				doubtful = append(doubtful, *m.Segment)
+			}
 		}
 	}
 	if err := s.adoptOrphans(ctx, orphans, builder); err != nil {
@@ -286,30 +248,6 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream, bulk bool)
 	}
 	defer s.arrivals.add(frames, segments)
 	return s.markWhole(segments)
-}
-
-// onward gathers, by anchor, the messages of a stream that are to be passed on.
-type onward struct {
-	segments map[string][]shipped
-	bytes    int // too many for good, once they have been
-}
-
-// add returns a segment's messages once the last has come. If those that are unfinished take too much memory, it gives up on all.
-func (o *onward) add(m shipped) (to member.ID, messages []shipped) {
-	if m.PassOn == nil || o.bytes > maxCopyBytes {
-		return to, nil
-	}
-	to, anchor := m.PassOn.To, string(m.PassOn.Anchor)
-	m.PassOn = nil
-	messages, o.bytes = append(o.segments[anchor], m), o.bytes+len(m.Frames)+messageBytes
-	if o.segments[anchor] = messages; m.Segment == nil {
-		return to, nil
-	}
-	delete(o.segments, anchor)
-	for _, m := range messages {
-		o.bytes -= len(m.Frames) + messageBytes
-	}
-	return to, messages
 }
 
 // adoptOrphans stores deltas whose bases this station lacks, as it does if it

@@ -41,25 +41,24 @@ type Station struct {
 	stop  context.CancelFunc
 	tasks tasks
 
-	heads       heads
-	pulse       pulse
-	feed        feed
-	spare       *semaphore.Weighted // room that all couriers share
-	thirdCopies thirdCopies
-	witness     witness
-	inbox       inbox
-	held        heldRows
-	custody     custody
-	driver      *driver
-	decoded     *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota        *rota
-	auditors    chan struct{} // bounds the segments being verified
-	stock       stock
-	collector   collector
-	arrivals    arrivals
-	records     sync.Mutex // held to change a claim or a redemption
-	metrics     metrics
-	opened      time.Time
+	heads     heads
+	pulse     pulse
+	feed      feed
+	dispatch  dispatch
+	witness   witness
+	inbox     inbox
+	held      heldRows
+	custody   custody
+	driver    *driver
+	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
+	rota      *rota
+	auditors  chan struct{} // bounds the segments being verified
+	stock     stock
+	collector collector
+	arrivals  arrivals
+	records   sync.Mutex // held to change a claim or a redemption
+	metrics   metrics
+	opened    time.Time
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
@@ -67,7 +66,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.auditors = make(chan struct{}, op.Workers())
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
-	s.spare, s.thirdCopies.queues = semaphore.NewWeighted(yardBytes), map[member.ID]*copyQueue{}
+	s.dispatch.spare, s.dispatch.last = semaphore.NewWeighted(yardBytes), map[member.ID]*courier{}
 	s.rota = newRota()
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
@@ -104,7 +103,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(rowsMethod, s.serveRows)
 	for _, bulk := range []bool{false, true} {
 		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
-		x.Node.Handle(shipMethod(bulk), func(ctx context.Context, stream *link.Stream) error { return s.serveShip(ctx, stream, bulk) })
+		x.Node.Handle(shipMethod(bulk), s.serveShip)
 		x.Node.Handle(relayMethod(bulk), s.serveRelay)
 	}
 

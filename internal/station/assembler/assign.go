@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// Either of the first two custodians that are up can build a segment: the third's copy may lag. A stage lasts as long as its slowest
+// Any of a segment's custodians can build it. A stage lasts as long as its slowest
 // job, and segments' sizes vary as widely as their mean. So a large epoch evens out
 // the rows, and a small one picks whoever answers soonest.
 
@@ -103,7 +103,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	var custodians, spared, again []member.ID
-	rank, up := 0, 0
+	rank := 0
 	for id := range a.fleet.Order(key) {
 		switch rank++; {
 		case !a.fleet.Up(id):
@@ -116,10 +116,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 		default:
 			custodians = append(custodians, id)
 		}
-		if a.fleet.Up(id) {
-			up++
-		}
-		if up == 2 && len(custodians) > 0 || rank == member.Copies && len(custodians)+len(spared) > 0 {
+		if rank == member.Copies && len(custodians)+len(spared) > 0 {
 			break
 		}
 	}
