@@ -262,12 +262,24 @@ func tasksIn(tasks []prolly.Task, spans prolly.Spans) epoch.Bits {
 	return bits
 }
 
-// taskRows is what a task costs apart from its rows, in rows.
-const taskRows = 100
+const (
+	// taskRows is what a task costs apart from its rows, in rows.
+	taskRows = 100
+	// A segment that splits or joins costs a row for every movedPerRow entries: about half of them move, each at half the cost of a row.
+	movedPerRow = 4
+)
 
 // weigh estimates the work of each task from a sample of the rows' keys.
 func weigh(tasks []prolly.Task, sample [][]byte) []int {
 	weights := slices.Repeat([]int{taskRows}, len(tasks))
+	for t, task := range tasks {
+		for _, old := range task.Old {
+			// What lay under another anchor was kept by another group, and must be fetched and shipped whole.
+			if !bytes.Equal(old.Anchor, task.Span.Lo) {
+				weights[t] += int(old.Count) / movedPerRow
+			}
+		}
+	}
 	for _, key := range sample {
 		t, starts := slices.BinarySearchFunc(tasks, key, func(t prolly.Task, key []byte) int { return bytes.Compare(t.Span.Lo, key) })
 		if !starts {

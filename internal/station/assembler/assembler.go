@@ -121,6 +121,12 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 // PartialRoot returns the root with the epoch's documents and its base's indexes, once that is made.
 func (a *Assembler) PartialRoot() *history.Root { return a.partial }
 
+// Ending reports whether half the jobs of the last stage are built, so that stations begin to fall idle.
+func (a *Assembler) Ending() bool {
+	indexes := &a.stages[epoch.Indexes]
+	return a.root != nil || indexes.divided && 2*indexes.finished >= len(indexes.first)
+}
+
 // Root returns the epoch's root, once that is made. Each of its new segments is on two disks.
 func (a *Assembler) Root() *history.Root { return a.root }
 

@@ -159,6 +159,10 @@ func (s *Sequencer) cut(l *lane) {
 		if last.assembler == nil || last.assembler.PartialRoot() == nil || last.failed() != nil {
 			return
 		}
+		// A large epoch that is cut before there are cores for it only misses the calls that come meanwhile.
+		if l.large && !resuming && !last.assembler.Ending() {
+			return
+		}
 		f.upTo, lagging = last.upTo, last.inherited && !resuming
 		if f.base, f.parent = *last.assembler.PartialRoot(), last; last.root() != nil {
 			f.base, f.parent = *last.root(), nil
