@@ -23,6 +23,9 @@ type Job struct {
 	Rows  []*sheet.Set  // at least all those in the tasks' spans
 	// Partial says that Base has the right documents, but not yet the other ranges.
 	Partial bool
+	// Await is nil unless Rows are still arriving. It waits for all those in span, and
+	// returns keys that cover it, whose rows are all there. It is called concurrently.
+	Await func(ctx context.Context, span prolly.Span) (prolly.Span, error)
 	// Consume is set if nobody will read Rows again, so that their disk can go to the segments.
 	Consume bool
 	// Sampled asks for a sample of the keys derived.
@@ -126,15 +129,17 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (
 		if !ok {
 			return nil
 		}
-		groups := NewGroups(sheet.Merge(j.Rows, j.Tasks[i].Span.Lo, j.Tasks[i].Span.Hi))
-		defer groups.it.Close()
+		rows := &jobRows{Job: j}
+		defer rows.close()
 		var current Sums
-		edits, finish := start(groups, &current)
+		edits, finish := start(&rows.groups, &current)
 		defer func() { err = cmp.Or(err, finish()) }()
 		for ; ok; i, ok = next() {
-			groups.Seek(j.Tasks[i].Span)
+			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
+				return err
+			}
 			segments[i], err = j.Build(ctx, j.Tasks[i], edits)
-			if err = cmp.Or(groups.it.Err(), err); err != nil {
+			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
 				return err
 			}
 			current.noteTask(j.Tasks[i].Span, j.Tasks[i].Old)
@@ -145,6 +150,35 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (
 		return nil
 	})
 	return Outcome{Segments: segments, Sums: sums}, err
+}
+
+// jobRows reads a job's rows for one worker.
+type jobRows struct {
+	Job
+	groups Groups
+	held   prolly.Span // the keys whose rows had all arrived when groups began to read
+}
+
+// seek moves on to a later span.
+func (r *jobRows) seek(ctx context.Context, span prolly.Span) (err error) {
+	if r.groups.it != nil && r.held.Covers(span) {
+		r.groups.Seek(span)
+		return nil
+	}
+	if r.Await != nil {
+		if r.held, err = r.Await(ctx, span); err != nil {
+			return err
+		}
+	}
+	r.close()
+	r.groups = Groups{it: sheet.Merge(r.Rows, span.Lo, span.Hi)}
+	return nil
+}
+
+func (r *jobRows) close() {
+	if r.groups.it != nil {
+		r.groups.it.Close()
+	}
 }
 
 // discardEvery is how many segments are built between two discards of their rows.

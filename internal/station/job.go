@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,8 +32,12 @@ type job struct {
 	pulls     sync.WaitGroup
 	pullCtx   context.Context
 	stopPulls context.CancelFunc
-	localMu   sync.Mutex
-	local     []*sheet.Set // that this station holds itself, and so needn't pull
+	local     map[epoch.Name]*sheet.Set // rows that this station holds itself, and so needn't pull
+	arrivals  inflow
+
+	building sync.Once
+	first    *epoch.Order // with which the building began
+	made     chan made
 
 	free []func() // the rows that it has made
 }
@@ -41,6 +46,16 @@ func (d *driver) beginJob(a epoch.Fetch) *job {
 	j := &job{attempt: a.Attempt, spans: spansOf(a.Order.Tasks), began: time.Now(), pulled: d.shop.Space.NewSet()}
 	d.open(&j.scope)
 	j.ctx = op.WithProgress(op.WithTimeout(j.ctx, learnPatience), func(op.Progress) { j.moved() })
+	j.local, j.made = map[epoch.Name]*sheet.Set{}, make(chan made, 1)
+	for _, input := range a.Order.Inputs {
+		for _, from := range input.Sources {
+			if sets, _ := d.held.find([]epoch.Name{from.Name}); from.Holder == d.self && sets != nil {
+				j.local[from.Name] = sets[0]
+			} else {
+				j.arrivals.expect(from)
+			}
+		}
+	}
 	j.pullCtx, j.stopPulls = context.WithCancel(j.ctx)
 	d.jobs[a.Attempt] = j
 	return j
@@ -50,6 +65,11 @@ func (d *driver) dropJob(attempt epoch.Attempt) {
 	j := d.jobs[attempt]
 	delete(d.jobs, attempt)
 	j.close(func() {
+		select {
+		case m := <-j.made: // it was never asked for
+			m.yard.couriers.cancel()
+		default:
+		}
 		j.pulled.Close()
 		for _, free := range slices.Backward(j.free) {
 			free()
@@ -79,20 +99,13 @@ func (j *job) startPull(a epoch.Pull) {
 	j.do(func(context.Context) epoch.Event {
 		defer j.pulls.Done()
 		e := epoch.Pulled{Attempt: a.Attempt, Pull: a.Pull}
-		if a.Holder == j.self {
-			j.takeLocal(a.Names, &e)
+		if a.Holder == j.self && !slices.ContainsFunc(a.Names, func(name epoch.Name) bool { return j.local[name] == nil }) {
+			e.Done = true
 		} else if err := j.pull(j.pullCtx, a, &e); err != nil {
 			j.log.Debug("a pull broke off", "peer", a.Holder, "error", err)
 		}
 		return e
 	})
-}
-
-func (j *job) takeLocal(names []epoch.Name, e *epoch.Pulled) {
-	j.localMu.Lock()
-	defer j.localMu.Unlock()
-	sets, gone := j.held.find(names)
-	j.local, e.Done, e.Gone = append(j.local, sets...), gone.IsZero(), gone
 }
 
 // pull adds one holder's rows to the job's, and notes in e how far it came.
@@ -108,24 +121,55 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	}
 	r := rowReader{w: j.pulled.NewWriter()}
 	var reached []byte
-	for err == nil && e.Gone.IsZero() {
-		var m rowsMessage
-		if err = stream.Recv(&m); err == nil && m.Gone.IsZero() {
-			if err = j.rota.do(ctx, true, func() error { return r.add(m.Block) }); err == nil {
-				reached = append(reached[:0], r.last...)
-				j.moved()
-			}
+	// The rows count only once their writer is closed, which sorts, and may spill. That
+	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks, and at the end.
+	flush := func(done bool) error {
+		if err := errors.Join(j.rota.do(ctx, true, r.w.Close), r.w.Close()); err != nil {
+			return err
 		}
-		e.Gone = m.Gone
-	}
-	// The rows count only once their writer is closed, which sorts, and may spill.
-	if closeErr := errors.Join(j.rota.do(ctx, true, r.w.Close), r.w.Close()); closeErr != nil {
-		return closeErr
-	}
-	if e.Done, e.Reached = err == io.EOF, reached; e.Done {
+		e.Done, e.Reached = done, slices.Clone(reached)
+		j.arrivals.advance(a, e)
 		return nil
 	}
-	return err
+	for blocks, due := 1, 1; ; blocks++ {
+		var m rowsMessage
+		if err = stream.Recv(&m); err == io.EOF {
+			return flush(true)
+		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
+			return errors.Join(err, flush(false))
+		}
+		if err := j.rota.do(ctx, true, func() error { return r.add(m.Block) }); err != nil {
+			return errors.Join(err, flush(false))
+		}
+		j.moved()
+		if reached = append(reached[:0], r.last...); blocks == due {
+			if err := flush(false); err != nil {
+				return err
+			}
+			r.w, due = j.pulled.NewWriter(), 4*due
+		}
+	}
+}
+
+// made is a job's result, whose segments may still be on their way to a second disk.
+type made struct {
+	result *epoch.Result
+	err    error
+	yard   *yard
+}
+
+// begin starts the building, unless it has begun. It may do so before the rows are all
+// there: each source sends its own in key order, so the first segments need not wait for the slowest.
+func (j *job) begin(order *epoch.Order) {
+	j.building.Do(func() {
+		j.first = order
+		y := &yard{s: j.Station, down: order.Down, bulk: order.Large, couriers: j.newCouriers(shipMethod(order.Large)), moved: j.moved}
+		y.couriers.moved = j.moved
+		j.running.Go(func() {
+			result, err := j.make(j.ctx, order, y)
+			j.made <- made{result, err, y}
+		})
+	})
 }
 
 // build reports the job's result itself, and returns the event that says whether it is on two disks.
@@ -133,17 +177,20 @@ func (j *job) build(ctx context.Context, order *epoch.Order) epoch.Event {
 	j.stopPulls()
 	j.pulls.Wait()
 	pulled := time.Now()
-	y := &yard{s: j.Station, down: order.Down, bulk: order.Large, couriers: j.newCouriers(shipMethod(order.Large)), moved: j.moved}
-	y.couriers.moved = j.moved
-	result, err := j.make(ctx, order, y)
-	if err != nil {
-		y.couriers.cancel()
-		return epoch.Built{Attempt: j.attempt, Failure: failureOf(err)}
+	var err error
+	if j.begin(order); order != j.first {
+		err = addBlocks(j.pulled, order.Inline) // they may stand for rows that the first order had it pull
+	}
+	j.arrivals.end(err)
+	m := <-j.made
+	if m.err != nil {
+		m.yard.couriers.cancel()
+		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
 	built, rows := time.Now(), j.pulled.Rows()
 	j.pulled.Close()
-	j.step(epoch.Built{Attempt: j.attempt, Result: result})
-	if err = y.secure(ctx); err == nil && order.Large {
+	j.step(epoch.Built{Attempt: j.attempt, Result: m.result})
+	if err = m.yard.secure(ctx); err == nil && order.Large {
 		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", rows, "pulling", pulled.Sub(j.began).Round(time.Millisecond),
 			"building", built.Sub(pulled).Round(time.Millisecond), "copying", time.Since(built).Round(time.Millisecond))
 	}
@@ -176,7 +223,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order, y *yard) (*epoch.Res
 	if err := addBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: append(j.local, j.pulled), Sampled: order.Large, Build: y.build}
+	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: y.build}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(j.others()) == 0 // else they may be pulling the same rows
 		outcome, err := j.shop.Indexes(ctx, work)

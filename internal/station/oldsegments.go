@@ -69,6 +69,9 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	for errors.Is(err, exchange.ErrLate) && ctx.Err() == nil {
 		err = j.fetchOld(ctx, old, spans) // if that takes too long, the assembler asks another station too
 	}
+	if err == nil {
+		j.begin(order)
+	}
 	if e.Failure = failureOf(err); errors.Is(err, op.ErrUnreachable) {
 		e.Failure.Kind = epoch.Missing
 		for _, seg := range old {

@@ -34,6 +34,8 @@ const (
 	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
 	firstPause   = 250 * time.Millisecond
 	longestPause = 4 * time.Second
+	// Once the sequencer has kept it for hopeAfter, the call counts as getting somewhere again.
+	hopeAfter = 3 * time.Second
 	// Calls are told that they are getting nowhere when there has been no sequencer for
 	// vacancyPatience, or no word from it for silencePatience.
 	vacancyPatience = 6 * time.Second
@@ -138,9 +140,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Queue != nil:
 		in.served, in.issued = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket)
 		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
-			if c.ticket = m.Queue.Ticket; len(c.offer.WaitsFor) > 0 {
-				c.why = "" // they are back
-			}
+			c.ticket = m.Queue.Ticket
 		}
 	case m.Returned != nil:
 		if c := in.find(m.Returned.Call, offered); c != nil {
@@ -178,6 +178,9 @@ func (in *Intake) Advance(now epoch.Time) {
 		in.heard = now // it owes this station nothing
 	}
 	for _, c := range in.calls {
+		if c.state == offered && now-c.retryAt > hopeAfter {
+			c.why = ""
+		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
 		switch {
 		case c.state == offered && c.ticket > in.served:

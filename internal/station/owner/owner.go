@@ -35,7 +35,7 @@ import (
 
 const (
 	// maxPulls bounds the streams, and so the buffers, that one job has open.
-	maxPulls = 64
+	maxPulls = 256
 	// pullPause is the time between a broken pull and the next to the same holder.
 	pullPause = 500 * time.Millisecond
 	// reportInterval is how often an unfinished job is reported on.
