@@ -79,7 +79,7 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	must(prolly.Segments(patient, idler.store, top, nil))
 
 	votes := station.served("vote")
-	if r := must(idler.Peer.sync(patient, link.Target{}, true)); r.Root != root || r.Fresh || station.served("vote") != votes {
+	if r := must(idler.Peer.sync(patient, SyncOptions{}, true)); r.Root != root || r.Fresh || station.served("vote") != votes {
 		t.Errorf("an automatic sync with nothing to hand over caused a vote, or missed root %s: %+v", root, r)
 	}
 	if r := idler.sync(); !r.Fresh {

@@ -28,6 +28,10 @@ type Boat struct {
 	X  *exchange.Exchange
 	// Casual calls that bring no commits don't ask for a fresh root, and so spare the coordinator.
 	Casual bool
+	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
+	NoWait bool
+	// Prefetcher, unless it is nil, is told where to fetch during the call.
+	Prefetcher *Prefetcher
 }
 
 // Report describes a port call.
@@ -35,6 +39,7 @@ type Report struct {
 	exchange.Result
 	Station        member.ID
 	Commits, Edits int64 // handed over
+	Left           bool  // the call ended at the hand-over, so there is no Result
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -45,7 +50,8 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
 	handedOver bool
-	gotStuck   int    // at so many stations
+	hopeful    bool   // it has got somewhere since its last setback
+	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
 	waiting    string // what the station last said the call was waiting for
 }
 
@@ -81,13 +87,16 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 	if err != nil {
 		return report, err
 	}
-	defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+	if b.NoWait = b.NoWait && len(parts) > 0; !b.NoWait {
+		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
+	}
 	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
 	for _, p := range parts {
 		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
 		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
 	}
 	c.hello.Edits, c.hello.Carried = report.Edits, carried
+	c.hello.Prefetch = b.Prefetcher != nil
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -103,6 +112,7 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		// A link that broke says nothing against the station, which has what was sent so far.
 		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errGarbled) {
 			b.X.Health.Failed(report.Station)
+			c.setBack()
 		}
 		if resuming = true; first != b.X.Self.ID() {
 			first = member.ID{}
@@ -116,6 +126,9 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		return report, fmt.Errorf("station %s refused the call: %v", report.Station, err)
 	case err != nil:
 		return report, err
+	case b.NoWait && c.handedOver:
+		report.Left = true
+		return report, nil
 	}
 	return report, c.finish(ctx, report)
 }
@@ -240,6 +253,16 @@ func (c *call) finish(ctx context.Context, report Report) error {
 // that the call is waiting before another is tried.
 const stuckNotices = 8
 
+// MaxSetbacks is how often a sync's work may come to nothing before more of it
+// no longer counts as progress. The sync then has one more timeout in which to succeed.
+const MaxSetbacks = 3
+
+func (c *call) setBack() {
+	if c.hopeful {
+		c.hopeful, c.setbacks = false, c.setbacks+1
+	}
+}
+
 var (
 	errStuck   = errors.New("the station can't get the call settled")
 	errGarbled = errors.New("the station's answer makes no sense")
@@ -290,18 +313,27 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.Held != nil {
 			up.hear(n.Held)
 		}
+		if n.Head != nil && c.hello.Prefetch {
+			c.prefetch(ctx, *n.Head)
+		}
+		if n.HandedOver && c.NoWait {
+			c.handedOver = true
+			return exchange.Result{}, nil
+		}
 		for _, node := range n.Log {
 			if err := c.X.Store.Put(chunk.New(node), chunk.Chunk{}); err != nil {
 				return exchange.Result{}, err
 			}
 		}
-		// Sending the same commits again is no progress, and neither is yet another round
+		// Sending the same commits again is no progress, and neither is yet another try
 		// that has not failed so far, or a call that can't settle would never end.
-		if n.Working && (settling && c.gotStuck < 2 || !repeated) {
+		if n.Working && (settling || !repeated) && c.setbacks < MaxSetbacks {
 			advanced()
+			c.hopeful = true
 		}
 		if n.Waiting != "" {
 			c.waiting, stuck = n.Waiting, stuck+1
+			c.setBack()
 		} else if n.Working {
 			stuck = 0
 		}
@@ -314,6 +346,5 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			op.Report(ctx, op.Progress{Stage: "settling"})
 		}
 	}
-	c.gotStuck++
 	return exchange.Result{}, fmt.Errorf("%w: %s", errStuck, c.waiting)
 }

@@ -26,7 +26,7 @@
 // documents, whose jobs need sorted edits, which any custodian of the runs can
 // sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
 //
-// There are two timeouts, for a share that has stopped moving and for one that is far
+// There are two timeouts, for a share that has stopped moving or never ends, and for one that is far
 // slower than the rest of its stage. They change who is asked, in later epochs too.
 // The epoch as a whole fails only if some data is out of everyone's reach, if one share is
 // lost many times over, if two stations build a segment differently, or if the sums disagree.
@@ -34,6 +34,7 @@ package assembler
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -119,6 +120,12 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 
 // PartialRoot returns the root with the epoch's documents and its base's indexes, once that is made.
 func (a *Assembler) PartialRoot() *history.Root { return a.partial }
+
+// Ending reports whether half the jobs of the last stage are built, so that stations begin to fall idle.
+func (a *Assembler) Ending() bool {
+	indexes := &a.stages[epoch.Indexes]
+	return a.root != nil || indexes.divided && 2*indexes.finished >= len(indexes.first)
+}
 
 // Root returns the epoch's root, once that is made. Each of its new segments is on two disks.
 func (a *Assembler) Root() *history.Root { return a.root }
@@ -261,7 +268,20 @@ func (a *Assembler) loseSource(st *stage, from epoch.Source, why string) (news b
 // The long jobs of a busy fleet thus get more.
 const stallPatience = 10 * time.Second
 
-// Tick gives up on shares that have stopped moving. The first time, one that is waiting
+// A share that does move gets movePatience, and rowPatience for each of its rows, or its owner could
+// hold up the lane for ever. Each later owner of the same work gets twice as long as the last.
+const (
+	movePatience = 30 * time.Second
+	rowPatience  = time.Millisecond
+)
+
+// overdue reports whether a share has stopped moving, or has moved for too long.
+func (sh *share) overdue(now epoch.Time) bool {
+	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
+	return now-sh.moved > stallPatience+sh.moved-sh.sent || now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+}
+
+// Tick gives up on shares that are overdue. The first time, one that is waiting
 // for rows blames their holder. If new rows don't help either, the fault is its own.
 // Whoever is at fault loses its other shares too, as each would cost another wait.
 func (a *Assembler) Tick(now epoch.Time) {
@@ -270,11 +290,11 @@ func (a *Assembler) Tick(now epoch.Time) {
 		case st.straggles(now, sh):
 			sh.lose("it is far slower than the others")
 			a.fleet.Suspect(sh.owner, now)
-		case !sh.open() || now-sh.moved <= stallPatience+sh.moved-sh.sent:
+		case !sh.open() || !sh.overdue(now):
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
-			sh.sent, sh.moved = now, now
+			sh.began, sh.sent, sh.moved = now, now, now
 		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
-			sh.sent, sh.moved, sh.blamed = now, now, true
+			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
 			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
 			a.fleet.Suspect(sh.awaits.Holder, now)
 		default:

@@ -34,6 +34,8 @@ const (
 	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
 	firstPause   = 250 * time.Millisecond
 	longestPause = 4 * time.Second
+	// Once the sequencer has kept it for hopeAfter, the call counts as getting somewhere again.
+	hopeAfter = 3 * time.Second
 	// Calls are told that they are getting nowhere when there has been no sequencer for
 	// vacancyPatience, or no word from it for silencePatience.
 	vacancyPatience = 6 * time.Second
@@ -61,6 +63,8 @@ const (
 )
 
 type call struct {
+	whole   epoch.Offer // as it was submitted
+	session int         // in which it was last answered
 	offer   epoch.Offer
 	bytes   int
 	state   state
@@ -82,7 +86,7 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 		in.heard = now
 	}
 	offer.Station = in.self
-	in.calls = append(in.calls, &call{offer: offer, bytes: sizeOf(offer), told: epoch.Tell{Call: offer.Call}})
+	in.calls = append(in.calls, &call{whole: offer, offer: offer, bytes: sizeOf(offer), told: epoch.Tell{Call: offer.Call}})
 }
 
 // sizeOf estimates the memory that an offer takes.
@@ -116,12 +120,17 @@ func (in *Intake) find(number uint64, s state) *call {
 // Unmet has a call offered again, as its root lacked something.
 func (in *Intake) Unmet(now epoch.Time, e epoch.Unmet) {
 	if c := in.find(e.Call, answered); c != nil {
-		if e.RunsHeld {
-			c.offer = epoch.Offer{Station: in.self, Call: e.Call, Casual: c.offer.Casual}
-			c.bytes = sizeOf(c.offer)
-		}
+		c.bring(!e.RunsHeld || c.session != in.session)
 		c.putBack(now, e.Why, nil)
 	}
+}
+
+// bring says whether the call is offered with its runs. Only the sequencer that has settled them can do without.
+func (c *call) bring(runs bool) {
+	if c.offer = c.whole; !runs {
+		c.offer = epoch.Offer{Station: c.whole.Station, Call: c.whole.Call, Casual: c.whole.Casual}
+	}
+	c.bytes = sizeOf(c.offer)
 }
 
 func (c *call) putBack(now epoch.Time, why string, waitsFor []member.ID) {
@@ -135,9 +144,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Queue != nil:
 		in.served, in.issued = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket)
 		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
-			if c.ticket = m.Queue.Ticket; len(c.offer.WaitsFor) > 0 {
-				c.why = "" // they are back
-			}
+			c.ticket = m.Queue.Ticket
 		}
 	case m.Returned != nil:
 		delete(in.withdrawn, m.Returned.Call)
@@ -148,7 +155,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 		for _, settled := range m.Answer.Calls {
 			delete(in.withdrawn, settled.Call)
 			if c := in.find(settled.Call, offered); c != nil {
-				c.state = answered
+				c.state, c.session = answered, in.session
 				in.out.Do(epoch.Finish{Settled: settled, Answer: m.Answer, Sequencer: in.leader})
 			}
 		}
@@ -160,7 +167,7 @@ func (in *Intake) Restart(now epoch.Time) {
 	in.heard, in.served, in.issued = now, 0, 0
 	clear(in.withdrawn)
 	for _, c := range in.calls {
-		if c.state == offered {
+		if c.bring(true); c.state == offered {
 			c.state, c.ticket = queued, 0
 		}
 	}
@@ -181,6 +188,9 @@ func (in *Intake) Advance(now epoch.Time) {
 		in.heard = now // it owes this station nothing
 	}
 	for _, c := range in.calls {
+		if c.state == offered && now-c.retryAt > hopeAfter {
+			c.why = ""
+		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
 		switch {
 		case c.state == offered && c.ticket > in.served:
