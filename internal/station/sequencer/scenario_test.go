@@ -25,6 +25,7 @@ import (
 //	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
+//	ending E1          builds its indexes, but doesn't copy them yet
 //	moves E1           says that its job has moved
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
@@ -78,7 +79,9 @@ func (w *world) Do(c scenario.Command) bool {
 	case "offer", "ask":
 		s.Got(w.Now, c.Station(1), epoch.Up{Offer: w.offer(c)})
 	case "documents", "indexes":
-		w.finish(w.orders[c[1]+c[0]])
+		w.finish(w.orders[c[1]+c[0]], true)
+	case "ending":
+		w.finish(w.orders[c[1]+"indexes"], false)
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -164,7 +167,7 @@ func (w *world) report(sent epoch.SendDown, r epoch.Report) {
 	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
 }
 
-func (w *world) finish(sent epoch.SendDown) {
+func (w *world) finish(sent epoch.SendDown, copied bool) {
 	result := &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}
 	for _, t := range sent.Order.Tasks {
 		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
@@ -178,7 +181,7 @@ func (w *world) finish(sent epoch.SendDown) {
 			}
 		}
 	}
-	w.report(sent, epoch.Report{Result: result, Copied: true, Moved: true})
+	w.report(sent, epoch.Report{Result: result, Copied: copied, Moved: true})
 }
 
 // carryOut shows the sequencer's actions, and answers those that take no time.
@@ -189,7 +192,7 @@ func (w *world) carryOut() {
 			w.sequencer.Planned(w.Now, w.plan(a))
 		case epoch.Divide:
 			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
-			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1}, Touches: make([]epoch.Bits, len(a.Inputs))})
+			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: make([]epoch.Bits, len(a.Inputs))})
 		case epoch.Assemble:
 			root := history.Root{Hash: a.Log, Log: a.Log}
 			if a.Check == nil {
@@ -259,7 +262,7 @@ func (w *world) deliver(m epoch.SendDown) {
 	}
 	switch {
 	case m.Order != nil && m.Order.Stage == epoch.Sort:
-		w.finish(m)
+		w.finish(m, true)
 	case m.Order != nil:
 		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m
 		had := slices.ContainsFunc(hello.Jobs, func(j epoch.Job) bool { return j.Name == m.Order.Name })

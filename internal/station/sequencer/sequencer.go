@@ -12,6 +12,7 @@
 // Each lane is a chain of epochs in flight. The next is cut as soon as the last has
 // its documents, and takes all that is waiting, up to a limit. One epoch's
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
+// A large epoch also waits until half the jobs of the last one's indexes are built, and cores fall idle.
 //
 // The small lane moves the tip, the root that is put to the vote. The large lane
 // starts from the tip as it was. When a large epoch is done, the small lane gets a
