@@ -6,7 +6,8 @@
 //  1. It gathers its inputs. The old segments are fetched, if the station lacks part
 //     of them, while the rows are pulled from the stations that hold them, with one
 //     stream to each.
-//  2. It is built, and the result is reported at once, so that the next stage can start.
+//  2. It is built, each segment as soon as every stream has passed its keys. The
+//     result is reported at once, so that the next stage can start.
 //  3. Its segments reach a second disk, and that is reported too.
 //
 // The owner never gives up a job for lack of time. A pull that breaks is resumed
