@@ -80,10 +80,13 @@ func (r *rig) allowedScenarios(all []scenario) []scenario {
 	return slices.DeleteFunc(all, func(s scenario) bool { return !r.allowed(s.name, s.needsRoot) })
 }
 
-// play runs the rounds, then the seed's trials, and then the visits.
+// play runs the rounds, in some seeds a recomputation, then the seed's trials, and then the visits.
 func (r *rig) play() {
 	r.playRounds()
 	var rest []scenario
+	if r.allowed("recompute", false) && (r.only != "" || r.seed%13%3 == 0) {
+		rest = append(rest, scenario{"recompute", false, (*blow).recompute})
+	}
 	for i, all := 0, r.allowedScenarios(trials()); i < r.trials && len(all) > 0; i++ {
 		rest = append(rest, all[(int(r.seed)+i)%len(all)])
 	}

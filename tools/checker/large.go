@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,9 +24,10 @@ import (
 // stages of that work, and must not depend on them, so it goes by the stations' CPU time: a first
 // round measures what settling takes, and each fault then comes after some fraction of that.
 // The fractions of a seed's rounds are spread evenly, so every stage gets its turn.
+// Only the sequencer's faults go by the stations' logs, as they must find an epoch half done.
 
 // largeFaults are dealt out to the rounds in turn. Their victim is the station that is busiest at that
-// moment, but not the coordinator: without it, the work would just start again.
+// moment, but not the sequencer, which has two faults of its own.
 func largeFaults() []fault {
 	straggler := fault{"straggler", false, false, (*blow).straggler}
 	return []fault{
@@ -34,6 +36,8 @@ func largeFaults() []fault {
 		straggler, {"join", false, false, (*blow).joinAndCollect},
 		straggler, {"retire", false, false, (*blow).retireSelf},
 		straggler, {"empty-disk", false, true, (*blow).emptyDisk},
+		{"sequencer-crash", false, false, func(b *blow) { b.midEpoch(b.bounce) }},
+		{"sequencer-stop", false, false, func(b *blow) { b.midEpoch(b.stopLong) }},
 	}
 }
 
@@ -61,7 +65,9 @@ func (r *rig) playLarge() {
 			return
 		}
 		fraction := (float64(played[f.name]) + r.rng.Float64()) / float64(rounds[f.name])
-		played[f.name]++
+		if played[f.name]++; strings.HasPrefix(f.name, "sequencer") {
+			fraction = 0 // it finds its own moment
+		}
 		r.newBlow(f.name, nil).voyages(time.Duration(fraction*float64(work)), f.strike)
 		r.fragile = f.loses
 	}
@@ -164,6 +170,39 @@ func (b *blow) crashBusy() {
 	}
 	b.note("%s", b.victim.name)
 	b.bounce()
+}
+
+// midEpoch strikes the sequencer once a few jobs of a large epoch are done. Small calls are settling
+// all the while, so the next sequencer inherits an epoch whose base lacks some of the tip.
+func (b *blow) midEpoch(strike func()) {
+	before := b.jobsBuilt()
+	b.victim = b.coordinator()
+	for _, m := range b.draw(fleet.Station)[:2] {
+		defer b.traffic.Burst(m.client)()
+	}
+	enough := before + 1 + b.dice.IntN(b.stations)
+	for end := time.Now().Add(traffic.Patient); b.jobsBuilt() < enough && b.ctx.Err() == nil; b.sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			b.abort(errors.New("the stations logged too few jobs of a large epoch"))
+		}
+	}
+	b.note("%s, after %d jobs", b.victim.name, b.jobsBuilt()-before)
+	strike()
+}
+
+// stopLong pauses the victim, mostly for longer than it takes to replace a silent sequencer.
+func (b *blow) stopLong() {
+	defer b.victim.freeze()()
+	b.sleep(between(b.dice, 8000, 20000))
+}
+
+// jobsBuilt counts the jobs of large epochs that the stations have logged as done.
+func (r *rig) jobsBuilt() (n int) {
+	for _, m := range r.machines {
+		log, _ := os.ReadFile(m.server.LogPath()) // one that can't be read has none
+		n += bytes.Count(log, []byte(" pulled_rows="))
+	}
+	return n
 }
 
 // joinAndCollect adds a station, which changes who keeps what, while all the others collect.

@@ -59,6 +59,10 @@ func mutants() []mutant {
 		{"stale-as-fresh", []edit{{"tidewater/internal/station/sequencer/vote.go",
 			"Fresh: e.Fresh,", "Fresh: true,",
 		}}, "partition,split", []judge.Promise{judge.Fresh}},
+		// A boat that waits is none the worse for it, unless the call then fails.
+		{"early-hand-over", []edit{{"tidewater/internal/station/portcall.go",
+			"	if err := in.take(ctx, c.hello.Runs, settled); err != nil {", "	c.stream.Send(exchange.Notice{HandedOver: true}); if err := in.take(ctx, c.hello.Runs, settled); err != nil {",
+		}}, "sail", []judge.Promise{judge.HandedOver}},
 		{"skip-signature", []edit{{"tidewater/internal/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
 		}}, "hostile", []judge.Promise{judge.Refuses}},

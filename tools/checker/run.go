@@ -69,7 +69,7 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	switch o.profile {
 	case "small":
 	case "large":
-		for name, value := range map[string]string{"stations": "8", "boats": "3", "rounds": "10", "pace": "500ms"} {
+		for name, value := range map[string]string{"stations": "8", "boats": "3", "rounds": "12", "pace": "500ms"} {
 			flags.Set(name, value) // they are all good
 		}
 		flags.Parse(args)

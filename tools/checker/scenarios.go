@@ -146,11 +146,30 @@ func (b *blow) vanish() {
 	b.discard(boat)
 	b.discard(station)
 	thaw()
+	b.replace(station)
+	b.traffic.Drive(b.enrol(fleet.Boat, "").client)
+}
+
+// replace has the boats call while a station is lost, and then retires it and enrols another.
+func (b *blow) replace(station *machine) {
 	b.fragile = true
 	b.portCalls("only one station is lost")
 	b.traffic.Must(b.machines[0].client, "this peer holds the atlas key", "retire", station.id)
 	b.traffic.Drive(b.enrol(fleet.Station, station.server.Site).client)
-	b.traffic.Drive(b.enrol(fleet.Boat, "").client)
+}
+
+// recompute has the root made again from all commits, amid mixed faults. If those stop the command, it is repeated.
+func (b *blow) recompute() {
+	station := b.coordinatorFirst()[0]
+	b.note("on %s", station.name)
+	var wg sync.WaitGroup
+	done, delay := false, between(b.dice, 0, 1000)
+	wg.Go(func() { b.sleep(delay); done = b.traffic.Recompute(station.client, "") })
+	b.meanwhile()
+	if wg.Wait(); !done {
+		b.traffic.Recompute(station.client, "the faults are over")
+	}
+	b.portCalls("the root has been recomputed")
 }
 
 // copiedBoat copies a boat's folder, pending commits and all. Both copies then sail on.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ func visits() []scenario {
 		{"full-query", true, (*blow).fullQuery},
 		{"late-tag", true, (*blow).lateTag},
 		{"tour", false, (*blow).tour},
+		{"next-leg", true, (*blow).nextLeg},
+		{"sail", false, (*blow).sail}, // last, as it loses a station
 	}
 }
 
@@ -90,6 +93,35 @@ func (b *blow) tour() {
 	defer b.discard(boat)
 	b.traffic.Must(boat.client, undisturbed, "sync", "--json")
 	b.traffic.Tour(boat.client, undisturbed)
+}
+
+// nextLeg syncs with a filter, and makes that query with the link cut.
+func (b *blow) nextLeg() {
+	defer b.steady()()
+	boat := b.visitor(fleet.Boat)
+	defer b.discard(boat)
+	b.traffic.Must(boat.client, undisturbed, "sync", "--json")
+	for range 2 {
+		query := b.traffic.FetchAhead(boat.client, undisturbed)
+		boat.port.Cut(true)
+		query()
+		boat.port.Cut(false)
+	}
+}
+
+// sail loses a boat and its station the moment that sync --no-wait has exited. The sequencer is
+// paused meanwhile, so that the commits have not settled. No other boat has them.
+func (b *blow) sail() {
+	b.mend()
+	boat, sequencer := b.visitor(fleet.Boat), b.coordinator()
+	station := slices.DeleteFunc(b.draw(fleet.Station), func(m *machine) bool { return m == b.machines[0] || m == sequencer })[0]
+	b.traffic.Stock(boat.client, b.empty, []int{1, 300, b.large}[b.dice.IntN(3)])
+	thaw := sequencer.freeze()
+	b.traffic.Sail(boat.client, station.client, "only one station is paused", func() { b.discard(station) })
+	b.note("%s and %s", boat.name, station.name)
+	b.discard(boat)
+	thaw()
+	b.replace(station)
 }
 
 // lateTag tags a root at sea, and lets the stations collect it before they hear of that.

@@ -101,6 +101,7 @@ type Report struct {
 	Settled, Fresh, OK, Truncated  bool
 	Records, Pending               int
 	AllCopies                      bool `json:"all_copies"`
+	HandedOver                     bool `json:"handed_over"`
 	Commits, Changes               []struct{ Message, Root string }
 	Peers                          []Station
 	Tags                           map[string]string

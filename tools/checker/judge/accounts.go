@@ -38,9 +38,11 @@ func (j *judge) checkListing(c *history.Call) {
 			want = with(want, commit)
 		}
 	}
-	got := new(big.Int)
+	got, requests := new(big.Int), 0
 	for _, entry := range listed {
-		if commit := j.named[entry.Message]; commit == nil {
+		if entry.Message == requestMessage && c.Args[0] == "log" {
+			requests++
+		} else if commit := j.named[entry.Message]; commit == nil {
 			imports--
 		} else if has(got, commit) {
 			j.fail(Listed, "commit "+commit.name+" is listed twice", c)
@@ -48,6 +50,9 @@ func (j *judge) checkListing(c *history.Call) {
 		} else {
 			got = with(got, commit)
 		}
+	}
+	if c.Args[0] == "log" {
+		j.checkRequests(c, s, requests)
 	}
 	if j.reports[c].Truncated {
 		if !c.Forgetful || len(listed) == 0 || j.editsSent() <= mostSearched {

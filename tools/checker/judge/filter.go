@@ -3,6 +3,7 @@ package judge
 import (
 	"encoding/json"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,11 +27,10 @@ func parseFilter(c *history.Call) filter {
 		if name, ok := strings.CutPrefix(arg, "--species="); ok {
 			species = append(species, name)
 			f.tests["scientificName"] = func(value string) bool { return slices.Contains(species, unquote(value)) }
+		} else if parts := condition.FindStringSubmatch(arg); parts != nil {
+			earlier, test := f.tests[parts[1]], compares(parts[2], parts[3])
+			f.tests[parts[1]] = func(value string) bool { return (earlier == nil || earlier(value)) && test(value) }
 		}
-	}
-	if where, ok := c.Flag("where"); ok {
-		field, want, _ := strings.Cut(where, "=")
-		f.tests[field] = func(value string) bool { return value == want }
 	}
 	if box, ok := c.Flag("bbox"); ok {
 		edges := strings.Split(box, ",")
@@ -76,6 +76,24 @@ func unquote(value string) (s string) {
 	}
 	json.Unmarshal([]byte(value), &s) // what isn't a string matches no name and is no date
 	return s
+}
+
+var condition = regexp.MustCompile(`^--where=(\w+)(!=|<=|>=|=|<|>)(.*)$`)
+
+// compares tests a value against a number. The traffic writes no string that holds one.
+func compares(operator, number string) func(string) bool {
+	want, _ := new(big.Rat).SetString(number)
+	return func(value string) bool {
+		x, ok := new(big.Rat).SetString(value)
+		if !ok {
+			return operator == "!=" && value != null
+		}
+		order := x.Cmp(want)
+		if operator == "!=" {
+			return order != 0
+		}
+		return strings.Contains(operator, "<=>"[order+1:order+2])
+	}
 }
 
 // between tests a coordinate exactly. If low is above high, the range wraps around.

@@ -171,7 +171,7 @@ func (j *judge) readNotes(notes []history.Note) {
 func (j *judge) checkStatus(c *history.Call) {
 	command := c.Args[0]
 	reads := slices.Contains([]string{"query", "get", "diff", "conflicts"}, command)
-	namesRoot := slices.Contains([]string{"query", "commit", "import", "keep", "sync", "merge", "status"}, command)
+	namesRoot := slices.Contains([]string{"query", "commit", "import", "keep", "sync", "recompute", "merge", "status"}, command)
 	switch {
 	case c.Exit == history.Hung:
 		j.fail(Statuses, "a call never ended", c)
@@ -185,7 +185,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Fresh, "a root isn't called fresh, although "+c.Must, c)
 	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0 && !slices.Contains(c.Args, "--stream"):
 		j.fail(Snapshot, "a failed query printed records", c)
-	case c.Exit == 2 && !c.Older && command != "get" && (reads || command == "sync"):
+	case c.Exit == 2 && !c.Older && command != "get" && (reads || syncs(c)):
 		j.fail(Statuses, "good input was called bad", c)
 	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
 		j.fail(Statuses, "a command named no root", c)

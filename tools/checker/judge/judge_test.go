@@ -46,7 +46,7 @@ func (s *story) commit(disk, name, flags string, edits ...string) {
 }
 
 func settled(name string) []string {
-	return []string{`{"root":"` + root(name) + `","settled":true,"fresh":true}`}
+	return []string{`{"root":"` + root(name) + `","settled":true,"fresh":true,"handed_over":true}`}
 }
 
 const (
@@ -87,6 +87,9 @@ func honest() *story {
 	s.commit("two", "h", "--root="+root("a"), `{"op":"patch","id":"y"}`, `{"op":"delete","id":"x"}`, `{"op":"patch","id":"x"}`, `{"op":`, `{"op":`)
 	s.call["commit h"].Exit, s.call["commit h"].Stderr = 2, "line 4: not JSON"
 	s.surveyed()
+	s.query("where", "S2", "--id-to=z --where=n>=2 --where=n<2.000000000000000001 --where=m!=0", cod)
+	s.sailed()
+	s.recomputed()
 	s.add("at anchor", "one", "status --json", nil, settled("S2")...)
 	s.add("still at anchor", "one", "status --json", nil, settled("S2")...).Unmoved = true
 	s.add("end of one", "one", "status --json", nil, settled("S2")...).Final = true
@@ -105,6 +108,28 @@ func (s *story) surveyed() {
 	s.query("survey", "S3", "--species=ray", fish(1, 2), fish(2, 2))
 	s.add("survey's conflicts", "one", "conflicts --root="+root("S3"), nil, fishClash(1), fishClash(2))
 }
+
+// sailed has a boat that holds commit b hand it over without waiting.
+func (s *story) sailed() {
+	s.add("before sailing", "five", "status --json", nil, `{"root":"`+root("b")+`","pending":1}`)
+	s.add("no-wait", "five", "sync --json --no-wait", nil, `{"root":"`+root("b")+`","handed_over":true}`)
+}
+
+// recomputed gives the commits of S2 a second root, and then commits on that.
+func (s *story) recomputed() {
+	s.add("before recomputing", "station", "status --json", nil, settled("S2")...)
+	s.add("recompute", "station", "recompute --json", nil, settled("R")...)
+	s.commit("station", "i", "--root="+root("R"))
+	s.add("after recomputing", "station", "status --json", nil, settled("R2")...)
+	s.add("after recomputing, elsewhere", "six", "status --json", nil, settled("R2")...)
+	s.add("not yet recomputed", "seven", "status --json", nil, settled("S1")...)
+	for name, commits := range map[string]string{"R": "abc", "R2": "abci", "twin of R2": "abci", "twin of S1": "ab"} {
+		s.reveal(name, commits)
+	}
+	s.add("later log", "six", "log --json --root="+root("R2"), nil, laterLog)
+}
+
+const laterLog = `{"commits":[{"message":"i"},{"message":"` + requestMessage + `"},{"message":"c"},{"message":"b"},{"message":"a"}]}`
 
 func (s *story) destroyAfter(label string) {
 	s.Notes = []history.Note{{Time: s.call[label].End, Kind: history.Destroyed}}
@@ -198,6 +223,19 @@ func TestEachLieIsCaught(t *testing.T) {
 		"two shares rank commits differently": {Conflicts, func(s *story) {
 			s.call["survey"].Stdout, s.call["survey's conflicts"].Exit = []string{fish(1, 1), fish(2, 2)}, 3
 		}},
+		"a condition is ignored":         {Snapshot, prints("where", cod, eel)},
+		"a condition misses its edge":    {Snapshot, prints("where")},
+		"no-wait hands nothing over":     {SyncSettles, prints("no-wait", `{"root":"`+root("b")+`"}`)},
+		"no-wait drops the pending head": {HeadGrows, prints("no-wait", settled("stale")...)},
+		"a boat sails and its commit is lost": {HandedOver, func(s *story) {
+			s.call["before sailing"].Stdout = []string{`{"root":"` + root("f") + `"}`}
+			s.call["no-wait"].Stdout = []string{`{"root":"` + root("f") + `","handed_over":true}`}
+		}},
+		"recomputing loses a commit":                {HeadGrows, prints("recompute", settled("S1")...)},
+		"a recomputed set has two roots":            {SameRoot, prints("after recomputing, elsewhere", settled("twin of R2")...)},
+		"an earlier set gets a second root":         {SameRoot, prints("not yet recomputed", settled("twin of S1")...)},
+		"a set has three roots":                     {SameRoot, prints("not yet recomputed", settled("twin")...)},
+		"the log lacks a recomputation":             {Listed, prints("later log", strings.Replace(laterLog, `{"message":"`+requestMessage+`"},`, "", 1))},
 		"an upgrade drops a tag":                    {Upgrades, func(s *story) { s.Notes = []history.Note{{Kind: history.Changed}} }},
 		"an answer is cut short after a total loss": {Snapshot, func(s *story) { s.destroyAfter("commit a"); prints("all", cod)(s) }},
 		"a root is stale before a total loss":       {Fresh, func(s *story) { s.destroyAfter("merge"); prints("second sync", settled("stale")...)(s) }},

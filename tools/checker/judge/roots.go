@@ -93,7 +93,7 @@ func (j *judge) checkRoots() {
 		commits string
 		foreign string
 	}
-	first, seen := map[content]*history.Call{}, map[string]bool{}
+	first, seen, requests := map[content][]*history.Call{}, map[string]bool{}, j.requests()
 	for _, c := range j.calls {
 		s, r := j.held(c), j.reports[c]
 		if s == nil {
@@ -106,12 +106,14 @@ func (j *judge) checkRoots() {
 		if c.Args[0] == "merge" {
 			j.checkMerge(c, s)
 		}
-		if slices.Contains([]string{"sync", "status", "merge", "commit"}, c.Args[0]) {
+		if slices.Contains([]string{"sync", "recompute", "status", "merge", "commit"}, c.Args[0]) {
 			key := content{r.Settled || c.Args[0] == "merge", s.Text(62), j.foreign[r.Root]}
-			if other := first[key]; other == nil {
-				first[key] = c
-			} else if root := j.reports[other].Root; root != r.Root {
-				j.fail(SameRoot, fmt.Sprintf("roots %s and %s hold the same %s", root, r.Root, j.names(s)), other, c)
+			if others := first[key]; slices.ContainsFunc(others, func(other *history.Call) bool { return j.reports[other].Root == r.Root }) {
+				continue
+			} else if len(others) < 1<<j.inDoubt(requests, c, s) {
+				first[key] = append(others, c)
+			} else {
+				j.fail(SameRoot, fmt.Sprintf("roots %s and %s hold the same %s", j.reports[others[0]].Root, r.Root, j.names(s)), others[0], c)
 			}
 		}
 	}
@@ -159,7 +161,7 @@ func (j *judge) head(c *history.Call) (s set, whole bool) {
 		return with(new(big.Int), commit), false
 	} else if commit != nil {
 		return j.held(c), !named
-	} else if !named && slices.Contains([]string{"status", "query", "sync", "keep"}, c.Args[0]) {
+	} else if !named && slices.Contains([]string{"status", "query", "sync", "recompute", "keep"}, c.Args[0]) {
 		return j.held(c), true
 	}
 	return nil, false
@@ -195,15 +197,21 @@ func (j *judge) checkHeads() {
 	}
 }
 
+func syncs(c *history.Call) bool { return c.Args[0] == "sync" || c.Args[0] == "recompute" }
+
 func (j *judge) checkSyncs() {
 	var fresh []claim
 	for _, c := range j.calls {
-		if c.Args[0] != "sync" || c.Exit != 0 || c.Other != "" {
+		if !syncs(c) || c.Exit != 0 || c.Other != "" {
 			continue
 		}
 		r := j.reports[c]
-		if !r.Settled {
+		if _, hurried := c.Flag("no-wait"); !r.Settled && !hurried {
 			j.fail(SyncSettles, "sync with the shore exited 0 without a settled root", c)
+		} else if !r.HandedOver && !c.Older {
+			j.fail(SyncSettles, "sync with the shore exited 0 without having handed over", c)
+		} else if r.Fresh && !r.Settled {
+			j.fail(Fresh, "a pending root is called fresh", c)
 		}
 		// Witnesses that have all lost a root can't know that there was one.
 		if s := j.held(c); s != nil && r.Fresh && (j.destroyed.IsZero() || c.End.Before(j.destroyed)) {
@@ -290,7 +298,7 @@ func (j *judge) checkEnd() {
 // delivered reports whether a call put its peer's commits where they must survive.
 func (j *judge) delivered(c *history.Call, survived map[string]bool) bool {
 	switch {
-	case c.Args[0] != "sync":
+	case !syncs(c):
 		return false
 	case c.Other != "":
 		return c.Exit == 0 && survived[c.Other]
@@ -299,10 +307,11 @@ func (j *judge) delivered(c *history.Call, survived map[string]bool) bool {
 }
 
 // heldBefore unites what a peer held when a sync began, and the settled root that it got.
+// The head that --no-wait returns may also hold commits that were made during the call.
 func (j *judge) heldBefore(claims []claim, sync *history.Call) set {
 	s := new(big.Int)
 	for _, c := range claims {
-		if j.before(c.call, sync) || c.call == sync && sync.Other == "" {
+		if j.before(c.call, sync) || c.call == sync && sync.Other == "" && j.reports[sync].Settled {
 			s = union(s, c.commits)
 		}
 	}

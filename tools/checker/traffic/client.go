@@ -36,6 +36,14 @@ func (c *client) step() {
 	if c.t.Surveyed > 0 {
 		steps = []step{{30, c.edit}, {24, c.sync}, {1, c.queryNarrow}, {3, c.get}, {5, c.status}}
 	}
+	if !c.peer.isOlder() {
+		steps = append(steps, step{5, c.syncNoWait})
+		if c.t.Surveyed == 0 {
+			steps = append(steps, step{6, c.syncAndFetch}, step{4, c.queryWhere})
+		} else {
+			steps = append(steps, step{1, c.syncAndFetch})
+		}
+	}
 	total := 0
 	for _, s := range steps {
 		total += s.weight
@@ -185,8 +193,25 @@ func (c *client) other(station bool) *Peer {
 	return oneOf(c.dice, peers...)
 }
 
-func (c *client) sync() {
-	args := []string{"sync", "--json"}
+func (c *client) sync() { c.syncWith() }
+
+func (c *client) syncNoWait() {
+	c.put("")
+	c.syncWith("--no-wait")
+}
+
+// syncAndFetch tells a sync of the query that follows it.
+func (c *client) syncAndFetch() {
+	filter := c.t.filter(c.dice)
+	if c.syncWith(slices.Concat(filter, oneOf(c.dice, nil, nil, []string{"--no-wait"}))...); c.t.Surveyed > 0 {
+		c.try(append([]string{"query"}, filter...)...)
+	} else {
+		c.queryTwice(append([]string{"query"}, filter...))
+	}
+}
+
+func (c *client) syncWith(flags ...string) {
+	args := append([]string{"sync", "--json"}, flags...)
 	if p := c.other(true); p != nil && !c.peer.Station && c.chance(40) {
 		args = append(args, "--peer="+p.Addr)
 	}
@@ -200,6 +225,10 @@ func (c *client) swap() {
 }
 
 func (c *client) queryHead() { c.queryTwice(append([]string{"query"}, c.filter()...)) }
+
+func (c *client) queryWhere() {
+	c.queryTwice(slices.Concat([]string{"query"}, oneOf(c.dice, hotFilter(), c.filter()), c.conditions()))
+}
 
 func (c *client) queryOld() {
 	if root := c.anyRoot(); root != "" {

@@ -157,3 +157,15 @@ func (d dice) filter() (flags []string) {
 	}
 	return flags
 }
+
+// conditions returns one or two comparisons with numbers that records have, or all but have.
+func (d dice) conditions() (flags []string) {
+	for range 1 + d.IntN(2) {
+		field, number := "individualCount", oneOf(d, "0", "1", "2.0", "200.5", "-180")
+		if d.chance(50) {
+			field, number = "extra", oneOf(d, "1", "0.1", "0.10000000000000000000001", "123456789012345678901234567890", "123456789012345678901234567889")
+		}
+		flags = append(flags, "--where="+field+oneOf(d, "=", "!=", "<", "<=", ">", ">=")+number)
+	}
+	return flags
+}

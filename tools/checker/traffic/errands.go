@@ -164,6 +164,42 @@ func (t *Traffic) Tour(p *Peer, why string) {
 	t.Must(p, why, append([]string{"keep", "--json"}, hotFilter()...)...)
 }
 
+// Stock rewrites some of the bulk records in a commit on parent, and notes where that leaves the head.
+func (t *Traffic) Stock(p *Peer, parent string, count int) {
+	t.client(p).stretch(parent, min(count, bulkRecords))
+	t.Must(p, "a peer can always tell its status", "status", "--json")
+}
+
+// Sail has a boat hand its pending commits to a station without waiting, and calls gone at once.
+// The boat must sync only when told to, as its head must stay where its last status showed it.
+func (t *Traffic) Sail(p, station *Peer, why string, gone func()) {
+	t.Must(p, why, "sync", "--json", "--no-wait", "--peer="+station.Addr)
+	gone()
+	t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: why, Unmoved: true}, Patient)
+}
+
+// FetchAhead commits and syncs with a filter. It returns a function that makes that query, which must need no link.
+func (t *Traffic) FetchAhead(p *Peer, why string) (query func()) {
+	var filter []string
+	for d := t.client(p).spareDice(); len(filter) == 0; {
+		filter = d.filter()
+	}
+	t.Put(p, why)
+	t.call(p, &history.Call{Args: append([]string{"sync", "--json"}, filter...), Must: why, MustBeFresh: true}, Patient)
+	return func() { t.Must(p, "its sync has fetched the data", append([]string{"query"}, filter...)...) }
+}
+
+// Recompute has a station ask for that, and reports whether it succeeded, as it must unless why is
+// empty. A commit on the new root then lets the judge tell which later roots hold the request.
+func (t *Traffic) Recompute(p *Peer, why string) bool {
+	call := t.call(p, &history.Call{Args: []string{"recompute", "--json"}, Must: why}, Patient)
+	if root := call.Report().Root; call.Exit == 0 && root != "" {
+		t.call(p, t.client(p).newCommit(root, nil), Brief)
+		t.Try(p, Brief, queryAt(root, markerFilter())...)
+	}
+	return call.Exit == 0
+}
+
 // Collect has every station collect now.
 func (t *Traffic) Collect() {
 	each(t.peers(), func(p *Peer) {

@@ -105,6 +105,12 @@ func (p *Peer) start(cmd *exec.Cmd, disk string) (wait func(), err error) {
 	}, nil
 }
 
+func (p *Peer) isOlder() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.older != ""
+}
+
 func (p *Peer) isOpen() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -163,7 +163,7 @@ func (t *Traffic) call(p *Peer, c *history.Call, timeout time.Duration) *history
 // learn notes what a successful call says of its root. The caller holds t.mu.
 func (t *Traffic) learn(p *Peer, c *history.Call, report history.Report) {
 	r := t.note(report.Root, p, c.Disk)
-	r.ashore = r.ashore || c.Args[0] == "sync" && c.Other == "" && report.Settled
+	r.ashore = r.ashore || (c.Args[0] == "sync" || c.Args[0] == "recompute") && c.Other == "" && report.Settled
 	r.read = r.read || c.Args[0] == "query" && slices.Contains(c.Args, markerFilter()[0])
 }
 
