@@ -89,6 +89,6 @@ resuming several sources from the highest of their keys did not show in 500.
 ## Wrong guesses
 
 - Calls that seemed stuck were mostly backlog: boats had piled up hours of work for one core. The time allowed for calm was ten minutes, and now grows with the
-  commits. A seed now asks for at most two recomputations, and a row that its plan leaves out no longer costs as much as one that is applied.
+  commits, as long as the cores are busy. A row that its plan leaves out no longer costs as much as one that is applied.
 - Seed 600 also had a call that waited for a commit that no boat was bringing. That was the workload's fault: it gave commits to boats in mid-call.
 - Losing the sequencer first seemed to cost nothing, because the small calls in that test were so small that all of them together fitted the small lane.

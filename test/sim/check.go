@@ -109,10 +109,29 @@ func (w *world) calmTimeout() time.Duration {
 	return 10*time.Minute + times(3*edits, w.costs.sortEdit+w.costs.documentEdit+w.costs.indexEdit)
 }
 
+// awaitCalm waits ten minutes for done. It waits another ten, up to calmTimeout, only if
+// the cores between them have worked for half of that time. A fleet that is idle has no excuse.
+func (w *world) awaitCalm(done func() bool) bool {
+	busy := func() (sum time.Duration) {
+		for _, st := range w.fleet {
+			sum += st.busy
+		}
+		return sum
+	}
+	for end := w.now + w.calmTimeout(); ; {
+		before := busy()
+		if w.runUntil(min(10*time.Minute, end-w.now), done) {
+			return true
+		} else if w.now >= end || busy()-before < 5*time.Minute {
+			return false
+		}
+	}
+}
+
 // awaitCalls demands that all calls end.
 func (w *world) awaitCalls() {
 	open := func() int { return slices.IndexFunc(w.boats, func(b *boat) bool { return b.call != nil }) }
-	if !w.runUntil(w.calmTimeout(), func() bool { return open() < 0 }) {
+	if !w.awaitCalm(func() bool { return open() < 0 }) {
 		c := w.boats[open()].call
 		w.violate("stuck call: call %d at station %d has not ended, and was last told %+v", c.number, c.at.number, c.told)
 	}
@@ -127,7 +146,7 @@ func (w *world) checkEnd() {
 		}
 	}
 	w.awaitCalls()
-	if !w.runUntil(w.calmTimeout(), func() bool { return w.unrest() == "" }) {
+	if !w.awaitCalm(func() bool { return w.unrest() == "" }) {
 		w.violate("%s", w.unrest())
 	}
 	var last []*call

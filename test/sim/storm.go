@@ -16,8 +16,8 @@ type storm struct {
 	faultTime  time.Duration // the longest that one lasts
 	callGap    time.Duration // the longest between two of a boat's calls
 	large      float64       // the share of commits that are
-	forked     float64       // and of those that have a twin
-	recomputes int           // how many more may have everything recomputed
+	forked     float64       // and of those that have a twin; a quarter as many recompute everything
+	recomputes int           // how many more may do so besides
 	active     []*func()     // what ends the faults that are under way
 }
 
@@ -171,6 +171,8 @@ func (s *storm) sail(b *boat) {
 		c := s.someCommit(b)
 		if c.recomputes = s.recomputes > 0 && s.chance(0.03); c.recomputes {
 			s.recomputes--
+		} else if s.forked > 0 {
+			c.recomputes = s.chance(s.forked / 4)
 		}
 		if other != b && other.call == nil && s.chance(s.forked) {
 			c.twin = s.someCommit(other)
