@@ -82,8 +82,8 @@ func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	if r := must(idler.Peer.sync(patient, SyncOptions{}, true)); r.Root != root || r.Fresh || station.served("vote") != votes {
 		t.Errorf("an automatic sync with nothing to hand over caused a vote, or missed root %s: %+v", root, r)
 	}
-	if r := idler.sync(); !r.Fresh {
-		t.Errorf("a sync that was asked for is not fresh: %+v", r)
+	if r := idler.sync(); !r.Fresh || station.served("vote") == votes {
+		t.Errorf("a sync that was asked for is not fresh, or its vote was not counted: %+v", r)
 	}
 
 	// Scattered edits change nearly every node of the top tree. Those that list segments need only be held.
