@@ -327,3 +327,53 @@ none of 8 did. The run still stops if nothing is lost.
 | A clone's note is dated beyond any clock | Yes. A note's date decides only whether it is deleted as stale, and the run still stops unless both copies write as one writer |
 | An error may name the first bad line of any kind | Not quite. It was stricter for commits that edit existing records. But where one line had been demanded it allowed two, and it excused malformed commits that must be refused anyway. Now the first line that is bad by itself is the only one allowed, if there is one, and no malformed commit is excused. The judge's tests tell both lies, and the histories of 41006 and 41008 get the same verdicts |
 | Two mutants also turn off the comparison of sums | Yes. f704318 had no sums, and the promises that count as catching them are the same. `skip-index-update` now spares the conflicts range, so it is if anything harder to see, and its first seed caught it 11 times. With only the comparison off, `TestSumsShowWhatWentWrong` fails, so that stays tested. `incomplete-rows` is new, and was not run again |
+
+## Sync with filters, `--no-wait` and `recompute`
+
+The list was drawn up again from the documents at 769e5b5. Nothing under faults used `sync FILTERS`, `sync --no-wait`, `recompute` or the new
+comparisons. They come on top of the old steps and faults. A request to recompute has no marker, so the judge can't see whether a root holds it. Excusing
+promise 2 for the rest of the run would have been simplest. Instead the checker commits on the recomputed root, and only sets between the request's past and that commit may have a second name.
+
+The judge's tests tell ten more lies. The new mutant `early-hand-over` was caught by its first seed, and so was `stale-as-fresh`, 80 times, at d110210.
+
+SEEDS
+
+## A sequencer that is lost in the middle of a large epoch
+
+`checker run --profile large --only sequencer-crash,sequencer-stop --rounds 4 --records 400000 --seed 51001`, at d110210, had no violation. The `built` lines show what was done again:
+
+| Fault | The epoch afterwards | Segments of documents that were built again |
+|---|---|---|
+| Paused for about 13 s | Finished under its name by the next in line | 10, as many as the sequencer had built |
+| Paused for about 11 s | Taken over, and **then built again whole** under another name | 10 at first, and then all |
+| Power lost, back within 3 s | Finished under its name | None that were logged before. The sequencer's own share was not yet done |
+| Power lost, back at once | Finished under its name | 2, where the sequencer had built 1 |
+
+In the second, the old sequencer resumed half a second after it was replaced. It took the lead back, and failed its epoch at once, as a fetch had timed out during the pause. That cost about a second here.
+
+`TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` holds an epoch in its last stage, so it always takes this path. It fails if the rebase
+is not told of the tip, and if the backup is ignored. In both cases the root was still right, and the epoch was built twice.
+
+## Replaced tests, held against their earlier forms
+
+| Change | As strict as before? |
+|---|---|
+| `total-loss` hands its commits to a station that is emptied | Yes. Only the set-up changed, and the run still stops if nothing is lost |
+| The line that an error names | Yes. A line that is bad by itself is again the only one allowed |
+| The hostile station follows the sequencer | Yes. Without that it would get no work. It answered 4 and 20 orders with garbage in the two turns that were looked at. No run demands that it gets any |
+| `TestAStationThatAnswersGarbageIsPassedOver` | Yes. It has the same checks, still goes on until the rogue has had work, and has two more kinds of garbage. Malformed covers moved to the tests of mangled offers and reports |
+| `TestACallWhoseEpochsKeepFailingRunsOutOfTime` | Yes, with the same limits. It hangs, and so fails, if a station never says that a call is waiting |
+| `TestMangledRequestsCrashNoStation` | Stricter, as a request that isn't decoded now fails it. `build` is gone, and `TestMangledOrdersCrashNoOwner` takes its place |
+| `TestForgedCommitsAreRefused` | Yes. Two methods that are gone gave way to their successors. It now tries six more |
+| `enlist` waits until the stations have caught up | Yes in what is asserted. But no test that uses it now meets a rogue while a station is catching up |
+| The test in `askers_test.go` counts votes | Yes, and it also fails if it counts none. With a vote for each call it fails: 32 votes for 32 calls |
+| `TestASmallRoundCostsABystanderLittle` counts votes | Yes, but nothing showed that the count could move. Now it must, for the sync that is asked for |
+| The simulator's calm grows with the backlog | **No:** an idle fleet could stall for that long too. With ten minutes, 12 of 600 seeds fail, so some allowance is needed. Now each further ten minutes must be earned by five of work on the cores |
+| At most two recomputations a seed | **No,** and it was not needed: 600 seeds pass at the old rate. Seeds now have both |
+| Skipped rows cost less | Yes. It changes only modelled time, and a job that fails as too early no longer costs half |
+| Twins only on idle boats | It is less load, but rightly: a boat in mid-call can't hand in the twin that the other waits for. Not run again |
+| A fetch fails at once if all custodians are down | Yes. The product does that too (`hopeless`). It also does so after any failed search, which the simulator leaves out |
+| A replaced seeded bug | Can't be told: the history has only additions. Two bugs in resuming pulls are [known to be caught late or never](simulator.md#can-it-fail) |
+
+Three stricter rules for the calm were tried first, and each failed sound seeds: a call or a root in every ten minutes (9 of 1,000), or else a job (2), and busy cores in every
+minute (6). In the traces that were read, one sort, one epoch or one pull of a huge backlog took that long. With the last rule and the old rate of recomputations, seeds 1 to 1,000 pass.
