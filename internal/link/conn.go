@@ -31,9 +31,12 @@ type conn struct {
 func (n *Node) newConn(over net.Conn, l *line, p peer, rtt time.Duration) *conn {
 	c := &conn{Conn: over, node: n, peer: p, line: l, rtt: rtt}
 	c.ctx, c.end = context.WithCancelCause(context.Background())
-	c.out = frameWriter{to: over, limit: writeBehind, failed: c.broke, buffers: &n.buffers}
-	c.out.room.L = &c.out.mu
 	c.watch = watch{conn: c, patience: n.patience(p.Role), mark: -1}
+	c.out = frameWriter{to: over, behind: writeBehind, failed: c.broke, buffers: &n.buffers}
+	if l.tcp != nil && c.watch.patience == shorePatience {
+		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l, &n.buffers}, shoreWriteBehind, shoreCredit
+	}
+	c.out.limit, c.out.room.L = c.out.behind, &c.out.mu
 	return c
 }
 

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"encoding/binary"
 	"io"
 	"sync"
+	"time"
 )
 
 const (
@@ -16,6 +18,13 @@ const (
 	// go on reading. So its request bodies wait beforehand, in awaitRoom, and
 	// Write blocks only at this limit, which it takes a flood to reach.
 	clientWriteBehind = 4 << 20
+
+	// Between stations, a packet costs more than a wait. So more data may queue
+	// for one write, and so much of the receiver's window, a sixteenth, may
+	// wait for so long before it is given back.
+	shoreWriteBehind = 8 * frameSize
+	shoreCredit      = streamWindow / 16
+	creditDelay      = tick
 )
 
 // A frameWriter sits between HTTP/2 and TLS, and does two things that net/http
@@ -23,15 +32,21 @@ const (
 // and a packet each. And it sends a PING on demand: net/http pings only idle
 // and busy connections alike, and gives up on a late answer even while data flows.
 type frameWriter struct {
-	to      io.Writer
-	limit   int
-	failed  func(error)
-	buffers *sync.Pool // of *[]byte, shared so that an idle connection holds none
+	to     io.Writer
+	behind int // how much data may queue
+	limit  int // at which Write blocks
+	// heldCredit is how much of a window may wait for other frames to go with. net/http
+	// gives back the window after every read, which would be a packet for each one received.
+	heldCredit int
+	failed     func(error)
+	buffers    *sync.Pool // of *[]byte, shared so that an idle connection holds none
 
 	mu       sync.Mutex
 	room     sync.Cond
 	queued   *[]byte
 	draining bool
+	credit   int         // in the window updates that wait
+	due      *time.Timer // nil unless some do
 	err      error
 	position framePosition
 }
@@ -43,15 +58,36 @@ func (w *frameWriter) Write(p []byte) (int, error) {
 	if w.err != nil {
 		return 0, w.err
 	}
+	credit, mayWait := creditIn(p)
+	mayWait = mayWait && w.position.betweenFrames()
 	w.position.advance(p)
 	w.queue(p)
+	if w.credit += credit; !mayWait || w.credit >= w.heldCredit || len(*w.queued) >= frameSize {
+		w.send()
+	} else if w.due == nil {
+		w.due = time.AfterFunc(creditDelay, w.sendLate)
+	}
 	return len(p), nil
+}
+
+// windowUpdate is the header of a WINDOW_UPDATE frame, up to its stream's number.
+const windowUpdate = "\x00\x00\x04\x08\x00"
+
+// creditIn reports whether some frames are all window updates, and adds up those of the connection, which cover every stream's.
+func creditIn(frames []byte) (credit int, only bool) {
+	const size = frameHeaderSize + 4
+	for ; len(frames) >= size && string(frames[:len(windowUpdate)]) == windowUpdate; frames = frames[size:] {
+		if binary.BigEndian.Uint32(frames[len(windowUpdate):]) == 0 {
+			credit += int(binary.BigEndian.Uint32(frames[frameHeaderSize:]))
+		}
+	}
+	return credit, len(frames) == 0
 }
 
 func (w *frameWriter) awaitRoom() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.waitBelow(writeBehind)
+	w.waitBelow(w.behind)
 }
 
 func (w *frameWriter) waitBelow(limit int) {
@@ -68,6 +104,7 @@ func (w *frameWriter) ping() {
 	defer w.mu.Unlock()
 	if w.err == nil && w.position.betweenFrames() {
 		w.queue([]byte(pingFrame))
+		w.send()
 	}
 }
 
@@ -76,10 +113,23 @@ func (w *frameWriter) queue(p []byte) {
 		w.queued = w.buffers.Get().(*[]byte)
 	}
 	*w.queued = append(*w.queued, p...)
-	if !w.draining {
+}
+
+// send has all that is queued written.
+func (w *frameWriter) send() {
+	if w.due != nil {
+		w.due.Stop()
+	}
+	if w.credit, w.due = 0, nil; !w.draining && w.queued != nil {
 		w.draining = true
 		go w.drain()
 	}
+}
+
+func (w *frameWriter) sendLate() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.send()
 }
 
 func (w *frameWriter) drain() {

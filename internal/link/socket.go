@@ -1,6 +1,7 @@
 package link
 
 import (
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -26,6 +27,9 @@ type line struct {
 	unsent int // the limit that pace last set
 	born   time.Time
 	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
+
+	writing sync.Mutex
+	records *[]byte // nil, or where writes go instead: see gathered
 }
 
 func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
@@ -43,11 +47,45 @@ func (l *line) Read(p []byte) (int, error) {
 }
 
 func (l *line) Write(p []byte) (int, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.records != nil {
+		*l.records = append(*l.records, p...)
+		return len(p), nil
+	}
+	return l.write(p)
+}
+
+func (l *line) write(p []byte) (int, error) {
 	n, err := l.Conn.Write(p)
 	l.sent.Add(int64(n))
 	if l.total != nil {
 		l.total.sent.Add(int64(n))
 	}
+	return n, err
+}
+
+// gathered makes one write on a line of all the TLS records of one Write. Each would be a system
+// call and a packet of its own, and a full frame is nine bytes too long for one record.
+type gathered struct {
+	secure  io.Writer
+	line    *line
+	buffers *sync.Pool
+}
+
+func (g gathered) Write(p []byte) (int, error) {
+	l, records := g.line, g.buffers.Get().(*[]byte)
+	l.writing.Lock()
+	l.records = records
+	l.writing.Unlock()
+	n, err := g.secure.Write(p)
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.records = nil; err == nil {
+		_, err = l.write(*records)
+	}
+	*records = (*records)[:0]
+	g.buffers.Put(records)
 	return n, err
 }
 
