@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"testing"
 
@@ -30,14 +31,17 @@ func batched(nodes ...[]byte) []byte { return framed(new(nodebatch.Encoder).Enco
 func FuzzWalkAnswer(f *testing.F) {
 	a, b := sampleLeaf("da"), sampleLeaf("db")
 	root := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("da"), Hash: a.Hash, Count: 1}, {Key: []byte("db"), Hash: b.Hash, Count: 1}})
-	f.Add(batched(root.Data, a.Data, b.Data), true)
-	f.Add(batched(root.Data, nil, a.Data), true)
-	f.Add(append(append(framed(chunk.Raw(root).Body), 0), framed(chunk.Pack(b, chunk.Chunk{}).Body)...), false)
-	f.Fuzz(func(t *testing.T, answer []byte, inBatches bool) {
-		receive := frameReceiver(bytes.NewReader(answer))
-		if inBatches {
-			receive = batchReceiver(bytes.NewReader(answer))
-		}
+	f.Add(batched(root.Data, a.Data, b.Data), byte(1))
+	f.Add(batched(root.Data, nil, a.Data), byte(1))
+	f.Add(append(append(framed(chunk.Raw(root).Body), 0), framed(chunk.Pack(b, chunk.Chunk{}).Body)...), byte(0))
+	var bundled bytes.Buffer
+	out := bundleSender{to: &bundled}
+	if errors.Join(out.send(chunk.Raw(root).Body), out.send(nil), out.send(chunk.Pack(b, chunk.Chunk{}).Body), out.flush()) != nil {
+		f.Fatal("a buffer refused a bundle")
+	}
+	f.Add(bundled.Bytes(), byte(2))
+	f.Fuzz(func(t *testing.T, answer []byte, form byte) {
+		receive := []func(byteStream) receiver{frameReceiver, batchReceiver, bundleReceiver}[form%3](bytes.NewReader(answer))
 		var entries uint64
 		left, _ := traverse([]prolly.Subtree{{Hash: root.Hash, Count: 2}}, nil, fetch.Leaves, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
 			_, c, held, err := receive(s.Hash)

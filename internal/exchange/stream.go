@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +16,9 @@ import (
 	"tidewater/internal/nodebatch"
 )
 
-// Nodes travel in one of two forms. Between stations, each goes as it is
-// stored, which costs neither end a compression. To a boat, whose link is the
-// scarce thing, many are compressed together.
+// Nodes travel in one of three forms. From a boat, each goes as it is stored, which
+// costs neither end a compression. Between stations, stored frames go in bundles. To a boat,
+// whose link is the scarce thing, many nodes are decoded, and compressed together by column.
 
 // A receiver returns the next node of a walk, which must have the given hash,
 // with its stored form if it came in that.
@@ -50,10 +51,59 @@ func readFrame(in byteStream) ([]byte, error) {
 	return body, err
 }
 
+// bundleBytes is how much of a walk is compressed together.
+const bundleBytes = 256 << 10
+
+// A bundleSender sends the bodies of frames in bundles. It must be flushed.
+type bundleSender struct {
+	to     io.Writer
+	bundle chunk.Bundle
+}
+
+// send queues a body, or with nil, the mark that a node is lacking. The receiver knows the hash.
+func (b *bundleSender) send(body []byte) error {
+	if b.bundle.Add(chunk.Frame{Body: body}); b.bundle.Len() < bundleBytes {
+		return nil
+	}
+	return b.flush()
+}
+
+func (b *bundleSender) flush() error {
+	if b.bundle.Len() == 0 {
+		return nil
+	}
+	return sendFrame(b.to, b.bundle.Seal())
+}
+
+func bundleReceiver(in byteStream) receiver {
+	var bodies [][]byte
+	var bundles chunk.Unbundler
+	return bodyReceiver(func() (body []byte, err error) {
+		if len(bodies) == 0 {
+			sealed, err := readFrame(in)
+			if err == nil {
+				err = bundles.Each(sealed, func(f chunk.Frame) error {
+					bodies = append(bodies, slices.Clone(f.Body))
+					return nil
+				})
+			}
+			if err != nil || len(bodies) == 0 {
+				return nil, err
+			}
+		}
+		body, bodies = bodies[0], bodies[1:]
+		return body, nil
+	})
+}
+
 func frameReceiver(in byteStream) receiver {
+	return bodyReceiver(func() ([]byte, error) { return readFrame(in) })
+}
+
+func bodyReceiver(next func() (body []byte, err error)) receiver {
 	return func(h chunk.Hash) (frame chunk.Frame, c chunk.Chunk, held bool, err error) {
 		frame.Hash = h
-		if frame.Body, err = readFrame(in); err != nil || frame.Body == nil {
+		if frame.Body, err = next(); err != nil || len(frame.Body) == 0 {
 			return frame, c, false, err
 		}
 		if c, err = chunk.Unpack(frame); err != nil {

@@ -167,6 +167,8 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 	receive := frameReceiver(in)
 	if req.Batched {
 		receive = batchReceiver(in)
+	} else if j.x.bundles(s) {
+		receive = bundleReceiver(in)
 	}
 
 	k := j.newKeeper()
@@ -191,6 +193,11 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		_, err = io.Copy(io.Discard, io.LimitReader(s, 1<<10)) // the station says why it lacks them
 	}
 	return left, err
+}
+
+// bundles reports whether the frames of a walk on s go in bundles.
+func (x *Exchange) bundles(s *link.Stream) bool {
+	return x.isStation() && s.Peer().Role == member.Station
 }
 
 // A keeper stores the nodes of one answer.
@@ -269,13 +276,7 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 		return op.BadInput("the subtrees of a walk overlap")
 	}
 	if !req.Batched {
-		return x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
-			frame, c, err := x.Store.Frame(h)
-			if err = lacking(err); err != nil {
-				return c, false, err
-			}
-			return c, frame.Body != nil, sendFrame(s, frame.Body)
-		})
+		return x.sendStored(ctx, s, w)
 	}
 	out := newBatchSender(ctx, s)
 	send := func(h chunk.Hash) (chunk.Chunk, bool, error) {
@@ -298,6 +299,22 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 		_, err = x.reader().Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return out.send(n.Chunk().Data) })
 	}
 	return cmp.Or(out.close(), err)
+}
+
+// sendStored sends what this peer holds of w, as self-contained frames.
+func (x *Exchange) sendStored(ctx context.Context, s *link.Stream, w fetch.Want) error {
+	out, send := bundleSender{to: s}, func(body []byte) error { return sendFrame(s, body) }
+	if x.bundles(s) {
+		send = out.send
+	}
+	err := x.sendHeld(ctx, w, func(h chunk.Hash) (chunk.Chunk, bool, error) {
+		frame, c, err := x.Store.Frame(h)
+		if err = lacking(err); err != nil {
+			return c, false, err
+		}
+		return c, frame.Body != nil, send(frame.Body)
+	})
+	return cmp.Or(err, out.flush())
 }
 
 // disjoint reports whether subtrees ascend without overlap, and so have no node in common.
