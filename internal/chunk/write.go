@@ -28,7 +28,9 @@ func (s *Store) Put(c, like Chunk) error {
 
 // PutFrame is like Put, but stores f without decoding it, so a wrong frame is
 // found only when it is read. The error is a *MissingError if f's base is not held.
-func (s *Store) PutFrame(f Frame) error {
+func (s *Store) PutFrame(f Frame) error { return s.putFrame(f, s.store) }
+
+func (s *Store) putFrame(f Frame, store func(Frame) error) error {
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -36,7 +38,7 @@ func (s *Store) PutFrame(f Frame) error {
 		if held, err := s.renew(keyOf(f.Hash)); held || err != nil {
 			return err
 		}
-		return s.store(f)
+		return store(f)
 	})
 	if isMissing(err) {
 		return &MissingError{Hashes: []Hash{f.Base}, Damaged: err == errDamaged}
@@ -105,26 +107,34 @@ func (s *Store) store(f Frame) error {
 	if err != nil {
 		return err
 	}
-	// The chunk can be among its own bases only if someone has just put it.
-	if len(bases) >= maxChain || slices.ContainsFunc(bases, func(r row) bool { return r.key == keyOf(f.Hash) }) {
-		return s.storeWhole(f)
+	if len(bases) >= maxChain || inChain(f.Hash, bases) {
+		return s.storeWhole(f, bases)
 	}
 	return s.append(f, bases)
 }
 
+// inChain reports whether a chunk is among its own bases, as it can be only if someone has just put it.
+func inChain(h Hash, bases []row) bool {
+	return slices.ContainsFunc(bases, func(r row) bool { return r.key == keyOf(h) })
+}
+
 // storeWhole stores the chunk that a delta describes, self-contained.
-func (s *Store) storeWhole(f Frame) error {
-	buf := borrow()
+func (s *Store) storeWhole(f Frame, bases []row) error {
+	buf, data, room := borrow(), borrow(), NewRoom()
 	defer buf.release()
-	_, base, err := s.read(buf, f.Base, nil)
-	if err != nil {
+	defer data.release()
+	defer room.Release()
+	_, base, err := s.decodeChain(buf, bases, room)
+	if err == nil {
+		data.b, err = applyDelta(data.b, base.Data, f.Body)
+	}
+	if err == nil && Sum(data.b) == f.Hash {
+		return s.append(buf.pack(Chunk{Hash: f.Hash, Data: data.b}, Chunk{}), nil)
+	}
+	if _, _, err := s.read(buf, f.Base, nil); err != nil { // which marks the base, if that is to blame
 		return err
 	}
-	data, err := applyDelta(nil, base.Data, f.Body)
-	if err != nil || Sum(data) != f.Hash {
-		return fmt.Errorf("the delta for chunk %s does not match its hash", f.Hash.Short())
-	}
-	return s.append(buf.pack(Chunk{Hash: f.Hash, Data: data}, Chunk{}), nil)
+	return fmt.Errorf("the delta for chunk %s does not match its hash", f.Hash.Short())
 }
 
 func (s *Store) append(f Frame, bases []row) error {

@@ -61,7 +61,7 @@ func (d *driver) framesOf(flights []epoch.Flight) (frames []chunk.Frame) {
 }
 
 func (f *flight) sink() chunk.Sink {
-	return frameSink{f.Station, func(frame chunk.Frame) {
+	return frameSink{f.Station, func(frame chunk.Frame, _, _ chunk.Chunk) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
 		f.frames = append(f.frames, frame)
