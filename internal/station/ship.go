@@ -44,6 +44,36 @@ const crateBytes = 256 << 10
 type crate struct {
 	to     []*courier
 	frames *chunk.Bundle // nil while it is empty
+	// held is the old segments that all its stations have, though they lack others. So it is when two segments join.
+	held []prolly.Subtree
+}
+
+// holdsKeys reports whether the stations had all the old entries in a span.
+func (p *crate) holdsKeys(span prolly.Span) bool {
+	return slices.ContainsFunc(p.held, func(old prolly.Subtree) bool { return old.Span.Covers(span) })
+}
+
+// offer adds a node that was stored as f, in place of like, if the stations can read it without being sent more.
+func (p *crate) offer(f chunk.Frame, c, like chunk.Chunk) (added bool) {
+	if slices.ContainsFunc(p.held, func(old prolly.Subtree) bool {
+		n, err := prolly.Decode(like)
+		return err == nil && old.Span.Contains(n.Key(0))
+	}) {
+		f = chunk.Brief(f, c, like)
+	} else if !f.Base.IsZero() {
+		return false
+	}
+	p.add(f)
+	return true
+}
+
+// endOf returns the message that follows a segment's last frame.
+func endOf(segment prolly.Subtree, old []prolly.Subtree) shipped {
+	end := shipped{Segment: &segment}
+	for _, seg := range old {
+		end.Old = append(end.Old, seg.Hash)
+	}
+	return end
 }
 
 var bundles = sync.Pool{New: func() any { return new(chunk.Bundle) }}
@@ -86,13 +116,13 @@ func (s *Station) putFrame(c, like chunk.Chunk) (chunk.Frame, error) {
 // A frameSink stores chunks, and passes on their frames.
 type frameSink struct {
 	s  *Station
-	to func(chunk.Frame)
+	to func(f chunk.Frame, c, like chunk.Chunk)
 }
 
 func (k frameSink) Put(c, like chunk.Chunk) error {
 	f, err := k.s.putFrame(c, like)
 	if err == nil {
-		k.to(f)
+		k.to(f, c, like)
 	}
 	return err
 }
@@ -117,45 +147,45 @@ func (y *yard) holdersOf(anchor []byte) []member.ID { return y.s.copyHolders(anc
 // build is a settle.Job's Build.
 func (y *yard) build(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	// A station that had the old segments gets what changes, as it is written.
-	// One that is new to this part of the tree gets all of it afterwards.
+	// One that is new to this part of the tree gets the rest of it afterwards.
 	holders := y.holdersOf(t.Span.Lo)
 	var familiar, strangers crate
+	strangers.held = slices.Clone(t.Old)
 	y.mu.Lock()
 	for _, id := range holders {
-		if slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !slices.Contains(y.holdersOf(old.Anchor), id) }) {
-			strangers.to = append(strangers.to, y.couriers.to(id))
+		lacks := func(old prolly.Subtree) bool { return !slices.Contains(y.holdersOf(old.Anchor), id) }
+		if slices.ContainsFunc(t.Old, lacks) {
+			strangers.to, strangers.held = append(strangers.to, y.couriers.to(id)), slices.DeleteFunc(strangers.held, lacks)
 		} else {
 			familiar.to = append(familiar.to, y.couriers.to(id))
 		}
 	}
 	y.mu.Unlock()
 	sent := map[chunk.Hash]bool{}
-	sink := frameSink{y.s, func(f chunk.Frame) {
+	sink := frameSink{y.s, func(f chunk.Frame, c, like chunk.Chunk) {
 		if y.moved(); y.bulk {
 			y.s.rota.pause(ctx)
 		}
-		familiar.add(f)
-		if len(strangers.to) > 0 && f.Base.IsZero() {
-			sent[f.Hash] = true
-			strangers.add(f)
+		if len(familiar.to) > 0 {
+			familiar.add(chunk.Brief(f, c, like))
+		}
+		if len(strangers.to) > 0 {
+			sent[f.Hash] = strangers.offer(f, c, like)
 		}
 	}}
 	segment, err := prolly.BuildSegment(ctx, y.s.shop.Source(t), sink, t.Span, t.Old, edits)
 	if err != nil || segment.Hash.IsZero() {
 		return segment, err
 	}
-	end := shipped{Segment: &segment}
-	for _, old := range t.Old {
-		end.Old = append(end.Old, old.Hash)
-	}
-	familiar.post(end)
+	familiar.post(endOf(segment, t.Old))
 	y.mu.Lock()
 	y.built, y.holders = append(y.built, segment), append(y.holders, holders)
 	y.mu.Unlock()
 	return segment, y.s.shipWhole(ctx, segment, sent, &strangers)
 }
 
-// shipWhole sends all of a segment's nodes, apart from those sent already.
+// shipWhole sends all of a segment's nodes, apart from those that its stations hold. sent lists
+// the nodes that the build wrote, and says which of them have gone already.
 func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent map[chunk.Hash]bool, out *crate) error {
 	if len(out.to) == 0 {
 		return nil
@@ -165,7 +195,10 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	}
 	var failure error
 	send := func(sub prolly.Subtree) bool {
-		// Deltas go with their bases, which the deltas of later rounds will refer to.
+		if _, written := sent[sub.Hash]; !written && out.holdsKeys(sub.Span) {
+			return false
+		}
+		// Deltas go with their bases, which takes less time than to make them whole.
 		var frames []chunk.Frame
 		if !sent[sub.Hash] && failure == nil {
 			frames, failure = s.store.Stored(sub.Hash)
@@ -182,7 +215,7 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 	if err = errors.Join(failure, err); err != nil {
 		return err
 	}
-	out.post(shipped{Segment: &segment})
+	out.post(endOf(segment, out.held))
 	return nil
 }
 
@@ -212,7 +245,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		if s.collector.entrust(f); len(frames) < maxUnread {
 			frames = append(frames, f.Hash)
 		}
-		err := s.store.PutFrame(f)
+		err := s.store.PutBrief(f)
 		if _, lacksBase := errors.AsType[*chunk.MissingError](err); lacksBase {
 			f.Body = slices.Clone(f.Body)
 			if orphans, err = append(orphans, f), nil; len(orphans) == maxOrphans {
@@ -263,7 +296,7 @@ func (s *Station) adoptOrphans(ctx context.Context, orphans []chunk.Frame, build
 	err := s.shop.Reader.Ensure(ctx, w)
 	for _, f := range orphans {
 		if err == nil {
-			err = s.store.PutFrame(f)
+			err = s.store.PutBrief(f)
 		}
 	}
 	return err
