@@ -81,7 +81,7 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 }
 
 // Documents builds document segments, and adds the changes that follow for the
-// other ranges to out, where an empty value removes its key.
+// other ranges to out. An empty value removes its key, and an amendment changes the value that it has.
 func (s Shop) Documents(ctx context.Context, job Job, rule Rule, out *sheet.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
@@ -113,7 +113,7 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, out *sheet.Set)
 // Indexes builds the segments of the other ranges from what Documents derived.
 func (s Shop) Indexes(ctx context.Context, job Job) (Outcome, error) {
 	return job.run(ctx, "settling indexes", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
-		return indexEdits{groups, sums, s.Bits}, func() error { return nil }
+		return &indexEdits{Groups: groups, sums: sums, bits: s.Bits}, func() error { return nil }
 	})
 }
 
@@ -184,6 +184,7 @@ type documentEdits struct {
 	resettle func(key []byte, old record.State) (record.State, map[record.Writer]bool, error)
 	bits     int
 	deriver  index.Deriver
+	amend    []byte
 	out      *sheet.Writer
 	sampled  bool
 	changes  int
@@ -209,12 +210,17 @@ func (e *documentEdits) Apply(old []byte) ([]byte, error) {
 		e.noteConflict(id, state, writers)
 	}
 	was, is := digestOf(old), digestOf(state)
+	var amends bool
+	e.amend, amends = state.AppendAmendment(e.amend[:0], old)
 	return state, e.deriver.Moves(id, old, state, func(oldKey, newKey []byte) error {
 		if len(oldKey) > 0 {
 			e.sums.Implied.subtract(entryDigest(oldKey, was))
 		}
 		if len(newKey) > 0 {
 			e.sums.Implied.add(entryDigest(newKey, is))
+		}
+		if amends && len(newKey) > 0 && bytes.Equal(oldKey, newKey) {
+			return e.change(newKey, e.amend)
 		}
 		return index.Move(oldKey, newKey, state, e.change)
 	})
@@ -257,16 +263,20 @@ func (e *documentEdits) noteConflict(id []byte, state record.State, writers map[
 	}
 }
 
-// indexEdits sets or removes each key as its one row says.
+// indexEdits sets, amends or removes each key as its one row says.
 type indexEdits struct {
 	*Groups
-	sums *Sums
-	bits int
+	sums    *Sums
+	bits    int
+	amended []byte
 }
 
-func (e indexEdits) Apply(old []byte) (value []byte, _ error) {
+func (e *indexEdits) Apply(old []byte) (value []byte, _ error) {
 	key, rows := e.Take()
-	if len(rows[0]) > 0 {
+	if old != nil && record.IsAmendment(rows[0]) {
+		e.amended = record.State(old).AppendAmended(e.amended[:0], rows[0])
+		value = e.amended
+	} else if len(rows[0]) > 0 {
 		value = rows[0]
 	}
 	e.sums.Indexed.replace(key, old, value)

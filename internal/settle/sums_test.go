@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
+	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
 
@@ -187,5 +188,21 @@ func TestSumsCountEditsThatAreTooManyForMemory(t *testing.T) {
 	}
 	if _, _, err := s.shared(empty, plan, 1, fault{edits: atRow(5, lose)}); !errors.Is(err, ErrSums) {
 		t.Errorf("losing one gives %v", err)
+	}
+}
+
+func TestIndexesAreSentOnlyTheFieldsThatAPatchChanges(t *testing.T) {
+	s, empty := newShop(t, 5, 64<<20)
+	base := must(s.Apply(ctx, empty, planOf(s.commit(1, empty, every(1, 100, puts)))))
+	rows := 0
+	_, _, err := s.shared(base, planOf(s.commit(2, base, every(1, 100, `{"op":"patch","id":"r%[1]d","set":{"sex":"female"}}`))), 1, fault{changes: func(_ int, value []byte) [][]byte {
+		if _, fields := record.State(value).Cut(); len(fields) != 2+len("female") {
+			t.Errorf("a row has the fields %q", fields)
+		}
+		rows++
+		return [][]byte{value}
+	}})
+	if err != nil || rows != 300 {
+		t.Errorf("%d rows were derived: %v", rows, err)
 	}
 }
