@@ -107,7 +107,7 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Seen:** with the shore split in halves, syncs that needed a segment on the other side ran for 90 to 110 s, until the checker killed them (promise 14).
 - **Cause:** after eight seconds of waiting a boat tries another station, whose request is getting somewhere until its first round
   fails. That counted as progress, so any timeout longer than those eight seconds started again for ever.
-- **Fix:** a304886. **Test:** `TestACallWhoseRoundsKeepFailingRunsOutOfTime`.
+- **Fix:** a304886. **Test:** `TestACallWhoseEpochsKeepFailingRunsOutOfTime`.
 
 ## Retries starved a large round
 
@@ -256,7 +256,7 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 | `TestVerifyAshoreFailsOverAndChecksCopies` | The old one did race with mending. The new one had lost the flipped bit, could pass without the pass over the other copies, and still raced with the scrub. With these put right, a build that ignores damage to the other copies fails 8 of 8 |
 | The hostile `Cells` in `TestAStationThatAnswersGarbageIsPassedOver` | They never reach the grid: the test passes with the bounds checks removed. `TestCellsThatDoNotFitTheGridAreHarmless` does not |
 | The checker's acceptance of `"truncated": true` | Any history, even an empty one, could be cut short in a run with short retention. Now only beyond the documented 250,000 edits |
-| `TestACallWhoseRoundsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
+| `TestACallWhoseEpochsKeepFailingRunsOutOfTime` | It failed 5 runs of 16: its bad station didn't answer `recall`, so it was taken to be down and spoiled no round. It answers now, and 30 of 30 pass |
 | `TestPaddingIsBoundedByTheUploadAndByALimit` | After a stall its boat dialled again, by the roster's address and so past the delay, and rightly got no padding. The roster now has the delayed address. With the process stopped at random it failed often, and now passes 480 runs of 480 |
 | `TestACircleOfReferralsIsBroken` | It failed once at `31e6923`, where a request whose stream was reset went uncounted. Since `6914897` counts those, 700 runs of 700 passed |
 | The tests of twins and forks; `TestARecordCannotOutgrowALeaf` | Made false by settling both branches, and by crowded records. Their successors demand more: the exact records, and an audit |
@@ -282,3 +282,24 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
   fails as it does when a base is lost, and the check of shipped frames took that for damage.
 - **Fix:** the check goes by the store's count of frames that failed their checksum or hash.
   **Test:** `TestShippedFramesThatAreBeingCollectedAreNotCalledWrong`.
+
+## A query of a partly lost root never ended
+
+- **Seen:** in seed 41008 (promise 14), on two stations with empty stores. Later queries of the same root on the same stations exited 3 in 2 s.
+- **Cause:** when some nodes of a top tree could be had and others could not, a station's fetch went back to all that it had been asked for.
+  Each pass brought the surviving nodes again, and each node counted as progress. A later query found them in the store, and so asked only for the lost ones.
+  That fits the history, but the logs don't name the nodes. Short retention, which we suspected, plays no part in it.
+- **Fix:** a pass leaves only what is still missing. **Test:** `TestAFetchOfATopTreeThatIsPartlyLostEnds`.
+
+## A sync that was tried again and again never ended
+
+- **Seen:** in seed 41006 (promise 14), while the old rounds failed 47 times.
+- **Cause:** a station says `Working` of each try that has not failed yet. The boat stopped believing that only after two attempts had each heard `Waiting` eight
+  times in a row. The rounds took back `Waiting` in several places, and the logs don't show which it was here. The intake that replaced them keeps a call's last failure,
+  and with it this seed passed twice, unfixed. But the boat's fault remained, and also showed when a station failed each attempt after saying `Working`.
+  A swap had the same fault: each attempt starts over, and the chunks that came again counted as progress.
+- **Fix:** a sync's work may come to nothing three times. After that it has one more timeout, whatever it hears. Counting only new bytes was the other option, but settling
+  has none to count, and a swap over a slow link would run out of time while it caught up with its last attempt.
+- **Tests:** `TestACallThatIsTriedAgainAndAgainRunsOutOfTime` and `TestASwapThatKeepsFailingRunsOutOfTime`. Without the fix, all three cases were still going after a minute.
+- **The other waits** were read for the same fault. `verify --ashore`, `retire` and the search for bases count only what is newly done. A job's wait for a late segment
+  counts nothing, so its share is given to another station. `submit` stops counting at a call's first failure. A refresh repeats a segment's pages only if the link breaks each time.
