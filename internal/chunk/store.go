@@ -160,6 +160,9 @@ func (s *Store) Stats() Stats {
 	return st
 }
 
+// Losses counts the damage found so far, to which any read may add. Unlike Stats, it looks at no file.
+func (s *Store) Losses() int64 { return s.damaged.Load() + s.metaLost.Load() }
+
 // now is in Unix microseconds, and never goes back while the store is open.
 func (s *Store) now() int64 { return s.opened.UnixMicro() + time.Since(s.opened).Microseconds() }
 

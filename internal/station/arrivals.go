@@ -88,9 +88,9 @@ func (s *Station) checkArrivals(ctx context.Context) bool {
 	frames, segments := s.arrivals.next()
 	// Only the store's count tells damage. A collection drops a delta and its base at different
 	// moments, and a read between the two fails as it does for a delta whose base is lost.
-	before := s.losses()
+	before := s.store.Losses()
 	_, _ = s.store.Get(ctx, frames)
-	wrong := s.losses() > before
+	wrong := s.store.Losses() > before
 	for _, h := range segments {
 		sound, err := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
 		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && s.holdsWhole(h)

@@ -95,17 +95,11 @@ func (s *Station) inCustody(key []byte) bool {
 
 // whole reports whether this station holds its share of all that is retained.
 func (s *Station) whole() bool {
-	c, losses := &s.custody, s.losses()
+	c, losses := &s.custody, s.store.Losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.problem == nil && !c.unsure && c.losses == losses && len(c.owed) == 0 && c.stock == sometime &&
 		c.head == s.Head() && c.roster == s.roster().Digest()
-}
-
-// losses counts the damage that the store has found. Any read may add to it, a while before Damaged is called.
-func (s *Station) losses() int64 {
-	stats := s.store.Stats()
-	return stats.Damaged + stats.MetaLost
 }
 
 // Damaged tells the station that its store has lost chunks.

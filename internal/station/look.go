@@ -57,7 +57,7 @@ type gap struct {
 }
 
 func (s *Station) beginLook(urgent bool) *look {
-	c, losses := &s.custody, s.losses()
+	c, losses := &s.custody, s.store.Losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if losses != c.losses {
