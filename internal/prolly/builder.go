@@ -22,12 +22,25 @@ type builder struct {
 // A draft is the unfinished node of one tier.
 type draft struct {
 	gauge
-	data        []byte // the encoding so far
-	header      int
-	first, last []byte // keys
-	count       uint64
-	child       chunk.Hash  // in the latest entry, above tier 0
-	like        chunk.Chunk // the old node that this one replaces, if any
+	data                 []byte // the encoding so far
+	header               int
+	first, last          []byte // keys
+	count                uint64
+	child                chunk.Hash  // in the latest entry, above tier 0
+	like                 chunk.Chunk // the old node that this one replaces, if any
+	latest               chunk.Hash  // the old node that last gave it entries
+	fromLike, fromLatest int         // how many each has given
+}
+
+// take notes that the next entries come from an old node. Where a boundary has moved
+// there are two such nodes, and a delta is smaller on the one that gives more.
+func (d *draft) take(old *Node, entries int) {
+	if d.latest != old.chunk.Hash {
+		d.latest, d.fromLatest = old.chunk.Hash, 0
+	}
+	if d.fromLatest += entries; d.fromLatest >= d.fromLike {
+		d.like, d.fromLike = old.chunk, d.fromLatest
+	}
 }
 
 // shape returns the kind and level of the nodes in a tier.
@@ -71,7 +84,7 @@ func (b *builder) idle(tiers int) bool {
 func (b *builder) forget(old chunk.Hash) {
 	for _, d := range b.drafts {
 		if d.like.Hash == old {
-			d.like = chunk.Chunk{}
+			d.like, d.fromLike = chunk.Chunk{}, 0
 		}
 	}
 }
@@ -116,7 +129,7 @@ func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
 func (b *builder) splice(n *Node, i, j int) error {
 	d := b.draft(0)
 	for i < j {
-		d.like = n.chunk
+		d.take(n, 1)
 		if err := b.add(n.Key(i), n.Value(i)); err != nil {
 			return err
 		}
@@ -130,6 +143,7 @@ func (b *builder) splice(n *Node, i, j int) error {
 		d.data = append(d.data, n.chunk.Data[n.rows[from-1].end:n.rows[i-1].end]...)
 		d.last = append(d.last[:0], n.Key(i-1)...)
 		d.count += uint64(i - from)
+		d.take(n, i-from)
 		if ended {
 			if err := b.cut(0); err != nil {
 				return err
@@ -155,7 +169,8 @@ func (b *builder) cut(tier int) error {
 	}
 	ref := Ref{Key: d.first, Hash: c.Hash, Count: d.count}
 	d.reset()
-	d.data, d.count, d.like = d.data[:d.header], 0, chunk.Chunk{}
+	d.data, d.count = d.data[:d.header], 0
+	d.like, d.fromLike, d.fromLatest = chunk.Chunk{}, 0, 0
 	return b.addNode(tier, ref)
 }
 

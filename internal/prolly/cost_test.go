@@ -3,6 +3,7 @@ package prolly
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -196,5 +197,54 @@ func TestEveryFailedReadOrWriteIsReported(t *testing.T) {
 		if _, err := Edit(t.Context(), &partial, discard{}, root, Changes(changes)); !errors.As(err, &missing) || missing.Hashes[0] != lost.Hash {
 			t.Errorf("without node %s, Edit returned %v", lost.Hash.Short(), err)
 		}
+	}
+}
+
+type sinkFunc func(c, like chunk.Chunk) error
+
+func (f sinkFunc) Put(c, like chunk.Chunk) error { return f(c, like) }
+
+func TestALeafMadeOfTwoIsLikeTheOneThatGaveMore(t *testing.T) {
+	s, entries := new(store), model{}
+	for i := range 3000 {
+		entries[fmt.Sprintf("k%05d", i)] = []byte("value")
+	}
+	tree, err := Edit(t.Context(), s, s, chunk.Hash{}, Changes(entries.sorted()))
+	must(t, err)
+	leafOf := map[string]chunk.Hash{}
+	var lasts [][]byte
+	must(t, Walk(t.Context(), s, []Subtree{{Hash: tree.Hash}}, nil, nil, func(self Subtree, n *Node) error {
+		if n.Kind() == Leaf {
+			for i := range n.Len() {
+				leafOf[string(n.Key(i))] = self.Hash
+			}
+			lasts = append(lasts, bytes.Clone(n.Key(n.Len()-1)))
+		}
+		return nil
+	}))
+	mixed := 0
+	check := sinkFunc(func(c, like chunk.Chunk) error {
+		n, err := Decode(c)
+		if err != nil || n.Kind() != Leaf {
+			return err
+		}
+		given := map[chunk.Hash]int{}
+		for i := range n.Len() {
+			given[leafOf[string(n.Key(i))]]++
+		}
+		if len(given) == 2 {
+			// The removed key counts for the leaf that had it.
+			if mixed++; 2*(given[like.Hash]+1) < n.Len() {
+				t.Errorf("a leaf of %d entries is like one that gave %d", n.Len(), given[like.Hash])
+			}
+		}
+		return nil
+	})
+	for _, key := range lasts {
+		_, err := Edit(t.Context(), s, check, tree.Hash, Changes([]Change{{Key: key}}))
+		must(t, err)
+	}
+	if mixed == 0 {
+		t.Error("no boundary moved")
 	}
 }
