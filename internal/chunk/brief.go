@@ -16,7 +16,7 @@ import (
 
 // Brief returns the frame to send to a store that holds like. stored is what Pack made of c and like.
 func Brief(stored Frame, c, like Chunk) Frame {
-	limit := len(stored.Body) - max(len(stored.Body)/2, leastGain)
+	limit := len(stored.Body) - leastGain
 	if !stored.Base.IsZero() {
 		limit = MaxSize // the receiver may lack any other base
 	}
@@ -32,7 +32,7 @@ func Brief(stored Frame, c, like Chunk) Frame {
 	return Frame{Hash: c.Hash, Base: like.Hash, Body: slices.Clone(buf.b)}
 }
 
-// leastGain is the fewest bytes, and half a frame the least share, that are worth its receiver's making a chunk whole.
+// leastGain is the fewest bytes that are worth the risk of the receiver's having to make the chunk whole.
 const leastGain = 128
 
 // PutBrief is PutFrame, but keeps f's chain within the bounds that Pack does.
