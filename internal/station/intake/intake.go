@@ -34,6 +34,8 @@ const (
 	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
 	firstPause   = 250 * time.Millisecond
 	longestPause = 4 * time.Second
+	// Once the sequencer has kept it for hopeAfter, the call counts as getting somewhere again.
+	hopeAfter = 3 * time.Second
 	// Calls are told that they are getting nowhere when there has been no sequencer for
 	// vacancyPatience, or no word from it for silencePatience.
 	vacancyPatience = 6 * time.Second
@@ -45,10 +47,11 @@ type Intake struct {
 	out *epoch.Outbox
 	election
 
-	calls  []*call // oldest first
-	served uint64  // tickets
-	issued uint64  // likewise, as far as this station has heard
-	heard  epoch.Time
+	calls     []*call          // oldest first
+	withdrawn map[uint64]*call // whose offers the sequencer still has, and which count towards the station's share
+	served    uint64           // tickets
+	issued    uint64           // likewise, as far as this station has heard
+	heard     epoch.Time
 }
 
 type state uint8
@@ -74,7 +77,7 @@ type call struct {
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
 func New(self member.ID, out *epoch.Outbox) *Intake {
-	return &Intake{out: out, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
+	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
 }
 
 // Submit begins a call.
@@ -100,6 +103,9 @@ func sizeOf(o epoch.Offer) int {
 
 // Withdraw ends a call.
 func (in *Intake) Withdraw(number uint64) {
+	if c := in.find(number, offered); c != nil {
+		in.withdrawn[number] = c
+	}
 	in.calls = slices.DeleteFunc(in.calls, func(c *call) bool { return c.offer.Call == number })
 }
 
@@ -138,16 +144,16 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Queue != nil:
 		in.served, in.issued = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket)
 		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
-			if c.ticket = m.Queue.Ticket; len(c.offer.WaitsFor) > 0 {
-				c.why = "" // they are back
-			}
+			c.ticket = m.Queue.Ticket
 		}
 	case m.Returned != nil:
+		delete(in.withdrawn, m.Returned.Call)
 		if c := in.find(m.Returned.Call, offered); c != nil {
 			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
 		}
 	case m.Answer != nil:
 		for _, settled := range m.Answer.Calls {
+			delete(in.withdrawn, settled.Call)
 			if c := in.find(settled.Call, offered); c != nil {
 				c.state, c.session = answered, in.session
 				in.out.Do(epoch.Finish{Settled: settled, Answer: m.Answer, Sequencer: in.leader})
@@ -159,6 +165,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 // Restart has all offers made again, as the stream to the sequencer is new or gone.
 func (in *Intake) Restart(now epoch.Time) {
 	in.heard, in.served, in.issued = now, 0, 0
+	clear(in.withdrawn)
 	for _, c := range in.calls {
 		if c.bring(true); c.state == offered {
 			c.state, c.ticket = queued, 0
@@ -174,10 +181,16 @@ func (in *Intake) Advance(now epoch.Time) {
 			out[c.lane()] += c.bytes
 		}
 	}
+	for _, c := range in.withdrawn {
+		out[c.lane()] += c.bytes
+	}
 	if out == [2]int{} && !in.leader.IsZero() {
 		in.heard = now // it owes this station nothing
 	}
 	for _, c := range in.calls {
+		if c.state == offered && now-c.retryAt > hopeAfter {
+			c.why = ""
+		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
 		switch {
 		case c.state == offered && c.ticket > in.served:
