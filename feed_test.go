@@ -16,18 +16,18 @@ func TestRootsSpreadByFeedsAlsoOnceAFeederIsLost(t *testing.T) {
 	f := newFleet(t, 7, 4)
 	f.load(300)
 	boat, next := f.join("boat"), 300
-	// A station that had to fetch a root would ask the coordinator. A busy machine may make one do so now and then.
+	// A station that had to fetch a root would ask the sequencer. A busy machine may make one do so now and then.
 	spreads := func(up []*testPeer) func() bool {
 		return func() bool {
-			coordinator := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return s.self.ID() == up[0].station.Coordinator() })]
-			before := coordinator.usage("walk").Calls + coordinator.usage("walk.bulk").Calls
+			sequencer := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return s.self.ID() == up[0].station.Sequencer() })]
+			before := sequencer.usage("walk").Calls + sequencer.usage("walk.bulk").Calls
 			boat.commit(put(next))
 			next++
-			root := boat.syncWith(coordinator.addr()).Root
+			root := boat.syncWith(sequencer.addr()).Root
 			for _, s := range up {
 				eventually(t, "a station learned of the root", func() bool { return must(s.Status(patient)).Base == root })
 			}
-			return coordinator.usage("walk").Calls+coordinator.usage("walk.bulk").Calls == before
+			return sequencer.usage("walk").Calls+sequencer.usage("walk.bulk").Calls == before
 		}
 	}
 	eventually(t, "a root reached all stations unasked", spreads(f.stations))

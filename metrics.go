@@ -56,7 +56,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
 	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Status(ctx).Lacking)
 	m.flag("all_copies", "Whether all stations are up and hold their shares.", st.AllCopies)
-	m.flag("coordinator", "Whether this station takes itself to be the coordinator.", st.Coordinator == st.Peer)
+	m.flag("coordinator", "Whether this station takes itself to be the sequencer.", st.Coordinator == st.Peer)
 	s.Metrics(to)
 }
 

@@ -130,7 +130,7 @@ func (f *fleet) kinds(boatsStation *testPeer, old history.Root) (kinds []string)
 	}))
 	for _, s := range f.stations {
 		id := s.self.ID()
-		is := []bool{s == boatsStation, id == s.station.Coordinator(), s.usage("feed").Running > 0,
+		is := []bool{s == boatsStation, id == s.station.Sequencer(), s.usage("feed").Running > 0,
 			slices.Contains(owners, id), slices.Contains(custodians, id), slices.Contains(roster.Witnesses(), id), true}
 		kinds = append(kinds, stationKinds[slices.Index(is, true)])
 	}

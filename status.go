@@ -65,7 +65,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		return st, nil
 	}
 	shore := station.Status(ctx)
-	st.Coordinator, st.Segments, st.Unsettled = shore.Coordinator.String(), shore.Segments, shore.Unsettled
+	st.Coordinator, st.Segments, st.Unsettled = shore.Sequencer.String(), shore.Segments, shore.Unsettled
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }

@@ -293,11 +293,11 @@ type Status struct {
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
-	Coordinator string `json:"coordinator,omitempty"`
-	Segments    int64  `json:"segments,omitempty"`  // in this station's custody
-	Replicated  bool   `json:"replicated"`          // this station holds all that it should
-	AllCopies   bool   `json:"all_copies"`          // so does every other, and all are up
-	Unsettled   int64  `json:"unsettled,omitempty"` // handed-over runs
+	Coordinator string `json:"coordinator,omitempty"` // the sequencer that it follows
+	Segments    int64  `json:"segments,omitempty"`    // in this station's custody
+	Replicated  bool   `json:"replicated"`            // this station holds all that it should
+	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up
+	Unsettled   int64  `json:"unsettled,omitempty"`   // handed-over runs
 }
 
 // StationStatus is one station of the roster, as this peer sees it.

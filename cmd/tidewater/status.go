@@ -95,7 +95,7 @@ func describeStation(station tidewater.StationStatus, s tidewater.Status) string
 		words = append(words, "witness")
 	}
 	if station.Peer == s.Coordinator {
-		words = append(words, "coordinator")
+		words = append(words, "sequencer")
 	}
 	if station.Version != nil {
 		words = append(words, station.Version.String())

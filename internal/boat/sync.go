@@ -26,7 +26,7 @@ import (
 type Boat struct {
 	DB *atlas.DB
 	X  *exchange.Exchange
-	// Casual calls that bring no commits don't ask for a fresh root, and so spare the coordinator.
+	// Casual calls that bring no commits don't ask for a fresh root, and so spare the sequencer.
 	Casual bool
 	// NoWait ends a call once its commits are handed over, and leaves the head where it is. A call with none runs as usual.
 	NoWait bool
@@ -68,7 +68,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
-		// moved to another coordinator's root meanwhile; the next root will hold both.
+		// moved to another sequencer's root meanwhile; the next root will hold both.
 		// Or a commit that was made during the call is on a branch that the root lacks.
 		moved := errors.Is(err, atlas.ErrDiverged) && !slices.Equal(before.Bases, b.DB.Head().Bases)
 		if grown := errors.Is(err, atlas.ErrForked) && !before.Equal(b.DB.Head()); !moved && !grown {

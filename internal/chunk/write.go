@@ -162,7 +162,7 @@ func (s *Store) append(f Frame, bases []row) error {
 const earlySyncBytes = 8 << 20
 
 // syncEarly has the disk write while the writers go on computing. Otherwise it
-// would start only when a pack is full, or a round ends, with everyone waiting.
+// would start only when a pack is full, or an epoch ends, with everyone waiting.
 func (s *Store) syncEarly() {
 	a := s.out
 	if written := a.written.Load(); written-a.earlyAt.Load() >= earlySyncBytes && a.early.CompareAndSwap(false, true) {

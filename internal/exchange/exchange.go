@@ -236,12 +236,15 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	return false, err
 }
 
-// Nearest picks a station to talk to, other than those that have just failed, if there is one.
+// Nearest picks a station to talk to. If it can, it passes over those that have just failed, and
+// the likely sequencer of a large fleet: every job of an epoch would wait for rows that are held there.
 func (x *Exchange) Nearest(ctx context.Context) (member.ID, error) {
-	if slices.ContainsFunc(x.others(), x.Health.Down) {
+	line := x.Book.Roster().Succession()
+	avoid := func(id member.ID) bool { return x.Health.Down(id) || len(line) > member.SmallFleet && id == line[0] }
+	if slices.ContainsFunc(x.others(), avoid) {
 		briefly, cancel := context.WithTimeout(ctx, dialPatience)
 		defer cancel()
-		if id, err := x.Node.Nearest(briefly, x.Health.Down); err == nil {
+		if id, err := x.Node.Nearest(briefly, avoid); err == nil {
 			return id, nil
 		}
 	}

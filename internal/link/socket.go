@@ -167,7 +167,7 @@ func (s *startupCheck) doubts(now cruise) bool {
 }
 
 // A headroomCheck does the same between stations, where what a connection can
-// have changes by the second. In one stage of a round it shares the link with a
+// have changes by the second. In one stage of an epoch it shares the link with a
 // hundred others, and in the next with two; BBR would take a minute to find out.
 // So data that waits, on a path that shows neither a queue nor overflow, gets a new start-up.
 type headroomCheck struct {

@@ -108,6 +108,10 @@ func (r *Roster) Rank(key []byte) []ID {
 // having fewer than five.
 func (r *Roster) Witnesses() []ID { return slices.Clone(r.witnesses) }
 
+// SmallFleet is the most stations that a fleet may have for its sequencer to work like any other.
+// In a larger one everybody is waiting for that station's core, so it is spared what others can do.
+const SmallFleet = 24
+
 // Succession returns the active stations in the order in which they take over as sequencer: the witnesses, and then the rest by age.
 func (r *Roster) Succession() []ID {
 	ids := append(make([]ID, 0, len(r.placement.seats)), r.witnesses...)

@@ -216,7 +216,7 @@ func (g *Groups) Take() (key []byte, rows [][]byte) {
 }
 
 // maxEditBytes bounds the memory for one document's edits in one batch. They
-// compress so well that a small upload could otherwise exhaust every builder.
+// compress so well that a small upload could otherwise exhaust every owner.
 const (
 	maxEditBytes = 16 << 20
 	rowOverhead  = 128 // for a row's slice and its Step

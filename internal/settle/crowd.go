@@ -177,7 +177,7 @@ func (s Shop) gather(ctx context.Context, rule Rule, base history.Root, key []by
 	return after, nil
 }
 
-// resettle is Gather for a builder. It returns the document's new state and the
+// resettle is Gather for an owner. It returns the document's new state and the
 // writers of its shares, and passes emit the changes to the shares range.
 func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []byte, old record.State, sets []*sheet.Set,
 	emit func(key, was, is []byte) error) (state record.State, writers map[record.Writer]bool, err error) {

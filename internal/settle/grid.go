@@ -31,6 +31,41 @@ type Cover struct {
 	Cells []byte `cbor:"2,keyasint,omitempty"`
 }
 
+// Cells is a set of the cells of one grid, to which covers are added without reading the grid.
+type Cells struct{ runs, spare []cellRun }
+
+type cellRun struct{ start, end uint64 }
+
+// Add adds a cover's cells, and returns how many runs it has.
+func (c *Cells) Add(cover Cover) (runs int, err error) {
+	old, merged := c.runs, c.spare[:0]
+	put := func(r cellRun) {
+		if n := len(merged); n > 0 && r.start <= merged[n-1].end {
+			merged[n-1].end = max(merged[n-1].end, r.end)
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	for in, end := wire.NewReader(cover.Cells), uint64(0); in.Len() > 0; runs++ {
+		start := end + in.Uvarint()
+		if start < end || in.Err() != nil {
+			return 0, wire.ErrMalformed
+		}
+		if end = start + in.Uvarint(); end <= start {
+			return 0, wire.ErrMalformed
+		}
+		for ; len(old) > 0 && old[0].start <= start; old = old[1:] {
+			put(old[0])
+		}
+		put(cellRun{start, end})
+	}
+	for _, r := range old {
+		put(r)
+	}
+	c.runs, c.spare = merged, c.runs
+	return runs, nil
+}
+
 // A Grid cuts all keys into cells at the anchors of a top tree. A cell's number is its path
 // from the top, so a grid reads only the nodes that it is asked about. It is for one goroutine.
 type Grid struct {
@@ -158,7 +193,16 @@ func (g *Grid) Cover(ctx context.Context, rows *sheet.Set) (Cover, error) {
 }
 
 // Spans returns the keys of a cover of this grid.
-func (g *Grid) Spans(ctx context.Context, cover Cover) (spans prolly.Spans, err error) {
+func (g *Grid) Spans(ctx context.Context, cover Cover) (prolly.Spans, error) {
+	var cells Cells
+	if _, err := cells.Add(cover); err != nil {
+		return nil, err
+	}
+	return g.Keys(ctx, cells)
+}
+
+// Keys returns the keys of some cells of this grid.
+func (g *Grid) Keys(ctx context.Context, cells Cells) (spans prolly.Spans, err error) {
 	spanOf := func(cell uint64) (span prolly.Span) {
 		if err == nil {
 			var found uint64
@@ -169,16 +213,8 @@ func (g *Grid) Spans(ctx context.Context, cover Cover) (spans prolly.Spans, err 
 		}
 		return span
 	}
-	in, end := wire.NewReader(cover.Cells), uint64(0)
-	for in.Len() > 0 && err == nil {
-		start := end + in.Uvarint()
-		if start < end || in.Err() != nil {
-			return nil, wire.ErrMalformed
-		}
-		if end = start + in.Uvarint(); end <= start {
-			return nil, wire.ErrMalformed
-		}
-		spans = spans.Append(prolly.Span{Lo: spanOf(start).Lo, Hi: spanOf(end - 1).Hi})
+	for _, r := range cells.runs {
+		spans = spans.Append(prolly.Span{Lo: spanOf(r.start).Lo, Hi: spanOf(r.end - 1).Hi})
 	}
 	return spans, err
 }

@@ -74,6 +74,32 @@ func TestACoverIsExactlyTheCellsThatHaveRows(t *testing.T) {
 	})
 }
 
+func TestJoinedCoversHaveTheKeysOfEach(t *testing.T) {
+	var nodes chunk.Memory
+	grids, space := testGrids(t, &nodes), sheet.NewSpace(t.TempDir(), 16<<20)
+	rapid.Check(t, func(t *rapid.T) {
+		g := rapid.SampledFrom(grids).Draw(t, "grid")
+		grid := NewGrid(&nodes, g.top)
+		var joined Cells
+		var want prolly.Spans
+		for range rapid.IntRange(0, 5).Draw(t, "covers") {
+			rows := space.NewSet()
+			defer rows.Close()
+			w := rows.NewWriter()
+			for _, n := range rapid.SliceOfN(rapid.IntRange(0, min(2*len(g.cuts), 120)), 0, 40).Draw(t, "keys") {
+				must(0, w.Add(fmt.Appendf(nil, "c%04d", n), nil))
+			}
+			must(0, w.Close())
+			cover := must(grid.Cover(t.Context(), rows))
+			must(joined.Add(cover))
+			want = want.Union(must(grid.Spans(t.Context(), cover)))
+		}
+		if got := must(grid.Keys(t.Context(), joined)); fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+			t.Fatalf("together they have %q, not %q", got, want)
+		}
+	})
+}
+
 // A cover is another station's word, so its numbers may be any, and its top any chunk.
 func TestACoverThatDoesNotFitItsGridIsHarmless(t *testing.T) {
 	var nodes chunk.Memory

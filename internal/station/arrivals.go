@@ -20,7 +20,7 @@ const (
 	unreadBatch = 64
 )
 
-// arrivals is what builders have shipped here, and this station has stored on
+// arrivals is what owners have shipped here, and this station has stored on
 // their word. It checks that when it is idle, and custody mends what is wrong.
 type arrivals struct {
 	added bell

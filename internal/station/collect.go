@@ -19,7 +19,7 @@ import (
 )
 
 // maxGrace is how long a station keeps what nothing names: the start of an
-// upload that was cut off, or segments built for a coordinator that is silent.
+// upload that was cut off, or segments built for a sequencer that is silent.
 const maxGrace = 10 * time.Minute
 
 type collector struct {
@@ -59,7 +59,7 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 	if err != nil {
 		return stats, err
 	}
-	// Only a collection needs these top trees. In a burst, hundreds would fetch them from the coordinator.
+	// Only a collection needs these top trees. In a burst, hundreds would fetch them from the sequencer.
 	for tip, holder := range inv.unnamed {
 		if s.holdTop(ctx, tip, holder) != nil {
 			delete(inv.unnamed, tip)
@@ -67,10 +67,10 @@ func (s *Station) Collect(ctx context.Context, retention time.Duration, cacheByt
 		}
 	}
 	if !inv.everyone {
-		retention = max(retention, maxGrace) // one that is silent may be in the middle of a round
+		retention = max(retention, maxGrace) // one that is silent may be in the middle of an epoch
 	}
 	grace := min(retention, maxGrace)
-	// A round that is under way began on a root that was still a head at the time.
+	// An epoch that is under way began on a root that was still a head at the time.
 	if err := s.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}

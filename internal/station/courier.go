@@ -46,10 +46,10 @@ type dispatch struct {
 	spare *semaphore.Weighted
 
 	mu   sync.Mutex
-	last map[member.ID]*courier // of a large round's frames
+	last map[member.ID]*courier // of a large epoch's frames
 }
 
-// follow returns the courier that c must let finish first, or nil. A round's
+// follow returns the courier that c must let finish first, or nil. An epoch's
 // frames are deltas on the last one's, whose third copy may still be on its way.
 func (d *dispatch) follow(to member.ID, c *courier) *courier {
 	d.mu.Lock()

@@ -11,11 +11,10 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
-	"tidewater/internal/station/epoch"
 )
 
-// Every station keeps the top tree and the log, and a round may rewrite all of
-// the first: megabytes, which the coordinator can't send to hundreds. It sends them
+// Every station keeps the top tree and the log, and an epoch may rewrite all of
+// the first: megabytes, which the sequencer can't send to hundreds. It sends them
 // to the witnesses, with the vote. Every other station follows a feed from a
 // witness or from another follower, and passes on what comes as it comes.
 //
@@ -29,6 +28,8 @@ const (
 	bulletinBytes = 128 << 10
 	// A follower that is maxBulletins behind is dropped.
 	maxBulletins = 256
+	// longestSpread bounds the wait for a root whose frames were missed, while those of later roots keep coming.
+	longestSpread = 15 * time.Second
 )
 
 // A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
@@ -97,7 +98,7 @@ func (f *feed) setSource(id member.ID) {
 	f.feeder = id
 }
 
-// putFrames stores what the coordinator wrote for a root. Learning the root fetches whatever this leaves out.
+// putFrames stores what the sequencer wrote for a root. Learning the root fetches whatever this leaves out.
 func (s *Station) putFrames(frames []chunk.Frame) {
 	for _, f := range frames {
 		_ = s.store.PutFrame(f)
@@ -106,14 +107,14 @@ func (s *Station) putFrames(frames []chunk.Frame) {
 }
 
 // takeRoot learns the root of a vote. A station that follows nobody starts it down the feeds.
-func (s *Station) takeRoot(ctx context.Context, coordinator member.ID, req voteRequest) error {
+func (s *Station) takeRoot(ctx context.Context, sequencer member.ID, req voteRequest) error {
 	feeds := s.feed.source().IsZero() && len(req.Frames) > 0
 	if feeds {
 		s.feed.passFrames(req.Frames)
 	}
 	s.putFrames(req.Frames)
 	s.kin.Pedigrees.Add(req.Root.Hash, req.Pedigree)
-	err := s.learn(ctx, req.Root, coordinator)
+	err := s.learn(ctx, req.Root, sequencer)
 	if feeds && err == nil {
 		s.feed.pass(s.bulletinOf(req.Root))
 	}
@@ -124,11 +125,22 @@ func (s *Station) bulletinOf(root history.Root) bulletin {
 	return bulletin{Root: &root, Pedigree: s.kin.Pedigrees.Of(root.Hash)}
 }
 
-// awaitFrames gives a root that is on its way some time to arrive. Its own chunk comes last.
-func (s *Station) awaitFrames(ctx context.Context, root history.Root) {
-	for deadline := time.Now().Add(epoch.SpreadTime); time.Now().Before(deadline); {
-		arrived := s.feed.arrived.listen()
-		if s.store.Has(root.Hash) || !await(ctx, time.Until(deadline), arrived, nil) {
+// awaitFrames waits for a root that is on its way. Its own chunk comes last.
+func (s *Station) awaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
+	s.feed.await(ctx, silence, func() bool { return s.store.Has(root.Hash) })
+}
+
+// await waits until done, or until no frames have come for a while. If hundreds
+// of stations gave up on a feed that is merely slow, they would swamp the sequencer.
+func (f *feed) await(ctx context.Context, silence time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, longestSpread)
+	defer cancel()
+	for arrived := f.arrived.listen(); !done(); arrived = f.arrived.listen() {
+		select {
+		case <-arrived:
+		case <-time.After(silence):
+			return
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -141,13 +153,13 @@ func (s *Station) feeder() (_ member.ID, ok bool) {
 	line, witnesses := s.succession(), len(s.roster().Witnesses())
 	at := slices.Index(line, s.self)
 	for at >= witnesses && witnesses > 1 {
-		// The first in line has enough to do as the coordinator.
+		// The first in line has enough to do as the sequencer.
 		if at = 1 + (at-witnesses)/followersEach; !s.x.Health.Down(line[at]) {
 			return line[at], true
 		}
 	}
-	coordinator := s.Coordinator()
-	return coordinator, coordinator != s.self && !s.isWitness()
+	sequencer := s.Sequencer()
+	return sequencer, sequencer != s.self && !s.isWitness()
 }
 
 func (s *Station) serveFeed(ctx context.Context, stream *link.Stream) error {
@@ -193,7 +205,7 @@ func (s *Station) followFeed(ctx context.Context, feeder member.ID) error {
 			}
 		}
 	})
-	// A station that is slower than the rounds learns only the latest root.
+	// A station that is slower than the epochs learns only the latest root.
 	latest := make(chan history.Root, 1)
 	defer close(latest)
 	tasks.Go(func() {

@@ -185,12 +185,11 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
 	var anchors []settle.Anchor
 	var added, removed, blocks, sample [][]byte
-	var touched prolly.Spans
-	covers := covers{src: f.shop.Reader, grids: map[chunk.Hash]*settle.Grid{}}
+	covers := covers{src: f.shop.Reader, byTop: map[chunk.Hash]*covered{}}
 	for _, in := range a.Inputs {
 		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
 		blocks, sample = append(blocks, in.Rows.Inline...), append(sample, in.Rows.Sample...)
-		touched = touched.Union(covers.spans(ctx, in.Rows))
+		covers.add(in.Rows)
 	}
 	within := settle.DerivedKeys
 	if a.Stage == epoch.Documents {
@@ -203,64 +202,21 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if err != nil {
 		return e, err
 	}
-	if e.Tasks, err = prolly.Plan(ctx, f.shop.Reader, a.Base.Top, added, removed, either{keys, touched.Intersect(within)}); err != nil {
+	if e.Tasks, err = prolly.Plan(ctx, f.shop.Reader, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
+	most := scatteredRuns * len(f.succession())
 	for _, in := range a.Inputs {
-		e.Touches = append(e.Touches, tasksIn(e.Tasks, covers.spans(ctx, in.Rows)))
+		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
 	}
 	return e, context.Cause(ctx)
-}
-
-// covers reads where held rows lie.
-type covers struct {
-	src   chunk.Source
-	grids map[chunk.Hash]*settle.Grid // nil for a top tree that can't be read
-}
-
-// spans returns keys that include all the held rows: every key, if their cover can't be read.
-func (c covers) spans(ctx context.Context, rows epoch.Rows) prolly.Spans {
-	if !rows.Held() {
-		return nil
-	}
-	grid, known := c.grids[rows.Cover.Top]
-	if !known {
-		grid = settle.NewGrid(c.src, rows.Cover.Top)
-		c.grids[rows.Cover.Top] = grid
-	}
-	if grid != nil {
-		if spans, err := grid.Spans(ctx, rows.Cover); err == nil {
-			return spans
-		}
-	}
-	c.grids[rows.Cover.Top] = nil
-	return everything
 }
 
 // either selects what one of two selectors does.
 type either [2]prolly.Selector
 
 func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
-
-// tasksIn returns the tasks that reach into the spans.
-func tasksIn(tasks []prolly.Task, spans prolly.Spans) epoch.Bits {
-	if len(spans) == 0 {
-		return nil
-	}
-	bits := epoch.NewBits(len(tasks))
-	for t := 0; t < len(tasks) && len(spans) > 0; {
-		if tasks[t].Span.Overlaps(spans[0]) {
-			bits.Set(t)
-			t++
-		} else if bytes.Compare(tasks[t].Span.Lo, spans[0].Lo) < 0 {
-			t++
-		} else {
-			spans = spans[1:]
-		}
-	}
-	return bits
-}
 
 const (
 	// taskRows is what a task costs apart from its rows, in rows.

@@ -240,7 +240,7 @@ func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.Coordinator()), forks, c.Plan), derived)
+	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.Sequencer()), forks, c.Plan), derived)
 	if err != nil {
 		return nil, err
 	}

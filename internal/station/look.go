@@ -31,7 +31,7 @@ const (
 	maxVainSearches = rootsAtOnce
 	// olderTurn is how long a look goes on with older roots while a new head waits.
 	olderTurn = 2 * time.Second
-	// shipPatience is how long after a round its segments may still be on their way here.
+	// shipPatience is how long after an epoch its segments may still be on their way here.
 	shipPatience = 10 * time.Second
 	// maxSeen bounds the memory of looks. Forgetting costs one more walk of a top tree.
 	maxSeen = 1 << 18
@@ -218,7 +218,7 @@ func (s *Station) segmentsUnder(ctx context.Context, from fetch.Reader, trees []
 		}
 		return sub.Anchor == nil && (sub.Kind != prolly.Leaf || !s.store.Has(sub.Hash))
 	}
-	// Nearly every station has these nodes, and without a hint all would ask the coordinator.
+	// Nearly every station has these nodes, and without a hint all would ask the sequencer.
 	var hint [][32]byte
 	if stations := s.roster().Stations(); len(stations) > smallFleet {
 		hint = [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}

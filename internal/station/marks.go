@@ -13,7 +13,7 @@ import (
 )
 
 // A store may hold any part of a tree, so a segment that it holds whole is
-// marked. Builders reuse a marked segment's nodes unread, and other stations drop
+// marked. Owners reuse a marked segment's nodes unread, and other stations drop
 // their copies on the strength of a mark, so a mark must never outlive its chunks:
 //
 //   - A collection keeps all of every marked segment, retained or not.

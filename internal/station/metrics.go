@@ -19,11 +19,11 @@ func newMetrics() metrics {
 	}
 	return metrics{
 		stages: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "tidewater_round_stage_seconds", Help: "Time of each stage of the rounds that this station coordinated.",
+			Name: "tidewater_round_stage_seconds", Help: "Time of each stage of the epochs that this station led.",
 			Buckets: prometheus.ExponentialBuckets(0.004, 2, 16),
 		}, []string{"stage"}),
-		edits:    counter("round_edits", "Edits settled in those rounds."),
-		failures: counter("round_failures", "Attempts at a round that failed."),
+		edits:    counter("round_edits", "Edits settled in those epochs."),
+		failures: counter("round_failures", "Attempts at an epoch that failed."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
 		checked:  counter("shipped_checked_chunks", "Chunks that were shipped here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),

@@ -13,10 +13,12 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/quorum"
 )
 
 // Stations learn who is up, the newest roots and the roster from pings. The
-// coordinator pings everyone. The others ping it, whoever would outrank it, and
+// sequencer pings everyone. The others ping it, whoever would outrank it, and
 // one more at random; so idle traffic grows with the fleet, not with its square.
 var pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
 
@@ -24,7 +26,7 @@ const (
 	pulseInterval = time.Second
 	pingTimeout   = 5 * time.Second
 	// In a fleet this small, everyone pings everyone.
-	smallFleet = 24
+	smallFleet = member.SmallFleet
 	// In a larger one, a station that seems to be up is pinged at every restfulPulse'th turn.
 	restfulPulse = 4
 )
@@ -37,7 +39,7 @@ type ping struct {
 	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
 	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
-	// From the coordinator of a large fleet, which alone hears from everyone:
+	// From the sequencer of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
 }
@@ -81,8 +83,8 @@ func (s *Station) down() []member.ID {
 // succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.
 func (s *Station) succession() []member.ID { return append(s.roster().Succession(), s.self) }
 
-// Coordinator returns the sequencer that this station follows or, while there is none, the likeliest one.
-func (s *Station) Coordinator() member.ID {
+// Sequencer returns the sequencer that this station follows or, while there is none, the likeliest one.
+func (s *Station) Sequencer() member.ID {
 	if id := s.driver.sequencer.Load(); id != nil && !id.IsZero() {
 		return *id
 	}
@@ -92,15 +94,15 @@ func (s *Station) Coordinator() member.ID {
 
 func (s *Station) pulseLoop(ctx context.Context) {
 	for turn := rand.N(restfulPulse); ; turn++ {
-		coordinator, targets := s.Coordinator(), s.others()
+		sequencer, targets := s.Sequencer(), s.others()
 		large := len(targets) > smallFleet
-		if coordinator != s.self && large {
+		if sequencer != s.self && large {
 			ids := s.succession()
-			targets = append(ids[:slices.Index(ids, coordinator)+1], targets[rand.N(len(targets))])
+			targets = append(ids[:slices.Index(ids, sequencer)+1], targets[rand.N(len(targets))])
 		}
 		rosterChanged := s.x.Book.Changed()
 		if len(s.others()) > smallFleet {
-			rosterChanged = nil // when hundreds join, the coordinator would ping them all ten times a second
+			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
 		}
 		for _, id := range targets {
 			if large && (turn+int(id[0]))%restfulPulse != 0 && !s.x.Health.Down(id) {
@@ -126,9 +128,9 @@ func (s *Station) ownPing() ping {
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
 	}
-	if others := s.others(); len(others) > smallFleet && s.Coordinator() == s.self {
+	if others := s.others(); len(others) > smallFleet && s.Sequencer() == s.self {
 		p.Down = s.down()
-		p.AllWhole = p.CaughtUp && len(s.incomplete(others)) == 0
+		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(others, func(id member.ID) bool { return s.whyIncomplete(id) != "" })
 	}
 	return p
 }
@@ -182,6 +184,15 @@ func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping
 	return s.ownPing(), nil
 }
 
+// feedDelay is how long after a ping has named a root its frames may begin to come. The sequencer has the root
+// before the witnesses do, and a large fleet's may take them all the time that a vote has.
+func (s *Station) feedDelay() time.Duration {
+	if len(s.others()) > smallFleet {
+		return quorum.VoteTimeout
+	}
+	return epoch.SpreadTime
+}
+
 func (s *Station) takePedigrees(p ping) {
 	for i, pedigree := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
 		s.kin.Pedigrees.Add(p.Heads[i].Hash, pedigree)
@@ -200,7 +211,7 @@ func (s *Station) heed(from member.ID, p ping) {
 	}
 	s.pulse.last[from] = p
 	s.pulse.mu.Unlock()
-	if from == s.Coordinator() {
+	if from == s.Sequencer() {
 		for _, id := range before {
 			s.x.Health.Answered(id)
 		}
@@ -215,7 +226,7 @@ func (s *Station) heed(from member.ID, p ping) {
 		s.spawn(func(ctx context.Context) {
 			defer release()
 			if !s.feed.source().IsZero() && len(p.Heads) > 0 {
-				s.awaitFrames(ctx, p.Heads[0]) // or every station would fetch it from the coordinator
+				s.awaitFrames(ctx, p.Heads[0], s.feedDelay())
 			}
 			if err := s.hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {
 				s.log.Warn("can't take in a new root", "from", from, "error", err)

@@ -14,18 +14,18 @@ import (
 
 // Status is how a station is doing.
 type Status struct {
-	Coordinator member.ID
-	Segments    int64 // of the head, in its custody
-	Unsettled   int64 // runs in its inbox
-	Whole       bool  // it holds its share of all that is retained
-	Lacking     bool  // it has tried to fetch its share, and failed
-	AllWhole    bool  // so does every other station, all are up, and what is not settled is on all its custodians
-	Waiting     []string
+	Sequencer member.ID
+	Segments  int64 // of the head, in its custody
+	Unsettled int64 // runs in its inbox
+	Whole     bool  // it holds its share of all that is retained
+	Lacking   bool  // it has tried to fetch its share, and failed
+	AllWhole  bool  // so does every other station, all are up, and what is not settled is on all its custodians
+	Waiting   []string
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
-	st := Status{Segments: s.countShare(ctx), Coordinator: s.Coordinator()}
+	st := Status{Segments: s.countShare(ctx), Sequencer: s.Sequencer()}
 	runs, err := s.unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
@@ -56,16 +56,20 @@ func (s *Station) Status(ctx context.Context) Status {
 	if len(runs) > 0 && !s.inboxIsCopied() {
 		wait("commits that were handed over are not settled yet, and not known to be on all their custodians")
 	}
-	// The coordinator of a large fleet speaks for all the others, but only of its own head and roster.
+	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
 	asked, vouched := s.others(), true
-	if len(asked) > smallFleet && st.Coordinator != s.self {
-		if asked, vouched = []member.ID{st.Coordinator}, s.pulse.lastFrom(st.Coordinator).AllWhole; st.Whole && !vouched {
-			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Coordinator)
+	if len(asked) > smallFleet && st.Sequencer != s.self {
+		if asked, vouched = []member.ID{st.Sequencer}, s.pulse.lastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
+			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Sequencer)
 		}
 	}
-	behind := s.incomplete(asked)
-	st.Waiting = append(st.Waiting, behind...)
-	st.AllWhole = st.Whole && caughtUp && vouched && len(behind) == 0 && s.restIsCopied()
+	st.AllWhole = st.Whole && caughtUp && vouched && s.restIsCopied()
+	for _, id := range asked {
+		if why := s.whyIncomplete(id); why != "" {
+			wait("station %s %s", id, why)
+			st.AllWhole = false
+		}
+	}
 	s.inbox.mu.Lock()
 	defer s.inbox.mu.Unlock()
 	for w, why := range s.inbox.waiting {
@@ -127,16 +131,15 @@ func (s *Station) whyNotCaughtUp() string {
 		"start those stations, or retire any that is lost for good", awaited)
 }
 
-// incomplete says which of the stations are down, have not caught up, or lack part of their share of this one's head.
-func (s *Station) incomplete(ids []member.ID) (reasons []string) {
-	for _, id := range ids {
-		if last := s.pulse.lastFrom(id); s.x.Health.Down(id) {
-			reasons = append(reasons, fmt.Sprintf("station %s is down", id))
-		} else if !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head() {
-			reasons = append(reasons, fmt.Sprintf("station %s is still fetching its share, or has commits that are not settled yet", id))
-		} else if !last.CaughtUp {
-			reasons = append(reasons, fmt.Sprintf("station %s has not caught up, so it can't vote; its status says why", id))
-		}
+// whyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
+func (s *Station) whyIncomplete(id member.ID) string {
+	switch last := s.pulse.lastFrom(id); {
+	case s.x.Health.Down(id):
+		return "is down"
+	case !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head():
+		return "is still fetching its share, or has commits that are not settled yet"
+	case !last.CaughtUp:
+		return "has not caught up, so it can't vote; its status says why"
 	}
-	return reasons
+	return ""
 }

@@ -123,7 +123,7 @@ type inventory struct {
 	everyone  bool      // answered
 	behind    bool      // there are roots whose top trees this station could not take in
 	wanted    []chunk.Hash
-	unnamed   map[history.Root]member.ID // coordinators' tips that aren't published, and whose they are
+	unnamed   map[history.Root]member.ID // sequencers' tips that aren't published, and whose they are
 }
 
 // recordKeepers returns the other stations that get every root, claim and token.
@@ -272,7 +272,7 @@ func (s *Station) listRoots(roots []listedRoot) error {
 }
 
 // ownReport reads how long work has been under way before it reads the roots, so
-// that whatever a round has built is accounted for by one or the other.
+// that whatever an epoch has built is accounted for by one or the other.
 func (s *Station) ownReport(ctx context.Context) (r stockReport, err error) {
 	r.Busy = time.Since(s.db.BusySince())
 	r.Tips = s.driver.roots()

@@ -18,7 +18,7 @@ var voteMethod = link.Method{Name: "vote", MaxBytes: 256 << 20}
 type voteRequest struct {
 	Root      history.Root
 	Pedigree  history.Pedigree
-	Frames    []chunk.Frame // what the coordinator wrote for it; the rest is fetched
+	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
 }

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/op"
 )
 
-// A round crosses several links between stations, one after the other. On a new
+// An epoch crosses several links between stations, one after the other. On a new
 // connection each crossing would cost two round trips for the handshake, and
 // one more for every doubling of TCP's window. So stations keep their
 // connections open, and open the windows of a new one by echoing some padding.

@@ -85,7 +85,7 @@ type Answer struct {
 	Calls     []Settled
 }
 
-// SpreadTime is how long a new root may take to reach a station before that fetches it.
+// SpreadTime is how long a station waits for more of a new root before it fetches that.
 const SpreadTime = 3 * time.Second
 
 // Settled is one call of an Answer.

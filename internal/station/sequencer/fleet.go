@@ -16,8 +16,6 @@ const (
 	// streams have, the trouble is more likely here, and they keep them for crowdPatience.
 	reattachPatience = time.Second
 	crowdPatience    = 5 * time.Second
-	// In a fleet of more than this, the sequencer leaves building to the others: everyone is waiting for its core.
-	largeFleet = 24
 	// suspectTime is how long a station that has held up a job gets another only if no other custodian can.
 	suspectTime = 2 * time.Minute
 )
@@ -56,7 +54,7 @@ func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(ke
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
 func (f *fleet) Spared(id member.ID) bool {
-	return !f.stations[id].ready || f.stations[id].suspect > 0 || id == f.self && len(f.succession) > largeFleet
+	return !f.stations[id].ready || f.stations[id].suspect > 0 || id == f.self && len(f.succession) > member.SmallFleet
 }
 
 func (f *fleet) Suspect(id member.ID, now epoch.Time) {

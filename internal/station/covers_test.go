@@ -1,0 +1,49 @@
+package station
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+)
+
+func TestHeldRowsAreGivenToEveryTaskThatMayNeedThem(t *testing.T) {
+	var nodes chunk.Memory
+	var segments []prolly.Subtree
+	var tasks []prolly.Task
+	anchor := func(i int) []byte { return fmt.Appendf(nil, "d%d", i) }
+	for i := range 8 {
+		segments = append(segments, prolly.Subtree{Hash: chunk.Sum(anchor(i)), Count: 1, Kind: prolly.Leaf, Anchor: anchor(i)})
+		tasks = append(tasks, prolly.Task{Span: prolly.Span{Lo: anchor(i), Hi: anchor(i + 1)}})
+	}
+	top, err := prolly.EditTop(t.Context(), &nodes, &nodes, chunk.Hash{}, segments)
+	if err != nil {
+		t.Fatal(err)
+	}
+	all := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	for name, c := range map[string]struct {
+		cover       settle.Cover
+		rows, tasks []int
+	}{
+		"rows in few stretches":  {settle.Cover{Top: top, Cells: []byte{1, 2, 2, 1}}, []int{1, 2, 5}, []int{1, 2, 5}},
+		"rows in many stretches": {settle.Cover{Top: top, Cells: []byte{1, 1, 1, 1, 1, 1}}, []int{1, 3, 5}, all},
+		"a malformed cover":      {settle.Cover{Top: top, Cells: []byte{1}}, all, all},
+		"an unknown top tree":    {settle.Cover{Top: chunk.Sum(nil), Cells: []byte{1, 1}}, all, all},
+	} {
+		covers, rows := covers{src: &nodes, byTop: map[chunk.Hash]*covered{}}, epoch.Rows{Name: epoch.Name{1}, Cover: c.cover}
+		covers.add(rows)
+		those := func(bits epoch.Bits) []int {
+			return slices.DeleteFunc(slices.Clone(all), func(i int) bool { return !bits.Has(i) })
+		}
+		if got := those(tasksIn(tasks, covers.all(t.Context()))); !slices.Equal(got, c.rows) {
+			t.Errorf("%s: segments %v are planned, not %v", name, got, c.rows)
+		}
+		if got := those(covers.touches(t.Context(), rows, tasks, 2)); !slices.Equal(got, c.tasks) {
+			t.Errorf("%s: tasks %v pull them, not %v", name, got, c.tasks)
+		}
+	}
+}
