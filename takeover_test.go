@@ -81,7 +81,7 @@ func TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime(t *t
 		f.awaitAllCopies()
 	}
 	for _, s := range f.stations {
-		eventually(t, "all followed the founder", func() bool { return s.workingStation().Coordinator() == first.self.ID() })
+		eventually(t, "all followed the founder", func() bool { return must(s.Status(patient)).Coordinator == first.self.ID().String() })
 	}
 
 	bulky.commit(puts(loaded/2, loaded/2+large)...)
