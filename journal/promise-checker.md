@@ -336,7 +336,10 @@ promise 2 for the rest of the run would have been simplest. Instead the checker 
 
 The judge's tests tell ten more lies. The new mutant `early-hand-over` was caught by its first seed, and so was `stale-as-fresh`, 80 times, at d110210.
 
-SEEDS
+Seed 51012 passed with six rounds at d110210. `checker campaign --first 51021 --seeds 6 --parallel 3`, with f704318 as `--older`, then ran at 769e5b5 on a machine with a load of up to 26.
+No answer was wrong among 23 million records. **Seed 51021 failed**, by promise 14: after `total-loss`, `repair --timeout 2s` on an emptied station was still running after 92 s.
+The cause is inferred, as no stack was taken. The station had about 550 retained roots, most of them partly lost. A repair pass goes through them all, with its own timeout
+of 5 s and up to 2 s of rest after each, and `repair` first queues behind the pass that is under way. In a shorter run, three emptied stations were still at the head and its commits after 22 to 32 s.
 
 ## A sequencer that is lost in the middle of a large epoch
 
