@@ -353,6 +353,7 @@ of 5 s and up to 2 s of rest after each, and `repair` first queues behind the pa
 | Power lost, back at once | Finished under its name | 2, where the sequencer had built 1 |
 
 In the second, the old sequencer resumed half a second after it was replaced. It took the lead back, and failed its epoch at once, as a fetch had timed out during the pause. That cost about a second here.
+A whole large seed, 51002, passed at 769e5b5, with 16 million records checked. Both of its sequencer's faults left the epoch its name.
 
 `TestANewSequencerFinishesALargeEpochAndKeepsTheSmallCallsOfTheMeantime` holds an epoch in its last stage, so it always takes this path. It fails if the rebase
 is not told of the tip, and if the backup is ignored. In both cases the root was still right, and the epoch was built twice.
