@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -34,7 +35,8 @@ const (
 // custody is what this station has still to do for its share. A look costs what
 // has changed since the last, and after a failure what has failed.
 type custody struct {
-	nudged bell
+	nudged  bell
+	repairs atomic.Int32 // under way, or waiting for their turn
 
 	looking  op.Turn      // guards what follows
 	seen     *hashSet     // nodes of top trees and logs that earlier looks dealt with
@@ -176,6 +178,8 @@ func (s *Station) takeCustodyUntil(ctx context.Context, rosterChanged <-chan str
 // Repair makes this station hold its share, without trusting what it noted
 // before. What no station in reach can supply is rebuilt at once.
 func (s *Station) Repair(ctx context.Context) error {
+	s.custody.repairs.Add(1)
+	defer s.custody.repairs.Add(-1)
 	s.Damaged()
 	return s.takeCustody(ctx, true)
 }

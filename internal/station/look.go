@@ -115,6 +115,9 @@ func (l *look) run(ctx context.Context) error {
 			c.needs(l.depth)
 		}
 	}
+	if l.urgent && len(l.gaps) > 0 {
+		return failure // older roots mostly lack the same, so the head is rebuilt first, or the caller told that it can't be
+	}
 	return cmp.Or(failure, l.takeOlder(ctx))
 }
 
@@ -126,7 +129,7 @@ func (l *look) takeHeads(ctx context.Context) (failure error) {
 	return failure
 }
 
-// takeOlder sees to the roots that are owed. It gives way to calls, and leaves off for a new head.
+// takeOlder sees to the roots that are owed. It gives way to calls, and leaves off for a new head or a repair.
 func (l *look) takeOlder(ctx context.Context) error {
 	l.custody.mu.Lock()
 	owed := slices.Collect(maps.Keys(l.custody.owed))
@@ -141,7 +144,7 @@ func (l *look) takeOlder(ctx context.Context) error {
 			err := l.takeOwed(ctx, h)
 			return cmp.Or(err, l.giveWay(ctx, min(upkeepRest*time.Since(rootBegan), olderTurn)))
 		})
-		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && l.Head() != l.head {
+		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && (l.Head() != l.head || l.custody.repairs.Load() > 0) {
 			break
 		}
 	}
