@@ -10,6 +10,8 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
 )
 
 // A convoy is a link that lets no fetch through until several are waiting.
@@ -47,5 +49,23 @@ func TestALogFetchesItsRunsSideBySide(t *testing.T) {
 	reader.restart()
 	if log := must(reader.Log(ctx, writer.Head(), 0)); len(log) != runs {
 		t.Errorf("the log has %d of %d commits", len(log), runs)
+	}
+}
+
+func TestRunsAreShelvedSideBySideHoweverFewTheCores(t *testing.T) {
+	runs := startsAtOnce + op.Workers()
+	sea := newSea(t, 4)
+	writer, reader := sea.add(), sea.add()
+	for n := range runs {
+		writer.commit(put(fmt.Sprint(n), ""))
+		check(t, writer.Seal())
+	}
+	c := &convoy{link: link{reader}, full: make(chan struct{})}
+	c.lacking.Store(startsAtOnce)
+	reader.cfg.Network = c
+	reader.restart()
+	held := must(writer.HeldRuns([]history.Stretch{history.StretchTo(0, writer.Head().Tips[0])}))
+	if check(t, reader.Shelve(ctx, held)); len(held) != runs || !reader.shelf.Has(held[runs-1]) {
+		t.Errorf("of %d runs, %d were found, and the last is not shelved", runs, len(held))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -124,6 +126,9 @@ func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 
 // checkRuns reads those of the runs that aren't shelved, and returns their true descriptions. It passes each to then.
 func (db *DB) checkRuns(ctx context.Context, runs []history.Info, then func(context.Context, history.Info) error) ([]history.Info, error) {
+	if err := db.fetchStarts(ctx, runs); err != nil {
+		return nil, err
+	}
 	checked := make([]history.Info, len(runs))
 	err := settle.Each(ctx, len(runs), func(ctx context.Context, i int) error {
 		if db.shelf.Has(runs[i]) {
@@ -140,6 +145,37 @@ func (db *DB) checkRuns(ctx context.Context, runs []history.Info, then func(cont
 		return err
 	})
 	return slices.DeleteFunc(checked, func(i history.Info) bool { return i.Hash.IsZero() }), err
+}
+
+// startsAtOnce is how many runs are fetched side by side.
+const startsAtOnce = 32
+
+// fetchStarts fetches each run's chunk and first block, which for most runs is all. Runs are checked
+// one to a core, and on a small station hundreds would otherwise cost two round trips each, in turn.
+func (db *DB) fetchStarts(ctx context.Context, runs []history.Info) error {
+	if len(runs) <= op.Workers() || db.reader.Alone() || db.reader.Store.Room() != nil {
+		return nil
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(startsAtOnce)
+	for _, info := range runs {
+		g.Go(func() error {
+			if ctx.Err() != nil || db.shelf.Has(info) {
+				return context.Cause(ctx)
+			}
+			src := db.reader.Source(info.Writer[:])
+			c, err := chunk.GetOne(ctx, src, info.Hash)
+			if err != nil {
+				return err
+			}
+			run, err := history.ParseRun(c)
+			if err == nil && len(run.Blocks) > 0 {
+				_, err = src.Get(ctx, run.Blocks[:1])
+			}
+			return err
+		})
+	}
+	return g.Wait()
 }
 
 // ShelveChecked lists runs that are in the store and have been checked, and makes them and b durable.
