@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/prolly"
 )
 
-var manySegments = flag.Int("segments", 7600, "the larger of the two atlases in which a small call is counted; the target is for 730000")
+var manySegments = flag.Int("segments", 23000, "the larger of the two atlases in which a small call is counted; the target is for 730000")
 
 // A cost is what one station has done.
 type cost [5]int64

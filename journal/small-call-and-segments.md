@@ -11,7 +11,7 @@ have tried to fetch its segments. With four entries to a segment, 730,000 record
 
 A call changes one record, and so four segments. It is counted until every station has seen to its share and has said so in its
 status. Each figure is a mean over at least six calls. Heartbeats add to the bytes the longer a call takes, and have doubled a
-bystander's, so the test allows for any more that there are with the larger atlas. `make test` counts at 500 and 7,600 segments, which is the same ratio.
+bystander's, so the test allows for any more that there are with the larger atlas. `make test` counts at 1,500 and 23,000 segments, which is the same ratio.
 
 ## What it found
 Status counted the station's segments by walking the whole top tree whenever the head had changed, and so did every scrape of the
@@ -35,6 +35,10 @@ and the test had not waited for them to finish with those of the load. It now wa
 
 The test first took the lowest or the median of four samples, and failed now and then. One call may read 47 chunks on a witness and the next 80,
 at either size. And the witness that passes roots on sends twice as much as the others or more, so it is now counted apart.
+
+For a while it also counted at only 500 and 7,600 segments. The ratio is the same, but a walk is then small beside what every call costs.
+With Status made to walk the documents' quarter of the top tree, five of the seven kinds of station stayed within the limit, and the worst
+read 2.4 times as much. At 23,000 all seven fail, with 2.5 to 3.7 times. Either size takes about a minute, so it is 23,000 again.
 
 ## What still lists every segment
 - Custody's repair pass does after a start, a change of roster or damage, once a day, and when it has noted 262,144 nodes and segments and forgets them.
