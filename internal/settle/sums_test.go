@@ -206,3 +206,21 @@ func TestIndexesAreSentOnlyTheFieldsThatAPatchChanges(t *testing.T) {
 		t.Errorf("%d rows were derived: %v", rows, err)
 	}
 }
+
+// An amendment leans on the entry that it finds, so the sums must notice one that is absent or stale.
+func TestAnAmendmentOfAWrongEntryMakesNoRoot(t *testing.T) {
+	s, empty := newShop(t, 16, 64<<20)
+	older := must(s.Apply(ctx, empty, planOf(s.commit(1, empty, every(1, 10, puts)))))
+	base := must(s.Apply(ctx, older, planOf(s.commit(2, older, every(1, 10, `{"op":"patch","id":"r%[1]d","set":{"sex":"male"}}`)))))
+	plan := planOf(s.commit(3, base, every(1, 10, `{"op":"patch","id":"r%[1]d","set":{"sex":"female"}}`)))
+	cells := prolly.RangeSpan(byte(index.Cell))
+	for name, segments := range map[string][]prolly.Subtree{
+		"absent": {{Anchor: cells.Lo}},
+		"stale":  must(prolly.Segments(ctx, s.Reader, older.Top, prolly.Spans{cells})),
+	} {
+		wrong := must(s.Assemble(ctx, s.Reader.Store, base, nil, segments, base.Log))
+		if _, err := s.Apply(ctx, wrong, plan); !errors.Is(err, ErrSums) {
+			t.Errorf("amending entries that are %s gives %v", name, err)
+		}
+	}
+}
