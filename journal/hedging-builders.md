@@ -1,5 +1,7 @@
 # Hedging slow builders, and why it was taken out
 
+This is about rounds, which [epochs](epochs.md) have since replaced.
+
 **The problem.** A stage lasts as long as its slowest builder, and among dozens of machines one is usually slow.
 
 **What `8de336e` did.** Once three quarters of a stage's shares were done, a share that had taken 1.3 times the median, and 2 s more, was

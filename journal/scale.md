@@ -86,6 +86,8 @@ took 12%, and 28% was idle between stages. The profile is flat. Ten calls a minu
 - The test network left one station cut off from one site after the first heal. Each round then lost up to a minute finding that out; nothing remembers it.
 
 ## 250 stations
+This was with rounds. [Epochs](epochs.md#250-stations) got through the same load.
+
 The step before the full size: its stations and records, with a tenth of its boats. It failed in the load, twice.
 
 At `5443211` the second round settled 32 million edits in 167 s. The third failed after 7 s, with "no peer in reach has chunk", and so did the

@@ -1,5 +1,7 @@
 # Rounds: what a call waits for ashore
 
+[Epochs](epochs.md) have since replaced rounds. The two stages, the two lanes and the pulling of rows remain.
+
 At the baseline, `a1ae6b8`, eight boats with 200,000 edits each took 47 s against 16 stations 50-300 ms apart (5 million records,
 on a crowded machine). Uploading took 10 s of that and the query 6. The coordinator's log showed the rest: a round for the first
 boat alone (13 s), a small round to catch up (2 s), and a round for the other seven (18 s). The profile was flat, with nothing

@@ -1,5 +1,7 @@
 # Small calls among large ones
 
+This is about rounds, which [epochs](epochs.md) have since replaced.
+
 A small call should take 3 s at 150 ms. With nothing else going on it took 2.6 s, and during a burst of twelve large calls the worst took 6.5 to 7.6 s.
 
 ## Where the 2.6 s went
