@@ -8,7 +8,7 @@
 // faster than zstd. The result is three [Streams]. Stored as they are, they take
 // about what zstd makes of one leaf. For a link, zstd can take the steps and the
 // text of many leaves together, and pass over the noise. docs/storage.md has the
-// format, and journal/cost-of-a-call.md the measurements.
+// format, and journal/rowpack.md the measurements.
 package rowpack
 
 import (
