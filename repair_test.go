@@ -342,3 +342,72 @@ func TestARefillSearchesOnlyOnceForARootWhoseSegmentsAreGone(t *testing.T) {
 		t.Errorf("the look made %d passes over the fleet", n)
 	}
 }
+
+// Fetched a node at a time, with a rest after each, the top trees of some hundred roots took minutes.
+func TestACollectionFetchesTheTopTreesThatItLacksALevelAtATime(t *testing.T) {
+	t.Parallel()
+	const roots = 3
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	keeper, behind := f.stations[0], f.stations[1]
+	segments := make([]prolly.Subtree, 20000)
+	behind.gate = nil // so that nothing but the collection fetches
+	behind.reopen(Options{})
+	var tops []chunk.Hash
+	for r := range roots {
+		for i := range segments {
+			segments[i] = prolly.Subtree{Anchor: []byte{'x', byte(i >> 8), byte(i)}, Hash: chunk.Hash{byte(r), byte(i), byte(i >> 8), 1}, Count: 1, Kind: prolly.Leaf}
+		}
+		tops = append(tops, keeper.nameRootWith(segments))
+	}
+	served := func() int64 { return keeper.served("walk") + keeper.served("walk.bulk") }
+	before := served()
+	must(behind.Collect(patient))
+	walks := served() - before
+	var levels int64
+	for _, top := range tops {
+		levels += int64(must(prolly.Decode(must(chunk.GetOne(patient, behind.store, top)))).Children(history.Tree(top)[0])[0].Level) + 1
+	}
+	if walks > 2*levels { // a request that stalls is made again
+		t.Errorf("%d requests fetched top trees of %d levels in all", walks, levels)
+	}
+}
+
+// nameRootWith has one station retain a root that is its head but for some segments, and returns its top.
+func (p *testPeer) nameRootWith(segments []prolly.Subtree) chunk.Hash {
+	head := p.workingStation().Head()
+	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, p.store, p.store, head.Top, segments)), head.Log)
+	check(p.t, p.store.Put(root.Chunk(), chunk.Chunk{}))
+	var b chunk.Batch
+	history.Names{Store: p.store}.AddRoot(&b, root.Hash)
+	check(p.t, p.store.Apply(&b))
+	return root.Top
+}
+
+func TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	keeper, asked, boat := f.stations[0], f.stations[1], f.join("boat")
+	boat.commit(puts(0, 100)...)
+	runs := []history.Info{boat.lastRun()}
+	boat.sync()
+	stop(boat)
+	f.awaitAllCopies()
+	for _, s := range f.stations {
+		check(t, s.db.Unshelve(runs))
+	}
+	for _, s := range f.stations {
+		s.lose()
+	}
+	asked.gate = nil // so that nothing but the repair fetches
+	asked.reopen(Options{})
+	keeper.reopen(Options{})
+	older := keeper.nameRootWith([]prolly.Subtree{{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}})
+	if r, err := asked.Repair(hasty); r.Whole || !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("%+v: %v", r, err)
+	}
+	if asked.store.Has(older) {
+		t.Error("the repair went on to an older root")
+	}
+}

@@ -186,17 +186,18 @@ func (s *Station) Repair(ctx context.Context) error {
 
 // takeCustody looks at this station's share, and again whenever it has rebuilt or given up a root.
 func (s *Station) takeCustody(ctx context.Context, urgent bool) error {
+	patience := op.AtMost(ctx, repairPatience)
 	ctx, err := s.custody.looking.Take(ctx)
 	if err != nil {
 		return err
 	}
 	defer s.custody.looking.Unlock()
-	ctx = op.WithTimeout(ctx, repairPatience)
+	ctx = op.WithTimeout(ctx, patience)
 	for {
 		l := s.beginLook(urgent)
 		err := l.run(ctx)
 		s.endLook(l, err)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || l.inTheWay() {
 			return err
 		}
 		if again, lossErr := s.makeUpFor(ctx, l.gaps, urgent); !again {

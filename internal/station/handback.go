@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -83,8 +85,34 @@ type surplus struct {
 	runs     []history.Info   // settled ones
 }
 
+// fetchTops fetches the top trees that the store has nothing of, and stops at the first failure. A station
+// that refills lacks hundreds. The walk in findSurplus would fetch them a node at a time, and rest after each.
+func (s *Station) fetchTops(ctx context.Context, roots []chunk.Hash) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(rootsAtOnce)
+	for _, h := range roots {
+		g.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+			if err == nil && !s.store.Has(root.Top) {
+				err = s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.topHint()...)
+			}
+			if err != nil {
+				return fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}
+
 // findSurplus also returns the roots' segments, apart from those that the store knew nothing of.
 func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
+	if err := s.fetchTops(ctx, roots); err != nil {
+		return sur, nil, err
+	}
 	listed = new(hashSet)
 	marked := map[chunk.Hash]bool{} // a damaged one must keep its mark, for the audit to find
 	if err := s.eachWhole(func(segment chunk.Hash, _ int64) error { marked[segment] = true; return nil }); err != nil {

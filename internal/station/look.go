@@ -121,6 +121,9 @@ func (l *look) run(ctx context.Context) error {
 	return cmp.Or(failure, l.takeOlder(ctx))
 }
 
+// inTheWay reports whether a repair queues behind this look, and will do all its work again.
+func (l *look) inTheWay() bool { return !l.urgent && l.custody.repairs.Load() > 0 }
+
 func (l *look) takeHeads(ctx context.Context) (failure error) {
 	for _, head := range l.heads.list() {
 		l.custody.owe(head.Hash, time.Time{})
@@ -129,7 +132,8 @@ func (l *look) takeHeads(ctx context.Context) (failure error) {
 	return failure
 }
 
-// takeOlder sees to the roots that are owed. It gives way to calls, and leaves off for a new head or a repair.
+// takeOlder sees to the roots that are owed. Unless it is urgent, it gives way to calls,
+// and leaves off for a new head or a repair.
 func (l *look) takeOlder(ctx context.Context) error {
 	l.custody.mu.Lock()
 	owed := slices.Collect(maps.Keys(l.custody.owed))
@@ -139,12 +143,18 @@ func (l *look) takeOlder(ctx context.Context) error {
 	g.SetLimit(rootsAtOnce)
 	began := time.Now()
 	for _, h := range owed {
+		if l.inTheWay() {
+			break
+		}
 		g.Go(func() error {
 			rootBegan := time.Now()
 			err := l.takeOwed(ctx, h)
+			if l.urgent {
+				return cmp.Or(err, context.Cause(ctx))
+			}
 			return cmp.Or(err, l.giveWay(ctx, min(upkeepRest*time.Since(rootBegan), olderTurn)))
 		})
-		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && (l.Head() != l.head || l.custody.repairs.Load() > 0) {
+		if ctx.Err() != nil || !l.urgent && time.Since(began) > olderTurn && l.Head() != l.head {
 			break
 		}
 	}
@@ -221,13 +231,18 @@ func (s *Station) segmentsUnder(ctx context.Context, from fetch.Reader, trees []
 		}
 		return sub.Anchor == nil && (sub.Kind != prolly.Leaf || !s.store.Has(sub.Hash))
 	}
-	// Nearly every station has these nodes, and without a hint all would ask the sequencer.
-	var hint [][32]byte
-	if stations := s.roster().Stations(); len(stations) > smallFleet {
-		hint = [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}
-	}
-	err = prolly.Walk(ctx, from.Source(nil, hint...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	err = prolly.Walk(ctx, from.Source(nil, s.topHint()...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
 	return segments, added, err
+}
+
+// topHint says whom to ask for nodes of top trees and logs. Nearly every
+// station has them, and without a hint all would ask the sequencer.
+func (s *Station) topHint() [][32]byte {
+	stations := s.roster().Stations()
+	if len(stations) <= smallFleet {
+		return nil
+	}
+	return [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}
 }
 
 // takeShare makes the store hold this station's share of a root.
