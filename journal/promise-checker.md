@@ -381,3 +381,21 @@ is not told of the tip, and if the backup is ignored. In both cases the root was
 
 Three stricter rules for the calm were tried first, and each failed sound seeds: a call or a root in every ten minutes (9 of 1,000), or else a job (2), and busy cores in every
 minute (6). In the traces that were read, one sort, one epoch or one pull of a huge backlog took that long. With the last rule and the old rate of recomputations, seeds 1 to 1,000 pass.
+
+## `gc` and `repair` on an emptied station
+
+Seed 51018 broke promise 14 too: after `total-loss`, `gc` on an emptied station was still running after 92 s, with about 700 retained roots. The first guess was a vain wait
+for each root. It was wrong: a `gc` on another station ended with status 0 after 91 s. Stacks, taken every 3 s in `checker run --seed 51018 --only kill,total-loss`, showed `findSurplus`
+fetching the roots' top trees one request after another, and resting four times as long as each took. They are now fetched first, by levels and 16 roots at once. What is freed is decided as before.
+Refusing to collect while top trees are missing was not tried: in a large fleet a collection often hears of new roots, and might never get to run.
+
+| Rounds | Roots settled | `gc` on emptied stations |
+|---|---|---|
+| 4, before | 110 | 6.9 to 30 s |
+| 14, before | 280 | 25 to 43 s |
+| 14, after | 220 | 1.6 and 3.5 s |
+| 30, after | 700 | 4.2 to 5.6 s |
+
+The `repair` of seed 51021 was **not reproduced**, so its cause is still inferred. The stacks did show that a look spends about 25 s on a head that is partly lost, before it comes to older roots.
+Now the background look leaves off its older roots for a repair. The repair doesn't rest between roots, waits no longer than the caller's timeout, and skips the older roots until the heads are whole.
+The longest `repair --timeout 2s` since then took 17 s, and ended with status 3. One that can rebuild hundreds of older roots still does so one by one, with a look after each.
