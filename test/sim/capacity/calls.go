@@ -1,0 +1,96 @@
+package main
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/station/epoch"
+)
+
+// A call is a boat's upload, its wait for a root, and its query.
+type call struct {
+	at      *station
+	profile *profile
+	edits   uint64
+	seed    uint64
+
+	began, synced, ended time.Duration
+	place                int // the highest that it was told
+}
+
+func (c *call) large() bool { return c.edits > inlineEdits }
+
+// call has a boat begin a call later, at any station but the sequencer.
+func (w *world) call(after time.Duration, p *profile, edits uint64) *call {
+	c := &call{at: w.fleet[1+w.dice.IntN(len(w.fleet)-1)], profile: p, edits: edits, seed: w.dice.Uint64(), began: w.now + after}
+	number := uint64(len(w.calls))
+	w.calls, w.open = append(w.calls, c), w.open+1
+	w.after(after+greeting, func() { c.upload(func() { c.submit(number) }) })
+	return c
+}
+
+// upload has the station sort each piece as it comes, and pass it on to two others.
+func (c *call) upload(then func()) {
+	st, w, p := c.at, c.at.w, urgent
+	if c.large() {
+		p = bulk
+	}
+	bytes := float64(c.edits) * w.costs.RunBytes
+	pieces := int(bytes/pieceBytes) + 1
+	var copies []*stream
+	for _, to := range w.custodians(binary.BigEndian.AppendUint64(nil, c.seed)) {
+		if to != st && len(copies) < 2 {
+			copies = append(copies, st.streamTo(to, p))
+		}
+	}
+	left := 2 * pieces
+	done := func() {
+		if left--; left == 0 {
+			then()
+		}
+	}
+	for i := range pieces {
+		each := bytes / float64(pieces)
+		w.after(seconds(float64(i+1)*each/boatBytesPerSecond), func() {
+			st.handle(p, each, func() {
+				st.compute(p, float64(c.edits)/float64(pieces)*w.costs.SortEdit, done)
+				copies[0].send(each, 0, func() { w.after(copies[0].to.delay, done) })
+				copies[1].send(each, 0, func() {})
+			})
+		})
+	}
+}
+
+func (c *call) submit(number uint64) {
+	w := c.at.w
+	offer := epoch.Offer{Call: number, Runs: []history.Info{{Hash: w.newHash(), First: 1, Last: 1, Edits: c.edits}}}
+	if offer.Rows = w.heldRows(epoch.NameOfRuns(offer.Runs), float64(c.edits), min(c.profile.spots[0], c.profile.reach[0]*float64(w.segments)/ranges)); !c.large() {
+		offer.Rows = epoch.Rows{Inline: [][]byte{nothing[:int(float64(c.edits)*w.costs.RowBytes)]}}
+	}
+	c.at.waiting[number] = c
+	c.at.step(epoch.Submit{Offer: offer})
+}
+
+// query takes a fixed time. A large one costs the stations its bytes.
+func (c *call) query() {
+	w, took := c.at.w, smallQuery
+	if c.synced = w.now; c.large() && c.profile != imported {
+		const sources = 8
+		for range sources {
+			w.fleet[w.dice.IntN(len(w.fleet))].streamTo(c.at, bulk).send(queryBytes/sources, 0, func() {})
+		}
+		c.at.sent += queryBytes
+		c.at.handle(bulk, queryBytes, func() {})
+		took = largeQuery
+	}
+	w.after(took, func() { c.ended, w.open = w.now, w.open-1 })
+}
+
+// settle runs until all calls have ended, or for a day.
+func (w *world) settle() {
+	end := w.now + 24*time.Hour
+	if w.runWhile(func() bool { return w.open > 0 && w.now < end }); w.open > 0 {
+		w.troubles = append(w.troubles, "some calls never ended")
+	}
+}

@@ -1,0 +1,79 @@
+package main
+
+import "time"
+
+// costs is what everything takes on a station of one core. Nothing else in the model knows a price.
+// Processor times are in microseconds. journal/simulator.md says which were measured, fitted or guessed.
+type costs struct {
+	SortEdit     float64 // at the boat's station
+	MoveRow      float64 // to pack a row, and as much again to unpack it
+	DocumentEdit float64
+	IndexRow     float64
+	Leaf         float64 // that was there, and is rewritten
+	MoveEntry    float64 // of an old segment that splits, at each station that is new to it
+	Task         float64 // at its builder
+	Pull         float64 // at each end
+	ListTask     float64 // at the sequencer, once to divide a stage and once to assemble it
+	ListCover    float64 // at the sequencer, for each segment that each input has rows for
+	TopNode      float64 // that changes, at every station
+	Message      float64 // at each end
+	Megabyte     float64 // at each end
+
+	// SpeedSpread is the standard deviation of the logarithm of the stations' speeds.
+	SpeedSpread float64
+	// MovedShare is how much of an old segment lies among the new rows that split it.
+	MovedShare float64
+	// BusyWait is how long, in microseconds, a small message or a small job waits at a core that has large work.
+	BusyWait float64
+
+	// The bytes of an edit in a run, a row, an entry in a new leaf, and a changed leaf or node as a delta.
+	RunBytes, RowBytes, EntryBytes, DeltaBytes float64
+	// WindowBytes is how much one stream has under way.
+	WindowBytes float64
+}
+
+var fittedCosts = costs{
+	SortEdit: 7, MoveRow: 3, DocumentEdit: 12, IndexRow: 8, Leaf: 150, MoveEntry: 2, Task: 1000, Pull: 1000,
+	ListTask: 20, ListCover: 1, TopNode: 100, Message: 100, Megabyte: 50_000,
+	SpeedSpread: 0.15, MovedShare: 0.5, BusyWait: 50_000,
+	RunBytes: 45, RowBytes: 73, EntryBytes: 125, DeltaBytes: 700, WindowBytes: 1 << 20,
+}
+
+// The links and the boats are those of tools/scale.
+const (
+	stationBytesPerSecond = 200e6 / 8
+	boatBytesPerSecond    = 10e6 / 8
+	// greeting is a boat's round trips before its upload and after its root.
+	greeting   = 500 * time.Millisecond
+	largeQuery = 4500 * time.Millisecond
+	smallQuery = 600 * time.Millisecond
+	queryBytes = 12e6 // of a large query, which the boat's station gathers
+)
+
+// siteDelays is what each site adds to all that it sends.
+var siteDelays = [...]time.Duration{25 * time.Millisecond, 75 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond}
+
+// These sizes are the product's own.
+const (
+	segmentEntries = 1 << 14
+	nodeEntries    = 32
+	inlineEdits    = 10_000
+	blockRows      = 2500
+	followersEach  = 8
+	witnesses      = 5
+	askerBytes     = 3 << 20
+)
+
+// About how large the parts of messages are, in bytes.
+const (
+	headerBytes  = 200
+	taskBytes    = 200
+	segmentBytes = 130
+	inputBytes   = 80
+	keyBytes     = 45
+	topBytes     = 60 // of a delta of a top node, for each child that changes, and as much again for the node
+)
+
+func micros(us float64) time.Duration { return time.Duration(us * float64(time.Microsecond)) }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

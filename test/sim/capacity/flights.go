@@ -1,0 +1,186 @@
+package main
+
+import (
+	"slices"
+
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/epoch"
+)
+
+// A flight is the counts of one epoch.
+type flight struct {
+	epochRecord
+	name   epoch.Name
+	large  bool
+	calls  []*call
+	tasks  [3][]*task            // by stage
+	inputs map[epoch.Name][]part // the share of each call's rows that each input has
+	inline [3][]part             // and that travels with the orders of each stage
+
+	topNodes int
+	topBytes float64
+}
+
+func (f *flight) tasksOf(order *epoch.Order) (tasks []*task) {
+	for _, t := range order.Tasks {
+		tasks = append(tasks, findTask(f.tasks[order.Stage], t))
+	}
+	return tasks
+}
+
+func (f *flight) rowsByCall(tasks []*task) []float64 {
+	rows := make([]float64, len(f.calls))
+	for _, t := range tasks {
+		for _, p := range t.parts {
+			rows[p.call] += float64(p.amount) * t.share
+		}
+	}
+	return rows
+}
+
+// plan takes every offer, as no call builds on another.
+func (st *station) plan(a epoch.Plan) {
+	w, f := st.w, &flight{inputs: map[epoch.Name][]part{}}
+	planned := epoch.Planned{Flight: a.Flight, Log: w.newHash()}
+	for i, o := range a.Offers {
+		whole := part{int32(i), 1}
+		if f.calls, f.edits = append(f.calls, w.calls[o.Call]), f.edits+o.Edits(); o.Rows.Held() {
+			f.inputs[o.Rows.Name], f.large = []part{whole}, true
+		} else {
+			f.inline[epoch.Documents] = append(f.inline[epoch.Documents], whole)
+		}
+		planned.Plan.Parts = append(planned.Plan.Parts, o.Runs[0].Whole())
+		planned.Verdicts = append(planned.Verdicts, epoch.Verdict{Held: o.Runs, Used: true})
+	}
+	f.began, w.flights[a.Flight] = st.now, f
+	st.compute(urgent, float64(len(a.Offers))*w.costs.Task, func() { st.step(planned) })
+}
+
+// These are the weights that package station gives to tasks.
+const (
+	taskRows    = 100
+	movedPerRow = 4
+	sampleEvery = 1021
+)
+
+func (st *station) divide(a epoch.Divide) {
+	w, f := st.w, st.w.flights[a.Flight]
+	tasks, d := w.divide(f.calls, a.Stage), epoch.Divided{Flight: a.Flight, Stage: a.Stage}
+	f.tasks[a.Stage], f.middle = tasks, st.now
+	touches := make([]epoch.Bits, len(f.calls))
+	for i := range touches {
+		touches[i] = epoch.NewBits(len(tasks))
+	}
+	for i, t := range tasks {
+		weight := taskRows + sampleEvery*int(t.rows/sampleEvery+w.dice.Float64())
+		if t.moved > 0 {
+			weight += int(w.atlas.entries(t.segment)) / movedPerRow
+		}
+		d.Tasks, d.Weights = append(d.Tasks, prolly.Task{Span: prolly.Span{Lo: t.key}}), append(d.Weights, weight)
+		for _, p := range t.parts {
+			touches[p.call].Set(i)
+		}
+		if f.large {
+			if t.previous = w.changed[t.segment]; t == t.pieces[len(t.pieces)-1] {
+				w.changed[t.segment] = t.change
+			}
+		}
+	}
+	cost := w.costs.ListTask * float64(len(tasks))
+	for _, in := range a.Inputs {
+		var bits epoch.Bits
+		if in.Rows.Held() {
+			bits = epoch.NewBits(len(tasks))
+			for _, p := range f.inputs[in.Rows.Name] {
+				for i, word := range touches[p.call] {
+					bits[i] |= word
+				}
+			}
+		}
+		d.Touches, cost = append(d.Touches, bits), cost+w.costs.ListCover*float64(len(in.Rows.Cover.Cells))
+	}
+	st.compute(urgent, cost, func() { st.step(d) })
+}
+
+func (st *station) assemble(a epoch.Assemble) {
+	w, f := st.w, st.w.flights[a.Flight]
+	tasks := f.tasks[epoch.Documents]
+	if a.Check != nil {
+		tasks = f.tasks[epoch.Indexes]
+	}
+	var segments []int
+	for _, t := range tasks {
+		segments = append(segments, t.segment)
+	}
+	nodes, bytes := w.atlas.topChange(segments)
+	f.topNodes, f.topBytes, f.epochRecord.tasks = f.topNodes+nodes, f.topBytes+bytes, f.epochRecord.tasks+len(tasks)
+	st.compute(urgent, w.costs.ListTask*float64(len(tasks))+w.costs.TopNode*float64(nodes), func() {
+		if f.done = st.now; f.large && a.Check != nil {
+			w.epochs = append(w.epochs, f.epochRecord)
+		}
+		st.step(epoch.Assembled{Flight: a.Flight, Root: w.newRoot(a.Log)})
+	})
+}
+
+// vote sends a root's new nodes to the witnesses, most of which must answer, and from them down the tree of feeds.
+// A small root goes straight to the stations that wait for it, too.
+func (st *station) vote(a epoch.Vote) {
+	w := st.w
+	var nodes, bytes float64
+	for _, number := range a.Flights {
+		nodes, bytes = nodes+float64(w.flights[number].topNodes), bytes+w.flights[number].topBytes
+	}
+	w.votes[a.Root.Hash] = int(a.Number)
+	var give func(from, to *station, then func())
+	give = func(from, to *station, then func()) {
+		from.streamTo(to, urgent).send(bytes, 0, func() {
+			first := witnesses + (to.number-1)*followersEach
+			for n := first; n < min(first+followersEach, len(w.fleet)) && then != nil; n++ {
+				give(to, w.fleet[n], func() {})
+			}
+			to.compute(urgent, nodes*w.costs.TopNode, func() {
+				if to.learn(int(a.Number)); then != nil {
+					then()
+				}
+			})
+		})
+	}
+	st.learn(int(a.Number))
+	ballots := 1
+	for _, witness := range w.fleet[1:witnesses] {
+		give(st, witness, func() {
+			witness.streamTo(st, urgent).send(0, 0, func() {
+				if ballots++; ballots == witnesses/2+1 {
+					st.step(epoch.Voted{Number: a.Number, Safe: true, Fresh: true, Hopeful: true})
+				}
+			})
+		})
+	}
+	if bytes*float64(len(a.Askers)) <= askerBytes {
+		for _, id := range slices.DeleteFunc(slices.Clone(a.Askers), func(id member.ID) bool { return w.station(id).number < witnesses }) {
+			give(st, w.station(id), nil)
+		}
+	}
+}
+
+func (st *station) learn(vote int) {
+	awaited := st.awaited
+	st.learnt, st.awaited = max(st.learnt, vote), nil
+	for _, f := range awaited {
+		f()
+	}
+}
+
+func (st *station) finish(a epoch.Finish) {
+	if st.learnt < st.w.votes[a.Answer.Root.Hash] {
+		st.awaited = append(st.awaited, func() { st.finish(a) })
+		return
+	}
+	st.after(0, func() {
+		c := st.waiting[a.Call]
+		delete(st.waiting, a.Call)
+		st.step(epoch.Withdraw{Call: a.Call})
+		c.query()
+	})
+}

@@ -1,0 +1,83 @@
+// Command capacity predicts how long port calls take on a large fleet.
+//
+// Like the simulator in the folder above, it runs the product's own shore.Machine at every station, on
+// simulated time. But it has no faults and no data: rows, leaves and bytes are counts, and each has a
+// price. So it can play 250 stations and billions of records. journal/simulator.md says how far off it is.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func main() {
+	c := config{costs: fittedCosts, design: productDesign}
+	name := flag.String("scenario", "bursts", "one of "+strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "))
+	calls := flag.Int("calls", 10, "calls in each burst, or in all")
+	seeds := flag.Int("seeds", 3, "how many fleets to draw")
+	flag.Uint64Var(&c.seed, "seed", 1, "the first seed")
+	flag.IntVar(&c.stations, "stations", 26, "stations of one core, at least 5")
+	flag.IntVar(&c.segments, "segments", 4900, "of the atlas, which has about 4,100 records for each")
+	flag.BoolVar(&c.hot, "hot", false, "put 30% of every call in one species, and half in one bay")
+	flag.IntVar(&c.design.pathCopies, "path-copies", c.design.pathCopies, "copies of a new segment that are sent at once; the rest wait for idle cores")
+	flag.IntVar(&c.design.builders, "builders", c.design.builders, "how many of a segment's custodians may build it")
+	flag.BoolVar(&c.design.splitsStay, "splits-stay", false, "keep the pieces of a segment that splits with its group")
+	flag.BoolVar(&c.design.lateBuilder, "build-late", false, "build nothing of a job until it has all its rows")
+	flag.Func("costs", "`JSON` that replaces some of the costs, such as {\"Megabyte\":5000}", func(text string) error {
+		d := json.NewDecoder(strings.NewReader(text))
+		d.DisallowUnknownFields()
+		return d.Decode(&c.costs)
+	})
+	flag.Parse()
+	if scenarios[*name] == nil || c.stations < witnesses || *calls < 2 || *seeds < 1 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	runs, troubles := play(c, scenarios[*name], *calls, *seeds)
+	for _, figure := range slices.Sorted(maps.Keys(runs)) {
+		fmt.Printf("%-24s %9.2f  (%.2f to %.2f)\n", figure, mean(runs[figure]), slices.Min(runs[figure]), slices.Max(runs[figure]))
+	}
+	for _, trouble := range troubles {
+		fmt.Println("trouble:", trouble)
+	}
+}
+
+// play runs a scenario on some seeds, and returns each figure's values, and all that went wrong.
+func play(c config, s scenario, calls, seeds int) (runs map[string][]float64, troubles []string) {
+	results, wrong := make([]figures, seeds), make([][]string, seeds)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range seeds {
+		c := c
+		c.seed += uint64(i)
+		group.Go(func() error {
+			w := newWorld(c)
+			results[i] = s(w, calls)
+			results[i]["segments built twice"], wrong[i] = float64(w.rebuilt), w.troubles
+			return nil
+		})
+	}
+	group.Wait()
+	runs = map[string][]float64{}
+	for _, f := range results {
+		for name, value := range f {
+			runs[name] = append(runs[name], value)
+		}
+	}
+	return runs, slices.Compact(slices.Sorted(slices.Values(slices.Concat(wrong...))))
+}
+
+func mean(values []float64) (mean float64) {
+	for _, v := range values {
+		mean += v / float64(len(values))
+	}
+	return mean
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/shore"
+)
+
+// A config describes a fleet and its atlas.
+type config struct {
+	seed               uint64
+	stations, segments int
+	hot                bool // one species and one bay have much of every call
+	costs              costs
+	design             design
+}
+
+// A design is what the layer around the machines does. That of the product is productDesign.
+type design struct {
+	pathCopies  int  // how many copies of a new segment are sent at once; the rest go when a core is idle
+	builders    int  // how many of a segment's custodians may build it
+	splitsStay  bool // the pieces of a segment that splits stay with its group
+	lateBuilder bool // a job builds nothing until it has all its rows
+}
+
+var productDesign = design{pathCopies: member.Copies - 1, builders: member.Copies}
+
+// A world is a fleet and its boats. It has no faults, and one seed gives one history.
+type world struct {
+	config
+	clock
+	dice   *rand.Rand
+	atlas  *atlas
+	fleet  []*station
+	groups [][member.Copies]*station
+
+	calls   []*call
+	open    int // of the calls
+	flights map[epoch.Flight]*flight
+	named   map[epoch.Name]*flight
+	changed map[int]*change    // by segment, in the last large epoch that had it
+	epochs  []epochRecord      // the large ones
+	votes   map[chunk.Hash]int // the number of each root's
+	hashes  uint64
+
+	troubles []string // warnings, and what calls were told that they wait for
+	rebuilt  int      // segments
+}
+
+// An epochRecord says when an epoch was cut, when its indexes were divided, and when it had its root.
+type epochRecord struct {
+	edits               uint64
+	tasks               int
+	began, middle, done time.Duration
+}
+
+func newWorld(c config) *world {
+	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)),
+		flights: map[epoch.Flight]*flight{}, named: map[epoch.Name]*flight{}, changed: map[int]*change{}, votes: map[chunk.Hash]int{}}
+	w.atlas = newAtlas(c.segments, w.dice)
+	for n := range c.stations {
+		st := &station{w: w, number: n, up: map[member.ID]*stream{}, down: map[member.ID]*stream{},
+			jobs: map[epoch.Attempt]*job{}, waiting: map[uint64]*call{}}
+		st.machine = &machine{clock: &w.clock, costs: &w.costs, slowness: math.Exp(c.costs.SpeedSpread * w.dice.NormFloat64()), delay: siteDelays[n%len(siteDelays)]}
+		binary.BigEndian.PutUint64(st.id[:], w.dice.Uint64())
+		binary.BigEndian.PutUint16(st.id[len(st.id)-2:], uint16(n))
+		w.fleet = append(w.fleet, st)
+	}
+	w.formGroups()
+	first := w.newRoot(w.newHash())
+	for _, st := range w.fleet {
+		st.shore = shore.New(st.id, w, []history.Root{first})
+		st.step(epoch.ReadyChanged{Ready: true})
+		w.after(time.Duration(w.dice.Int64N(int64(epoch.TickInterval))), st.tick)
+	}
+	w.run(5 * time.Second)
+	return w
+}
+
+func (w *world) run(d time.Duration) {
+	end := w.now + d
+	w.runWhile(func() bool { return w.now < end })
+}
+
+func (w *world) station(id member.ID) *station {
+	return w.fleet[binary.BigEndian.Uint16(id[len(id)-2:])]
+}
+
+func (w *world) newHash() (h chunk.Hash) {
+	w.hashes++
+	binary.BigEndian.PutUint64(h[:], w.hashes)
+	return h
+}
+
+func (w *world) newRoot(log chunk.Hash) history.Root { return history.NewRoot(0, w.newHash(), log) }
+
+// formGroups makes as many groups as package member does, each in three sites, and gives the stations even shares of them.
+func (w *world) formGroups() {
+	w.groups = make([][member.Copies]*station, max(120, len(w.fleet)*5/4))
+	load, fleet := make([]int, len(w.fleet)), slices.Clone(w.fleet)
+	for g := range w.groups {
+		w.dice.Shuffle(len(fleet), func(i, j int) { fleet[i], fleet[j] = fleet[j], fleet[i] })
+		slices.SortStableFunc(fleet, func(a, b *station) int { return cmp.Compare(load[a.number], load[b.number]) })
+		for k := range w.groups[g] {
+			st := fleet[slices.IndexFunc(fleet, func(st *station) bool {
+				return !slices.ContainsFunc(w.groups[g][:k], func(other *station) bool { return other.delay == st.delay })
+			})]
+			w.groups[g][k] = st
+			load[st.number]++
+		}
+	}
+}
+
+func (w *world) custodians(key []byte) (group [member.Copies]*station) {
+	if w.design.splitsStay {
+		key = key[:oldKeyBytes]
+	}
+	h := xxh3.Hash(key)
+	for k := range group {
+		group[k] = w.groups[h>>8%uint64(len(w.groups))][(k+int(h&0xff))%len(group)]
+	}
+	return group
+}
+
+// Succession and Order make the world an epoch.Roster.
+func (w *world) Succession() (ids []member.ID) {
+	for _, st := range w.fleet {
+		ids = append(ids, st.id)
+	}
+	return ids
+}
+
+// Order names a custodian more than once if not all of them may build. The sequencer's own station comes last then.
+func (w *world) Order(key []byte) iter.Seq[member.ID] {
+	return func(yield func(member.ID) bool) {
+		group := w.custodians(key)
+		if i := slices.Index(group[:], w.fleet[0]); i >= 0 {
+			group[i], group[len(group)-1] = group[len(group)-1], group[i]
+		}
+		for k := range group {
+			if !yield(group[k%w.design.builders].id) {
+				return
+			}
+		}
+		for _, st := range w.fleet {
+			if !yield(st.id) {
+				return
+			}
+		}
+	}
+}
