@@ -33,10 +33,10 @@ type costs struct {
 }
 
 var fittedCosts = costs{
-	SortEdit: 7, MoveRow: 3, DocumentEdit: 12, IndexRow: 8, Leaf: 150, MoveEntry: 2, Task: 1000, Pull: 1000,
-	ListTask: 20, ListCover: 1, TopNode: 100, Message: 100, Megabyte: 50_000,
-	SpeedSpread: 0.15, MovedShare: 0.5, BusyWait: 50_000,
-	RunBytes: 45, RowBytes: 73, EntryBytes: 125, DeltaBytes: 700, WindowBytes: 1 << 20,
+	SortEdit: 8, MoveRow: 1.8, DocumentEdit: 13, IndexRow: 6.5, Leaf: 180, MoveEntry: 2, Task: 1000, Pull: 1000,
+	ListTask: 20, ListCover: 1, TopNode: 100, Message: 100, Megabyte: 41_000,
+	SpeedSpread: 0.13, MovedShare: 0.7, BusyWait: 150_000,
+	RunBytes: 45, RowBytes: 73, EntryBytes: 100, DeltaBytes: 1050, WindowBytes: 384 << 10,
 }
 
 // The links and the boats are those of tools/scale.
@@ -44,9 +44,9 @@ const (
 	stationBytesPerSecond = 200e6 / 8
 	boatBytesPerSecond    = 10e6 / 8
 	// greeting is a boat's round trips before its upload and after its root.
-	greeting   = 500 * time.Millisecond
+	greeting   = 800 * time.Millisecond
 	largeQuery = 4500 * time.Millisecond
-	smallQuery = 600 * time.Millisecond
+	smallQuery = 1500 * time.Millisecond
 	queryBytes = 12e6 // of a large query, which the boat's station gathers
 )
 
