@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -17,6 +20,8 @@ type flight struct {
 	tasks  [3][]*task            // by stage
 	inputs map[epoch.Name][]part // the share of each call's rows that each input has
 	inline [3][]part             // and that travels with the orders of each stage
+
+	jobs [3][]*job // by stage, as they ended
 
 	topNodes int
 	topBytes float64
@@ -105,9 +110,13 @@ func (st *station) divide(a epoch.Divide) {
 
 func (st *station) assemble(a epoch.Assemble) {
 	w, f := st.w, st.w.flights[a.Flight]
-	tasks := f.tasks[epoch.Documents]
+	stage := epoch.Documents
 	if a.Check != nil {
-		tasks = f.tasks[epoch.Indexes]
+		stage = epoch.Indexes
+	}
+	tasks := f.tasks[stage]
+	if w.trace && f.large {
+		f.printStage(stage, st.now)
 	}
 	var segments []int
 	for _, t := range tasks {
@@ -121,6 +130,17 @@ func (st *station) assemble(a epoch.Assemble) {
 		}
 		st.step(epoch.Assembled{Flight: a.Flight, Root: w.newRoot(a.Log)})
 	})
+}
+
+// printStage says when a stage's jobs began, and the median and the most that they took.
+func (f *flight) printStage(stage epoch.Stage, now time.Duration) {
+	jobs := f.jobs[stage]
+	spread := func(of func(*job) time.Duration) string {
+		sorted := slices.SortedFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(of(a), of(b)) })
+		return fmt.Sprintf("%.1f/%.1f", of(sorted[len(jobs)/2]).Seconds(), of(sorted[len(jobs)-1]).Seconds())
+	}
+	fmt.Printf("%6.1f %-9s of %d calls, cut at %.1f: %d segments, %d jobs; began %s, had their rows %s, ended %s\n", now.Seconds(), stage, len(f.calls), f.began.Seconds(),
+		len(f.tasks[stage]), len(jobs), spread(func(j *job) time.Duration { return j.began }), spread(func(j *job) time.Duration { return j.pulled }), spread(func(j *job) time.Duration { return j.ended }))
 }
 
 // vote sends a root's new nodes to the witnesses, most of which must answer, and from them down the tree of feeds.

@@ -19,7 +19,8 @@ type job struct {
 	tasks    []*task
 	rows     []float64 // by call
 	dropped  bool
-	movedAt  time.Duration
+
+	began, movedAt, pulled, ended time.Duration
 
 	fetching int
 	arrived  map[epoch.Name]float64 // for each input that is not all here, the share that is
@@ -38,12 +39,10 @@ type courier struct {
 
 func (st *station) newJob(a epoch.Fetch) *job {
 	w, f := st.w, st.w.named[a.Order.Epoch]
-	j := &job{station: st, attempt: a.Attempt, order: a.Order, flight: f, arrived: map[epoch.Name]float64{}, couriers: map[courier]*stream{}}
+	j := &job{station: st, began: st.now, attempt: a.Attempt, order: a.Order, flight: f, arrived: map[epoch.Name]float64{}, couriers: map[courier]*stream{}}
 	if f == nil { // its epoch is over
 		j.dropped = true
 		return j
-	} else if a.Order.Stage == epoch.Sort {
-		w.troubles = append(w.troubles, "a call had to be sorted again")
 	} else if a.Order.Large {
 		j.priority = bulk
 	}
@@ -116,7 +115,7 @@ func (j *job) pull(a epoch.Pull) {
 }
 
 func (j *job) allThere() {
-	j.complete = true
+	j.complete, j.pulled = true, j.now
 	j.after(0, j.build)
 }
 
@@ -147,6 +146,11 @@ func (j *job) mayBuild() bool {
 func (j *job) build() {
 	switch {
 	case j.dropped || j.building || j.reported:
+	case j.order.Stage == epoch.Sort: // in place of a holder that was blamed for a stall
+		if j.building = j.complete; j.complete {
+			j.w.resorted++
+			j.compute(j.priority, float64(epoch.Offer{Runs: j.order.Runs}.Edits())*j.costs.SortEdit, j.report)
+		}
 	case j.next == len(j.tasks):
 		if j.complete {
 			j.report()
@@ -200,12 +204,17 @@ func (j *job) ship(t *task) {
 }
 
 func (j *job) report() {
-	result := new(epoch.Result)
+	if j.dropped {
+		return
+	}
+	result := &epoch.Result{}
 	for _, t := range j.tasks {
 		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.key})
 	}
 	if j.order.Stage == epoch.Documents {
 		result.Rows = j.derive()
+	} else if j.order.Stage == epoch.Sort {
+		result.Rows.Name = j.order.Name
 	}
 	j.reported = true
 	j.step(epoch.Built{Attempt: j.attempt, Result: result})
@@ -214,7 +223,7 @@ func (j *job) report() {
 
 func (j *job) reportCopies() {
 	if j.reported && j.unsafe == 0 && !j.dropped {
-		j.unsafe--
+		j.unsafe, j.ended, j.flight.jobs[j.order.Stage] = -1, j.now, append(j.flight.jobs[j.order.Stage], j)
 		j.step(epoch.Copied{Attempt: j.attempt})
 	}
 }

@@ -31,6 +31,7 @@ func main() {
 	flag.IntVar(&c.design.builders, "builders", c.design.builders, "how many of a segment's custodians may build it")
 	flag.BoolVar(&c.design.splitsStay, "splits-stay", false, "keep the pieces of a segment that splits with its group")
 	flag.BoolVar(&c.design.lateBuilder, "build-late", false, "build nothing of a job until it has all its rows")
+	flag.BoolVar(&c.trace, "trace", false, "print a line for each stage of each large epoch")
 	flag.Func("costs", "`JSON` that replaces some of the costs, such as {\"Megabyte\":5000}", func(text string) error {
 		d := json.NewDecoder(strings.NewReader(text))
 		d.DisallowUnknownFields()
@@ -61,7 +62,7 @@ func play(c config, s scenario, calls, seeds int) (runs map[string][]float64, tr
 		group.Go(func() error {
 			w := newWorld(c)
 			results[i] = s(w, calls)
-			results[i]["segments built twice"], wrong[i] = float64(w.rebuilt), w.troubles
+			results[i]["segments built twice"], results[i]["calls sorted twice"], wrong[i] = float64(w.rebuilt), float64(w.resorted), w.troubles
 			return nil
 		})
 	}

@@ -25,6 +25,7 @@ type config struct {
 	hot                bool // one species and one bay have much of every call
 	costs              costs
 	design             design
+	trace              bool // print a line for each large epoch
 }
 
 // A design is what the layer around the machines does. That of the product is productDesign.
@@ -57,6 +58,7 @@ type world struct {
 
 	troubles []string // warnings, and what calls were told that they wait for
 	rebuilt  int      // segments
+	resorted int      // calls
 }
 
 // An epochRecord says when an epoch was cut, when its indexes were divided, and when it had its root.
