@@ -30,12 +30,12 @@ func lone(w *world, _ int) figures {
 	return figures{"sync": (c.synced - c.began).Seconds(), "documents": (e.middle - e.began).Seconds(), "indexes": (e.done - e.middle).Seconds(), "segments": float64(e.tasks)}
 }
 
-// bursts is three bursts a minute apart. The large calls of each begin over ten seconds, and half as many small ones, or twenty, over thirty.
+// bursts is some bursts a minute apart. The large calls of each begin over ten seconds, and half as many small ones, or twenty, over thirty.
 func bursts(w *world, calls int) figures {
-	const count, every, spread = 3, time.Minute, 10 * time.Second
-	small := min(calls/2, 20)
+	const every, spread = time.Minute, 10 * time.Second
+	count, small := float64(w.bursts), min(calls/2, 20)
 	var large, surveys, smalls []*call
-	for b := range time.Duration(count) {
+	for b := range time.Duration(w.bursts) {
 		for i := range calls {
 			if large = append(large, w.call(b*every+spread*time.Duration(i)/time.Duration(calls), profileOf(i), usualEdits)); profileOf(i) == survey {
 				surveys = append(surveys, large[len(large)-1])

@@ -22,6 +22,7 @@ import (
 type config struct {
 	seed               uint64
 	stations, segments int
+	bursts             int
 	hot                bool // one species and one bay have much of every call
 	costs              costs
 	design             design
