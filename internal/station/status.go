@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -13,18 +14,18 @@ import (
 
 // Status is how a station is doing.
 type Status struct {
-	Coordinator member.ID
-	Segments    int64 // of the head, in its custody
-	Unsettled   int64 // runs in its inbox
-	Whole       bool  // it holds its share of all that is retained
-	Lacking     bool  // it has tried to fetch its share, and failed
-	AllWhole    bool  // so does every other station, all are up, and what is not settled is on all its custodians
-	Waiting     []string
+	Sequencer member.ID
+	Segments  int64 // of the head, in its custody
+	Unsettled int64 // runs in its inbox
+	Whole     bool  // it holds its share of all that is retained
+	Lacking   bool  // it has tried to fetch its share, and failed
+	AllWhole  bool  // so does every other station, all are up, and what is not settled is on all its custodians
+	Waiting   []string
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
-	st := Status{Segments: s.countShare(ctx), Coordinator: s.Coordinator()}
+	st := Status{Segments: s.countShare(ctx), Sequencer: s.Sequencer()}
 	runs, err := s.unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
@@ -55,16 +56,20 @@ func (s *Station) Status(ctx context.Context) Status {
 	if len(runs) > 0 && !s.inboxIsCopied() {
 		wait("commits that were handed over are not settled yet, and not known to be on all their custodians")
 	}
-	// The coordinator of a large fleet speaks for all the others, but only of its own head and roster.
+	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
 	asked, vouched := s.others(), true
-	if len(asked) > smallFleet && st.Coordinator != s.self {
-		if asked, vouched = []member.ID{st.Coordinator}, s.pulse.lastFrom(st.Coordinator).AllWhole; st.Whole && !vouched {
-			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Coordinator)
+	if len(asked) > smallFleet && st.Sequencer != s.self {
+		if asked, vouched = []member.ID{st.Sequencer}, s.pulse.lastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
+			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Sequencer)
 		}
 	}
-	behind := s.incomplete(asked)
-	st.Waiting = append(st.Waiting, behind...)
-	st.AllWhole = st.Whole && caughtUp && vouched && len(behind) == 0 && s.restIsCopied()
+	st.AllWhole = st.Whole && caughtUp && vouched && s.restIsCopied()
+	for _, id := range asked {
+		if why := s.whyIncomplete(id); why != "" {
+			wait("station %s %s", id, why)
+			st.AllWhole = false
+		}
+	}
 	s.inbox.mu.Lock()
 	defer s.inbox.mu.Unlock()
 	for w, why := range s.inbox.waiting {
@@ -79,33 +84,42 @@ func (s *Station) Status(ctx context.Context) Status {
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
 
-// counted is how many segments of a head are in this station's custody, under a roster.
+// counted is how many segments in this station's custody each node of a top tree lists, under one
+// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
 type counted struct {
-	top, roster chunk.Hash
-	segments    int64
+	mu     sync.Mutex
+	roster chunk.Hash
+	under  map[chunk.Hash]int64
 }
 
-func (s *Station) countShare(ctx context.Context) int64 {
-	c, now := &s.custody, counted{top: s.Head().Top, roster: s.roster().Digest()}
+func (s *Station) countShare(ctx context.Context) (segments int64) {
+	c, roster := &s.custody.counted, s.roster().Digest()
 	c.mu.Lock()
-	last := c.counted
-	c.mu.Unlock()
-	if last.top == now.top && last.roster == now.roster {
-		return last.segments
+	defer c.mu.Unlock()
+	if c.roster != roster || len(c.under) > maxSeen {
+		c.roster, c.under = roster, map[chunk.Hash]int64{}
 	}
-	count := func(sub prolly.Subtree) bool {
-		if sub.Anchor != nil && s.inCustody(sub.Anchor) {
-			now.segments++
+	segments, _ = s.countUnder(ctx, history.Tree(s.Head().Top), c.under) // custody reports a top tree that is damaged
+	return segments
+}
+
+func (s *Station) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
+	unknown := func(sub prolly.Subtree) bool {
+		n, ok := known[sub.Hash]
+		if segments += n; sub.Anchor != nil && s.inCustody(sub.Anchor) {
+			segments++
 		}
-		return sub.Anchor == nil
+		return !ok && sub.Anchor == nil
 	}
-	err := prolly.Walk(ctx, s.store, history.Tree(now.top), nil, count, func(prolly.Subtree, *prolly.Node) error { return nil })
-	if err == nil { // custody reports a top tree that is damaged
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.counted = now
-	}
-	return now.segments
+	err = prolly.Walk(ctx, s.store, trees, nil, unknown, func(sub prolly.Subtree, node *prolly.Node) error {
+		n, err := s.countUnder(ctx, node.Children(sub), known)
+		if segments += n; err != nil {
+			return err
+		}
+		known[sub.Hash] = n
+		return prolly.SkipChildren
+	})
+	return segments, err
 }
 
 func (s *Station) whyNotCaughtUp() string {
@@ -117,16 +131,15 @@ func (s *Station) whyNotCaughtUp() string {
 		"start those stations, or retire any that is lost for good", awaited)
 }
 
-// incomplete says which of the stations are down, have not caught up, or lack part of their share of this one's head.
-func (s *Station) incomplete(ids []member.ID) (reasons []string) {
-	for _, id := range ids {
-		if last := s.pulse.lastFrom(id); s.x.Health.Down(id) {
-			reasons = append(reasons, fmt.Sprintf("station %s is down", id))
-		} else if !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head() {
-			reasons = append(reasons, fmt.Sprintf("station %s is still fetching its share, or has commits that are not settled yet", id))
-		} else if !last.CaughtUp {
-			reasons = append(reasons, fmt.Sprintf("station %s has not caught up, so it can't vote; its status says why", id))
-		}
+// whyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
+func (s *Station) whyIncomplete(id member.ID) string {
+	switch last := s.pulse.lastFrom(id); {
+	case s.x.Health.Down(id):
+		return "is down"
+	case !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head():
+		return "is still fetching its share, or has commits that are not settled yet"
+	case !last.CaughtUp:
+		return "has not caught up, so it can't vote; its status says why"
 	}
-	return reasons
+	return ""
 }
