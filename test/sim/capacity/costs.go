@@ -33,8 +33,8 @@ type costs struct {
 }
 
 var fittedCosts = costs{
-	SortEdit: 8, MoveRow: 1.8, DocumentEdit: 13, IndexRow: 6.5, Leaf: 180, MoveEntry: 2, Task: 1000, Pull: 1000,
-	ListTask: 20, ListCover: 1, TopNode: 100, Message: 100, Megabyte: 41_000,
+	SortEdit: 8, MoveRow: 1.8, DocumentEdit: 13, IndexRow: 6.5, Leaf: 180, MoveEntry: 2, Task: 1000, Pull: 3500,
+	ListTask: 20, ListCover: 0.35, TopNode: 100, Message: 100, Megabyte: 41_000,
 	SpeedSpread: 0.13, MovedShare: 0.7, BusyWait: 150_000,
 	RunBytes: 45, RowBytes: 73, EntryBytes: 100, DeltaBytes: 1050, WindowBytes: 384 << 10,
 }
