@@ -25,7 +25,7 @@ func main() {
 	noSums := flag.Bool("no-sums", false, "don't check the sums before a root is made")
 	flag.Parse()
 	out := bufio.NewWriter(os.Stdout)
-	c := config{seed: *seed, noSums: *noSums}
+	c := config{seed: *seed, noSums: *noSums, digest: true}
 	if *trace {
 		c.trace, *seeds = out, 1
 	}

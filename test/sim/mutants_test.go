@@ -63,10 +63,13 @@ func (m mutant) build(t *testing.T) string {
 	return binary
 }
 
-// catch runs one seed after another until a violation of some kind shows, and returns the seed.
-func catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
+// lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
+var lastCaught = map[string]int{"a witness votes before it has caught up": 139, "jobs that a hello lists are never released": 21}
+
+// catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
+func catch(t *testing.T, binary, violation string, from int, flags ...string) (seed string) {
 	for i := range 300 {
-		seed := fmt.Sprint("-seed=", i+1)
+		seed := fmt.Sprint("-seed=", (max(from, 1)-1+i)%300+1)
 		if out, _ := exec.Command(binary, append(flags, seed)...).Output(); strings.Contains(string(out), ": "+violation+":") {
 			first, _, _ := strings.Cut(string(out), "\n")
 			t.Log(first)
@@ -81,7 +84,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			catch(t, m.build(t), m.violation)
+			catch(t, m.build(t), m.violation, lastCaught[m.name])
 		})
 	}
 }
@@ -89,7 +92,7 @@ func TestSeededBugsAreCaught(t *testing.T) {
 func TestAnIndexFromIncompleteRowsIsStoppedByTheSumsOrElseCaught(t *testing.T) {
 	t.Parallel()
 	binary := incompleteRows.build(t)
-	seed := catch(t, binary, "wrong root", "-no-sums")
+	seed := catch(t, binary, "wrong root", 1, "-no-sums")
 	// Sums that disagreed are reported last, once all other checks have passed.
 	if out, _ := exec.Command(binary, seed).Output(); !strings.Contains(string(out), ": sums disagreed: the indexes") {
 		t.Errorf("with the sums on, the same seed gave:\n%s", out)

@@ -25,6 +25,9 @@ type recorder struct {
 func (st *station) name() string { return "s" + strconv.Itoa(st.number) }
 
 func (w *world) record(st *station, sign string, what any) {
+	if !w.digest {
+		return
+	}
 	r, v := &w.history, reflect.ValueOf(what)
 	r.line = strconv.AppendFloat(r.line[:0], w.now.Seconds(), 'f', 4, 64)
 	if r.line = append(r.line, " "+st.name()+" "+sign+" "...); v.Kind() == reflect.Struct {

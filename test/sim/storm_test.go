@@ -1,9 +1,18 @@
 package main
 
 import (
+	"os"
+	"runtime/debug"
 	"strings"
 	"testing"
 )
+
+// TestMain trades memory, of which a seed needs little, for time. So do the programs that the tests start.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	os.Setenv("GOGC", "400")
+	m.Run()
+}
 
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
@@ -26,7 +35,8 @@ func TestFixedSeeds(t *testing.T) {
 
 func TestOneSeedGivesOneHistory(t *testing.T) {
 	t.Parallel()
-	first, again, digests := runSeeds(config{seed: 101}, 12), runSeeds(config{seed: 101}, 12), map[uint64]bool{}
+	c := config{seed: 101, digest: true}
+	first, again, digests := runSeeds(c, 12), runSeeds(c, 12), map[uint64]bool{}
 	for i, o := range first {
 		if digests[o.digest] = true; o.digest != again[i].digest {
 			t.Errorf("seed %d gave two histories", o.seed)
