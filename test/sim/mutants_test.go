@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -12,30 +13,31 @@ import (
 
 const machines = "../../internal/station/"
 
-// A mutant is a bug, put into one build of the simulator. The file itself is left alone.
+// A mutant is a bug, put into a build of the simulator. The file itself is left alone. All share one
+// build, as that takes longer than catching them: bug(wrong, right) is right unless the run asks for that mutant.
 type mutant struct {
 	name, file, old, new string
 	violation            string // that it must cause
 }
 
 var incompleteRows = mutant{"an index is built from the rows of a pull that broke", "owner/owner.go",
-	"= false, e.Done, now+pullPause", "= false, e.Done || j.order.Stage == epoch.Indexes, now+pullPause", ""}
+	"= false, e.Done, now+pullPause", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+pullPause", ""}
 
 var mutants = []mutant{
 	{"a root doesn't wait for second copies", "assembler/share.go",
-		"sh.either(sh.copied, (*share).safe)", "sh.either(sh.result != nil, (*share).safe)", "unsafe root"},
+		"sh.either(sh.copied, (*share).safe)", "sh.either(bug(sh.result != nil, sh.copied), (*share).safe)", "unsafe root"},
 	{"a rebase forgets the small calls of the meantime", "sequencer/lanes.go",
-		"onto: done, carried: slices.Clone(s.recent[done.upTo:])", "onto: done", "lost commits"},
+		"onto: done, carried: slices.Clone(s.recent[done.upTo:])", "onto: done, carried: bug(nil, slices.Clone(s.recent[done.upTo:]))", "lost commits"},
 	{"a call is due before its epoch has landed", "sequencer/lanes.go",
-		"case len(offer.Runs) == 0:", "case len(offer.Runs) <= 1:", "short answer"},
+		"case len(offer.Runs) == 0:", "case len(offer.Runs) <= bug(1, 0):", "short answer"},
 	{"a witness's objection is ignored", "quorum/tally.go",
-		"b.Counts && len(b.Beyond) == 0", "b.Counts", "stale answer"},
+		"b.Counts && len(b.Beyond) == 0", "b.Counts && bug(true, len(b.Beyond) == 0)", "stale answer"},
 	{"a witness votes before it has caught up", "quorum/witness.go",
-		"Counts: w.caughtUp && ", "Counts: ", "stale answer"},
+		"Counts: w.caughtUp && ", "Counts: bug(true, w.caughtUp) && ", "stale answer"},
 	{"calls aren't offered to the next sequencer", "intake/intake.go",
-		"c.state, c.ticket = queued, 0", "c.ticket = 0", "stuck call"},
+		"c.state, c.ticket = queued, 0", "c.state, c.ticket = bug(c.state, queued), 0", "stuck call"},
 	{"jobs that a hello lists are never released", "sequencer/handover.go",
-		"range hello.Jobs", "range hello.Jobs[:0]", "leak"},
+		"range hello.Jobs", "range bug(nil, hello.Jobs)", "leak"},
 }
 
 func mustRun(t *testing.T, name string, args ...string) {
@@ -45,33 +47,64 @@ func mustRun(t *testing.T, name string, args ...string) {
 	}
 }
 
-// build returns the path of a simulator with the bug.
-func (m mutant) build(t *testing.T) string {
-	dir := t.TempDir()
-	edited, overlay, binary := filepath.Join(dir, "edited"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim")
-	text, err := os.ReadFile(machines + m.file)
-	if n := strings.Count(string(text), m.old); err != nil || n != 1 {
-		t.Fatalf("%s has %q %d times, not once (%v); make the mutant do the same to the code as it is now", m.file, m.old, n, err)
+// switches is added to each package that has a mutant.
+const switches = `package %s
+
+import "os"
+
+var seededBug = os.Getenv("SEEDED_BUG")
+
+func bug[T any](name string, wrong, right T) T {
+	if name == seededBug {
+		return wrong
 	}
-	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{machines + m.file: edited}}) // strings always encode
-	for name, text := range map[string]string{edited: strings.Replace(string(text), m.old, m.new, 1), overlay: string(replace)} {
-		if err := os.WriteFile(name, []byte(text), 0o644); err != nil {
+	return right
+}`
+
+// buildMutants returns the path of a simulator that has all of them.
+func buildMutants(t *testing.T) string {
+	texts := map[string]string{}
+	for _, m := range append(mutants, incompleteRows) {
+		text, err := os.ReadFile(machines + m.file)
+		if n := strings.Count(string(text), m.old); err != nil || n != 1 {
+			t.Fatalf("%s has %q %d times, not once (%v); make the mutant do the same to the code as it is now", m.file, m.old, n, err)
+		}
+		texts[m.file] = strings.Replace(cmp.Or(texts[m.file], string(text)), m.old, strings.Replace(m.new, "bug(", fmt.Sprintf("bug(%q, ", m.name), 1), 1)
+		texts[filepath.Dir(m.file)+"/bug.go"] = fmt.Sprintf(switches, filepath.Dir(m.file))
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	write := func(name, text string) (path string) {
+		path = filepath.Join(dir, name)
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
 			t.Fatal(err)
 		}
+		return path
 	}
-	mustRun(t, "go", "build", "-overlay", overlay, "-o", binary, ".")
-	return binary
+	for file, text := range texts {
+		replace[machines+file] = write(strings.ReplaceAll(file, "/", "-"), text)
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always encode
+	mustRun(t, "go", "build", "-overlay", write("overlay.json", string(overlay)), "-o", filepath.Join(dir, "sim"), ".")
+	return filepath.Join(dir, "sim")
+}
+
+// run returns what the simulator prints with the bug switched on.
+func (m mutant) run(binary string, flags ...string) string {
+	cmd := exec.Command(binary, flags...)
+	cmd.Env = append(os.Environ(), "SEEDED_BUG="+m.name)
+	out, _ := cmd.Output()
+	return string(out)
 }
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
 var lastCaught = map[string]int{"a witness votes before it has caught up": 139, "jobs that a hello lists are never released": 21}
 
 // catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
-func catch(t *testing.T, binary, violation string, from int, flags ...string) (seed string) {
+func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
 	for i := range 300 {
-		seed := fmt.Sprint("-seed=", (max(from, 1)-1+i)%300+1)
-		if out, _ := exec.Command(binary, append(flags, seed)...).Output(); strings.Contains(string(out), ": "+violation+":") {
-			first, _, _ := strings.Cut(string(out), "\n")
+		seed := fmt.Sprint("-seed=", (max(lastCaught[m.name], 1)-1+i)%300+1)
+		if out := m.run(binary, append(flags, seed)...); strings.Contains(out, ": "+violation+":") {
+			first, _, _ := strings.Cut(out, "\n")
 			t.Log(first)
 			return seed
 		}
@@ -81,20 +114,23 @@ func catch(t *testing.T, binary, violation string, from int, flags ...string) (s
 }
 
 func TestSeededBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	binary := buildMutants(t)
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			catch(t, m.build(t), m.violation, lastCaught[m.name])
+			seed := m.catch(t, binary, m.violation)
+			if out := (mutant{}).run(binary, seed); !strings.Contains(out, " 0 violations") {
+				t.Errorf("without the bug, the same seed gave:\n%s", out)
+			}
 		})
 	}
-}
-
-func TestAnIndexFromIncompleteRowsIsStoppedByTheSumsOrElseCaught(t *testing.T) {
-	t.Parallel()
-	binary := incompleteRows.build(t)
-	seed := catch(t, binary, "wrong root", 1, "-no-sums")
-	// Sums that disagreed are reported last, once all other checks have passed.
-	if out, _ := exec.Command(binary, seed).Output(); !strings.Contains(string(out), ": sums disagreed: the indexes") {
-		t.Errorf("with the sums on, the same seed gave:\n%s", out)
-	}
+	t.Run("an index from incomplete rows is stopped by the sums, or else caught", func(t *testing.T) {
+		t.Parallel()
+		seed := incompleteRows.catch(t, binary, "wrong root", "-no-sums")
+		// Sums that disagreed are reported last, once all other checks have passed.
+		if out := incompleteRows.run(binary, seed); !strings.Contains(out, ": sums disagreed: the indexes") {
+			t.Errorf("with the sums on, the same seed gave:\n%s", out)
+		}
+	})
 }
