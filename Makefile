@@ -6,7 +6,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 BUILD      = CGO_ENABLED=0 go build -trimpath -ldflags '-X tidewater/internal/version.build=$(VERSION)'
 PLATFORMS  = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 
-.PHONY: build web test test-page test-tools lint golden demo sim campaign mutants dist clean $(PLATFORMS)
+.PHONY: build web test test-page test-tools lint golden demo sim capacity campaign mutants dist clean $(PLATFORMS)
 
 build: web
 	$(BUILD) -o tidewater ./cmd/tidewater
@@ -84,6 +84,11 @@ SEED ?= 1
 sim: SEEDS = 1
 sim:
 	@GOGC=400 go run ./test/sim --seed $(SEED) --seeds $(SEEDS) $(if $(TRACE),--trace)
+
+# The same machines with costs in place of data, to predict large fleets. The default is a burst of 100 calls on 250 stations.
+capacity: FLAGS ?= --stations 250 --segments 48000 --calls 100
+capacity:
+	@GOGC=400 go run ./test/sim/capacity $(FLAGS)
 
 # Many seeds of the promise checker. Network faults, power loss and full disks need root.
 FIRST    ?= 1

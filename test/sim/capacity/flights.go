@@ -151,7 +151,7 @@ func (st *station) vote(a epoch.Vote) {
 	for _, number := range a.Flights {
 		nodes, bytes = nodes+float64(w.flights[number].topNodes), bytes+w.flights[number].topBytes
 	}
-	w.votes[a.Root.Hash] = int(a.Number)
+	w.votes[a.Root.Hash], w.topNodes = int(a.Number), w.topNodes+nodes
 	var give func(from, to *station, then func())
 	give = func(from, to *station, then func()) {
 		from.streamTo(to, urgent).send(bytes, 0, func() {

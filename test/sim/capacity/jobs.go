@@ -130,16 +130,22 @@ func (j *job) mayBuild() bool {
 		}
 	}
 	// This holds up only machines that start a stage before the same stage of the last epoch has ended.
-	if old := j.tasks[j.next].previous; old != nil && slices.ContainsFunc(old.pieces, func(t *task) bool { return !t.safe }) {
-		j.building = true
-		j.after(epoch.TickInterval, func() {
-			j.building = false
-			j.moved()
-			j.build()
-		})
-		return false
+	left := j.tasks[j.next:]
+	if i := slices.IndexFunc(left, (*task).hasOld); i == 0 || i > 0 && j.complete {
+		left[0], left[i] = left[i], left[0]
+		return true
 	}
-	return true
+	j.building = true
+	j.after(epoch.TickInterval, func() {
+		j.building = false
+		j.moved()
+		j.build()
+	})
+	return false
+}
+
+func (t *task) hasOld() bool {
+	return t.previous == nil || !slices.ContainsFunc(t.previous.pieces, func(t *task) bool { return !t.safe })
 }
 
 // build takes the job's next step, if it can.
@@ -208,8 +214,8 @@ func (j *job) report() {
 		return
 	}
 	result := &epoch.Result{}
-	for _, t := range j.tasks {
-		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.key})
+	for _, t := range j.order.Tasks {
+		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
 	}
 	if j.order.Stage == epoch.Documents {
 		result.Rows = j.derive()

@@ -117,7 +117,7 @@ func smallCalls(w *world, calls int) figures {
 	w.run(time.Second)
 	mean, events := w.usage()
 	n, sequencer := float64(calls), w.fleet[0]
-	return figures{"p50": percentile(w.calls, 50), "station ms": mean.busy().Seconds() * 1e3 / n, "station KB": mean.sent / 1e3 / n, "station events": events / n,
+	return figures{"p50": percentile(w.calls, 50), "station ms": mean.busy().Seconds() * 1e3 / n, "station KB": mean.sent / 1e3 / n, "station events": events / n, "top nodes": w.topNodes / n,
 		"sequencer ms": sequencer.busy().Seconds() * 1e3 / n, "sequencer KB": sequencer.sent / 1e3 / n, "sequencer events": float64(sequencer.events) / n}
 }
 

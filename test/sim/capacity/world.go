@@ -59,6 +59,7 @@ type world struct {
 
 	troubles []string // warnings, and what calls were told that they wait for
 	rebuilt  int      // segments
+	topNodes float64  // that have been sent to every station
 	resorted int      // calls
 }
 

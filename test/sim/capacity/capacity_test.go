@@ -1,0 +1,56 @@
+package main
+
+import (
+	"math"
+	"reflect"
+	"testing"
+)
+
+func fleetOf26(segments int) config {
+	return config{seed: 1, stations: 26, segments: segments, bursts: 2, costs: fittedCosts, design: productDesign}
+}
+
+func playCleanly(t *testing.T, c config, s scenario, calls, seeds int) map[string][]float64 {
+	t.Helper()
+	runs, troubles := play(c, s, calls, seeds)
+	if len(troubles) > 0 {
+		t.Errorf("without any fault: %q", troubles)
+	}
+	return runs
+}
+
+// If a change to the machines makes calls this much quicker, measure real stations again.
+func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
+	t.Parallel()
+	runs := playCleanly(t, fleetOf26(4900), bursts, 10, 3)
+	// The means of three runs at d110210, to which the costs were not fitted.
+	for figure, real := range map[string]float64{"survey p50": 39.4, "p99": 54.2, "small p50": 3.7, "own CPU a burst": 13, "MB a burst": 195} {
+		if got := mean(runs[figure]); math.Abs(got/real-1) > 0.25 {
+			t.Errorf("%s is %.1f, and was %.1f on real stations", figure, got, real)
+		}
+	}
+}
+
+func TestASmallCallsMessagesGrowLittleWithTheAtlas(t *testing.T) {
+	t.Parallel()
+	at := func(segments int) map[string][]float64 {
+		c := fleetOf26(segments)
+		c.stations = 250
+		return playCleanly(t, c, smallCalls, 10, 1)
+	}
+	small, large := at(48_000), at(730_000)
+	// The nodes of the top tree that every station stores do grow by more than twice. See journal/simulator.md.
+	for _, figure := range []string{"station KB", "station events", "sequencer events"} {
+		if growth := mean(large[figure]) / mean(small[figure]); !(growth <= 2) {
+			t.Errorf("%s has grown %.2f times", figure, growth)
+		}
+	}
+}
+
+func TestOneSeedGivesOnePrediction(t *testing.T) {
+	t.Parallel()
+	c := fleetOf26(4900)
+	if first, again := playCleanly(t, c, backlog(nil), 6, 1), playCleanly(t, c, backlog(nil), 6, 1); !reflect.DeepEqual(first, again) {
+		t.Errorf("it gave %v, and then %v", first, again)
+	}
+}
