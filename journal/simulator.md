@@ -6,7 +6,7 @@ The promise checker runs real processes in real time, so a seed takes minutes an
 **Choice.** [The simulator](../test/sim/README.md) runs the same machines in one goroutine, with a small model in place of
 the trees. A seed takes about 90 ms of one core. In the model a document is the sum of its edits' hashes, and its index key moves with every edit.
 A last-writer-wins model was passed over on paper, as it hides an edit that is lost or applied twice whenever another wins.
-Real trees were not tried.
+Real trees were not tried. A second program runs the machines with costs in place of data, to [predict large fleets](#predicting-large-fleets).
 
 ## Bugs that it found
 
@@ -81,6 +81,7 @@ large calls to 4,000. The test allows 25% over the least so far.
 
 `make test` builds it with eight seeded bugs, by `go build -overlay`, and each must be caught. One builds an index from the rows
 of a pull that broke. With the sums on, no such root is published. With them off, the first seed that shows it reports a wrong root.
+A build for each bug, and a search from seed 1, took 52 CPU-seconds. One build with a switch for each, and a search from the seed that last worked, takes 7.
 
 Random faults **did not catch a witness that votes before it has caught up** in 500 seeds. One fault now aims at that: a witness forgets, and changes
 sides in a split. Pulls that resume from the wrong key are still a weak spot. Skipping the rest of one key took 230 seeds to show, and
@@ -92,3 +93,134 @@ resuming several sources from the highest of their keys did not show in 500.
   commits. A seed now asks for at most two recomputations, and a row that its plan leaves out no longer costs as much as one that is applied.
 - Seed 600 also had a call that waited for a commit that no boat was bringing. That was the workload's fault: it gave commits to boats in mid-call.
 - Losing the sequencer first seemed to cost nothing, because the small calls in that test were so small that all of them together fitted the small lane.
+
+## Predicting large fleets
+
+**Problem.** A run on 250 machines is dear, and most designs would have to be built before it could judge them.
+
+**Choice.** [`make capacity`](../test/sim/README.md#predicting-times) runs the same `shore.Machine` at every station, with no faults and no data.
+An atlas is the sizes of its segments. A call is counts of rows and leaves in some of them. Each station has one core, which its own work
+and its packets share, and one link. A burst of 100 calls on 250 stations takes about 10 s to play, and 3,750 calls take four minutes.
+It is a second program because the first one's model keeps every key, and its streams don't slow each other.
+
+All times here are in seconds. The real runs are of [tools/scale](../tools/scale/README.md), and were made apart from this work, on
+one-core machines in four sites. A call has 200,000 edits, one in five is scattered, and its time includes a query of 4.5 s.
+
+### Where the costs come from
+
+- **Fitted** to one run of 26 stations and 20 million records, by least squares with the first guesses as priors, and then rounded: the
+  costs of an edit, a row, a leaf and a megabyte, the sizes of an entry and a delta, how much a split moves, and how much the stations'
+  speeds differ (13%). That is ten numbers for nine figures, so only their sums mean much.
+- **Set by hand** from the same run: a stream's window, the wait at a busy core, a boat's fixed times, and how many segments a call touches.
+- **Changed after seeing 250 stations:** a pull costs 3.5 ms at each end, not 1, and reading the covers of a stage a third of what was guessed.
+- **Guesses:** the costs of a task, a message, and a node of the top tree.
+
+### How far off it is
+
+"Blind" has the costs as they were before the runs in its rows were read. Only the 47 s of the large load was known, and it was not fitted.
+The earlier build cut an epoch as soon as the last had its documents, and built nothing until a job had all its rows.
+
+| Run | Figure | Real | Blind | Off by | Now |
+|---|---|---|---|---|---|
+| 26 stations, the earlier build (fitted) | A lone call's sync | 16.2 | | | 15.2 |
+| | Bursts of 10: median survey call; slowest call | 46.6; 60.3 | | | 43.0; 56.3 |
+| | An epoch of the load | 45 | | | 55 |
+| 26 stations, `d110210`, three runs | Median survey call; slowest call | 39.4; 54.2 | 43.4; 54.3 | +10%; 0% | 44.6; 54.7 |
+| | Median small call | 3.7 | 4.4 | +19% | 4.4 |
+| | A station's own CPU; MB sent, in a burst | 13; 195 | 13.2; 192 | +1%; -2% | 13.8; 194 |
+| 250 stations, `9afa273` | A lone call's sync | 16.5 | 15.1 | -9% | 15.3 |
+| | An epoch of the load | 47 to 78 | 53 | | 53 |
+| | A burst of 100: median survey call; p99 | 101; 116 | 76; 89 | **-24%; -23%** | 72; 89 |
+| | Median small call; slowest | 10.3; 15.1 | 4.6; 7.2 | **-56%; -52%** | 4.5; 8.5 |
+| | A station's own CPU; MB sent | 20.3; 224 | 16.3; 215 | -20%; -4% | 19.1; 216 |
+| 250 stations, `d110210` with smaller copies | Median survey call; p99 | 74; 106 | 77; 89 | +4%; **-16%** | 69; 83 |
+| | Median small call; slowest | 5.9; 9.0 | 4.2; 6.2 | -29%; -31% | 4.5; 6.8 |
+
+So for large calls it is within about 10% on 26 stations, and **up to a quarter too quick on 250**, where each real figure is one burst, and its slowest call stands for the p99.
+In the last run, one epoch was held up for tens of seconds because stations fetched the new top tree from the sequencer, which
+also held rows. The model has neither. It predicts a design that works as meant, and doesn't find such faults.
+
+The very first prediction for 250 stations played three bursts a minute apart, where the real run had one: 88 and 101 s for the earlier build, and 89 and 116 s for
+the later. That was nearer, by luck. The model's shore takes under 100 calls a minute in such bursts, so they piled up.
+
+### Which design next
+
+The p99 of one burst, as the mean of 8 fleets of 250 stations (48,000 segments) or 24 of 26 (4,900). One fleet differs from the next by about 6 s either
+way, so **gains under 4 s mean little**. Rows marked * changed the machines, in a copy that was not kept.
+
+| Design | 100 calls on 250 | 10 calls on 26 | Flags |
+|---|---|---|---|
+| As it is | 83 | 54 | |
+| **No copy on the path,** and one fixed builder for each segment | 66 | 39 | `--path-copies 0 --builders 1` |
+| The same, if any custodian could still build | 64 | 38 | `--path-copies 0` |
+| **Segments stay with their group when they split** | 73 | 47 | `--splits-stay` |
+| **One copy on the path,** and either of its two holders builds | 75 | 46 | `--path-copies 1 --builders 2` |
+| **Shares weighed by each station's speed** * | 78 | 50 | |
+| **No barrier between two epochs' indexes** * | 80 | 53 | |
+| Segments that stay, and weighing by speed * | 68 | 44 | |
+| Those two, no copy on the path, and no barrier * | 56 | 32 | |
+| The sequencer divides and assembles ten times as fast | 75 | 54 | `--costs '{"ListTask":2,"ListCover":0.035}'` |
+| An idle sequencer waits 3 s before it cuts * | 82 | 53 | |
+| Epochs a quarter as large * | 91 | 53 | |
+| For comparison: a megabyte costs a tenth as much CPU | 63 | 37 | `--costs '{"Megabyte":4100}'` |
+
+- Copies that leave the path are still sent, when cores are idle. The gain needs that idle time, and the model charges nothing for checkpoints or replay.
+- Segments that stay are the only one of the five that removes work: a fifth of the bytes, and a sixth of the CPU under a backlog. The
+  model doesn't charge for moving them later, and an atlas can't grow for ever in its first groups.
+- Weighing was given each station's true speed, which a real sequencer would have to estimate.
+- On 250 stations, 5 to 7 s pass between an epoch's last job of documents and its first of indexes, all on the sequencer's core.
+  `168df6f` has made that cheaper since it was measured.
+- **Nothing here brings 250 stations near 30 s.** The last boat begins at 10 s, uploads for 8 and queries for 4.5.
+
+### Backlog and overload
+
+**26 stations, with 200 calls waiting,** over the middle three fifths of them, leaving out the sequencer. Each row is the mean of four fleets.
+The hot rows put 30% of every call in one species, and half in one bay. That does no harm, as new keys bring new anchors, which spread the work.
+
+| | Calls a minute | Cores busy | Busiest to mean | CPU a call, s |
+|---|---|---|---|---|
+| As it is | 19.9 | **74%** | 1.29 | 60 |
+| With a hot species and a hot bay | 20.3 | **72%** | 1.28 | 58 |
+| If all stations were equally fast | 21.6 | 79% | 1.08 | 59 |
+| Weighing by speed * | 21.3 | 78% | 1.13 | 60 |
+| No barrier, and the earlier cut * | 20.1 | 77% | 1.28 | 60 |
+| Both * | 23.8 | 86% | 1.12 | 60 |
+| Both, and hot * | 24.4 | 86% | 1.12 | 58 |
+
+**The target of 85% busy is missed,** unless both changes are made: without the barrier everyone still waits for the slowest station, and with
+it for the last job. The model's epochs of the load were 22% too long, so real stations may be busier than this.
+
+**250 stations, with all boats at once.** Each column is one fleet. The shore takes about 150 calls a minute, so 1,500 are ten minutes' worth, and 3,750 are 25.
+
+| Calls | 375 | 750 | 1,500 | 3,750 |
+|---|---|---|---|---|
+| Calls a minute, in the middle three fifths | 155 | 147 | 138 | 121 (116 on another fleet) |
+| Share of the peak | 100% | 95% | **89%** | **78%** |
+| Cores busy | 59% | 61% | 59% | 51% |
+| Calls sorted twice; segments built twice | 0; 0 | 0; 0 | 1; 16 | 3; 315 |
+
+Every call was told its place and ended, and no station was taken for dead. But **throughput misses the target of 90%.** The uploads
+at one station share its core and end together, so they stand together in the queue. An epoch's 163 calls then come from 14 to 25
+stations, which must serve all their rows. OVER2
+
+**A small call** of 1,000 edits on 250 stations, as the mean of 60, one in five scattered. Events are the machines' own, and the rest is modelled.
+
+| | 48,000 segments | 730,000 | Growth |
+|---|---|---|---|
+| Events at the mean station; at the sequencer | 4.2; 272 | 4.2; 276 | 1.0; 1.0 |
+| KB sent by the mean station; by the sequencer | 156; 1,160 | 269; 1,740 | 1.7; 1.5 |
+| Nodes of the top tree that every station stores | 480 | 1,340 | **2.8** |
+| The mean station's CPU, ms, at a guessed 0.1 ms a node | 71 | 169 | **2.4** |
+
+The top tree makes a station's work **miss the target of 2x**: the call's segments share fewer of its nodes, and it has one more level. A lone
+large call is as quick at 730,000 segments as at 48,000, but the p99 of a burst of 100 is 216 s. That is 150 times the atlas that was fitted, so it is only a warning.
+
+### What it leaves out
+
+- Faults, memory and disks. **It says nothing of the limit of 700 MiB,** and a station's queues have no bounds.
+- TCP: there is no slow start and no loss, only a fixed window. The price of a megabyte is mostly that of those machines' tunnel and their stolen time.
+- Checking copies, collection, heartbeats, and fetching a top tree. A query takes a fixed time, however busy the stations are.
+- Growth. The atlas keeps its size, so a load is only its middle, and a segment that splits is whole again in the next epoch.
+- Real keys. Rows fall at random in a fitted number of places, and the groups are drawn, not those of package `member`.
+- The witnesses' machines: a vote is a round trip to most of them.
+- The smaller rows and deltas that came after `d110210`.

@@ -27,6 +27,7 @@ func main() {
 	flag.IntVar(&c.stations, "stations", 26, "stations of one core, at least 5")
 	flag.IntVar(&c.segments, "segments", 4900, "of the atlas, which has about 4,100 records for each")
 	flag.IntVar(&c.bursts, "bursts", 1, "how many, a minute apart")
+	flag.DurationVar(&c.spread, "spread", 0, "the calls of a load or a backlog begin evenly over this time")
 	flag.BoolVar(&c.hot, "hot", false, "put 30% of every call in one species, and half in one bay")
 	flag.IntVar(&c.design.pathCopies, "path-copies", c.design.pathCopies, "copies of a new segment that are sent at once; the rest wait for idle cores")
 	flag.IntVar(&c.design.builders, "builders", c.design.builders, "how many of a segment's custodians may build it")

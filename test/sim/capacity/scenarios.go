@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -52,16 +53,12 @@ func bursts(w *world, calls int) figures {
 		"own CPU a burst": mean.own.Seconds() / count, "MB a burst": mean.sent / 1e6 / count, "epochs a burst": float64(len(w.epochs)) / count}
 }
 
-// backlog has all boats begin at once. Its steady figures leave out the epochs of the first and the last fifth of the edits.
+// backlog has all boats begin at once, or nearly. Its steady figures leave out the epochs of the first and the last fifth of the edits.
 func backlog(only *profile) scenario {
 	return func(w *world, calls int) figures {
 		began := w.now
 		for i := range calls {
-			if only != nil {
-				w.call(0, only, usualEdits)
-			} else {
-				w.call(0, profileOf(i), usualEdits)
-			}
+			w.call(w.spread*time.Duration(i)/time.Duration(calls), cmp.Or(only, profileOf(i)), usualEdits)
 		}
 		type mark struct {
 			at     time.Duration

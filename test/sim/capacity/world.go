@@ -22,11 +22,12 @@ import (
 type config struct {
 	seed               uint64
 	stations, segments int
+	spread             time.Duration // over which the calls of a backlog begin
 	bursts             int
 	hot                bool // one species and one bay have much of every call
 	costs              costs
 	design             design
-	trace              bool // print a line for each large epoch
+	trace              bool // print a line for each stage of each large epoch
 }
 
 // A design is what the layer around the machines does. That of the product is productDesign.
