@@ -108,7 +108,7 @@ one-core machines in four sites. A call has 200,000 edits, one in five is scatte
 
 ### Where the costs come from
 
-- **Fitted** to one run of 26 stations and 20 million records, by least squares with the first guesses as priors, and then rounded: the
+- **Fitted** to one run of 26 stations and 20 million records, by least squares with the first guesses as priors. That never quite settled, so these are round numbers near its last steps: the
   costs of an edit, a row, a leaf and a megabyte, the sizes of an entry and a delta, how much a split moves, and how much the stations'
   speeds differ (13%). That is ten numbers for nine figures, so only their sums mean much.
 - **Set by hand** from the same run: a stream's window, the wait at a busy core, a boat's fixed times, and how many segments a call touches.
@@ -187,8 +187,8 @@ The hot rows put 30% of every call in one species, and half in one bay. That doe
 | Both * | 23.8 | 86% | 1.12 | 60 |
 | Both, and hot * | 24.4 | 86% | 1.12 | 58 |
 
-**The target of 85% busy is missed,** unless both changes are made: without the barrier everyone still waits for the slowest station, and with
-it for the last job. The model's epochs of the load were 22% too long, so real stations may be busier than this.
+**The target of 85% busy is missed,** unless both changes are made. Either alone gains only three or four points.
+The model's epochs of the load were 22% too long, so real stations may be busier than this.
 
 **250 stations, with all boats at once.** Each column is one fleet. The shore takes about 150 calls a minute, so 1,500 are ten minutes' worth, and 3,750 are 25.
 
@@ -201,7 +201,9 @@ it for the last job. The model's epochs of the load were 22% too long, so real s
 
 Every call was told its place and ended, and no station was taken for dead. But **throughput misses the target of 90%.** The uploads
 at one station share its core and end together, so they stand together in the queue. An epoch's 163 calls then come from 14 to 25
-stations, which must serve all their rows. OVER2
+stations, which must serve all their rows.
+**If the sequencer takes each station's calls in turn,** in a copy that was not kept, the same two fleets settle 148 and 140 of the 3,750 a minute, which is 96% and 91% of that peak.
+As it is, but with boats that begin over a minute (`--spread 60s`), the first settles 142.
 
 **A small call** of 1,000 edits on 250 stations, as the mean of 60, one in five scattered. Events are the machines' own, and the rest is modelled.
 
