@@ -53,8 +53,10 @@ type Fleet interface {
 	Up(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
-	// Suspect says that a station has held up a job, though it seems to be up. It is spared for a while.
+	// Suspect says that a station has held up a job, though it seems to be up. It is then suspected for a while.
 	Suspect(id member.ID, now epoch.Time)
+	// Suspected reports whether it should get one only if not even a spared custodian can.
+	Suspected(member.ID) bool
 	// Distance is the round trip to it.
 	Distance(member.ID) time.Duration
 	// Down lists the stations that are not up.
@@ -170,11 +172,15 @@ func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
 	a.advance(now)
 }
 
-// Attached says that a station has a new stream, and may have missed its orders.
+// Attached says that a station has a new stream, and may have missed its orders. That is
+// no progress, or a station that breaks its stream at every order would never seem to have stopped.
 func (a *Assembler) Attached(now epoch.Time, id member.ID) {
 	for st, sh := range a.shares() {
 		if sh.owner == id && sh.open() {
-			a.send(now, st, sh)
+			sent, moved, early := sh.sent, sh.moved, sh.early
+			if a.send(now, st, sh); !early {
+				sh.sent, sh.moved = sent, moved
+			}
 		}
 	}
 }

@@ -99,10 +99,10 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 }
 
 // able returns the stations that are equally fit for the work under a key: its custodians,
-// or else those that are spared, or else a stand-in, or else one that has been tried.
+// or else those that are spared, or else suspected ones, or else a stand-in, or else one that has been tried.
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
-	var custodians, spared, again []member.ID
+	var custodians, spared, suspected, again []member.ID
 	rank := 0
 	for id := range a.fleet.Order(key) {
 		switch rank++; {
@@ -111,16 +111,18 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			again = append(again, id)
 		case rank > member.Copies:
 			return []member.ID{id}
+		case a.fleet.Suspected(id):
+			suspected = append(suspected, id)
 		case a.fleet.Spared(id):
 			spared = append(spared, id)
 		default:
 			custodians = append(custodians, id)
 		}
-		if rank == member.Copies && len(custodians)+len(spared) > 0 {
+		if rank == member.Copies && len(custodians)+len(spared)+len(suspected) > 0 {
 			break
 		}
 	}
-	for _, ids := range [][]member.ID{custodians, spared, again} {
+	for _, ids := range [][]member.ID{custodians, spared, suspected, again} {
 		if len(ids) > 0 {
 			return ids
 		}

@@ -34,6 +34,7 @@ import (
 //	fails a D-abc             reports a failure, which may be that data is "missing" or that it is "early"
 //	assembled                 answers Assemble; "wrong" says that the sums disagree
 //	down ab, up ab, spare ab  lose stations, give them new streams, and mark them as better left alone
+//	distrust ab               marks them as having held up an earlier epoch
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return &world{Script: s, Roster: "abcdefghij"} })
 }
@@ -41,7 +42,7 @@ func TestScenarios(t *testing.T) {
 type world struct {
 	*scenario.Script
 	scenario.Roster
-	down, spared []member.ID
+	down, spared, suspected []member.ID
 
 	out       epoch.Outbox
 	assembler *assembler.Assembler
@@ -53,6 +54,7 @@ type world struct {
 
 func (w *world) Up(id member.ID) bool                { return !slices.Contains(w.down, id) }
 func (w *world) Spared(id member.ID) bool            { return slices.Contains(w.spared, id) }
+func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.suspected, id) }
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }
 
@@ -93,6 +95,8 @@ func (w *world) Do(c scenario.Command) bool {
 			w.down = slices.DeleteFunc(w.down, func(other member.ID) bool { return other == id })
 			w.assembler.Attached(w.Now, id)
 		}
+	case "distrust":
+		w.suspected = scenario.IDs(c[1])
 	case "spare":
 		w.spared = scenario.IDs(c[1])
 	default:

@@ -54,8 +54,10 @@ func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(ke
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
 func (f *fleet) Spared(id member.ID) bool {
-	return !f.stations[id].ready || f.stations[id].suspect > 0 || id == f.self && len(f.succession) > member.SmallFleet
+	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet
 }
+
+func (f *fleet) Suspected(id member.ID) bool { return f.stations[id].suspect > 0 }
 
 func (f *fleet) Suspect(id member.ID, now epoch.Time) {
 	if st := f.stations[id]; st != nil {
