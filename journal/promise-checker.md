@@ -399,3 +399,21 @@ Refusing to collect while top trees are missing was not tried: in a large fleet 
 The `repair` of seed 51021 was **not reproduced**, so its cause is still inferred. The stacks did show that a look spends about 25 s on a head that is partly lost, before it comes to older roots.
 Now the background look leaves off its older roots for a repair. The repair doesn't rest between roots, waits no longer than the caller's timeout, and skips the older roots until the heads are whole.
 The longest `repair --timeout 2s` since then took 17 s, and ended with status 3. One that can rebuild hundreds of older roots still does so one by one, with a look after each.
+
+## The final root was chosen before `sail`'s commit had settled
+
+Seeds 52061 and 52062 broke promise 11, and 52056 promise 16. The checker was wrong. The commit that `sail` leaves behind is the only one that no final `sync` waits for,
+and a custodian offers it only after 5 s or more. In the stations' logs, a run of its size settled 8.0, 7.4 and 11.1 s after the hand-over, which was 1.2, 0.4 and 0.8 s after the last final `status`.
+In 52056 the markers were then read at that newer root, and never at the final one. Nothing promises more: a fresh root holds what earlier fresh syncs returned,
+and `all_copies` allows for commits that are handed over but not settled.
+
+Before the final syncs and `repair`, the checker now reads one station's markers every second until the commit is there. It makes no other call meanwhile.
+After 90 s, its usual bound, it records a failure, which stands even if the commit settles later. The judge is unchanged, and still requires the commit in the final root.
+
+| `--only sail --rounds 1`, built with an `inboxAge` of | Old checker | New checker |
+|---|---|---|
+| 20 s | The one run broke promise 11, as those seeds did | 5 runs passed, one of them after 23 reads |
+| 500 s | Not run | One run recorded the failure after 90 reads; in 4, the first read found the commit |
+
+So in most of these short runs the commit settled without the inbox, and `sail` tests the inbox in only some. The mutant `early-hand-over` was missed by seed 1 and caught by seed 2, under promise 11.
+The three seeds were not run again in full.

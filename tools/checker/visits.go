@@ -115,9 +115,9 @@ func (b *blow) sail() {
 	b.mend()
 	boat, sequencer := b.visitor(fleet.Boat), b.coordinator()
 	station := slices.DeleteFunc(b.draw(fleet.Station), func(m *machine) bool { return m == b.machines[0] || m == sequencer })[0]
-	b.traffic.Stock(boat.client, b.empty, []int{1, 300, b.large}[b.dice.IntN(3)])
+	commit := b.traffic.Stock(boat.client, b.empty, []int{1, 300, b.large}[b.dice.IntN(3)])
 	thaw := sequencer.freeze()
-	b.traffic.Sail(boat.client, station.client, "only one station is paused", func() { b.discard(station) })
+	b.traffic.Sail(boat.client, station.client, commit, "only one station is paused", func() { b.discard(station) })
 	b.note("%s and %s", boat.name, station.name)
 	b.discard(boat)
 	thaw()

@@ -84,6 +84,9 @@ func (c *client) newCommit(parent string, edits []string) *history.Call {
 	return call
 }
 
+// nameOf returns the name that newCommit gave a commit and its marker.
+func nameOf(commit *history.Call) string { return strings.TrimPrefix(commit.Args[3], "-m=") }
+
 // look reads records to edit, and chooses the parent of the commit that edits them: the
 // head, the root just read, or an old one. If the read fails, there are only puts to make.
 func (c *client) look(filter []string) (parent string, docs []string, ok bool) {

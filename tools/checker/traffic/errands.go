@@ -165,16 +165,22 @@ func (t *Traffic) Tour(p *Peer, why string) {
 }
 
 // Stock rewrites some of the bulk records in a commit on parent, and notes where that leaves the head.
-func (t *Traffic) Stock(p *Peer, parent string, count int) {
-	t.client(p).stretch(parent, min(count, bulkRecords))
+func (t *Traffic) Stock(p *Peer, parent string, count int) (commit *history.Call) {
+	commit = t.client(p).stretch(parent, min(count, bulkRecords))
 	t.Must(p, "a peer can always tell its status", "status", "--json")
+	return commit
 }
 
-// Sail has a boat hand its pending commits to a station without waiting, and calls gone at once.
+// Sail has a boat hand its pending commit to a station without waiting, and calls gone at once.
 // The boat must sync only when told to, as its head must stay where its last status showed it.
-func (t *Traffic) Sail(p, station *Peer, why string, gone func()) {
-	t.Must(p, why, "sync", "--json", "--no-wait", "--peer="+station.Addr)
+func (t *Traffic) Sail(p, station *Peer, commit *history.Call, why string, gone func()) {
+	sync := t.Must(p, why, "sync", "--json", "--no-wait", "--peer="+station.Addr)
 	gone()
+	if commit.Exit == 0 && sync.Exit == 0 {
+		t.mu.Lock()
+		t.orphans = append(t.orphans, nameOf(commit))
+		t.mu.Unlock()
+	}
 	t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: why, Unmoved: true}, Patient)
 }
 

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -71,6 +72,25 @@ func (t *Traffic) AwaitCopies() bool {
 	}
 }
 
+// awaitOrphans waits until a station's head holds each commit that Sail left behind. No sync
+// waits for those, so one could otherwise settle after the final root was chosen. It only
+// reads, as the stations must settle them unasked.
+func (t *Traffic) awaitOrphans(station *Peer) {
+	t.mu.Lock()
+	missing := slices.Clone(t.orphans)
+	t.mu.Unlock()
+	for deadline := time.Now().Add(Patient); len(missing) > 0; time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			t.History.Note(history.Trouble, "%v after the last fault, %s still lacks the handed-over commits %v", Patient, station.Disk(), missing)
+			return
+		}
+		markers := strings.Join(t.Try(station, Brief, append([]string{"query"}, markerFilter()...)...).Stdout, "\n")
+		missing = slices.DeleteFunc(missing, func(name string) bool {
+			return strings.Contains(markers, strconv.Quote(history.MarkerPrefix+name))
+		})
+	}
+}
+
 // Repair has every peer mend what it holds. The fleet must be healed.
 func (t *Traffic) Repair() {
 	each(t.peers(), func(p *Peer) { t.Must(p, healed, "repair", "--json") })
@@ -103,6 +123,7 @@ func (r root) survived() bool { return r.peer.isOpen() && r.peer.Disk() == r.dis
 // root that each peer ends at, verifies and reads it, and reads the markers of every root.
 func (t *Traffic) Finish() {
 	peers := t.peers()
+	t.awaitOrphans(peers[0])
 	each(peers, func(p *Peer) {
 		t.mustSync(p, healed, true)
 		t.call(p, &history.Call{Args: []string{"status", "--json"}, Must: healed, Final: true}, Patient)

@@ -35,6 +35,8 @@ type Traffic struct {
 	known   map[string]*root
 	tagged  []root
 	stopped bool
+	// orphans names the commits that were handed over by a boat, and to a station, that are both lost.
+	orphans []string
 	// surveys counts the large profile's commits.
 	surveys int
 	// recalled holds the disks of an earlier history, if there was one.
