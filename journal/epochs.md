@@ -56,6 +56,7 @@ Runs with the same number were made at the same time, and the builds changed pla
 
 So **at this size epochs are hardly faster.** The slowest call gained 6 s on the rounds beside it in two runs, but is no better than `f704318` was in the first.
 Stations use a tenth more CPU, and the median small call takes 0.8 s longer. Run 2 was [the third copy](third-copy.md).
+[Three alternating runs of each](../docs/benchmarks.md#rounds-against-epochs), on 16 stations, show no gain in the slowest call, and up to 31% more CPU.
 
 **Overload.** Eighty large calls began at once. With epochs all ended, the last after 328 s. The mean station's machine was 66% busy, **which misses the target of 85%,** and the
 busiest used 1.26 times the mean CPU. No station was taken for dead, and none passed 574 MiB. Epochs of 20 calls ended 55, 70 and 97 s apart, so throughput **did not stay at 90% of its peak,** though the
@@ -85,7 +86,10 @@ Together these took the slowest call to 89 s, and to 97 in a second run with `sy
 | 65 | Meanwhile, the indexes of the 27 calls that came too late. They change nearly as many segments |
 | 85 | The vote, and the last queries |
 
-Two remedies were not built. Weighing stations by their past speed would not shorten the tail, as a job's time and the same station's in another epoch correlate by only 0.2 to 0.5.
+[A model of costs](simulator.md), which runs the same state machines, puts the largest gain in taking copies off the boat's path (83 s to 66), and then in letting a segment that splits stay with its group (to 73).
+Under overload it gains most from taking each station's calls in turn (78% of the peak to 91% or more). None of those is built.
+
+Two other remedies were passed over. Weighing stations by their past speed would not shorten the tail, as a job's time and the same station's in another epoch correlate by only 0.2 to 0.5.
 Waiting for late uploads would save the third epoch only if none at all were left, and by our estimate would cost the median call 10 s.
 
 **Losing the sequencer** in the middle of an epoch, the next in line finished that epoch from the jobs that it found, 20 s later. Then it stalled, until the first came back and built the

@@ -226,3 +226,11 @@ large call is as quick at 730,000 segments as at 48,000, but the p99 of a burst 
 - Real keys. Rows fall at random in a fitted number of places, and the groups are drawn, not those of package `member`.
 - The witnesses' machines: a vote is a round trip to most of them.
 - The smaller rows and deltas that came after `d110210`.
+
+## Two seeds that still fail
+Of seeds 20001 to 24000 at `9506a4f`, with 199,328 faults, two report a violation. Both were traced, and in both the simulator's check asks for more than the design gives. They have not been changed.
+
+| Seed | Reports | What happened |
+|---|---|---|
+| 22290 | A sequencer's root lacks commits of its last | It adopted a recomputed root, on a comparison with a tip that had since moved. That vote was not fresh, and its own root was merged in 2.2 s later. The check allows such an adoption only if the comparison showed something to lose |
+| 21863 | A call has not ended after three hours | Three stations had four recomputations of 63 million edits to do, and the limit allows for three. With a longer limit the call ended, fresh, after another 15 minutes |
