@@ -27,4 +27,5 @@ A station whose well-formed results make the sums disagree is given the same sha
 Campaign seed 52017 failed at `bc7a19e`: five syncs outlived their timeouts by 90 s. The hostile station answered each order with garbage and opened a new stream at once, and
 every stage of three small epochs took 30 s. Sending the order again counted as progress, so only the limit on a share that never ends caught it. Why it then got work again is inferred:
 it was suspected, but that ranked it no lower than custodians that had not caught up, and it was the nearest. Both are changed in `6c932bd`, and the assembler's scenario `shirking` fails without
-either. Ten short runs of that fault, half of them on each build, did not bring the delay back, so the change has not been seen to cure it on real processes.
+either. Of ten short runs of that fault, half on each build, nine passed. The tenth, on the old build, had stages of 11 s and was cut off at 130 s before it could be judged.
+None showed the delay of 30 s, so the change has not been seen to cure it on real processes.

@@ -41,6 +41,10 @@ The judge found every answer right: 483 on the small fleets, and 581 on the larg
 
 ### 26 stations
 Two fleets ran side by side, each with 20 million records at first. A run is two bursts of ten large calls, a minute apart, with ten small calls among them.
+Run 1 had three bursts and fifteen small calls, so its worst is the worst of more. The atlas grew from run to run.
+
+    scale run --records 20000000 --calls 20 --burst 10 --small 10 --ageing 20 --phases calls ...    # for overload, --calls 80 --burst 80 --small 0
+
 Runs with the same number were made at the same time, and the builds changed places between 3 and 4. CPU and bytes are of the mean station.
 
 | Run | Build | Survey calls | Scattered calls | Small calls | CPU, s | Sent, MB |

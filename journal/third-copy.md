@@ -8,7 +8,7 @@ for something else.
 limit. This needs no replay, as every root is still on two disks.
 
 Each row is one run on its own fleet of 26 one-core stations with 20 million records: two bursts of ten large calls, a minute apart, and ten small calls.
-Times are the median and the worst, in seconds.
+The first row is from an earlier run, with three bursts, and **was not made side by side** with the other two. Times are the median and the worst, in seconds.
 
 | Build | Survey calls | Scattered calls | Small calls | MB between stations for a large call |
 |---|---|---|---|---|
