@@ -76,7 +76,7 @@ func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
 func (p *Peer) collect(ctx context.Context, l limits) (stats chunk.CollectStats, err error) {
 	if p.isStation() {
 		err = p.withStation(func(s *station.Station) (err error) {
-			stats, err = s.Collect(ctx, l.Retention, l.CacheBytes)
+			stats, err = s.Custody().Collect(ctx, l.Retention, l.CacheBytes)
 			return err
 		})
 		return stats, err
@@ -139,7 +139,7 @@ func (s *schedule) allowForCustody(p *Peer) {
 	if station == nil {
 		return
 	}
-	if grown := station.Entrusted() - s.entrusted; grown > allowanceStep {
+	if grown := station.Custody().Entrusted() - s.entrusted; grown > allowanceStep {
 		last, _, _ := history.ReadNote[int64](p.store, collectedKey)
 		p.note(collectedKey, min(last+grown, p.store.Stats().Bytes))
 		s.entrusted += grown

@@ -106,7 +106,7 @@ func TestCommitsThatAreLostDoNotKeepOthersFromBeingCopied(t *testing.T) {
 	f.awaitAllCopies()
 	check(t, a.db.Unshelve(lost))
 	check(t, b.db.Unshelve(slices.Concat(lost, kept)))
-	b.workingStation().Damaged()
+	b.workingStation().Custody().Damaged()
 	eventually(t, "the run that is not lost was copied", func() bool { return b.holdsRun(kept[0]) })
 	if must(b.Status(patient)).AllCopies {
 		t.Error("all is said to have its copies, while a run has none")
@@ -189,7 +189,7 @@ func TestInALargeFleetAllCopiesCountsTheCoordinatorToo(t *testing.T) {
 	var b chunk.Batch
 	history.Names{Store: coordinator.store}.AddRoot(&b, chunk.Hash{1})
 	check(t, coordinator.store.Apply(&b))
-	coordinator.workingStation().Damaged()
+	coordinator.workingStation().Custody().Damaged()
 	eventually(t, "another station said so", func() bool {
 		st := must(other.Status(patient))
 		return !st.AllCopies && strings.Contains(strings.Join(st.Waiting, "\n"), coordinator.self.ID().String()+" is still fetching")
@@ -225,7 +225,7 @@ func TestAStationFetchesAgainWhatItHasCollectedIfAnotherRootHasIt(t *testing.T) 
 	segment := must(prolly.Segments(patient, coordinator.store, old.Top, nil))[0].Hash
 	coordinator.rewrite(20, 1)
 	eventually(t, "the old segment was collected", func() bool {
-		must(other.workingStation().Collect(patient, brief, 1))
+		must(other.workingStation().Custody().Collect(patient, brief, 1))
 		return !other.store.Has(segment)
 	})
 	f.awaitAllCopies()

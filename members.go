@@ -71,7 +71,7 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	if err := p.retire(ctx, p.self.ID()); err != nil {
 		return err
 	}
-	return s.HandOn(ctx)
+	return s.Custody().HandOn(ctx)
 }
 
 // spreadRoster tells every station that it can reach of a change, and fails if that is none.

@@ -104,7 +104,7 @@ func (p *Peer) mendLoop() {
 		if s != nil && now.MetaLost > seen.MetaLost {
 			s.Forgot()
 		} else if s != nil && damaged {
-			s.Damaged()
+			s.Custody().Damaged()
 		}
 		seen, lacking = now, lacking || damaged
 		p.trouble("writing", p.store.Room())
@@ -164,7 +164,7 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
 	if p.isStation() {
-		err = p.withStation(func(s *station.Station) error { return s.Repair(ctx) })
+		err = p.withStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}
 	if err == nil {
 		err = p.mendOwn(ctx)

@@ -9,7 +9,7 @@ a station drops its copy because another says that it has one, and no station kn
 **A mark is a root of the collection.** The first version kept what known roots reach, plus ten minutes of grace. That
 is wrong for a segment built for a root that its custodian hasn't heard of yet, once a round or a partition outlasts the
 grace; and it makes ten minutes the least retention. Now all of every marked segment is kept, and the question becomes
-when to take a mark away. `internal/station/marks.go` has the four rules.
+when to take a mark away. `internal/station/custody/marks.go` has the four rules.
 
 **Ask how long work has been under way; don't guess.** Whatever puts chunks before it names them runs as `DB.Work`.
 Before a station collects it asks the others for their oldest work, their heads, their unpublished tips and the roots

@@ -291,3 +291,13 @@ func Distinct(runs []Info) []Info {
 	})
 	return slices.CompactFunc(runs, func(a, b Info) bool { return a.Hash == b.Hash })
 }
+
+// BasesOf returns the settled roots that the runs build on, and any more that are given.
+func BasesOf(runs []Info, more ...chunk.Hash) []chunk.Hash {
+	bases := slices.Clone(more)
+	for _, r := range runs {
+		bases = append(bases, r.Parent.Bases...)
+	}
+	slices.SortFunc(bases, chunk.Hash.Compare)
+	return slices.Compact(bases)
+}

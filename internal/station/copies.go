@@ -89,7 +89,9 @@ func (s *Station) copyLoop(ctx context.Context) {
 func (s *Station) copyRuns(ctx context.Context, runs []history.Info) (copied map[string]bool, failure error) {
 	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, learnPatience), stuckPatience)
 	defer cancel()
-	holders, lackers := s.findCopies(ctx, runs)
+	askCtx, stopAsking := context.WithTimeout(ctx, pingTimeout)
+	defer stopAsking()
+	holders, lackers := s.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return s.copyHolders(run.Writer[:], nil, member.Copies) })
 	copied = map[string]bool{}
 	cs := s.newCouriers(relayMethod(true))
 	var alone []history.Info
@@ -109,38 +111,6 @@ func (s *Station) copyRuns(ctx context.Context, runs []history.Info) (copied map
 		}
 	}
 	return copied, errors.Join(failure, s.secureRuns(ctx, cs, alone, groups))
-}
-
-// findCopies returns, for each run, the other stations that should have it and say that they do, and those that say that they don't.
-func (s *Station) findCopies(ctx context.Context, runs []history.Info) (holders, lackers [][]member.ID) {
-	var to []member.ID
-	shares := map[member.ID][]int{}
-	for i, run := range runs {
-		for _, id := range s.copyHolders(run.Writer[:], nil, member.Copies) {
-			if shares[id] = append(shares[id], i); len(shares[id]) == 1 {
-				to = append(to, id)
-			}
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	answers := askEachFor[holdsRequest, holdsAnswer](ctx, s, to, holdsMethod, func(id member.ID) (req holdsRequest) {
-		for _, i := range shares[id] {
-			req.Runs = append(req.Runs, commits{First: runs[i].First, Tip: runs[i].LastTip()})
-		}
-		return req
-	})
-	holders, lackers = make([][]member.ID, len(runs)), make([][]member.ID, len(runs))
-	for id, a := range answers {
-		for at, i := range shares[id] {
-			if _, held := slices.BinarySearch(a.Runs, at); held {
-				holders[i] = append(holders[i], id)
-			} else {
-				lackers[i] = append(lackers[i], id)
-			}
-		}
-	}
-	return holders, lackers
 }
 
 // relayRun gives a courier all of a run that has been checked.

@@ -59,7 +59,7 @@ func (d *driver) start() {
 				heads = d.heads.changed.listen()
 				d.step(epoch.HeadsChanged{Heads: d.heads.list()})
 			case <-ticker.C:
-				if now := d.caughtUp() && d.custody.isStocked(); now != ready {
+				if now := d.caughtUp() && d.custody.Ready(); now != ready {
 					ready = now
 					d.step(epoch.ReadyChanged{Ready: ready})
 				}

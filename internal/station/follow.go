@@ -153,7 +153,7 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 		if !up.WellFormed() {
 			return op.BadInput("a message to the sequencer is malformed")
 		}
-		if up.Offer == nil || !slices.ContainsFunc(basesOf(up.Offer.Runs), d.isUnknownRoot) {
+		if up.Offer == nil || !slices.ContainsFunc(history.BasesOf(up.Offer.Runs), d.isUnknownRoot) {
 			d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
 			continue
 		}
@@ -187,7 +187,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 
 // holdBasesOf makes the store hold the logs of the roots that the runs build on.
 func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
-	for _, h := range basesOf(runs) {
+	for _, h := range history.BasesOf(runs) {
 		if _, err := s.holdBase(op.WithTimeout(ctx, learnPatience), h, from...); err != nil {
 			return err
 		}

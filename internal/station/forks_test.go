@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 )
 
@@ -47,7 +48,7 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	f := &flight{scope: scope{driver: &driver{Station: &Station{store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
+	f := &flight{scope: scope{driver: &driver{Station: &Station{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
 		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)

@@ -55,6 +55,14 @@ func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]by
 	return s.store.Put(root.Chunk(), chunk.Chunk{})
 }
 
+// holdTop makes the store hold a root's chunk, log and top tree.
+func (s *Station) holdTop(ctx context.Context, root history.Root, from member.ID) error {
+	if err := s.holdLog(ctx, root, from); err != nil {
+		return err
+	}
+	return s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, from)
+}
+
 // holdBase is holdLog for a root known only by its hash. A commit's base is
 // trusted for nothing: it is just a claim of which commits came before.
 func (s *Station) holdBase(ctx context.Context, h chunk.Hash, from ...[32]byte) (history.Root, error) {
@@ -135,11 +143,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	if err := s.persist(&b); err != nil {
 		return err
 	}
-	s.stock.recent.add(append(slices.Clip(s.heads.list()), root)...)
-	s.custody.owe(root.Hash, time.Now())
-	if was, now := s.kin.Pedigrees.Of(s.Head().Hash).Own, s.kin.Pedigrees.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
-		s.custody.wantStock(whenQuiet) // the roots between the two are retained too
-	}
+	s.custody.Learned(root)
 	s.heads.mu.Lock()
 	s.heads.roots = roots
 	s.heads.mu.Unlock()

@@ -91,7 +91,7 @@ func (s *Station) serveRelay(ctx context.Context, stream *link.Stream) error {
 		}
 	}
 	for _, r := range runs {
-		if !s.holdsRun(ctx, r) {
+		if !s.custody.HoldsRun(ctx, r) {
 			return op.BadInput("run %s came without all its chunks", r.Hash.Short())
 		}
 	}
@@ -101,25 +101,6 @@ func (s *Station) serveRelay(ctx context.Context, stream *link.Stream) error {
 	}
 	defer s.inbox.noteSender(runs, stream.Peer().ID)
 	return s.admit(runs)
-}
-
-// heldChunks returns those of a run's chunks that the store holds, and whether that is all of them.
-func (s *Station) heldChunks(ctx context.Context, h chunk.Hash) (held []chunk.Hash, all bool) {
-	c, err := chunk.GetOne(ctx, s.store, h)
-	if err != nil {
-		return nil, false
-	}
-	run, err := history.DecodeRun(c)
-	if err != nil {
-		return nil, false
-	}
-	held = slices.DeleteFunc(slices.Clone(run.Blocks), func(b chunk.Hash) bool { return !s.store.Has(b) })
-	return append(held, h), len(held) == len(run.Blocks)
-}
-
-func (s *Station) holdsRun(ctx context.Context, r history.Info) bool {
-	_, all := s.heldChunks(ctx, r.Hash)
-	return all
 }
 
 // unsettled returns the inbox's runs that the head lacks, and unlists the others.
@@ -310,7 +291,7 @@ func (in *inbox) noteSender(runs []history.Info, from member.ID) {
 
 // holdsBases reports whether the head is known, from what is at hand, to hold the roots that the runs build on.
 func (s *Station) holdsBases(ctx context.Context, runs []history.Info) bool {
-	return !slices.ContainsFunc(basesOf(runs), func(h chunk.Hash) bool {
+	return !slices.ContainsFunc(history.BasesOf(runs), func(h chunk.Hash) bool {
 		held := false
 		if base, err := history.LoadRoot(ctx, s.store, h); err == nil {
 			held, _ = s.kin.AtHand().Contains(ctx, s.Head(), base)

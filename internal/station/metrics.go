@@ -8,9 +8,8 @@ import (
 
 // metrics counts what one station does.
 type metrics struct {
-	stages                           *prometheus.HistogramVec
-	edits, failures, taken, rebuilds prometheus.Counter
-	checked                          prometheus.Counter
+	stages          *prometheus.HistogramVec
+	edits, failures prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -24,9 +23,6 @@ func newMetrics() metrics {
 		}, []string{"stage"}),
 		edits:    counter("round_edits", "Edits settled in those epochs."),
 		failures: counter("round_failures", "Attempts at an epoch that failed."),
-		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
-		checked:  counter("shipped_checked_chunks", "Chunks that were shipped here, and have since been checked."),
-		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
 
@@ -39,7 +35,8 @@ func (m metrics) round(edits uint64, documents, indexes time.Duration) {
 // Metrics sends the station's counters.
 func (s *Station) Metrics(to chan<- prometheus.Metric) {
 	m := s.metrics
-	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.taken, m.checked, m.rebuilds} {
+	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures} {
 		c.Collect(to)
 	}
+	s.custody.Metrics(to)
 }

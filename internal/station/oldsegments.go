@@ -57,7 +57,7 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
 	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool {
-		return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !j.holdsWhole(old.Hash) })
+		return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) })
 	})
 	old, spans := settle.OldSegments(tasks), index.Selection{Spans: spansOf(tasks)}
 	for _, seg := range old {
@@ -123,7 +123,7 @@ func (s *Station) fetchOld(ctx context.Context, old []prolly.Subtree, spans inde
 	}
 	// A custodian that is merely an epoch behind has nearly every leaf. If it
 	// fetched whole segments, it would fall further behind, and slow its sources too.
-	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.inCustody(seg.Anchor) })
+	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.custody.InCustody(seg.Anchor) })
 	if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
 		return err
 	}

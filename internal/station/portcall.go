@@ -123,7 +123,7 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 		if !lacking[l.Tip] {
 			held.Settled = append(held.Settled, l.Hash)
 		} else if len(held.Chunks) < maxHeld {
-			chunks, _ := c.s.heldChunks(ctx, l.Hash)
+			chunks, _ := c.s.custody.HeldChunks(ctx, l.Hash)
 			held.Chunks = append(held.Chunks, chunks...)
 		}
 	}
@@ -172,7 +172,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	runs := v.accepted
 	result.Refused, result.Deferred = v.refused, v.deferred
 	req := request{trusted: c.stream.Peer().Role >= member.Boat}
-	for _, h := range basesOf(runs, held...) {
+	for _, h := range history.BasesOf(runs, held...) {
 		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
 		if err != nil {
 			return result, err

@@ -124,7 +124,7 @@ func (s *Station) pulseLoop(ctx context.Context) {
 }
 
 func (s *Station) ownPing() ping {
-	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.whole() && s.restIsCopied(), Life: s.life}
+	p := ping{Roster: s.roster().Digest(), Heads: s.heads.list(), CaughtUp: s.caughtUp(), Whole: s.custody.Whole() && s.restIsCopied(), Life: s.life}
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
 	}

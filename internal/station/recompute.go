@@ -11,7 +11,7 @@ import (
 // planAfresh plans offered commits that bring base a recompute request. They are
 // settled on the empty root, together with all of base's commits: see [history.Recomputes].
 func (s *Station) planAfresh(ctx context.Context, base history.Root, offered []history.Part) (plan history.Plan, err error) {
-	if err := s.roomToRebuild(ctx); err != nil {
+	if err := s.custody.RoomToRebuild(ctx); err != nil {
 		return plan, fmt.Errorf("station %s can't recompute the root: %w", s.self, err)
 	}
 	s.log.Warn("recomputing the root from all commits", "root", base.Hash.Short())

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/custody"
 	"tidewater/internal/wire"
 )
 
@@ -109,7 +110,7 @@ func (s *Station) putFrame(c, like chunk.Chunk) (chunk.Frame, error) {
 		f = chunk.Pack(c, chunk.Chunk{})
 		err = s.store.PutFrame(f)
 	}
-	s.collector.entrust(f)
+	s.custody.Entrust(f)
 	return f, err
 }
 
@@ -222,7 +223,7 @@ func (s *Station) shipWhole(ctx context.Context, segment prolly.Subtree, sent ma
 // secure returns once every segment built is on this station's disk and on one more.
 func (y *yard) secure(ctx context.Context) error {
 	synced := make(chan error, 1)
-	go func() { synced <- y.s.markWhole(y.built) }()
+	go func() { synced <- y.s.custody.MarkWhole(y.built) }()
 	err := y.couriers.secure(ctx, y.holders, func(i int) []byte { return y.built[i].Anchor }, func(c *courier, i int) error {
 		return y.s.shipWhole(ctx, y.built[i], nil, &crate{to: []*courier{c}})
 	})
@@ -242,7 +243,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	var orphans []chunk.Frame
 	var frames []chunk.Hash
 	put := func(f chunk.Frame) error {
-		if s.collector.entrust(f); len(frames) < maxUnread {
+		if s.custody.Entrust(f); len(frames) < custody.MaxUnchecked {
 			frames = append(frames, f.Hash)
 		}
 		err := s.store.PutBrief(f)
@@ -268,7 +269,7 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 		}
 		if m.Segment != nil {
 			segments = append(segments, *m.Segment)
-			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.holdsWhole(old) }) {
+			if slices.ContainsFunc(m.Old, func(old chunk.Hash) bool { return !s.custody.HoldsWhole(old) }) {
 				doubtful = append(doubtful, *m.Segment)
 			}
 		}
@@ -279,8 +280,8 @@ func (s *Station) serveShip(ctx context.Context, stream *link.Stream) error {
 	if err := s.complete(ctx, doubtful, builder); err != nil {
 		return err
 	}
-	defer s.arrivals.add(frames, segments)
-	return s.markWhole(segments)
+	defer s.custody.Arrived(frames, segments)
+	return s.custody.MarkWhole(segments)
 }
 
 // adoptOrphans stores deltas whose bases this station lacks, as it does if it

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/custody"
 )
 
 func TestWhenSegmentsJoinAStationIsSentOnlyTheOneThatItLacks(t *testing.T) {
@@ -39,7 +40,7 @@ func TestWhenSegmentsJoinAStationIsSentOnlyTheOneThatItLacks(t *testing.T) {
 		return segment
 	}
 	for held := range 2 {
-		s, holder := &Station{store: newStore()}, newStore()
+		s, holder := &Station{store: newStore(), custody: new(custody.Custodian)}, newStore()
 		old := []prolly.Subtree{build(s.store, 0), build(s.store, 1)}
 		to := &courier{ctx: ctx, room: semaphore.NewWeighted(courierBytes)}
 		out, sent := crate{to: []*courier{to}, held: []prolly.Subtree{build(holder, held)}}, map[chunk.Hash]bool{}

@@ -4,7 +4,7 @@
 //
 // Every station runs every part. The decisions are made by state machines in the
 // packages beneath this one: see package shore for settling, and quorum for freshness.
-// This package gives them a disk, a network and a clock.
+// This package gives them a disk, a network and a clock. Package custody looks after what is stored.
 package station
 
 import (
@@ -24,6 +24,8 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/peers"
 )
 
 // A Station is safe for concurrent use.
@@ -41,30 +43,26 @@ type Station struct {
 	stop  context.CancelFunc
 	tasks tasks
 
-	heads     heads
-	pulse     pulse
-	feed      feed
-	dispatch  dispatch
-	witness   witness
-	inbox     inbox
-	held      heldRows
-	custody   custody
-	driver    *driver
-	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota      *rota
-	auditors  chan struct{} // bounds the segments being verified
-	stock     stock
-	collector collector
-	arrivals  arrivals
-	records   sync.Mutex // held to change a claim or a redemption
-	metrics   metrics
-	opened    time.Time
+	heads    heads
+	pulse    pulse
+	feed     feed
+	dispatch dispatch
+	witness  witness
+	inbox    inbox
+	held     heldRows
+	custody  *custody.Custodian
+	driver   *driver
+	decoded  *semaphore.Weighted // bounds the blocks of large uploads that are in memory
+	rota     *rota
+	leases   sync.Map // member.ID → when its last call ended
+	metrics  metrics
+	opened   time.Time
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
-	s.auditors = make(chan struct{}, op.Workers())
+	s.custody = custody.New(x, db, custodyHost{s})
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
 	s.dispatch.spare, s.dispatch.last = semaphore.NewWeighted(yardBytes), map[member.ID]*courier{}
 	s.rota = newRota()
@@ -89,12 +87,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
-	link.HandleCall(x.Node, exchange.ClaimMethod, s.serveClaim)
-	link.HandleCall(x.Node, claimsMethod, s.serveClaims)
-	link.HandleCall(x.Node, holdsMethod, s.serveHolds)
-	x.Node.Handle(exchange.VerifyMethod, s.serveVerify)
-	x.Node.Handle(auditMethod, s.serveAudit)
-	x.Node.Handle(stockMethod, s.serveStock)
+	s.custody.Serve()
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
@@ -110,8 +103,8 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custodyLoop, s.barLoop,
-		s.arrivalsLoop, s.copyLoop,
+		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custody.RepairLoop, s.barLoop,
+		s.custody.CheckLoop, s.copyLoop,
 	} {
 		s.spawn(loop)
 	}
@@ -145,14 +138,7 @@ func (s *Station) persist(b *chunk.Batch) error {
 // needsCopy reports whether data must be on a second station before it counts as safe.
 func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
 
-func (s *Station) others() (ids []member.ID) {
-	for _, e := range s.roster().Stations() {
-		if e.ID != s.self {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
-}
+func (s *Station) others() []member.ID { return peers.Others(s.x) }
 
 // standIns returns the other stations in a key's order, those that seem to be up first.
 func (s *Station) standIns(key []byte) []member.ID {

@@ -3,12 +3,9 @@ package station
 import (
 	"context"
 	"fmt"
-	"sync"
 
-	"tidewater/internal/chunk"
-	"tidewater/internal/history"
 	"tidewater/internal/member"
-	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
 
@@ -25,29 +22,28 @@ type Status struct {
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
-	st := Status{Segments: s.countShare(ctx), Sequencer: s.Sequencer()}
+	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer()}
 	runs, err := s.unsettled(ctx)
-	st.Unsettled, st.Whole = int64(len(runs)), s.whole()
+	st.Unsettled, st.Whole = int64(len(runs)), s.custody.Whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
 	if err != nil {
 		wait("the inbox can't be read: %v", err)
 	}
 
-	s.custody.mu.Lock()
-	if st.Lacking = s.custody.problem != nil; st.Lacking {
-		wait("this station lacks part of its share: %v", s.custody.problem)
+	if problem := s.custody.Problem(); problem != nil {
+		st.Lacking = true
+		wait("this station lacks part of its share: %v", problem)
 	} else if !st.Whole {
 		wait("this station is checking its share")
 	}
-	s.custody.mu.Unlock()
-	if s.retired() {
+	if s.custody.Retired() {
 		wait("this station has retired; retire tells when it may be switched off")
 	}
 	caughtUp := s.caughtUp()
 	if !caughtUp {
 		wait("%s", s.whyNotCaughtUp())
 	}
-	if !s.isMajority(func(id member.ID) bool { return !s.x.Health.Down(id) }) {
+	if !peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) {
 		wait("most witnesses are down, so no sync is fresh and nothing is collected")
 	}
 	if heads := len(s.heads.list()); heads > 1 {
@@ -83,44 +79,6 @@ func (s *Station) Status(ctx context.Context) Status {
 // restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
-
-// counted is how many segments in this station's custody each node of a top tree lists, under one
-// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
-type counted struct {
-	mu     sync.Mutex
-	roster chunk.Hash
-	under  map[chunk.Hash]int64
-}
-
-func (s *Station) countShare(ctx context.Context) (segments int64) {
-	c, roster := &s.custody.counted, s.roster().Digest()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.roster != roster || len(c.under) > maxSeen {
-		c.roster, c.under = roster, map[chunk.Hash]int64{}
-	}
-	segments, _ = s.countUnder(ctx, history.Tree(s.Head().Top), c.under) // custody reports a top tree that is damaged
-	return segments
-}
-
-func (s *Station) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
-	unknown := func(sub prolly.Subtree) bool {
-		n, ok := known[sub.Hash]
-		if segments += n; sub.Anchor != nil && s.inCustody(sub.Anchor) {
-			segments++
-		}
-		return !ok && sub.Anchor == nil
-	}
-	err = prolly.Walk(ctx, s.store, trees, nil, unknown, func(sub prolly.Subtree, node *prolly.Node) error {
-		n, err := s.countUnder(ctx, node.Children(sub), known)
-		if segments += n; err != nil {
-			return err
-		}
-		known[sub.Hash] = n
-		return prolly.SkipChildren
-	})
-	return segments, err
-}
 
 func (s *Station) whyNotCaughtUp() string {
 	awaited := readWitness(s, (*quorum.Witness).Awaited)

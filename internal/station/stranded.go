@@ -19,7 +19,7 @@ const basesAtOnce = 16
 // the held roots. A doubted run's claims need proof; for the others it is enough that their numbers are there.
 func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info, doubted func(history.Info) bool) (stranded map[chunk.Hash]bool, why string, err error) {
 	stranded, why = map[chunk.Hash]bool{}, "commits that are neither settled nor in this call"
-	lost := s.holdBases(ctx, slices.DeleteFunc(basesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) }))
+	lost := s.holdBases(ctx, slices.DeleteFunc(history.BasesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) }))
 	for _, h := range s.heads.list() {
 		held = append(slices.Clip(held), h.Hash)
 	}

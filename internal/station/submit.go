@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
@@ -189,7 +188,7 @@ func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, p
 		return err
 	}
 	req := request{trusted: bases}
-	for _, h := range basesOf(runs) {
+	for _, h := range history.BasesOf(runs) {
 		root, err := d.holdBase(ctx, h)
 		if err != nil {
 			return err
@@ -222,16 +221,6 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 		o.Rows.Inline, err = inlineRows(lot.Rows, everything)
 	}
 	return o, withdraw, err
-}
-
-// basesOf returns the settled roots that the runs build on, and any more that are given.
-func basesOf(runs []history.Info, more ...chunk.Hash) []chunk.Hash {
-	bases := slices.Clone(more)
-	for _, r := range runs {
-		bases = append(bases, r.Parent.Bases...)
-	}
-	slices.SortFunc(bases, chunk.Hash.Compare)
-	return slices.Compact(bases)
 }
 
 func lastTips(runs []history.Info) []history.Tip {

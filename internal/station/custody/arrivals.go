@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"context"
@@ -12,39 +12,41 @@ import (
 )
 
 const (
-	// maxUnread bounds the frames, and the segments, that wait to be checked. The scrub sees to any more.
-	maxUnread = 1 << 19
+	// MaxUnchecked bounds the frames, and the segments, that wait to be checked. The scrub sees to any more.
+	MaxUnchecked = 1 << 19
 	// idleAfter is how long a station must have served no call before it counts as idle.
 	idleAfter = 3 * time.Second
-	// unreadBatch is how many frames are read between two looks for calls: about a millisecond's worth.
-	unreadBatch = 64
+	// checkBatch is how many frames are read between two checks for calls: about a millisecond's worth.
+	checkBatch = 64
 )
 
 // arrivals is what owners have shipped here, and this station has stored on
-// their word. It checks that when it is idle, and custody mends what is wrong.
+// their word. It checks that when it is idle, and custody repairs what is wrong.
 type arrivals struct {
-	added bell
+	added chan struct{} // of capacity one
 
 	mu       sync.Mutex
 	frames   []chunk.Hash
 	segments []chunk.Hash
 }
 
-func (a *arrivals) add(frames []chunk.Hash, segments []prolly.Subtree) {
+// Arrived queues frames and segments that were shipped here, to be checked.
+func (cu *Custodian) Arrived(frames []chunk.Hash, segments []prolly.Subtree) {
+	a := &cu.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.frames = append(a.frames, frames[:min(len(frames), maxUnread-len(a.frames))]...)
-	for _, seg := range segments[:min(len(segments), maxUnread-len(a.segments))] {
+	a.frames = append(a.frames, frames[:min(len(frames), MaxUnchecked-len(a.frames))]...)
+	for _, seg := range segments[:min(len(segments), MaxUnchecked-len(a.segments))] {
 		a.segments = append(a.segments, seg.Hash)
 	}
-	a.added.ring()
+	signal(a.added)
 }
 
 // next takes some frames or, when there are none, a segment.
 func (a *arrivals) next() (frames, segments []chunk.Hash) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if n := min(len(a.frames), unreadBatch); n > 0 {
+	if n := min(len(a.frames), checkBatch); n > 0 {
 		frames, a.frames = a.frames[:n], a.frames[n:]
 	} else if len(a.segments) > 0 {
 		segments, a.segments = a.segments[:1], a.segments[1:]
@@ -54,29 +56,32 @@ func (a *arrivals) next() (frames, segments []chunk.Hash) {
 	return frames, segments
 }
 
-func (s *Station) arrivalsLoop(ctx context.Context) {
+// CheckLoop checks what has arrived whenever the station is idle, until ctx ends.
+func (cu *Custodian) CheckLoop(ctx context.Context) {
 	for {
-		added := s.arrivals.added.listen()
-		if !s.awaitIdle(ctx) {
+		if !cu.awaitIdle(ctx) {
 			return
 		}
-		for !s.servingCalls() && ctx.Err() == nil {
-			if s.checkArrivals(ctx) {
+		for !cu.host.ServingCalls() && ctx.Err() == nil {
+			if cu.checkArrivals(ctx) {
 				continue
 			}
-			await(ctx, stockInterval, added, nil)
+			select {
+			case <-cu.arrivals.added:
+			case <-ctx.Done():
+			}
 			break
 		}
 	}
 }
 
 // awaitIdle reports false if ctx ends first.
-func (s *Station) awaitIdle(ctx context.Context) bool {
+func (cu *Custodian) awaitIdle(ctx context.Context) bool {
 	for quiet := time.Now(); time.Since(quiet) < idleAfter; {
 		if op.Sleep(ctx, idleAfter/16) != nil {
 			return false
 		}
-		if s.servingCalls() {
+		if cu.host.ServingCalls() {
 			quiet = time.Now()
 		}
 	}
@@ -84,20 +89,20 @@ func (s *Station) awaitIdle(ctx context.Context) bool {
 }
 
 // checkArrivals checks the hashes of a few frames, or that a segment has all its nodes. It reports whether there were any.
-func (s *Station) checkArrivals(ctx context.Context) bool {
-	frames, segments := s.arrivals.next()
+func (cu *Custodian) checkArrivals(ctx context.Context) bool {
+	frames, segments := cu.arrivals.next()
 	// Only the store's count tells damage. A collection drops a delta and its base at different
 	// moments, and a read between the two fails as it does for a delta whose base is lost.
-	before := s.store.Losses()
-	_, _ = s.store.Get(ctx, frames)
-	wrong := s.store.Losses() > before
+	before := cu.store.Losses()
+	_, _ = cu.store.Get(ctx, frames)
+	wrong := cu.store.Losses() > before
 	for _, h := range segments {
-		sound, err := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
-		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && s.holdsWhole(h)
+		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
+		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && cu.HoldsWhole(h)
 	}
-	if s.metrics.checked.Add(float64(len(frames))); wrong {
-		s.log.Warn("a shipped copy is wrong or incomplete, and will be fetched again")
-		s.Damaged()
+	if cu.metrics.checked.Add(float64(len(frames))); wrong {
+		cu.log.Warn("a shipped copy is wrong or incomplete, and will be fetched again")
+		cu.Damaged()
 	}
 	return len(frames)+len(segments) > 0
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 	}
 	defer store.Close()
 	var log bytes.Buffer
-	s := &Station{store: store, log: slog.New(slog.NewTextHandler(&log, nil)), metrics: newMetrics()}
+	cu := &Custodian{store: store, log: slog.New(slog.NewTextHandler(&log, nil)), metrics: newMetrics()}
 	var deltas []chunk.Hash
 	for i, random := 0, rand.NewChaCha8([32]byte{}); i < 4000; i++ {
 		data := make([]byte, 1<<10)
@@ -36,7 +36,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 		deltas = append(deltas, next.Hash)
 	}
 	checkAll := func() {
-		for s.arrivals.add(deltas[:32], nil); s.checkArrivals(t.Context()); {
+		for cu.Arrived(deltas[:32], nil); cu.checkArrivals(t.Context()); {
 		}
 	}
 	keepNothing := func(_, _ func(chunk.Hash) bool) error { return nil }
@@ -44,7 +44,7 @@ func TestShippedFramesThatAreBeingCollectedAreNotCalledWrong(t *testing.T) {
 	if err != nil || stats.Dropped != int64(2*len(deltas)) {
 		t.Fatalf("%d chunks were collected: %v", stats.Dropped, err)
 	}
-	if log.Len() > 0 || s.custody.due != quick {
+	if log.Len() > 0 || cu.state.due != quick {
 		t.Errorf("with no damage, the station logged %d lines, or began to check its disk", bytes.Count(log.Bytes(), []byte("\n")))
 	}
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"context"
@@ -29,22 +29,22 @@ type audited struct {
 	Damage  string        `cbor:"3,keyasint,omitempty"` // to this copy
 }
 
-func (s *Station) serveAudit(ctx context.Context, stream *link.Stream) error {
+func (cu *Custodian) serveAudit(ctx context.Context, stream *link.Stream) error {
 	var req auditRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	reader := audit.NewReader(ctx, req.Order, fetch.Reader{Store: s.store}, s.shop.Reader)
+	reader := audit.NewReader(ctx, req.Order, fetch.Reader{Store: cu.store}, cu.reader)
 	read := reader.Read
 	if req.HashesOnly {
 		read = func(ctx context.Context, i int) (audit.Finding, error) {
-			return audit.Finding{}, prolly.Walk(ctx, s.store, req.Order.Segments[i:i+1], nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil })
+			return audit.Finding{}, prolly.Walk(ctx, cu.store, req.Order.Segments[i:i+1], nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil })
 		}
 	}
 	var sending sync.Mutex
 	return settle.Each(ctx, len(req.Order.Segments), func(ctx context.Context, i int) error {
 		var answer audited
-		err := s.inAuditTurn(ctx, func() (err error) {
+		err := cu.inAuditTurn(ctx, func() (err error) {
 			answer.Finding, err = read(ctx, i)
 			return err
 		})
@@ -61,16 +61,16 @@ func (s *Station) serveAudit(ctx context.Context, stream *link.Stream) error {
 }
 
 // inAuditTurn runs f. However many members are verifying, together they get a fifth of a station that has calls to serve.
-func (s *Station) inAuditTurn(ctx context.Context, f func() error) error {
+func (cu *Custodian) inAuditTurn(ctx context.Context, f func() error) error {
 	select {
-	case s.auditors <- struct{}{}:
+	case cu.auditors <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	defer func() { <-s.auditors }()
+	defer func() { <-cu.auditors }()
 	began := time.Now()
 	if err := f(); err != nil {
 		return err
 	}
-	return s.giveWay(ctx, upkeepRest*time.Since(began))
+	return cu.giveWay(ctx, upkeepRest*time.Since(began))
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 )
 
 // Tags are named on each peer, but the trees under them lie ashore. So a member
@@ -60,13 +61,13 @@ func (c claim) with(o claim) claim {
 
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
 
-func (s *Station) claimOf(id member.ID) (claim, error) {
-	c, _, err := history.ReadNote[claim](s.store, claimPrefix+id.Hex())
+func (cu *Custodian) claimOf(id member.ID) (claim, error) {
+	c, _, err := history.ReadNote[claim](cu.store, claimPrefix+id.Hex())
 	return c, err
 }
 
 // newClaim checks what a member asks for.
-func (s *Station) newClaim(from member.Member, asked exchange.Claim) (claim, error) {
+func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (claim, error) {
 	c := claim{Member: from, Tags: asked.Tags, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
@@ -74,7 +75,7 @@ func (s *Station) newClaim(from member.Member, asked exchange.Claim) (claim, err
 	if slices.ContainsFunc(slices.AppendSeq(asked.Withdrawn, maps.Keys(c.Tags)), func(id string) bool { return len(id) > maxTagID }) {
 		return c, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
 	}
-	old, err := s.claimOf(from.ID)
+	old, err := cu.claimOf(from.ID)
 	if sum := old.with(c); max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
 		return c, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
 	}
@@ -82,20 +83,20 @@ func (s *Station) newClaim(from member.Member, asked exchange.Claim) (claim, err
 }
 
 // serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are asked.
-func (s *Station) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
-	c, err := s.newClaim(from, asked)
+func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+	c, err := cu.newClaim(from, asked)
 	if err == nil {
-		answer, err = s.serveClaims(ctx, from, c)
+		answer, err = cu.serveClaims(ctx, from, c)
 	}
 	if err != nil {
 		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
 	defer cancel()
-	to := append(slices.DeleteFunc(slices.Clone(s.others()), s.x.Health.Down), s.recordKeepers()...)
+	to := append(slices.DeleteFunc(slices.Clone(peers.Others(cu.x)), cu.x.Health.Down), peers.RecordKeepers(cu.x)...)
 	slices.SortFunc(to, member.ID.Compare)
-	answers := askEach[claim, exchange.ClaimAnswer](ctx, s, slices.Compact(to), claimsMethod, c)
-	if !s.isMajority(func(id member.ID) bool { _, ok := answers[id]; return ok }) {
+	answers := peers.AskEach[claim, exchange.ClaimAnswer](ctx, cu.x, slices.Compact(to), claimsMethod, c)
+	if !peers.IsMajority(cu.x, func(id member.ID) bool { _, ok := answers[id]; return ok }) {
 		return answer, op.Unreachable("most witnesses don't answer")
 	}
 	for _, a := range answers {
@@ -107,11 +108,11 @@ func (s *Station) serveClaim(ctx context.Context, from member.Member, asked exch
 }
 
 // serveClaims saves a claim. This station will collect none of its roots, but for those that the answer excepts.
-func (s *Station) serveClaims(_ context.Context, _ member.Member, c claim) (answer exchange.ClaimAnswer, err error) {
-	if err := s.mergeClaims([]claim{c}); err != nil {
+func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (answer exchange.ClaimAnswer, err error) {
+	if err := cu.mergeClaims([]claim{c}); err != nil {
 		return answer, err
 	}
-	saved, err := s.claimOf(c.Member.ID)
+	saved, err := cu.claimOf(c.Member.ID)
 	if err != nil {
 		return answer, err
 	}
@@ -121,7 +122,7 @@ func (s *Station) serveClaims(_ context.Context, _ member.Member, c claim) (answ
 		}
 	}
 	for _, root := range c.roots() {
-		if named, _, err := (history.Names{Store: s.store}).Get(root); err != nil {
+		if named, _, err := (history.Names{Store: cu.store}).Get(root); err != nil {
 			return answer, err
 		} else if named.Collected {
 			answer.Late = append(answer.Late, root)
@@ -132,23 +133,23 @@ func (s *Station) serveClaims(_ context.Context, _ member.Member, c claim) (answ
 
 // expire gives up the old roots that are neither wanted nor claimed. No claim
 // can be saved meanwhile, so each is either in time or is told that it was not.
-func (s *Station) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
-	s.records.Lock()
-	defer s.records.Unlock()
-	claimed, err := s.claimed()
+func (cu *Custodian) expire(ctx context.Context, retention time.Duration, wanted []chunk.Hash) error {
+	cu.records.Lock()
+	defer cu.records.Unlock()
+	claimed, err := cu.claimed()
 	if err == nil {
-		_, err = s.db.Expire(ctx, retention, append(claimed, wanted...))
+		_, err = cu.db.Expire(ctx, retention, append(claimed, wanted...))
 	}
 	return err
 }
 
 // mergeClaims adds claims of different members to those that are here, durably.
-func (s *Station) mergeClaims(claims []claim) error {
-	s.records.Lock()
-	defer s.records.Unlock()
+func (cu *Custodian) mergeClaims(claims []claim) error {
+	cu.records.Lock()
+	defer cu.records.Unlock()
 	var b chunk.Batch
 	for _, c := range claims {
-		old, err := s.claimOf(c.Member.ID)
+		old, err := cu.claimOf(c.Member.ID)
 		if err != nil {
 			return err
 		}
@@ -156,12 +157,12 @@ func (s *Station) mergeClaims(claims []claim) error {
 			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
 		}
 	}
-	return s.persist(&b)
+	return cu.persist(&b)
 }
 
-func (s *Station) claims() (claims []claim, err error) {
-	roster := s.roster()
-	err = history.ScanNotes(s.store, claimPrefix, func(_ string, c claim) error {
+func (cu *Custodian) claims() (claims []claim, err error) {
+	roster := cu.roster()
+	err = history.ScanNotes(cu.store, claimPrefix, func(_ string, c claim) error {
 		claims = append(claims, c)
 		return nil
 	})
@@ -169,8 +170,8 @@ func (s *Station) claims() (claims []claim, err error) {
 }
 
 // claimed returns the roots that members have tagged.
-func (s *Station) claimed() (roots []chunk.Hash, err error) {
-	claims, err := s.claims()
+func (cu *Custodian) claimed() (roots []chunk.Hash, err error) {
+	claims, err := cu.claims()
 	for _, c := range claims {
 		roots = append(roots, c.roots()...)
 	}

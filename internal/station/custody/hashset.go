@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"sync"
@@ -13,33 +13,33 @@ type hashSet struct {
 }
 
 // add reports whether h is new.
-func (s *hashSet) add(h chunk.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.hashes == nil {
-		s.hashes = map[chunk.Hash]bool{}
+func (cu *hashSet) add(h chunk.Hash) bool {
+	cu.mu.Lock()
+	defer cu.mu.Unlock()
+	if cu.hashes == nil {
+		cu.hashes = map[chunk.Hash]bool{}
 	}
-	before := len(s.hashes)
-	s.hashes[h] = true
-	return len(s.hashes) > before
+	before := len(cu.hashes)
+	cu.hashes[h] = true
+	return len(cu.hashes) > before
 }
 
-func (s *hashSet) has(h chunk.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.hashes[h]
+func (cu *hashSet) has(h chunk.Hash) bool {
+	cu.mu.Lock()
+	defer cu.mu.Unlock()
+	return cu.hashes[h]
 }
 
-func (s *hashSet) remove(hashes []chunk.Hash) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (cu *hashSet) remove(hashes []chunk.Hash) {
+	cu.mu.Lock()
+	defer cu.mu.Unlock()
 	for _, h := range hashes {
-		delete(s.hashes, h)
+		delete(cu.hashes, h)
 	}
 }
 
-func (s *hashSet) len() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.hashes)
+func (cu *hashSet) len() int {
+	cu.mu.Lock()
+	defer cu.mu.Unlock()
+	return len(cu.hashes)
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"context"
@@ -23,29 +23,30 @@ import (
 //   - Damage leads to an audit, which takes the marks from the segments that it has broken.
 const wholePrefix = "station/whole/"
 
-func (s *Station) holdsWhole(segment chunk.Hash) bool {
-	_, ok, _ := s.store.Meta(wholePrefix + segment.String())
+// HoldsWhole reports whether a segment is marked.
+func (cu *Custodian) HoldsWhole(segment chunk.Hash) bool {
+	_, ok, _ := cu.store.Meta(wholePrefix + segment.String())
 	return ok
 }
 
-// markWhole makes segments that the store holds durable, with their marks.
-func (s *Station) markWhole(segments []prolly.Subtree) error {
+// MarkWhole makes segments that the store holds durable, with their marks.
+func (cu *Custodian) MarkWhole(segments []prolly.Subtree) error {
 	var b chunk.Batch
-	now := history.Marshal(s.unixMilli(time.Now()))
+	now := history.Marshal(cu.unixMilli(time.Now()))
 	for _, seg := range segments {
 		b.Set(wholePrefix+seg.Hash.String(), now)
 	}
-	return s.persist(&b)
+	return cu.persist(&b)
 }
 
 // unixMilli doesn't jump with the clock while the station runs.
-func (s *Station) unixMilli(t time.Time) int64 {
-	return s.opened.UnixMilli() + t.Sub(s.opened).Milliseconds()
+func (cu *Custodian) unixMilli(t time.Time) int64 {
+	return cu.opened.UnixMilli() + t.Sub(cu.opened).Milliseconds()
 }
 
 // eachWhole calls f with every marked segment, and when it was last marked.
-func (s *Station) eachWhole(f func(segment chunk.Hash, unixMilli int64) error) error {
-	return s.store.ScanMeta(wholePrefix, func(key string, value []byte) error {
+func (cu *Custodian) eachWhole(f func(segment chunk.Hash, unixMilli int64) error) error {
+	return cu.store.ScanMeta(wholePrefix, func(key string, value []byte) error {
 		h, err := chunk.ParseHash(strings.TrimPrefix(key, wholePrefix))
 		if err != nil {
 			return err
@@ -57,16 +58,16 @@ func (s *Station) eachWhole(f func(segment chunk.Hash, unixMilli int64) error) e
 }
 
 // unmark takes the marks from segments, durably.
-func (s *Station) unmark(segments []chunk.Hash) error {
-	s.collector.mu.Lock()
-	defer s.collector.mu.Unlock()
-	defer func() { s.collector.leaving = append(s.collector.leaving, unmarked{segments, time.Now()}) }()
+func (cu *Custodian) unmark(segments []chunk.Hash) error {
+	cu.collector.mu.Lock()
+	defer cu.collector.mu.Unlock()
+	defer func() { cu.collector.leaving = append(cu.collector.leaving, unmarked{segments, time.Now()}) }()
 	for batch := range slices.Chunk(segments, 4096) {
 		var b chunk.Batch
 		for _, h := range batch {
 			b.Delete(wholePrefix + h.String())
 		}
-		if err := s.persist(&b); err != nil {
+		if err := cu.persist(&b); err != nil {
 			return err
 		}
 	}
@@ -74,12 +75,12 @@ func (s *Station) unmark(segments []chunk.Hash) error {
 }
 
 // audit takes the marks from the segments of which the store has lost a node.
-func (s *Station) audit(ctx context.Context) error {
+func (cu *Custodian) audit(ctx context.Context) error {
 	var broken []chunk.Hash
-	verdicts, pause := map[chunk.Hash]bool{}, s.pacer(ctx)
-	err := s.eachWhole(func(segment chunk.Hash, _ int64) error {
+	verdicts, pause := map[chunk.Hash]bool{}, cu.pacer(ctx)
+	err := cu.eachWhole(func(segment chunk.Hash, _ int64) error {
 		pause()
-		sound, err := s.isSound(ctx, prolly.Subtree{Hash: segment}, verdicts)
+		sound, err := cu.isSound(ctx, prolly.Subtree{Hash: segment}, verdicts)
 		if !sound {
 			broken = append(broken, segment)
 		}
@@ -88,20 +89,20 @@ func (s *Station) audit(ctx context.Context) error {
 	if err != nil || len(broken) == 0 {
 		return err
 	}
-	s.log.Warn("segments are damaged on this disk, and will be fetched again", "segments", len(broken))
-	return s.unmark(broken)
+	cu.log.Warn("segments are damaged on this disk, and will be fetched again", "segments", len(broken))
+	return cu.unmark(broken)
 }
 
 // isSound reports whether the store holds all of a subtree. verdicts remembers
 // the answer for inner nodes, as the versions of a segment share most of them.
-func (s *Station) isSound(ctx context.Context, sub prolly.Subtree, verdicts map[chunk.Hash]bool) (bool, error) {
+func (cu *Custodian) isSound(ctx context.Context, sub prolly.Subtree, verdicts map[chunk.Hash]bool) (bool, error) {
 	if sub.Kind == prolly.Leaf {
-		return s.store.Has(sub.Hash), nil
+		return cu.store.Has(sub.Hash), nil
 	}
 	if sound, ok := verdicts[sub.Hash]; ok {
 		return sound, nil
 	}
-	c, err := chunk.GetOne(ctx, s.store, sub.Hash)
+	c, err := chunk.GetOne(ctx, cu.store, sub.Hash)
 	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
 		return false, nil
 	} else if err != nil {
@@ -112,11 +113,31 @@ func (s *Station) isSound(ctx context.Context, sub prolly.Subtree, verdicts map[
 		return err == nil, err
 	}
 	for _, child := range n.Children(sub) {
-		if sound, err := s.isSound(ctx, child, verdicts); !sound {
+		if sound, err := cu.isSound(ctx, child, verdicts); !sound {
 			verdicts[sub.Hash] = false
 			return false, err
 		}
 	}
 	verdicts[sub.Hash] = true
 	return true, nil
+}
+
+// HeldChunks returns those of a run's chunks that the store holds, and whether that is all of them.
+func (cu *Custodian) HeldChunks(ctx context.Context, h chunk.Hash) (held []chunk.Hash, all bool) {
+	c, err := chunk.GetOne(ctx, cu.store, h)
+	if err != nil {
+		return nil, false
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return nil, false
+	}
+	held = slices.DeleteFunc(slices.Clone(run.Blocks), func(b chunk.Hash) bool { return !cu.store.Has(b) })
+	return append(held, h), len(held) == len(run.Blocks)
+}
+
+// HoldsRun reports whether the store holds all of a run's chunks.
+func (cu *Custodian) HoldsRun(ctx context.Context, r history.Info) bool {
+	_, all := cu.HeldChunks(ctx, r.Hash)
+	return all
 }

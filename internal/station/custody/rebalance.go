@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
 )
 
 // Custodians fetch their shares by themselves. A station that holds more than
@@ -49,31 +50,31 @@ type holdsAnswer struct {
 	Root           bool
 }
 
-func (s *Station) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (a holdsAnswer, err error) {
-	if !req.Roster.IsZero() && req.Roster != s.roster().Digest() {
+func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsRequest) (a holdsAnswer, err error) {
+	if !req.Roster.IsZero() && req.Roster != cu.roster().Digest() {
 		return a, nil
 	}
 	for i, h := range req.Segments {
-		if s.holdsWhole(h) {
+		if cu.HoldsWhole(h) {
 			a.Segments = append(a.Segments, i)
 		}
 	}
-	a.Root = !req.Root.IsZero() && s.holdsTop(ctx, req.Root)
+	a.Root = !req.Root.IsZero() && cu.holdsTop(ctx, req.Root)
 	for i, c := range req.Runs {
-		runs, err := history.Shelf{Store: s.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
+		runs, err := history.Shelf{Store: cu.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
 		if err != nil {
 			return a, err
 		}
-		if parts, ok := history.Cover(runs, c.First-1, c.Tip); ok && !slices.ContainsFunc(parts, func(p history.Part) bool { return !s.holdsRun(ctx, p.Info) }) {
+		if parts, ok := history.Cover(runs, c.First-1, c.Tip); ok && !slices.ContainsFunc(parts, func(p history.Part) bool { return !cu.HoldsRun(ctx, p.Info) }) {
 			a.Runs = append(a.Runs, i)
 		}
 	}
-	return a, s.store.Sync() // a mark is visible before it is durable
+	return a, cu.store.Sync() // a mark is visible before it is durable
 }
 
 // holdsTop reports whether the store holds a root's chunk, top tree and log.
-func (s *Station) holdsTop(ctx context.Context, h chunk.Hash) bool {
-	local := fetch.Reader{Store: s.store}
+func (cu *Custodian) holdsTop(ctx context.Context, h chunk.Hash) bool {
+	local := fetch.Reader{Store: cu.store}
 	root, err := history.LoadRoot(ctx, local, h)
 	return err == nil && local.Ensure(ctx, fetch.Want{From: history.Tree(root.Top), Depth: fetch.Top}) == nil &&
 		local.Ensure(ctx, fetch.Want{From: history.Tree(root.Log)}) == nil
@@ -87,7 +88,7 @@ type surplus struct {
 
 // fetchTops fetches the top trees that the store has nothing of, and stops at the first failure. A station
 // that refills lacks hundreds. The walk in findSurplus would fetch them a node at a time, and rest after each.
-func (s *Station) fetchTops(ctx context.Context, roots []chunk.Hash) error {
+func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(rootsAtOnce)
 	for _, h := range roots {
@@ -95,9 +96,9 @@ func (s *Station) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			root, err := history.LoadRoot(ctx, s.shop.Reader, h)
-			if err == nil && !s.store.Has(root.Top) {
-				err = s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.topHint()...)
+			root, err := history.LoadRoot(ctx, cu.reader, h)
+			if err == nil && !cu.store.Has(root.Top) {
+				err = cu.reader.RefreshBeside(ctx, history.Tree(cu.newest().Top), history.Tree(root.Top), fetch.Top, cu.topHint()...)
 			}
 			if err != nil {
 				return fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
@@ -109,39 +110,39 @@ func (s *Station) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 }
 
 // findSurplus also returns the roots' segments, apart from those that the store knew nothing of.
-func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
-	if err := s.fetchTops(ctx, roots); err != nil {
+func (cu *Custodian) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
+	if err := cu.fetchTops(ctx, roots); err != nil {
 		return sur, nil, err
 	}
 	listed = new(hashSet)
 	marked := map[chunk.Hash]bool{} // a damaged one must keep its mark, for the audit to find
-	if err := s.eachWhole(func(segment chunk.Hash, _ int64) error { marked[segment] = true; return nil }); err != nil {
+	if err := cu.eachWhole(func(segment chunk.Hash, _ int64) error { marked[segment] = true; return nil }); err != nil {
 		return sur, nil, err
 	}
-	held := func(seg prolly.Subtree) bool { pause(); return marked[seg.Hash] || s.store.Has(seg.Hash) }
+	held := func(seg prolly.Subtree) bool { pause(); return marked[seg.Hash] || cu.store.Has(seg.Hash) }
 	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		root, err := history.LoadRoot(ctx, cu.reader, h)
 		if err != nil {
 			return sur, nil, err
 		}
-		segments, _, err := s.segmentsUnder(ctx, s.shop.Reader, history.Tree(root.Top), listed, held)
+		segments, _, err := cu.segmentsUnder(ctx, cu.reader, history.Tree(root.Top), listed, held)
 		if err != nil {
 			return sur, nil, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
 		}
 		for _, seg := range segments {
-			if !s.inCustody(seg.Anchor) {
+			if !cu.InCustody(seg.Anchor) {
 				sur.segments = append(sur.segments, seg)
 			}
 		}
 	}
 	// Until this peer's own head has moved on, it may need a run that the station's has.
-	base, err := history.LoadRoot(ctx, s.shop.Reader, s.db.Head().Bases[0])
+	base, err := history.LoadRoot(ctx, cu.reader, cu.db.Head().Bases[0])
 	if err != nil {
 		return sur, nil, err
 	}
-	ledger := history.NewLedger(ctx, s.shop.Reader, base)
-	err = history.Shelf{Store: s.store}.Each(func(info history.Info) error {
-		if s.inCustody(info.Writer[:]) {
+	ledger := history.NewLedger(ctx, cu.reader, base)
+	err = history.Shelf{Store: cu.store}.Each(func(info history.Info) error {
+		if cu.InCustody(info.Writer[:]) {
 			return nil
 		}
 		chain, err := ledger.Chain(info.Writer)
@@ -156,20 +157,20 @@ func (s *Station) findSurplus(ctx context.Context, roots []chunk.Hash, pause fun
 // confirm returns the part of a surplus that its custodians say that they hold.
 // It takes all of them for a whole copy, but two for part of a segment, so that
 // one station that is down doesn't make every cache grow.
-func (s *Station) confirm(ctx context.Context, sur surplus) (safe surplus) {
-	roster := s.roster()
+func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
+	roster := cu.roster()
 	copies := min(member.Copies, len(roster.Stations()))
 	for batch := range slices.Chunk(sur.segments, holdsBatch) {
-		counts := s.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Anchor },
+		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Anchor },
 			func(req *holdsRequest, i int) { req.Segments = append(req.Segments, batch[i].Hash) })
 		for i, seg := range batch {
-			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !s.holdsWhole(seg.Hash) {
+			if counts[i] == copies && copies > 0 || counts[i] >= 2 && !cu.HoldsWhole(seg.Hash) {
 				safe.segments = append(safe.segments, seg)
 			}
 		}
 	}
 	for batch := range slices.Chunk(sur.runs, holdsBatch/16) {
-		counts := s.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Writer[:] },
+		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Writer[:] },
 			func(req *holdsRequest, i int) {
 				req.Runs = append(req.Runs, commits{First: batch[i].First, Tip: batch[i].LastTip()})
 			})
@@ -183,19 +184,19 @@ func (s *Station) confirm(ctx context.Context, sur surplus) (safe surplus) {
 }
 
 // countHolders returns how many other custodians hold each of n segments, or n runs.
-func (s *Station) countHolders(ctx context.Context, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
+func (cu *Custodian) countHolders(ctx context.Context, roster *member.Roster, n int, key func(i int) []byte, add func(req *holdsRequest, i int)) []int {
 	var to []member.ID
 	shares := map[member.ID][]int{}
 	for i := range n {
 		for _, id := range roster.Custodians(key(i)) {
-			if shares[id] = append(shares[id], i); len(shares[id]) == 1 && id != s.self {
+			if shares[id] = append(shares[id], i); len(shares[id]) == 1 && id != cu.self {
 				to = append(to, id)
 			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	answers := askEachFor[holdsRequest, holdsAnswer](ctx, s, s.up(to), holdsMethod, func(id member.ID) holdsRequest {
+	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, peers.Up(cu.x, to), holdsMethod, func(id member.ID) holdsRequest {
 		req := holdsRequest{Roster: roster.Digest()}
 		for _, i := range shares[id] {
 			add(&req, i)
@@ -213,9 +214,39 @@ func (s *Station) countHolders(ctx context.Context, roster *member.Roster, n int
 	return counts
 }
 
+// FindCopies returns, for each run, those of its candidates that say that they hold it, and those that say that they don't.
+func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candidates func(history.Info) []member.ID) (holders, lackers [][]member.ID) {
+	var to []member.ID
+	shares := map[member.ID][]int{}
+	for i, run := range runs {
+		for _, id := range candidates(run) {
+			if shares[id] = append(shares[id], i); len(shares[id]) == 1 {
+				to = append(to, id)
+			}
+		}
+	}
+	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, to, holdsMethod, func(id member.ID) (req holdsRequest) {
+		for _, i := range shares[id] {
+			req.Runs = append(req.Runs, commits{First: runs[i].First, Tip: runs[i].LastTip()})
+		}
+		return req
+	})
+	holders, lackers = make([][]member.ID, len(runs)), make([][]member.ID, len(runs))
+	for id, a := range answers {
+		for at, i := range shares[id] {
+			if _, held := slices.BinarySearch(a.Runs, at); held {
+				holders[i] = append(holders[i], id)
+			} else {
+				lackers[i] = append(lackers[i], id)
+			}
+		}
+	}
+	return holders, lackers
+}
+
 // shoreRoots returns the retained roots that stations have settled.
-func (s *Station) shoreRoots() (roots []chunk.Hash, err error) {
-	err = s.eachShoreRoot(func(named history.Named) error {
+func (cu *Custodian) shoreRoots() (roots []chunk.Hash, err error) {
+	err = cu.eachShoreRoot(func(named history.Named) error {
 		if !named.Collected {
 			roots = append(roots, named.Hash)
 		}
@@ -224,29 +255,30 @@ func (s *Station) shoreRoots() (roots []chunk.Hash, err error) {
 	return roots, err
 }
 
-func (s *Station) retired() bool {
-	e, _ := s.roster().Station(s.self)
+// Retired reports whether this station has left the roster.
+func (cu *Custodian) Retired() bool {
+	e, _ := cu.roster().Station(cu.self)
 	return e.Retired
 }
 
 // HandOn waits until the other stations hold all that this one does, which must have retired.
-func (s *Station) HandOn(ctx context.Context) error {
-	waitCtx, patience := op.Wait(ctx)
-	defer patience.End()
+func (cu *Custodian) HandOn(ctx context.Context) error {
+	waitCtx, timeout := op.Wait(ctx)
+	defer timeout.End()
 	most, least := 0, -1
 	for {
-		left, err := s.notHandedOn(op.WithTimeout(waitCtx, repairPatience))
+		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, fetchTimeout))
 		if err == nil && left == 0 {
 			return nil
 		}
 		if err == nil && (left < least || least < 0) {
 			least, most = left, max(most, left)
-			patience.Advanced()
+			timeout.Advanced()
 			op.Report(ctx, op.Progress{Stage: "handing on", Unit: "segments", Done: int64(most - left), Total: int64(most)})
 		} else {
-			s.stock.asked.Clear() // the others may have collected old roots that are left
+			cu.inventory.asked.Clear() // the others may have collected old roots that are left
 		}
-		if op.Sleep(waitCtx, custodyDelay/2) == nil {
+		if op.Sleep(waitCtx, repairDelay/2) == nil {
 			continue
 		}
 		if ctx.Err() != nil {
@@ -260,24 +292,24 @@ func (s *Station) HandOn(ctx context.Context) error {
 }
 
 // notHandedOn counts what would lose a copy if this station were switched off.
-func (s *Station) notHandedOn(ctx context.Context) (int, error) {
-	if _, err := s.takeStock(ctx, s.recordKeepers()); err != nil {
+func (cu *Custodian) notHandedOn(ctx context.Context) (int, error) {
+	if _, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x)); err != nil {
 		return 0, err
 	}
-	roots, err := s.shoreRoots()
+	roots, err := cu.shoreRoots()
 	if err != nil {
 		return 0, err
 	}
-	sur, _, err := s.findSurplus(ctx, roots, s.pacer(ctx))
+	sur, _, err := cu.findSurplus(ctx, roots, cu.pacer(ctx))
 	if err != nil {
 		return 0, err
 	}
-	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !s.holdsWhole(seg.Hash) })
-	safe := s.confirm(ctx, sur)
+	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
+	safe := cu.confirm(ctx, sur)
 	left := len(sur.segments) - len(safe.segments) + len(sur.runs) - len(safe.runs)
-	if !s.db.Head().Equal(history.Settled(s.Head().Hash)) {
+	if !cu.db.Head().Equal(history.Settled(cu.newest().Hash)) {
 		left++ // findSurplus hasn't seen its latest runs
 	}
-	unsettled, err := s.unsettled(ctx)
+	unsettled, err := cu.host.Unsettled(ctx)
 	return left + len(unsettled), err
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
 )
 
 // Rebuilding sorts every edit of a root on one station, so it needs better evidence
@@ -26,13 +27,13 @@ const (
 	lostAnywayAfter = 15 * time.Minute
 )
 
-// makeUpFor gives up the roots with gaps that other stations have collected, or
+// fillGaps gives up the roots with gaps that other stations have collected, or
 // else rebuilds one that is lost. It reports whether it did either.
-func (s *Station) makeUpFor(ctx context.Context, gaps []gap, urgent bool) (bool, error) {
-	if given, err := s.giveUpCollected(ctx, gaps); given > 0 || err != nil {
+func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool) (bool, error) {
+	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
 		return err == nil, err
 	}
-	c := &s.custody
+	c := &cu.state
 	if c.missed == nil {
 		c.missed = map[chunk.Hash]time.Time{}
 	}
@@ -40,17 +41,17 @@ func (s *Station) makeUpFor(ctx context.Context, gaps []gap, urgent bool) (bool,
 		if c.missed[g.root].IsZero() {
 			c.missed[g.root] = time.Now()
 		}
-		if urgent || s.x.Alone() || s.isLost(ctx, g, time.Since(c.missed[g.root])) {
+		if urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) {
 			delete(c.missed, g.root)
-			err := s.rebuild(ctx, g)
+			err := cu.rebuild(ctx, g)
 			return err == nil, err
 		}
 	}
 	return false, nil
 }
 
-func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
-	wanted, err := s.wanted(ctx)
+func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
+	wanted, err := cu.wanted(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -59,8 +60,8 @@ func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) 
 	asking.SetLimit(rootsAtOnce)
 	for i, g := range gaps {
 		asking.Go(func() (err error) {
-			if !slices.Contains(wanted, g.root) && errors.Is(s.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
-				collected[i], _, err = history.Names{Store: s.store}.Get(g.root)
+			if !slices.Contains(wanted, g.root) && errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
+				collected[i], _, err = history.Names{Store: cu.store}.Get(g.root)
 			}
 			return err
 		})
@@ -69,30 +70,30 @@ func (s *Station) giveUpCollected(ctx context.Context, gaps []gap) (int, error) 
 	if collected = slices.DeleteFunc(collected, func(n history.Named) bool { return n.Hash.IsZero() }); err != nil || len(collected) == 0 {
 		return 0, err
 	}
-	return s.db.GiveUp(collected...)
+	return cu.db.GiveUp(collected...)
 }
 
 // isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.
-func (s *Station) isLost(ctx context.Context, g gap, missing time.Duration) bool {
+func (cu *Custodian) isLost(ctx context.Context, g gap, missing time.Duration) bool {
 	if missing < lostAfter {
 		return false
 	}
-	req, likely := holdsRequest{Root: g.root}, s.roster().Witnesses()
+	req, likely := holdsRequest{Root: g.root}, cu.roster().Witnesses()
 	if len(g.segments) > 0 {
 		req, likely = holdsRequest{}, nil
 	}
 	for _, seg := range g.segments {
-		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, s.roster().Custodians(seg.Anchor)...)
+		req.Segments, likely = append(req.Segments, seg.Hash), append(likely, cu.roster().Custodians(seg.Anchor)...)
 	}
-	likely = slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), func(id member.ID) bool { return id == s.self })
-	return s.noneHolds(ctx, likely, req, missing) && s.noneHolds(ctx, s.others(), req, missing)
+	likely = slices.DeleteFunc(slices.Compact(slices.SortedFunc(slices.Values(likely), member.ID.Compare)), func(id member.ID) bool { return id == cu.self })
+	return cu.noneHolds(ctx, likely, req, missing) && cu.noneHolds(ctx, peers.Others(cu.x), req, missing)
 }
 
 // noneHolds reports whether the stations deny having some part of what is asked after.
-func (s *Station) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
+func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRequest, missing time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
-	answers := askEach[holdsRequest, holdsAnswer](ctx, s, ids, holdsMethod, req)
+	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
 	if len(answers) < len(ids) && missing < lostAnywayAfter {
 		return false
 	}
@@ -110,36 +111,36 @@ func (s *Station) noneHolds(ctx context.Context, ids []member.ID, req holdsReque
 // record has four, and its edit is sorted uncompressed.
 const rebuildBytes = 100
 
-// roomToRebuild fails if rebuilding would fill the disk, going by the size of the head.
-func (s *Station) roomToRebuild(ctx context.Context) error {
-	top, err := chunk.GetOne(ctx, s.store, s.Head().Top)
+// RoomToRebuild fails if rebuilding would fill the disk, going by the size of the head.
+func (cu *Custodian) RoomToRebuild(ctx context.Context) error {
+	top, err := chunk.GetOne(ctx, cu.store, cu.newest().Top)
 	if err != nil {
 		return nil // no way to know
 	}
 	n, err := prolly.Decode(top)
-	if err == nil && int64(n.Count())*rebuildBytes > s.store.Free() {
+	if err == nil && int64(n.Count())*rebuildBytes > cu.store.Free() {
 		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", n.Count()*rebuildBytes/1e6)
 	}
 	return err
 }
 
-// rebuild fills a gap from the commits. The next look marks its segments.
-func (s *Station) rebuild(ctx context.Context, g gap) error {
+// rebuild fills a gap from the commits. The next pass marks its segments.
+func (cu *Custodian) rebuild(ctx context.Context, g gap) error {
 	h := g.root
-	if err := s.roomToRebuild(ctx); err != nil {
+	if err := cu.RoomToRebuild(ctx); err != nil {
 		return fmt.Errorf("no station has part of root %s, and it can't be rebuilt from its commits: %w", h.Short(), err)
 	}
-	defer s.db.Work()()
-	s.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
+	defer cu.db.Work()()
+	cu.log.Warn("no station has part of a root; rebuilding it from the commits", "root", h.Short(), "segments", len(g.segments))
 	began := time.Now()
-	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+	root, err := history.LoadRoot(ctx, cu.reader, h)
 	if err == nil {
-		err = s.db.Rebuild(ctx, root, g.segments)
+		err = cu.db.Rebuild(ctx, root, g.segments)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild root %s from its commits: %w", h.Short(), err)
 	}
-	s.metrics.rebuilds.Inc()
-	s.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
-	return s.store.Sync()
+	cu.metrics.rebuilds.Inc()
+	cu.log.Info("rebuilt", "root", h.Short(), "took", time.Since(began).Round(time.Millisecond))
+	return cu.store.Sync()
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"maps"
@@ -53,11 +53,11 @@ func (r *recentRoots) within(d time.Duration) (roots []chunk.Hash, complete bool
 }
 
 // eachRootWithin is eachShoreRoot, but may leave out roots that were last a head more than d ago. 0 means none.
-func (s *Station) eachRootWithin(d time.Duration, f func(history.Named) error) error {
-	recent := &s.stock.recent
+func (cu *Custodian) eachRootWithin(d time.Duration, f func(history.Named) error) error {
+	recent := &cu.inventory.recent
 	roots, complete := recent.within(d)
 	if !complete {
-		err := s.eachShoreRoot(func(named history.Named) error {
+		err := cu.eachShoreRoot(func(named history.Named) error {
 			if at := time.Unix(named.Time, 0); time.Since(at) < recentSpan {
 				recent.note(named.Hash, at)
 			}
@@ -69,7 +69,7 @@ func (s *Station) eachRootWithin(d time.Duration, f func(history.Named) error) e
 		return err
 	}
 	for _, h := range roots {
-		named, known, err := history.Names{Store: s.store}.Get(h)
+		named, known, err := history.Names{Store: cu.store}.Get(h)
 		if err == nil && known {
 			err = f(named)
 		}

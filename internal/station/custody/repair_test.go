@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"testing"
@@ -7,11 +7,11 @@ import (
 	"tidewater/internal/chunk"
 )
 
-func TestALookLeavesOlderRootsToARepairThatQueuesBehindIt(t *testing.T) {
-	var s Station // without a store, so that it can't see to any root
-	s.custody.owe(chunk.Hash{1}, time.Time{})
-	s.custody.repairs.Add(1)
-	if err := (&look{Station: &s}).takeOlder(t.Context()); err != nil || !s.custody.unfinished() {
-		t.Errorf("the root must stay owed: %v", err)
+func TestAPassLeavesOlderRootsToARepairThatQueuesBehindIt(t *testing.T) {
+	var cu Custodian // without a store, so that it can't see to any root
+	cu.state.enqueue(chunk.Hash{1}, time.Time{})
+	cu.state.repairs.Add(1)
+	if err := (&pass{Custodian: &cu}).repairOlder(t.Context()); err != nil || !cu.state.unfinished() {
+		t.Errorf("the root must stay queued: %v", err)
 	}
 }

@@ -1,4 +1,4 @@
-package station
+package custody
 
 import (
 	"cmp"
@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 )
 
 // serveVerify leads the custodians in a check of a root.
-func (s *Station) serveVerify(ctx context.Context, stream *link.Stream) error {
+func (cu *Custodian) serveVerify(ctx context.Context, stream *link.Stream) error {
 	var req exchange.VerifyRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
@@ -43,8 +44,8 @@ func (s *Station) serveVerify(ctx context.Context, stream *link.Stream) error {
 			_ = stream.Send(exchange.VerifyNotice{Progress: &p}) // a cut stream ends ctx
 		}
 	})
-	s.log.Info("verifying", "root", req.Root.Hash.Short(), "for", stream.Peer().ID)
-	report, err := s.verify(ctx, req)
+	cu.log.Info("verifying", "root", req.Root.Hash.Short(), "for", stream.Peer().ID)
+	report, err := cu.verify(ctx, req)
 	if errors.Is(err, op.ErrUnreachable) {
 		return stream.Send(exchange.VerifyNotice{Unreachable: err.Error()})
 	} else if err != nil {
@@ -53,17 +54,17 @@ func (s *Station) serveVerify(ctx context.Context, stream *link.Stream) error {
 	return stream.Send(exchange.VerifyNotice{Report: &report})
 }
 
-func (s *Station) verify(ctx context.Context, req exchange.VerifyRequest) (audit.Report, error) {
-	named, err := s.db.Resolve(ctx, req.Root.Hash.String())
+func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (audit.Report, error) {
+	named, err := cu.db.Resolve(ctx, req.Root.Hash.String())
 	if err != nil {
 		return audit.Report{}, err
 	}
-	c := crew{Station: s}
-	report, err := s.db.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *atlas.Report) error {
+	c := verifier{Custodian: cu}
+	report, err := cu.db.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *atlas.Report) error {
 		if root != req.Root {
 			return op.BadInput("%s is not a settled root", req.Root.Hash.Short())
 		}
-		err := s.db.CheckTreesBy(ctx, root, report, c.read)
+		err := cu.db.CheckTreesBy(ctx, root, report, c.read)
 		if err == nil && req.AllCopies && len(report.Problems) == 0 {
 			err = c.readOtherCopies(ctx)
 		}
@@ -74,17 +75,17 @@ func (s *Station) verify(ctx context.Context, req exchange.VerifyRequest) (audit
 	return report.Report, err
 }
 
-// A crew is the stations at work on one check.
-type crew struct {
-	*Station
+// A verifier is the stations at work on one check.
+type verifier struct {
+	*Custodian
 
 	mu     sync.Mutex
-	first  []*chore // of the first pass, which has every segment
+	first  []*task // of the first pass, which has every segment
 	damage audit.Report
 }
 
-// A chore is one segment, to be read by any one of some stations.
-type chore struct {
+// A task is one segment, to be read by any one of some stations.
+type task struct {
 	at      int // in the order
 	segment prolly.Subtree
 	readers []member.ID // custodians first
@@ -97,41 +98,41 @@ type failure struct {
 	why   error
 }
 
-func (t *chore) done() bool { return t.doneBy != member.ID{} }
+func (t *task) done() bool { return t.doneBy != member.ID{} }
 
 // read implements audit.Crew.
-func (c *crew) read(ctx context.Context, o audit.Order, found func(audit.Finding)) error {
-	roster, chores := c.roster(), make([]*chore, len(o.Segments))
+func (c *verifier) read(ctx context.Context, o audit.Order, found func(audit.Finding)) error {
+	roster, tasks := c.roster(), make([]*task, len(o.Segments))
 	for i, seg := range o.Segments {
-		chores[i] = &chore{at: i, segment: seg, readers: roster.Custodians(seg.Anchor)}
+		tasks[i] = &task{at: i, segment: seg, readers: roster.Custodians(seg.Anchor)}
 	}
 	if c.first == nil {
-		c.first = chores
+		c.first = tasks
 	}
-	return c.run(ctx, auditRequest{Order: o}, chores, found)
+	return c.run(ctx, auditRequest{Order: o}, tasks, found)
 }
 
 // readOtherCopies has the custodians that the first pass didn't use check their hashes.
-func (c *crew) readOtherCopies(ctx context.Context) error {
-	var chores []*chore
+func (c *verifier) readOtherCopies(ctx context.Context) error {
+	var tasks []*task
 	roster := c.roster()
 	for _, t := range c.first {
 		for _, id := range roster.Custodians(t.segment.Anchor) {
 			if id != t.doneBy {
-				chores = append(chores, &chore{segment: t.segment, readers: []member.ID{id}})
+				tasks = append(tasks, &task{segment: t.segment, readers: []member.ID{id}})
 			}
 		}
 	}
-	p := op.Progress{Stage: "checking the other copies", Unit: "segments", Total: int64(len(chores))}
-	return c.run(ctx, auditRequest{HashesOnly: true}, chores, func(audit.Finding) {
+	p := op.Progress{Stage: "checking the other copies", Unit: "segments", Total: int64(len(tasks))}
+	return c.run(ctx, auditRequest{HashesOnly: true}, tasks, func(audit.Finding) {
 		p.Done++
 		op.Report(ctx, p)
 	})
 }
 
-// run shares out the chores, and then again those that failed, until all are done. It calls found under c.mu.
-func (c *crew) run(ctx context.Context, req auditRequest, chores []*chore, found func(audit.Finding)) error {
-	left := slices.SortedFunc(slices.Values(chores), func(a, b *chore) int { return cmp.Compare(b.segment.Count, a.segment.Count) })
+// run shares out the tasks, and then again those that failed, until all are done. It calls found under c.mu.
+func (c *verifier) run(ctx context.Context, req auditRequest, tasks []*task, found func(audit.Finding)) error {
+	left := slices.SortedFunc(slices.Values(tasks), func(a, b *task) int { return cmp.Compare(b.segment.Count, a.segment.Count) })
 	return exchange.Retry(ctx, "read every segment", func(ctx context.Context, advanced func()) (bool, error) {
 		var wg sync.WaitGroup
 		for id, share := range c.shareOut(left) {
@@ -145,7 +146,7 @@ func (c *crew) run(ctx context.Context, req auditRequest, chores []*chore, found
 			})
 		}
 		wg.Wait()
-		if left = slices.DeleteFunc(left, (*chore).done); len(left) == 0 {
+		if left = slices.DeleteFunc(left, (*task).done); len(left) == 0 {
 			return true, nil
 		}
 		for _, t := range left {
@@ -158,15 +159,15 @@ func (c *crew) run(ctx context.Context, req auditRequest, chores []*chore, found
 	})
 }
 
-// shareOut gives each chore, largest first, to the least loaded of the readers that have failed it least often.
-func (c *crew) shareOut(chores []*chore) map[member.ID][]*chore {
-	shares, load, down := map[member.ID][]*chore{}, map[member.ID]uint64{}, map[member.ID]int{}
-	for _, id := range c.others() {
+// shareOut gives each task, largest first, to the least loaded of the readers that have failed it least often.
+func (c *verifier) shareOut(tasks []*task) map[member.ID][]*task {
+	shares, load, down := map[member.ID][]*task{}, map[member.ID]uint64{}, map[member.ID]int{}
+	for _, id := range peers.Others(c.x) {
 		if c.x.Health.Down(id) {
 			down[id] = 1
 		}
 	}
-	for _, t := range chores {
+	for _, t := range tasks {
 		if len(t.readers) == 0 {
 			continue
 		}
@@ -178,14 +179,14 @@ func (c *crew) shareOut(chores []*chore) map[member.ID][]*chore {
 	return shares
 }
 
-func (t *chore) fail(id member.ID, why error) {
+func (t *task) fail(id member.ID, why error) {
 	if t.failed == nil {
 		t.failed = map[member.ID]failure{}
 	}
 	t.failed[id] = failure{t.failed[id].times + 1, why}
 }
 
-func (t *chore) String() string {
+func (t *task) String() string {
 	text := audit.Name(t.segment)
 	for _, id := range t.readers {
 		if f, ok := t.failed[id]; ok {
@@ -195,10 +196,10 @@ func (t *chore) String() string {
 	return text
 }
 
-// readShare has one station do some chores.
-func (c *crew) readShare(ctx context.Context, id member.ID, req auditRequest, share []*chore, found func(audit.Finding)) error {
-	ctx, patience := op.Wait(op.WithTimeout(ctx, auditStall))
-	defer patience.End()
+// readShare has one station do some tasks.
+func (c *verifier) readShare(ctx context.Context, id member.ID, req auditRequest, share []*task, found func(audit.Finding)) error {
+	ctx, timeout := op.Wait(op.WithTimeout(ctx, auditStall))
+	defer timeout.End()
 	req.Order.Segments = make([]prolly.Subtree, len(share))
 	for i, t := range share {
 		req.Order.Segments[i] = t.segment
@@ -219,7 +220,7 @@ func (c *crew) readShare(ctx context.Context, id member.ID, req auditRequest, sh
 		if !answer.Finding.Answers(req.Order) || share[answer.Finding.Segment].done() {
 			return errors.New("its answer doesn't fit the order")
 		}
-		patience.Advanced()
+		timeout.Advanced()
 		c.take(id, share[answer.Finding.Segment], answer, req.HashesOnly, found)
 	}
 	return nil
@@ -230,8 +231,8 @@ var (
 	errDamaged = errors.New("its copy is damaged")
 )
 
-// take acts on a station's answer for one chore.
-func (c *crew) take(id member.ID, t *chore, answer audited, thisCopy bool, found func(audit.Finding)) {
+// take acts on a station's answer for one task.
+func (c *verifier) take(id member.ID, t *task, answer audited, thisCopy bool, found func(audit.Finding)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if answer.Damage != "" {

@@ -1,0 +1,134 @@
+// Package custody keeps a station's share of the atlas on its disk, and frees the disk of everything else.
+//
+// A station's share is the top tree and log of every retained root, and the segments and runs whose
+// keys the roster gives to it. Nobody hands out shares. Each station works out its own from the roster,
+// and four activities bring its disk into line.
+//
+// A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. Owners ship
+// new segments to their custodians, so a pass usually finds nothing. It matters after the station has
+// joined, been away or lost data. Every new root is queued, and stays in the queue until a pass has found
+// its share complete, so a pass costs what has changed since the last. What no station has any more is
+// rebuilt from the commits (rebuild.go).
+//
+// An inventory (inventory.go) asks other stations which roots exist, which they need, and how long their
+// oldest work has been under way. Heartbeats spread only the heads, so this is how a station hears of roots
+// that it missed, of members' tags (claims.go) and of used tokens (tokens.go).
+//
+// Rebalancing (rebalance.go) finds what the station holds beyond its share. It sends nothing, because the
+// rightful custodians fetch for themselves. It only asks them whether they have done so.
+//
+// A collection (collect.go) takes an inventory, lets old roots expire, rebalances, and has the store drop
+// whatever is then neither retained nor this station's to keep.
+//
+// They are safe together because of three rules:
+//
+//  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
+//     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
+//  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
+//     under the same roster as this station's.
+//  3. No root expires unless most witnesses have reported, and none does that any report needs. Nothing is
+//     dropped that is younger than the oldest work reported, as that work may yet put it in a root.
+//
+// Damage is found by reads, by the check of what was shipped (arrivals.go), and by a member's request to
+// verify a root (verify.go, audit.go). It makes the next pass check every mark. All of this work gives way
+// to boats' calls (pacing.go).
+package custody
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// A Host is the rest of the station.
+type Host interface {
+	// Heads returns the roots that no other known root contains. The first is the station's head.
+	Heads() []history.Root
+	// HeadsChanged returns a channel that the next change of heads closes.
+	HeadsChanged() <-chan struct{}
+	// Hear takes in another station's heads.
+	Hear(ctx context.Context, heads []history.Root, from member.ID) error
+	// NamesLock is held by whoever gives a settled root its name.
+	NamesLock() sync.Locker
+	// HoldTop makes the store hold a root's chunk, log and top tree.
+	HoldTop(ctx context.Context, root history.Root, from member.ID) error
+	// HoldBase makes the store hold the chunk and log of a root that a run builds on.
+	HoldBase(ctx context.Context, base chunk.Hash) error
+
+	// Unpublished returns the roots that this station is working on as sequencer.
+	Unpublished() []history.Root
+	// Unsettled returns the handed-over runs that the head lacks, and takes the others out of the inbox.
+	Unsettled(ctx context.Context) ([]history.Info, error)
+
+	// ServingCalls reports whether the station is doing something that a boat waits for.
+	ServingCalls() bool
+	// ExpectsCopies reports whether the segments of a new root may still be on their way here.
+	ExpectsCopies() bool
+}
+
+// A Custodian looks after one station's share. It is safe for concurrent use.
+type Custodian struct {
+	host   Host
+	x      *exchange.Exchange
+	db     *atlas.DB
+	store  *chunk.Store
+	reader fetch.Reader // searches the other stations for what the store lacks
+	log    *slog.Logger
+	self   member.ID
+	opened time.Time
+
+	state     repairState
+	woken     chan struct{} // of capacity one: a repair pass is wanted
+	inventory inventoryState
+	collector collector
+	arrivals  arrivals
+	auditors  chan struct{} // bounds the segments being verified
+	records   sync.Mutex    // held to change a claim or a redemption
+	counted   counted
+	metrics   metrics
+}
+
+// New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
+// A running station also calls Serve, and runs RepairLoop and CheckLoop.
+func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
+	return &Custodian{
+		host: host, x: x, db: db, store: x.Store, reader: db.Shop().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
+		woken:    make(chan struct{}, 1),
+		arrivals: arrivals{added: make(chan struct{}, 1)},
+		auditors: make(chan struct{}, op.Workers()),
+		metrics:  newMetrics(),
+	}
+}
+
+// Serve answers other peers' requests, until the node closes.
+func (cu *Custodian) Serve() {
+	node := cu.x.Node
+	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
+	link.HandleCall(node, claimsMethod, cu.serveClaims)
+	link.HandleCall(node, holdsMethod, cu.serveHolds)
+	node.Handle(exchange.VerifyMethod, cu.serveVerify)
+	node.Handle(auditMethod, cu.serveAudit)
+	node.Handle(inventoryMethod, cu.serveInventory)
+}
+
+func (cu *Custodian) roster() *member.Roster { return cu.x.Book.Roster() }
+
+// newest returns the station's head.
+func (cu *Custodian) newest() history.Root { return cu.host.Heads()[0] }
+
+func (cu *Custodian) persist(b *chunk.Batch) error {
+	if err := cu.store.Apply(b); err != nil {
+		return err
+	}
+	return cu.store.Sync()
+}

@@ -1,0 +1,71 @@
+package custody
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
+)
+
+// counted is how many segments in this station's custody each node of a top tree lists, under one
+// roster. Status and metrics are polled, and with it a new head costs them only the nodes that changed.
+type counted struct {
+	mu     sync.Mutex
+	roster chunk.Hash
+	under  map[chunk.Hash]int64
+}
+
+// CountShare returns how many of the head's segments are in this station's custody.
+func (cu *Custodian) CountShare(ctx context.Context) (segments int64) {
+	c, roster := &cu.counted, cu.roster().Digest()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.roster != roster || len(c.under) > maxSeen {
+		c.roster, c.under = roster, map[chunk.Hash]int64{}
+	}
+	segments, _ = cu.countUnder(ctx, history.Tree(cu.newest().Top), c.under) // custody reports a top tree that is damaged
+	return segments
+}
+
+func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, known map[chunk.Hash]int64) (segments int64, err error) {
+	unknown := func(sub prolly.Subtree) bool {
+		n, ok := known[sub.Hash]
+		if segments += n; sub.Anchor != nil && cu.InCustody(sub.Anchor) {
+			segments++
+		}
+		return !ok && sub.Anchor == nil
+	}
+	err = prolly.Walk(ctx, cu.store, trees, nil, unknown, func(sub prolly.Subtree, node *prolly.Node) error {
+		n, err := cu.countUnder(ctx, node.Children(sub), known)
+		if segments += n; err != nil {
+			return err
+		}
+		known[sub.Hash] = n
+		return prolly.SkipChildren
+	})
+	return segments, err
+}
+
+type metrics struct{ taken, checked, rebuilds prometheus.Counter }
+
+func newMetrics() metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
+	}
+	return metrics{
+		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
+		checked:  counter("shipped_checked_chunks", "Chunks that were shipped here, and have since been checked."),
+		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
+	}
+}
+
+// Metrics sends custody's counters.
+func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
+	for _, c := range []prometheus.Counter{cu.metrics.taken, cu.metrics.checked, cu.metrics.rebuilds} {
+		c.Collect(to)
+	}
+}

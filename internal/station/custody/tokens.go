@@ -1,0 +1,55 @@
+package custody
+
+import (
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+)
+
+const redemptionPrefix = "station/token/"
+
+// A Redemption is the member that a token made.
+type Redemption struct {
+	Member     member.Member
+	Credential []byte
+}
+
+// Redeem notes a redemption, and returns the first member that this station knows the token to have made.
+func (cu *Custodian) Redeem(r Redemption) (member.ID, error) {
+	if err := cu.mergeRedemptions([]Redemption{r}); err != nil {
+		return member.ID{}, err
+	}
+	first, _, err := history.ReadNote[Redemption](cu.store, redemptionPrefix+r.Member.Invite.Hex())
+	return first.Member.ID, err
+}
+
+func (cu *Custodian) mergeRedemptions(news []Redemption) error {
+	if err := cu.noteRedemptions(news); err != nil {
+		return err
+	}
+	return cu.store.Sync()
+}
+
+func (cu *Custodian) noteRedemptions(news []Redemption) error {
+	cu.records.Lock()
+	defer cu.records.Unlock()
+	var b chunk.Batch
+	for _, r := range news {
+		key := redemptionPrefix + r.Member.Invite.Hex()
+		if _, used, err := cu.store.Meta(key); err != nil {
+			return err
+		} else if !used {
+			b.Set(key, history.Marshal(r))
+		}
+	}
+	return cu.store.Apply(&b)
+}
+
+// Redemptions returns every redemption that this station knows of.
+func (cu *Custodian) Redemptions() (all []Redemption, err error) {
+	err = history.ScanNotes(cu.store, redemptionPrefix, func(_ string, r Redemption) error {
+		all = append(all, r)
+		return nil
+	})
+	return all, err
+}

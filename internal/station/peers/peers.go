@@ -1,0 +1,77 @@
+// Package peers is how the parts of a station choose among the other stations, and ask several at once.
+package peers
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/station/quorum"
+)
+
+// Others returns the stations apart from this one.
+func Others(x *exchange.Exchange) (ids []member.ID) {
+	for _, e := range x.Book.Roster().Stations() {
+		if e.ID != x.Self.ID() {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// Up returns those of the stations that seem to be up.
+func Up(x *exchange.Exchange, ids []member.ID) (up []member.ID) {
+	for _, id := range ids {
+		if !x.Health.Down(id) {
+			up = append(up, id)
+		}
+	}
+	return up
+}
+
+// RecordKeepers returns the other stations that get every root, claim and token.
+func RecordKeepers(x *exchange.Exchange) []member.ID {
+	ids := Others(x)
+	if len(ids) > member.SmallFleet {
+		ids = slices.DeleteFunc(x.Book.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+	}
+	for _, e := range x.Book.Roster().Former() {
+		if e.ID != x.Self.ID() && x.Node.Connected(e.ID) { // it is still handing its data on
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// IsMajority reports whether this station and those that answered are most of the witnesses.
+func IsMajority(x *exchange.Exchange, answered func(member.ID) bool) bool {
+	witnesses := x.Book.Roster().Witnesses()
+	needed := quorum.Majority(len(witnesses))
+	return len(slices.DeleteFunc(witnesses, func(id member.ID) bool { return id != x.Self.ID() && !answered(id) })) >= needed
+}
+
+// AskEach makes one call to each station at once, and returns the answers that came.
+func AskEach[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []member.ID, m link.Method, req Req) map[member.ID]Resp {
+	return AskEachFor[Req, Resp](ctx, x, to, m, func(member.ID) Req { return req })
+}
+
+// AskEachFor is AskEach with a request of its own for each station.
+func AskEachFor[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []member.ID, m link.Method, req func(member.ID) Req) map[member.ID]Resp {
+	answers := map[member.ID]Resp{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, id := range to {
+		wg.Go(func() {
+			if answer, err := link.Call[Req, Resp](ctx, x.Node, link.Target{ID: id}, m, req(id)); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = answer
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
