@@ -6,10 +6,11 @@
 //     listed, and shares them out among their custodians.
 //  2. Once all of those are built, it does the same for the indexes. Each order has a
 //     manifest: the stations whose rows the job must pull.
-//  3. Once the documents are on two disks, it puts them in the top tree. That gives a
-//     partial root, on which the next epoch's documents can start.
-//  4. Once the indexes are on two disks too, and the sums of both stages agree, it
-//     makes the root.
+//  3. Meanwhile it puts the documents in the top tree. That gives a partial root, on
+//     which the next epoch's documents can start.
+//  4. Once the indexes are built too, and the sums of both stages agree, it makes the root.
+//  5. Each new segment is then on one disk, its builder's. The assembler stays at work until
+//     the sequencer has heard that the custodians have their copies.
 //
 // The base may itself be partial at first. Steps 2 to 4 then wait until it is whole.
 //
@@ -21,10 +22,18 @@
 // its report still counts. A share is done when its owner has done it or all its
 // parts are done, so every task is counted in the sums exactly once.
 //
-// A share whose segments are safe is made again only if its rows are still needed.
-// That reaches back through the stages: a lost job of indexes needs rows from the
-// documents, whose jobs need sorted edits, which any custodian of the runs can
-// sort again. The jobs that were waiting get a new manifest, and keep what they have pulled.
+// A share that was built is lost with its owner too, even after the root is made, and
+// must then come out with the same hashes. That reaches back through the stages:
+// a lost job of indexes needs rows from the documents, whose jobs need sorted edits,
+// which any custodian of the runs can sort again. The jobs that were waiting get a new
+// manifest, and keep what they have pulled. Jobs of later epochs that start from the
+// lost segments wait for as long as those are being made again.
+//
+// # Replay
+//
+// An epoch that no assembler remembers can be replayed from its base and its commits.
+// That is an epoch like any other, but it builds only the lost segments and the documents
+// that their rows come from, and checks them against the published hashes in place of the sums.
 //
 // There are two timeouts, for a share that has stopped moving or never ends, and for one that is far
 // slower than the rest of its stage. They change who is asked, in later epochs too.
@@ -41,6 +50,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
 )
@@ -49,18 +59,34 @@ import (
 type Fleet interface {
 	// Order yields the stations in a key's order.
 	Order(key []byte) iter.Seq[member.ID]
+	// Size is how many stations there are.
+	Size() int
 	// Up reports whether a station can be given a job.
 	Up(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
 	// Suspect says that a station has held up a job, though it seems to be up. It is then suspected for a while.
 	Suspect(id member.ID, now epoch.Time)
+	// Stalled says more: that the segments which it alone has may be out of reach.
+	Stalled(member.ID)
 	// Suspected reports whether it should get one only if not even a spared custodian can.
 	Suspected(member.ID) bool
 	// Distance is the round trip to it.
 	Distance(member.ID) time.Duration
 	// Down lists the stations that are not up.
 	Down() []member.ID
+	// Built notes that a station has made a segment.
+	Built(segment chunk.Hash, by Builder)
+	// Builder returns who made a segment, unless all its custodians are known to have it.
+	Builder(segment chunk.Hash) (Builder, bool)
+	// Remade returns when some work of making lost segments again last got somewhere.
+	Remade() epoch.Time
+}
+
+// A Builder is the station that has made a segment, with about how many rows it changed.
+type Builder struct {
+	Station member.ID
+	Rows    int
 }
 
 // An Epoch is what an assembler is to make.
@@ -74,6 +100,10 @@ type Epoch struct {
 	Unsorted []history.Info // the other runs that it needs
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
+	// Patient says that the epoch should wait for old segments that are being made again. Others fail, as they would hold up small calls.
+	Patient bool
+	// Remake makes the epoch a replay. It lists in key order the segments to make again.
+	Remake []prolly.Subtree
 }
 
 // Found is a job, and who has it.
@@ -88,23 +118,27 @@ type Assembler struct {
 	out   *epoch.Outbox
 	fleet Fleet
 
+	losesIndexes bool // it is a replay that needs its second stage
+
 	stages     [3]stage
 	assembling bool
 	partial    *history.Root
 	root       *history.Root
+	replayed   bool
 	failure    *epoch.Failure
 }
 
 // New starts work on an epoch.
 func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 	a := &Assembler{Epoch: e, out: out, fleet: fleet}
+	a.losesIndexes = slices.ContainsFunc(e.Remake, func(seg prolly.Subtree) bool { return !settle.DocumentKeys.Overlaps(seg.Span.Lo, seg.Span.Hi) })
 	for i := range a.stages {
 		a.stages[i].kind = epoch.Stage(i)
 	}
 	sorting := &a.stages[epoch.Sort]
 	sorting.divided = true
 	for _, o := range e.Offers {
-		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), copied: true,
+		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station),
 			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
 	}
 	sorting.offered = len(sorting.all)
@@ -129,10 +163,42 @@ func (a *Assembler) Ending() bool {
 	return a.root != nil || indexes.divided && 2*indexes.finished >= len(indexes.first)
 }
 
-// Root returns the epoch's root, once that is made. Each of its new segments is on two disks.
+// Root returns the epoch's root, once that is made. A replay makes none.
 func (a *Assembler) Root() *history.Root { return a.root }
 
-// Failure returns why there will be no root, if that is known.
+// Replayed reports whether a replay has made all its segments.
+func (a *Assembler) Replayed() bool { return a.replayed }
+
+// Remaking reports whether the epoch is a replay, or has lost segments that it had built.
+func (a *Assembler) Remaking() bool {
+	for st, sh := range a.shares() {
+		if st.kind != epoch.Sort && sh.result != nil && !sh.safe() && !sh.needless() {
+			return true
+		}
+	}
+	return a.Remake != nil
+}
+
+// Segments yields the segments that have been built.
+func (a *Assembler) Segments() iter.Seq[prolly.Subtree] {
+	return slices.Values(slices.Concat(a.stages[epoch.Documents].built, a.stages[epoch.Indexes].built))
+}
+
+// Locations says which station has each of them.
+func (a *Assembler) Locations() (locations []epoch.Location) {
+	for st, sh := range a.shares() {
+		if st.kind != epoch.Sort && sh.stored {
+			at := epoch.Location{Station: sh.owner}
+			for _, t := range sh.tasks {
+				at.Anchors = append(at.Anchors, st.tasks[t].Span.Lo)
+			}
+			locations = append(locations, at)
+		}
+	}
+	return locations
+}
+
+// Failure returns why there will be no root, or why lost segments of it can't be made again, if that is known.
 func (a *Assembler) Failure() *epoch.Failure { return a.failure }
 
 // Conflicts returns the conflicts that the epoch's edits are in, once its documents are built.
@@ -174,20 +240,36 @@ func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
 
 // Attached says that a station has a new stream, and may have missed its orders. That is
 // no progress, or a station that breaks its stream at every order would never seem to have stopped.
-func (a *Assembler) Attached(now epoch.Time, id member.ID) {
+// If it no longer has a job that it had built, it has restarted, perhaps on another disk.
+func (a *Assembler) Attached(now epoch.Time, id member.ID, jobs []epoch.Job) {
 	for st, sh := range a.shares() {
-		if sh.owner == id && sh.open() {
+		switch {
+		case sh.owner != id:
+		case sh.open():
 			sent, moved, early := sh.sent, sh.moved, sh.early
 			if a.send(now, st, sh); !early {
 				sh.sent, sh.moved = sent, moved
 			}
+		case sh.result != nil && !slices.ContainsFunc(jobs, func(j epoch.Job) bool { return j.Epoch == a.Name && j.Name == sh.name }):
+			sh.lose("it has restarted")
 		}
 	}
+	a.advance(now)
 }
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
 	loseAll(a.stages[:], id, "it is down")
+	a.advance(now)
+}
+
+// Stalled says that a station has stopped getting anywhere in some epoch. What it has built may be out of reach.
+func (a *Assembler) Stalled(now epoch.Time, id member.ID) {
+	for _, sh := range a.shares() {
+		if sh.owner == id && sh.stored {
+			sh.lose("it has stopped getting anywhere")
+		}
+	}
 	a.advance(now)
 }
 
@@ -214,7 +296,7 @@ func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 	}
 }
 
-func (a *Assembler) over() bool { return a.root != nil || a.failure != nil }
+func (a *Assembler) over() bool { return a.replayed || a.failure != nil }
 
 func (a *Assembler) fail(why string) {
 	if !a.over() {
@@ -233,7 +315,7 @@ func (a *Assembler) Report(now epoch.Time, from member.ID, r epoch.Report) {
 }
 
 func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
-	if sh.awaits = r.Awaits; r.Moved {
+	if sh.awaits, sh.lacks = r.Awaits, r.Lacks; r.Moved {
 		sh.moved = now
 	}
 	if r.Gone && r.Awaits != nil {
@@ -242,7 +324,6 @@ func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
 	if r.Result != nil && (r.Result.Rows.Held() || !a.holds(st, sh)) {
 		a.accept(now, st, sh, r.Result)
 	}
-	sh.copied = sh.copied || r.Copied && sh.result != nil
 	switch {
 	case r.Failure == nil || sh.lost:
 	case r.Failure.Kind == epoch.Missing && !sh.needless():
@@ -293,6 +374,8 @@ func (sh *share) overdue(now epoch.Time) bool {
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
+		case sh.open() && sh.lacks != "":
+			a.awaitOld(now, sh)
 		case st.straggles(now, sh):
 			sh.lose("it is far slower than the others")
 			a.fleet.Suspect(sh.owner, now)
@@ -303,12 +386,33 @@ func (a *Assembler) Tick(now epoch.Time) {
 			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
 			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
 			a.fleet.Suspect(sh.awaits.Holder, now)
+			a.fleet.Stalled(sh.awaits.Holder)
 		default:
 			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
 			a.fleet.Suspect(sh.owner, now)
+			a.fleet.Stalled(sh.owner)
 		}
 	}
 	a.advance(now)
+}
+
+// hastyPatience is how long an epoch that is not patient waits for an old segment.
+const hastyPatience = 3 * time.Second
+
+// awaitOld decides how long a share may lack old segments. That is not its owner's fault. Another custodian
+// may be better placed, but if that lacks them too, then nobody has them.
+func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
+	expired := now-sh.moved > hastyPatience
+	if a.Patient || a.root != nil {
+		expired = now-max(sh.moved, a.fleet.Remade()) > stallPatience
+	}
+	switch sh.began, sh.sent = now, now; {
+	case !expired:
+	case sh.parent == nil || sh.needless():
+		sh.lose(sh.lacks)
+	default:
+		a.failure = &epoch.Failure{Kind: epoch.Missing, Why: sh.lacks}
+	}
 }
 
 // Divided takes a stage's tasks, and gives them out.
@@ -358,9 +462,13 @@ func (a *Assembler) advance(now epoch.Time) {
 	if a.Partial {
 		return
 	}
-	a.divide(indexes, documents)
+	if a.Remake == nil || a.losesIndexes {
+		a.divide(indexes, documents)
+	}
 	switch {
-	case a.assembling:
+	case a.Remake != nil:
+		a.endReplay(documents, indexes)
+	case a.assembling || a.root != nil:
 	case a.partial == nil && documents.done((*share).safe):
 		a.assemble(a.Base, documents, nil)
 	case a.partial != nil && indexes.done((*share).safe):
@@ -370,6 +478,24 @@ func (a *Assembler) advance(now epoch.Time) {
 		}
 		a.assemble(*a.partial, indexes, &check)
 	}
+}
+
+// endReplay ends a replay whose segments are built, if they are the ones that were published.
+func (a *Assembler) endReplay(documents, indexes *stage) {
+	if !documents.done((*share).safe) || a.losesIndexes && !indexes.done((*share).safe) {
+		return
+	}
+	made := map[chunk.Hash]bool{}
+	for seg := range a.Segments() {
+		made[seg.Hash] = true
+	}
+	for _, seg := range a.Remake {
+		if !made[seg.Hash] {
+			a.fail("the replay did not give segment " + seg.Hash.Short() + ", which was published")
+			return
+		}
+	}
+	a.replayed = true
 }
 
 // divide asks for a stage's tasks, as soon as the stage before is built.

@@ -3,17 +3,24 @@ package assembler
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
 )
 
-// Any of a segment's custodians can build it. A stage lasts as long as its slowest
-// job, and segments' sizes vary as widely as their mean. So a large epoch evens out
-// the rows, and a small one picks whoever answers soonest.
+// Any station can build a segment, but one that lacks the old version must fetch that while
+// boats wait. So a segment is built where the old one is: on its custodians or, until they
+// have copied it, on its last builder. That goes for a segment that splits off too, although it
+// belongs to other custodians. They fetch it afterwards, like any copy.
+//
+// A stage lasts as long as its slowest job, and segments' sizes vary as widely as their mean. So
+// a large epoch evens out the rows, and pays for a fetch where a station would otherwise have
+// more than its share. A small one picks whoever answers soonest.
 
 // maxLosses is how often the same work may be lost before its epoch fails.
 const maxLosses = 6
@@ -22,7 +29,7 @@ const maxLosses = 6
 func (a *Assembler) giveOut(now epoch.Time, st *stage) {
 	free := make([]bool, len(st.tasks))
 	for t := range free {
-		free[t] = true
+		free[t] = a.needs(st, st.tasks[t])
 	}
 	for _, found := range a.Found {
 		if tasks := st.match(found.Anchors, free); len(tasks) > 0 && a.fleet.Up(found.Owner) && a.nameOf(st, tasks) == found.Name {
@@ -39,6 +46,12 @@ func (a *Assembler) giveOut(now epoch.Time, st *stage) {
 		}
 	}
 	a.assign(now, st, rest, nil)
+}
+
+// needs reports whether a task must be built. A replay needs those of its segments, and all documents if it needs their rows.
+func (a *Assembler) needs(st *stage, t prolly.Task) bool {
+	_, lost := slices.BinarySearchFunc(a.Remake, t.Span.Lo, func(seg prolly.Subtree, key []byte) int { return slices.Compare(seg.Anchor, key) })
+	return a.Remake == nil || lost || st.kind == epoch.Documents && a.losesIndexes
 }
 
 // match returns the tasks with the given anchors, or nil unless all of them are there and free.
@@ -77,25 +90,109 @@ func (sh *share) owners() (ids []member.ID) {
 	return ids
 }
 
+// slack is how much more than the mean a station is given before others fetch segments to relieve it.
+const slack = 1.15
+
 // assign gives out tasks, heaviest first, as the first shares of a stage or as the parts of a lost one.
 func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) {
-	assigned, load, tried := map[member.ID][]int{}, map[member.ID]int{}, lost.owners()
-	cheaper := func(x, y member.ID) int { return cmp.Compare(a.fleet.Distance(x), a.fleet.Distance(y)) }
-	if a.Large {
-		cheaper = func(x, y member.ID) int { return cmp.Compare(load[x], load[y]) }
+	assigned, load, tried, total := map[member.ID][]int{}, map[member.ID]int{}, lost.owners(), 0
+	for _, t := range tasks {
+		total += st.weights[t]
 	}
+	fair := int(slack * float64(total) / float64(max(a.fleet.Size(), 1)))
 	for _, t := range slices.SortedStableFunc(slices.Values(tasks), func(x, y int) int { return cmp.Compare(st.weights[y], st.weights[x]) }) {
 		able := a.able(st.tasks[t].Span.Lo, tried)
 		if len(able) == 0 {
 			return
 		}
-		id := slices.MinFunc(able, cheaper)
-		assigned[id], load[id] = append(assigned[id], t), load[id]+st.weights[t]
+		old := a.oldOf(st, t)
+		// What is made again goes to a custodian, since readers are told only of first builders.
+		if lost == nil && a.Remake == nil {
+			able = a.withHolders(able, old)
+		}
+		id := slices.MinFunc(able, func(x, y member.ID) int {
+			if !a.Large {
+				return cmp.Or(cmp.Compare(old.cost(x), old.cost(y)), cmp.Compare(a.fleet.Distance(x), a.fleet.Distance(y)))
+			}
+			// A fetch costs its source as much again.
+			excess := func(id member.ID) int { return max(load[id]+st.weights[t], fair) + 2*old.cost(id) }
+			return cmp.Or(cmp.Compare(excess(x), excess(y)), cmp.Compare(load[x], load[y]))
+		})
+		assigned[id], load[id] = append(assigned[id], t), load[id]+st.weights[t]+old.cost(id)
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(assigned), member.ID.Compare) {
 		slices.Sort(assigned[id])
 		a.start(now, st, &share{owner: id, tasks: assigned[id], parent: lost})
 	}
+}
+
+// An oldSegment is one that a task starts from.
+type oldSegment struct {
+	custodians []member.ID
+	builder    *Builder // if the custodians may not have it yet
+	entries    int      // about how many of them the task takes over
+}
+
+type oldSegments []oldSegment
+
+// oldOf describes the segments that a task starts from. One that splits is taken to do so evenly.
+func (a *Assembler) oldOf(st *stage, t int) (olds oldSegments) {
+	for _, seg := range st.tasks[t].Old {
+		old := oldSegment{entries: int(min(seg.Count, math.MaxInt32)) / st.pieces[seg.Hash]}
+		for id := range a.fleet.Order(seg.Anchor) {
+			if old.custodians = append(old.custodians, id); len(old.custodians) == member.Copies {
+				break
+			}
+		}
+		if b, ok := a.fleet.Builder(seg.Hash); ok && a.fleet.Up(b.Station) {
+			old.builder = &b
+		}
+		olds = append(olds, old)
+	}
+	return olds
+}
+
+// fetchedPerRow is how many entries of a segment can be fetched for the cost of applying one row.
+const fetchedPerRow = 2
+
+// cost is what a station must fetch before it can start, in rows. A custodian that is behind needs only what has changed.
+func (olds oldSegments) cost(id member.ID) (rows int) {
+	for _, old := range olds {
+		switch custodian := slices.Contains(old.custodians, id); {
+		case old.builder != nil && old.builder.Station == id, old.builder == nil && custodian:
+		case custodian:
+			rows += 1 + min(old.builder.Rows, old.entries)/fetchedPerRow
+		default:
+			rows += 1 + old.entries/fetchedPerRow
+		}
+	}
+	return rows
+}
+
+// withHolders adds to a task's candidates the stations that have its old segments, as far as they are fit for work.
+func (a *Assembler) withHolders(able []member.ID, olds oldSegments) []member.ID {
+	for _, old := range olds {
+		holders := slices.DeleteFunc(slices.Clone(old.custodians), func(id member.ID) bool { return !a.fleet.Up(id) || a.fleet.Spared(id) })
+		if old.builder != nil {
+			holders = []member.ID{old.builder.Station}
+		}
+		for _, id := range holders {
+			if !a.fleet.Suspected(id) && !slices.Contains(able, id) {
+				able = append(able, id)
+			}
+		}
+	}
+	return able
+}
+
+// locate lists the builders of those old segments of an order that its owner may have to fetch from them.
+func (a *Assembler) locate(owner member.ID, tasks []prolly.Task) (locations []epoch.Location) {
+	for _, seg := range settle.OldSegments(tasks) {
+		if b, ok := a.fleet.Builder(seg.Hash); ok && b.Station != owner {
+			locations = append(locations, epoch.Location{Station: b.Station, Anchors: [][]byte{seg.Anchor}})
+		}
+	}
+	return locations
 }
 
 // able returns the stations that are equally fit for the work under a key: its custodians,
@@ -170,6 +267,7 @@ func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	sh.sent, sh.moved, sh.awaits, sh.early = now, now, nil, false
 	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
+	order.Locations = a.locate(sh.owner, order.Tasks)
 	for _, in := range sh.inputs {
 		order.Inputs = append(order.Inputs, epoch.Input{Name: in.name, Sources: in.sources})
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -20,10 +21,11 @@ type stage struct {
 
 	tasks   []prolly.Task
 	weights []int
-	built   []prolly.Subtree // of each task, once anyone has reported it
-	first   []*share         // have each task once
-	all     []*share         // with their parts
-	offered int              // how many at the head of all are the offers' own rows
+	pieces  map[chunk.Hash]int // how many tasks start from each old segment
+	built   []prolly.Subtree   // of each task, once anyone has reported it
+	first   []*share           // have each task once
+	all     []*share           // with their parts
+	offered int                // how many at the head of all are the offers' own rows
 	anyLost bool
 
 	// Of the first shares that their own owners have built: how many, and the most time and weight.
@@ -52,26 +54,27 @@ type share struct {
 	parts  []*share // that take its place once it is lost
 
 	result *epoch.Result
-	copied bool
+	stored bool // its segments are on its owner's disk, and in reach
 	lost   bool
 	why    string // it was
 
 	began       epoch.Time // or last had a good reason to wait
 	sent, moved epoch.Time
 	awaits      *epoch.Source
-	blamed      bool // a source, for a stall
-	early       bool // it waits for the base to be whole
+	lacks       string // why it has not got its old segments
+	blamed      bool   // a source, for a stall
+	early       bool   // it waits for the base to be whole
 }
 
 func (sh *share) lose(why string) {
-	if !sh.lost {
+	if sh.stored = false; !sh.lost {
 		sh.stage.anyLost = true
 		sh.lost, sh.why = true, fmt.Sprintf("station %s: %s", sh.owner, why)
 	}
 }
 
 // open reports whether the owner is counted on for something more.
-func (sh *share) open() bool { return !sh.lost && !sh.copied }
+func (sh *share) open() bool { return !sh.lost && sh.result == nil }
 
 // either reports whether a share has some property itself, or through all its parts.
 func (sh *share) either(own bool, property func(*share) bool) bool {
@@ -83,14 +86,14 @@ func every(shares []*share, property func(*share) bool) bool {
 }
 
 func (sh *share) built() bool   { return sh.either(sh.result != nil, (*share).built) }
-func (sh *share) safe() bool    { return sh.either(sh.copied, (*share).safe) }
+func (sh *share) safe() bool    { return sh.either(sh.stored, (*share).safe) }
 func (sh *share) hasRows() bool { return sh.either(sh.ownsRows(), (*share).hasRows) }
 
 func (sh *share) ownsRows() bool { return sh.result != nil && (!sh.lost || !sh.result.Rows.Held()) }
 
 // needless reports whether a share that this one stands in for has been finished by its own owner after all.
 func (sh *share) needless() bool {
-	return sh.parent != nil && (sh.parent.copied && sh.parent.ownsRows() || sh.parent.needless())
+	return sh.parent != nil && (sh.parent.stored && sh.parent.ownsRows() || sh.parent.needless())
 }
 
 func (sh *share) source() epoch.Source { return epoch.Source{Holder: sh.owner, Name: sh.name} }
@@ -117,6 +120,12 @@ func (st *stage) add(sh *share) {
 
 func (st *stage) divide(e epoch.Divided) {
 	st.divided, st.tasks, st.weights, st.built = true, e.Tasks, e.Weights, make([]prolly.Subtree, len(e.Tasks))
+	st.pieces = map[chunk.Hash]int{}
+	for _, t := range st.tasks {
+		for _, old := range t.Old {
+			st.pieces[old.Hash]++
+		}
+	}
 	for i, in := range st.inputs {
 		in.touches = e.Touches[i]
 	}
@@ -147,9 +156,11 @@ func (a *Assembler) accept(now epoch.Time, st *stage, sh *share, result *epoch.R
 		if known, seg := st.built[t], result.Segments[i]; known.Anchor != nil && known.Hash != seg.Hash {
 			a.fail(fmt.Sprintf("station %s built segment %s where another built %s", sh.owner, seg.Hash.Short(), known.Hash.Short()))
 		}
-		st.built[t] = result.Segments[i]
+		if st.built[t] = result.Segments[i]; !st.built[t].Hash.IsZero() {
+			a.fleet.Built(st.built[t].Hash, Builder{sh.owner, st.weights[t]})
+		}
 	}
-	if sh.result = result; sh.parent == nil {
+	if sh.result, sh.stored = result, true; sh.parent == nil {
 		st.finished, st.longest, st.heaviest = st.finished+1, max(st.longest, now-sh.sent), max(st.heaviest, sh.weight)
 	}
 }
@@ -181,13 +192,17 @@ func (st *stage) fits(sh *share, result *epoch.Result) bool {
 }
 
 // replaceLost has the lost shares of a stage done again, as far as their segments
-// aren't safe or the next stage still needs their rows, and tells that stage where those are.
+// are out of reach or the next stage still needs their rows, and tells that stage where those are.
 func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
 	if !st.anyLost {
 		return
 	}
+	needed := (*share).safe
+	if st.kind == epoch.Sort {
+		needed = (*share).built
+	}
 	for _, sh := range st.first {
-		a.replace(now, st, sh, (*share).safe)
+		a.replace(now, st, sh, needed)
 	}
 	if next == nil {
 		return
@@ -196,7 +211,6 @@ func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
 		if !in.lost || !in.result.Rows.Held() {
 			continue
 		}
-		// A share that is built but not yet copied counts: its owner may restart, and do it again.
 		pullers := slices.DeleteFunc(slices.Clone(next.all), func(sh *share) bool { return !sh.open() || !slices.Contains(sh.inputs, in) })
 		if len(pullers) > 0 {
 			a.replace(now, st, in.share, (*share).hasRows)

@@ -59,6 +59,9 @@ type (
 		Holding *history.Root
 		// Thorough allows for reading runs, which it takes to settle a writer that has forked.
 		Thorough bool
+		// Replay, if set, is a published root. The plan then has no offers, and takes exactly
+		// the commits that lead from Base to that root, if any of their segments are lost.
+		Replay *history.Root
 	}
 	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
 	Divide struct {
@@ -87,6 +90,8 @@ type (
 		Root    history.Root
 		Flights []Flight
 		Askers  []member.ID
+		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
+		Locations []Location
 	}
 	// Compare finds out how one of the station's heads differs from the sequencer's tip. It is answered by [Compared].
 	Compare struct {
@@ -126,6 +131,7 @@ type Attempt uint64
 // The owner's actions.
 type (
 	// Fetch begins a job: it gets what the station lacks of the old segments. It is answered by [Fetched].
+	// If that says [Late], it is asked for again in the same attempt.
 	Fetch struct {
 		Attempt Attempt
 		Order   *Order
@@ -139,7 +145,7 @@ type (
 		From    []byte
 	}
 	// Build does a job, with the rows pulled so far, and stops its other pulls. It is
-	// answered by [Built] and then [Copied]. Rows that it holds may be pulled until Drop.
+	// answered by [Built]. Rows that it holds may be pulled until Drop.
 	Build struct {
 		Attempt Attempt
 		Order   *Order

@@ -16,8 +16,10 @@ package epoch
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"iter"
+	"slices"
 	"time"
 
 	"tidewater/internal/history"
@@ -54,6 +56,11 @@ func nameOf(text []byte) Name {
 // NameOf names the epoch that leads from one root's commits to those of a log.
 func NameOf(base history.Root, log [32]byte) Name {
 	return nameOf(append(base.Log[:], log[:]...))
+}
+
+// NameOfReplay names one try at a replay. It must find no finished jobs: their segments are what is lost.
+func NameOfReplay(r Replay, try Flight) Name {
+	return nameOf(binary.AppendUvarint(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), uint64(try)))
 }
 
 // NameOfRuns names the sorted edits of some runs.
@@ -148,9 +155,17 @@ type Order struct {
 	Tasks  []prolly.Task `cbor:",omitempty"`
 	Inputs []Input       `cbor:",omitempty"` // rows to pull
 	Inline [][]byte      `cbor:",omitempty"` // rows; filled in as the order is sent
-	Down   []member.ID   `cbor:",omitempty"` // stations that get no copies, and aren't waited for
+	Down   []member.ID   `cbor:",omitempty"` // stations that aren't waited for
+	// Locations says where those old segments are that other stations have built, and may not have been copied yet.
+	Locations []Location `cbor:",omitempty"`
 
 	Commits *Commits `cbor:",omitempty"` // for documents
+}
+
+// A Location says which station has built the latest segments under some anchors.
+type Location struct {
+	Station member.ID
+	Anchors [][]byte
 }
 
 // Commits is what the document stage must know of its epoch.
@@ -166,13 +181,14 @@ type Commits struct {
 // A Report is what has become of a job. It has the Result when that is new, and whenever the job is ordered again.
 type Report struct {
 	Epoch, Name Name
-	Result      *Result  `cbor:",omitempty"`
-	Copied      bool     `cbor:",omitempty"` // its segments are on two disks
+	Result      *Result  `cbor:",omitempty"` // its segments are on the owner's disk
 	Failure     *Failure `cbor:",omitempty"` // the owner has given it up
 	Moved       bool     `cbor:",omitempty"` // it has got somewhere since the last report
 	// Awaits is a source from which the job has yet to get its rows, and Gone says that its holder no longer has them.
 	Awaits *Source `cbor:",omitempty"`
 	Gone   bool    `cbor:",omitempty"`
+	// Lacks says why the job has not got its old segments yet, although it has tried.
+	Lacks string `cbor:",omitempty"`
 }
 
 // A Result is what a job has made.
@@ -200,4 +216,5 @@ const (
 	Broken  FailureKind = iota // another station may succeed
 	Missing                    // no station in reach has some input, so none would
 	Early                      // the job must read the indexes of a base that is partial
+	Late                       // an old segment has not been found yet, but may be on its way or being made again
 )

@@ -25,6 +25,10 @@ type (
 	HeadsChanged struct{ Heads []history.Root }
 	// ReadyChanged says whether the station has caught up, and holds its share. At first it has not.
 	ReadyChanged struct{ Ready bool }
+	// HoldsChanged gives the latest roots of which the station holds its share.
+	HoldsChanged struct{ Roots []chunk.Hash }
+	// Missed asks for a replay, in place of any earlier one. The action [Replayed] says when it has ended.
+	Missed struct{ Replay }
 )
 
 // Streams.
@@ -78,7 +82,9 @@ type (
 		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
 		Unsorted []history.Info
 		Verdicts []Verdict // one for each offer
-		Err      string
+		// Lost, for a replay, lists in key order the segments to make again. If there are none, the plan is empty.
+		Lost []prolly.Subtree
+		Err  string
 	}
 	// Divided answers Divide.
 	Divided struct {
@@ -150,15 +156,10 @@ type (
 		Reached []byte // if not, all rows below this key have been added
 		Gone    Name   // if the holder says that it doesn't have these rows
 	}
-	// Built answers Build once the job's segments are made.
+	// Built answers Build once the job's segments are on this station's disk.
 	Built struct {
 		Attempt Attempt
 		Result  *Result
-		Failure *Failure
-	}
-	// Copied answers it again, once they are on two disks.
-	Copied struct {
-		Attempt Attempt
 		Failure *Failure
 	}
 	// Moved says that one of a job's actions has got somewhere. Once a second is often enough.

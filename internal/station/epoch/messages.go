@@ -3,6 +3,7 @@ package epoch
 import (
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/settle"
@@ -14,10 +15,12 @@ import (
 
 // Up is a message to a sequencer. It has one field set.
 type Up struct {
-	Hello  *Hello  `cbor:"1,keyasint,omitempty"`
-	Ready  *bool   `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
-	Offer  *Offer  `cbor:"3,keyasint,omitempty"`
-	Report *Report `cbor:"4,keyasint,omitempty"`
+	Hello  *Hello       `cbor:"1,keyasint,omitempty"`
+	Ready  *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
+	Offer  *Offer       `cbor:"3,keyasint,omitempty"`
+	Report *Report      `cbor:"4,keyasint,omitempty"`
+	Holds  []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
+	Replay *Replay      `cbor:"11,keyasint,omitempty"`
 }
 
 // Hello says that a station follows this sequencer from now on.
@@ -25,6 +28,18 @@ type Hello struct {
 	Ready  bool    // it has caught up since it started, and so may own segments
 	Jobs   []Job   `cbor:",omitempty"` // that it has from an earlier sequencer, or an earlier stream
 	Backup *Backup `cbor:",omitempty"`
+	// Holds is the latest roots of which the station has its whole share.
+	Holds []chunk.Hash `cbor:",omitempty"`
+}
+
+// Replay asks for those segments of Root to be made again that no station in reach has, and that are not in Base.
+// Root holds all the commits of Base, and the station that asks has its share of Base.
+type Replay struct{ Base, Root history.Root }
+
+// Replayed answers a Replay. Unless Err is set, each of those segments is now on some station.
+type Replayed struct {
+	Root chunk.Hash
+	Err  string `cbor:",omitempty"`
 }
 
 // A Job describes work that a station has done or is doing.
@@ -57,7 +72,12 @@ type Down struct {
 	Queue    *Queue    `cbor:"6,keyasint,omitempty"`
 	Returned *Returned `cbor:"7,keyasint,omitempty"`
 	Answer   *Answer   `cbor:"8,keyasint,omitempty"`
+	Replayed *Replayed `cbor:"10,keyasint,omitempty"`
+	Lag      *Lag      `cbor:"11,keyasint,omitempty"`
 }
+
+// Lag is the age of the oldest published root that is not yet wholly on two disks. It is also an action, which shows it.
+type Lag time.Duration
 
 // Queue tells a station that the sequencer is getting somewhere. Large offers are
 // numbered as they arrive, so a call's place is its ticket less those served.

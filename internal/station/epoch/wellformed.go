@@ -8,7 +8,8 @@ import (
 
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Up) WellFormed() bool {
-	return (m.Hello == nil || m.Hello.Backup.wellFormed()) && (m.Offer == nil || m.Offer.wellFormed())
+	return (m.Hello == nil || m.Hello.Backup.wellFormed()) && (m.Offer == nil || m.Offer.wellFormed()) &&
+		(m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
 }
 
 // WellFormed reports whether a message from another station is safe to give to a machine.

@@ -1,20 +1,21 @@
 // Package owner is the state machine with which a station does its jobs: its
 // shares of the epochs that the sequencer has in flight.
 //
-// A job goes through three steps.
+// A job goes through two steps.
 //
 //  1. It gathers its inputs. The old segments are fetched, if the station lacks part
 //     of them, while the rows are pulled from the stations that hold them, with one
 //     stream to each.
 //  2. It is built, each segment as soon as every stream has passed its keys. The
-//     result is reported at once, so that the next stage can start.
-//  3. Its segments reach a second disk, and that is reported too.
+//     result is reported once it is on this station's disk. Copying it is no part of
+//     the job: the segments' custodians fetch them after the root is published.
 //
 // The owner never gives up a job for lack of time. A pull that breaks is resumed
 // from the last key, and nobody else hears of it. If a holder is gone for good, the
 // assembler has its rows made again and sends the order again; only the
 // inputs that were not complete are pulled from the new sources. Rows are a pure
-// function of their epoch, and a row that comes twice does no harm.
+// function of their epoch, and a row that comes twice does no harm. An old segment that
+// can't be found is looked for again, as it may have been lost and be in the making.
 //
 // Every few seconds the owner says of each unfinished job whether it has moved,
 // and what it is waiting for. The assembler, which hears from everyone, decides
@@ -39,6 +40,8 @@ const (
 	maxPulls = 256
 	// pullPause is the time between a broken pull and the next to the same holder.
 	pullPause = 500 * time.Millisecond
+	// fetchPause is the time between two tries at an old segment that is late.
+	fetchPause = 500 * time.Millisecond
 	// reportInterval is how often an unfinished job is reported on.
 	reportInterval = 2 * time.Second
 )
@@ -57,13 +60,14 @@ type job struct {
 	order   *epoch.Order
 
 	fetched  bool
+	lacks    string              // why the last fetch failed
+	fetchAt  epoch.Time          // when to try again; 0 unless that is planned
 	complete map[epoch.Name]bool // inputs
 	sources  map[epoch.Source]*source
 	pulls    map[int][]epoch.Source // under way, by number
 	pulled   int                    // how many have been started
 	building bool
 	result   *epoch.Result
-	copied   bool
 
 	moved    bool
 	reported epoch.Time
@@ -162,8 +166,10 @@ func (o *Owner) carryOn(now epoch.Time, attempt epoch.Attempt, failure *epoch.Fa
 
 // Fetched takes the answer to a Fetch.
 func (o *Owner) Fetched(now epoch.Time, e epoch.Fetched) {
-	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
-		j.fetched = true
+	if j := o.find(e.Attempt); j != nil && e.Failure != nil && e.Failure.Kind == epoch.Late {
+		j.lacks, j.fetchAt = e.Failure.Why, now+fetchPause
+	} else if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
+		j.fetched, j.lacks = true, ""
 		o.advance(now, j)
 	}
 }
@@ -190,7 +196,7 @@ func (o *Owner) Pulled(now epoch.Time, e epoch.Pulled) {
 	o.advance(now, j)
 }
 
-// Built takes the first answer to a Build.
+// Built takes the answer to a Build.
 func (o *Owner) Built(now epoch.Time, e epoch.Built) {
 	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
 		j.result = e.Result
@@ -198,22 +204,18 @@ func (o *Owner) Built(now epoch.Time, e epoch.Built) {
 	}
 }
 
-// Copied takes the second.
-func (o *Owner) Copied(now epoch.Time, e epoch.Copied) {
-	if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
-		j.copied = true
-		o.report(now, j, epoch.Report{})
-	}
-}
-
 // Moved notes that a job has got somewhere.
 func (o *Owner) Moved(now epoch.Time, e epoch.Moved) { o.carryOn(now, e.Attempt, nil) }
 
-// Tick resumes broken pulls, and reports on the jobs that are unfinished.
+// Tick resumes broken pulls and fetches, and reports on the jobs that are unfinished.
 func (o *Owner) Tick(now epoch.Time) {
 	for _, j := range o.jobs {
+		if j.fetchAt > 0 && now >= j.fetchAt {
+			j.fetchAt = 0
+			o.out.Do(epoch.Fetch{Attempt: j.attempt, Order: j.order})
+		}
 		o.advance(now, j)
-		if j.copied || now-j.reported < reportInterval {
+		if j.result != nil || now-j.reported < reportInterval {
 			continue
 		}
 		var r epoch.Report
@@ -225,7 +227,7 @@ func (o *Owner) Tick(now epoch.Time) {
 }
 
 func (o *Owner) report(now epoch.Time, j *job, r epoch.Report) {
-	r.Epoch, r.Name, r.Copied, r.Moved = j.order.Epoch, j.order.Name, j.copied, j.moved
+	r.Epoch, r.Name, r.Lacks, r.Moved = j.order.Epoch, j.order.Name, j.lacks, j.moved
 	if j.moved, j.reported = false, now; !o.sequencer.IsZero() {
 		o.out.Do(epoch.SendUp{To: o.sequencer, Up: epoch.Up{Report: &r}})
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
 
@@ -29,6 +31,10 @@ type fleet struct {
 	stations   map[member.ID]*station
 	inOrder    []*station
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
+
+	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
+	stalled  []member.ID                      // since the last tick
+	remade   epoch.Time
 }
 
 type station struct {
@@ -40,7 +46,9 @@ type station struct {
 	left     epoch.Time
 	ready    bool
 	calls    int
-	suspect  epoch.Time // until when; 0 if it is not
+	suspect  epoch.Time   // until when; 0 if it is not
+	holds    []chunk.Hash // the latest roots of which it has its share
+	copied   uint64       // the number of the latest of them that this term has published
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {
@@ -50,6 +58,19 @@ func (f *fleet) setRoster(roster epoch.Roster) {
 func (f *fleet) listed() []*station { return f.inOrder }
 
 func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(key) }
+
+func (f *fleet) Size() int { return len(f.succession) }
+
+func (f *fleet) Stalled(id member.ID) { f.stalled = append(f.stalled, id) }
+
+func (f *fleet) Built(segment chunk.Hash, by assembler.Builder) { f.builders[segment] = by }
+
+func (f *fleet) Builder(segment chunk.Hash) (assembler.Builder, bool) {
+	b, ok := f.builders[segment]
+	return b, ok
+}
+
+func (f *fleet) Remade() epoch.Time { return f.remade }
 
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
@@ -98,14 +119,14 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 // attach takes a station's hello.
 func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
+	st.copied = 0
+	s.noteHolds(st, hello.Holds)
 	if s.inherit(st.id, hello); !s.started {
 		return
 	}
 	s.sendLive(st.id)
-	for _, f := range s.inLanes() {
-		if f.assembler != nil {
-			f.assembler.Attached(s.now, st.id)
-		}
+	for a := range s.assemblers() {
+		a.Attached(s.now, st.id, hello.Jobs)
 	}
 	if st.id == s.standby {
 		s.backUp()
@@ -118,6 +139,7 @@ func (s *Sequencer) start() bool {
 		return false
 	}
 	s.started, s.tip = true, s.heads[0]
+	s.notePublished(s.tip)
 	s.resume()
 	for _, st := range s.listed() {
 		if st.attached {
@@ -150,10 +172,8 @@ func (s *Sequencer) noteLosses() {
 		st.up, s.down = false, nil
 	}
 	for _, st := range missing {
-		for _, f := range s.inLanes() {
-			if f.assembler != nil {
-				f.assembler.Lost(s.now, st.id)
-			}
+		for a := range s.assemblers() {
+			a.Lost(s.now, st.id)
 		}
 		if st.id == s.standby {
 			s.backUp()

@@ -14,14 +14,11 @@ import (
 // station and at a standby. Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
 
-// backupTime is how long a backup may take to reach the standby.
+// backupTime is how long a backup may take to reach the standby. Until then that may list epochs which
+// have been published, so their jobs stay, or the next sequencer would do them again.
 const backupTime = time.Second
 
 type handover struct {
-	// The standby may list the epochs that were last published until backedUpBy. Their jobs stay, or the next sequencer would do them again.
-	published  []*flight
-	backedUpBy epoch.Time
-
 	standby member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
 	script  []scripted    // the inherited epochs that are yet to be cut

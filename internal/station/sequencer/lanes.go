@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -63,6 +64,7 @@ type flight struct {
 	onto *flight
 	// inherited says that it is an earlier sequencer's epoch, and so may lack more of the tip than the recent offers.
 	inherited bool
+	replays   bool // it is in no lane, and makes lost segments of a published root again
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan
@@ -87,12 +89,36 @@ func (s *Sequencer) inLanes() []*flight { return slices.Concat(s.small.flights, 
 // inFlight adds the epochs that are in the tip, but not yet published.
 func (s *Sequencer) inFlight() []*flight { return slices.Concat(s.inVote, s.landed, s.inLanes()) }
 
+// allFlights adds those that are published but not yet copied, and the replays.
+func (s *Sequencer) allFlights() []*flight {
+	flights := s.inFlight()
+	for _, p := range s.published {
+		flights = append(flights, p.flights...)
+	}
+	for _, r := range s.replays {
+		if r.flight != nil {
+			flights = append(flights, r.flight)
+		}
+	}
+	return flights
+}
+
+func (s *Sequencer) assemblers() iter.Seq[*assembler.Assembler] {
+	return func(yield func(*assembler.Assembler) bool) {
+		for _, f := range s.allFlights() {
+			if f.assembler != nil && !yield(f.assembler) {
+				return
+			}
+		}
+	}
+}
+
 // flight returns nil for one that has been given up.
 func (s *Sequencer) flight(number epoch.Flight) *flight {
 	if s.term == nil {
 		return nil
 	}
-	flights := s.inLanes()
+	flights := s.allFlights()
 	if i := slices.IndexFunc(flights, func(f *flight) bool { return f.number == number }); i >= 0 {
 		return flights[i]
 	}
@@ -150,7 +176,7 @@ func (s *Sequencer) tellTicket(c *call) {
 // cut starts a lane's next epoch, if anything is waiting and the last has its documents.
 func (s *Sequencer) cut(l *lane) {
 	resuming := l.large && len(s.script) > 0
-	if len(l.queue) == 0 && !resuming {
+	if !resuming && (len(l.queue) == 0 || l.large && s.behind) {
 		return
 	}
 	f, lagging := &flight{large: l.large, base: s.tip}, false
@@ -240,6 +266,10 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		return
 	}
 	defer s.advance(now)
+	if f.replays {
+		s.plannedReplay(f, e)
+		return
+	}
 	offers := f.offers()
 	for i := 0; i < len(f.carried) && e.Err == ""; i++ {
 		if len(e.Verdicts[i].Held) < len(offers[i].Runs) {
@@ -263,7 +293,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	}
 	f.name = epoch.NameOf(commits.Base, e.Log)
 	f.assembler = assembler.New(now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name]}, &s.fleet, s.out)
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}, &s.fleet, s.out)
 	if s.moved = true; f.large {
 		s.backUp()
 	}
@@ -400,6 +430,9 @@ func (s *Sequencer) abandon(l *lane, i int) {
 func (s *Sequencer) end(f *flight) {
 	s.out.Do(epoch.End{Flight: f.number})
 	if f.assembler != nil {
+		for seg := range f.assembler.Segments() {
+			delete(s.builders, seg.Hash)
+		}
 		for _, id := range f.assembler.Owners() {
 			s.found[f.name] = append(s.found[f.name], assembler.Found{Owner: id})
 		}
@@ -428,7 +461,7 @@ func (s *Sequencer) release() {
 // live lists the epochs whose jobs may still be of use.
 func (s *Sequencer) live() []epoch.Name {
 	names := []epoch.Name{}
-	for _, f := range append(s.inFlight(), s.published...) {
+	for _, f := range s.allFlights() {
 		names = append(names, f.name)
 	}
 	for _, b := range s.script {

@@ -32,6 +32,14 @@
 // offers at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
+// # After the vote
+//
+// A root is published while its new segments are on their builders' disks only. Their custodians then
+// fetch them, and say so. Until they have, an epoch stays in flight, so that the share of a builder that is
+// lost can be built again from the rows that the other stations still hold. The newest root that is wholly
+// on two disks is the checkpoint, and no large epoch is cut while most stations lag far behind. A segment
+// that is lost when no sequencer remembers its epoch is replayed from the commits, at a custodian's request.
+//
 // # Other sequencers
 //
 // A head that the tip lacks is adopted if it is far ahead, or if it holds the tip and no large
@@ -47,6 +55,7 @@ package sequencer
 import (
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/assembler"
@@ -83,6 +92,8 @@ type term struct {
 	voting
 	strays
 	handover
+	checkpoint
+	replays []*replay
 }
 
 // New returns a sequencer that does not lead.
@@ -97,15 +108,15 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	}
 	if leading {
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
-		s.found = map[epoch.Name][]assembler.Found{}
+		s.found, s.builders = map[epoch.Name][]assembler.Found{}, map[chunk.Hash]assembler.Builder{}
 	} else {
-		for _, f := range s.inFlight() {
+		for _, f := range s.allFlights() {
 			s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
 		}
-		s.term = nil
+		s.term, s.builders = nil, nil
 	}
 	for _, st := range s.listed() {
-		st.attached, st.up, st.calls = false, false, 0
+		st.attached, st.up, st.calls, st.copied = false, false, 0, 0
 		s.send(st.id, epoch.Down{Leading: &leading})
 	}
 }
@@ -116,7 +127,7 @@ func (s *Sequencer) Roots() (roots []history.Root) {
 		return nil
 	}
 	roots = append(roots, s.tip)
-	for _, f := range s.inFlight() {
+	for _, f := range s.allFlights() {
 		if f.parent == nil {
 			roots = append(roots, f.base)
 		}
@@ -156,11 +167,19 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.take(offer)
 	case m.Report != nil:
 		s.moved = s.moved || m.Report.Moved
-		for _, f := range s.inLanes() {
-			if f.assembler != nil && f.name == m.Report.Epoch {
-				f.assembler.Report(now, from, *m.Report)
+		for a := range s.assemblers() {
+			if a.Name != m.Report.Epoch {
+				continue
 			}
+			if m.Report.Moved && a.Remaking() {
+				s.remade = now
+			}
+			a.Report(now, from, *m.Report)
 		}
+	case m.Holds != nil:
+		s.noteHolds(st, m.Holds)
+	case m.Replay != nil:
+		s.askReplay(from, *m.Replay)
 	}
 	s.advance(now)
 }
@@ -190,15 +209,16 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		return
 	}
 	s.noteLosses()
-	for _, f := range s.inLanes() {
-		if f.assembler != nil {
-			f.assembler.Tick(now)
+	for a := range s.assemblers() {
+		a.Tick(now)
+	}
+	for _, id := range s.stalled {
+		for a := range s.assemblers() {
+			a.Stalled(now, id)
 		}
 	}
-	if s.published != nil && now >= s.backedUpBy {
-		s.published = nil
-		s.release()
-	}
+	s.stalled = nil
+	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {
 		s.tellProgress()
 	}
@@ -226,6 +246,7 @@ func (s *Sequencer) advance(now epoch.Time) {
 	s.cut(&s.small)
 	s.cut(&s.large)
 	s.vote()
+	s.replay()
 }
 
 func (s *Sequencer) send(to member.ID, m epoch.Down) {

@@ -85,6 +85,7 @@ func (s *Sequencer) Compared(now epoch.Time, e epoch.Compared) {
 // the heads is then in doubt. Calls that were due may find their commits missing, and be offered again.
 func (s *Sequencer) replaceTip(root history.Root) {
 	s.tip, s.held = root, nil
+	s.notePublished(root)
 	if s.current != nil && !s.current.gathering {
 		s.current = nil
 	}

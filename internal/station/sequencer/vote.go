@@ -40,6 +40,7 @@ func (s *Sequencer) vote() {
 	s.ballot = &epoch.Vote{Number: s.flights, Root: s.tip}
 	for _, f := range s.inVote {
 		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
+		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
 	}
 	for _, c := range s.voters {
 		s.ballot.Askers = append(s.ballot.Askers, c.Station)
@@ -77,12 +78,9 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
 		}
 	}
-	if large := slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return !f.large }); len(large) > 0 {
-		s.published, s.backedUpBy = large, now+backupTime
+	s.notePublished(ballot.Root, flights...)
+	if slices.ContainsFunc(flights, func(f *flight) bool { return f.large }) {
 		s.backUp()
-	}
-	for _, f := range flights {
-		s.end(f)
 	}
 	s.advance(now)
 }

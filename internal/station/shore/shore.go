@@ -10,15 +10,18 @@
 //     call waits at that station's intake, which offers it to the sequencer.
 //  2. The sequencer cuts an epoch from the offers that are waiting.
 //  3. The epoch's assembler shares its segments out among their custodians. At each,
-//     the owner pulls the rows, builds, and copies what it built to a second disk.
+//     the owner pulls the rows, and builds.
 //  4. The assembler makes the root, and the sequencer puts it to the witnesses,
 //     whose own machines are in package quorum.
 //  5. The answer goes back to the intake.
+//  6. No boat waits for the rest. Custodians fetch the new segments from their builders, and tell
+//     the sequencer. If a builder is lost first, the sequencer has its segments made again.
 //
 // Each of those packages shows its machine at work in the text files of its testdata folder.
 package shore
 
 import (
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
@@ -36,7 +39,9 @@ type Machine struct {
 
 	session int
 	ready   bool
+	holds   []chunk.Hash
 	backup  *epoch.Backup // for the next sequencer
+	replay  *epoch.Replay // that the station waits for
 }
 
 // New returns the machine of a station that has just started.
@@ -76,9 +81,14 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.intake.SetRoster(e.Roster)
 		m.sequencer.SetRoster(now, e.Roster)
 	case epoch.ReadyChanged:
-		if m.ready = e.Ready; !m.Sequencer().IsZero() {
-			m.out.Do(epoch.SendUp{To: m.Sequencer(), Up: epoch.Up{Ready: &e.Ready}})
-		}
+		m.ready = e.Ready
+		m.tell(epoch.Up{Ready: &e.Ready})
+	case epoch.HoldsChanged:
+		m.holds = e.Roots
+		m.tell(epoch.Up{Holds: e.Roots})
+	case epoch.Missed:
+		m.replay = &e.Replay
+		m.tell(epoch.Up{Replay: m.replay})
 	case epoch.GotDown:
 		m.got(now, e)
 	case epoch.Broke:
@@ -93,6 +103,13 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	m.follow(now)
 	m.intake.Advance(now)
 	return m.out.Take()
+}
+
+// tell sends the sequencer something that the next one will be told too.
+func (m *Machine) tell(up epoch.Up) {
+	if !m.Sequencer().IsZero() {
+		m.out.Do(epoch.SendUp{To: m.Sequencer(), Up: up})
+	}
 }
 
 // stepSequencer takes the events that concern nothing else, and reports whether this was one.
@@ -133,8 +150,6 @@ func (m *Machine) stepOwner(now epoch.Time, event epoch.Event) bool {
 		m.owner.Pulled(now, e)
 	case epoch.Built:
 		m.owner.Built(now, e)
-	case epoch.Copied:
-		m.owner.Copied(now, e)
 	case epoch.Moved:
 		m.owner.Moved(now, e)
 	default:
@@ -158,6 +173,11 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 		m.backup = nil // this sequencer has had it
 	case e.Release != nil:
 		m.owner.Release(*e.Release)
+	case e.Lag != nil:
+		m.out.Do(*e.Lag)
+	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
+		m.replay = nil
+		m.out.Do(*e.Replayed)
 	case e.Backup != nil:
 		if m.backup = e.Backup; len(e.Backup.Epochs) > 0 {
 			m.out.Do(epoch.Keep{Root: e.Backup.Base, From: e.From})
@@ -175,7 +195,9 @@ func (m *Machine) follow(now epoch.Time) {
 	}
 	m.session = session
 	m.intake.Restart(now)
-	if m.owner.Follow(leader); !leader.IsZero() {
-		m.out.Do(epoch.SendUp{To: leader, Up: epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup}}})
+	m.owner.Follow(leader)
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup, Holds: m.holds}})
+	if m.replay != nil {
+		m.tell(epoch.Up{Replay: m.replay})
 	}
 }

@@ -1,0 +1,93 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+)
+
+// A replay needs nothing that a sequencer remembers: only a root, an older one, and the commits between them.
+// But it must derive all their rows again. So it waits for any epoch that is still in
+// flight to make its own lost segments, and then usually finds that nothing is left to do.
+//
+// Replays run side by side, and one that starts from another's segments waits for them like any epoch.
+
+// replayDelay leaves time for the loss of a builder to be noticed.
+const replayDelay = 2 * time.Second
+
+type replay struct {
+	epoch.Replay
+	askers []member.ID
+	due    epoch.Time
+	flight *flight // nil until it starts
+}
+
+// askReplay takes a station's request, in place of its last.
+func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
+	for _, r := range s.replays {
+		r.askers = slices.DeleteFunc(r.askers, func(id member.ID) bool { return id == from })
+	}
+	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
+	if i < 0 {
+		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, due: s.now + replayDelay})
+	}
+	s.replays[i].askers = append(s.replays[i].askers, from)
+}
+
+// remaking reports whether a published epoch is making lost segments again.
+func (s *Sequencer) remaking() bool {
+	return slices.ContainsFunc(s.published, func(p *publication) bool {
+		return slices.ContainsFunc(p.flights, func(f *flight) bool { return f.assembler.Remaking() })
+	})
+}
+
+// replay starts the replays that are due, and answers those that have ended.
+func (s *Sequencer) replay() {
+	for _, r := range slices.Clone(s.replays) {
+		switch f := r.flight; {
+		case len(r.askers) == 0 || f != nil && f.assembler != nil && f.assembler.Replayed():
+			s.endReplay(r, "")
+		case f != nil && f.failed() != nil:
+			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
+			s.endReplay(r, f.failed().Why)
+		case f != nil && f.assembler == nil:
+			s.remade = s.now
+		case f != nil || s.now < r.due:
+		case s.remaking():
+			r.due = s.now + epoch.TickInterval
+		default:
+			s.flights++
+			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
+			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root})
+		}
+	}
+}
+
+func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
+	r := s.replays[slices.IndexFunc(s.replays, func(r *replay) bool { return r.flight == f })]
+	switch {
+	case e.Err != "":
+		f.failure = &epoch.Failure{Why: e.Err}
+	case len(e.Lost) == 0:
+		s.endReplay(r, "")
+	case s.remaking(): // the loss was noticed meanwhile
+		r.flight = nil
+		s.end(f)
+	default:
+		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
+		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
+			Commits: epoch.Commits{Plan: e.Plan, Base: r.Base, Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
+	}
+}
+
+func (s *Sequencer) endReplay(r *replay, err string) {
+	for _, id := range r.askers {
+		s.send(id, epoch.Down{Replayed: &epoch.Replayed{Root: r.Root.Hash, Err: err}})
+	}
+	if s.replays = slices.DeleteFunc(s.replays, func(other *replay) bool { return other == r }); r.flight != nil {
+		s.end(r.flight)
+	}
+}
