@@ -55,6 +55,7 @@ func (c peerCollector) Collect(to chan<- prometheus.Metric) {
 	m.gauge("custody_segments", "Segments of the head in this station's custody.", st.Segments)
 	m.flag("custody_whole", "Whether this station holds all its share.", st.Replicated)
 	m.flag("custody_lacking", "Whether it has tried to fetch its share, and failed.", s.Status(ctx).Lacking)
+	m.send("checkpoint_lag_seconds", "Age of the oldest root that is not yet copied.", prometheus.GaugeValue, st.CheckpointLag)
 	m.flag("all_copies", "Whether all stations are up and hold their shares.", st.AllCopies)
 	m.flag("coordinator", "Whether this station takes itself to be the sequencer.", st.Coordinator == st.Peer)
 	s.Metrics(to)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Status implements DB.
@@ -66,6 +67,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	}
 	shore := station.Status(ctx)
 	st.Coordinator, st.Segments, st.Unsettled = shore.Sequencer.String(), shore.Segments, shore.Unsettled
+	st.CheckpointLag = shore.Lag.Round(time.Millisecond).Seconds()
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }

@@ -298,6 +298,8 @@ type Status struct {
 	Replicated  bool   `json:"replicated"`            // this station holds all that it should
 	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up
 	Unsettled   int64  `json:"unsettled,omitempty"`   // handed-over runs
+	// CheckpointLag is the age in seconds of the oldest root whose new segments are still being copied to their custodians.
+	CheckpointLag float64 `json:"checkpoint_lag_seconds"`
 }
 
 // StationStatus is one station of the roster, as this peer sees it.

@@ -106,14 +106,19 @@ func (s *Store) Frame(h Hash) (f Frame, c Chunk, err error) {
 // Stored returns the frames from which a chunk is read, each delta after its
 // base. Only their checksums are checked, which makes it the cheap way to copy
 // a chunk to a store that will check it when it reads it.
-func (s *Store) Stored(h Hash) (frames []Frame, err error) {
+func (s *Store) Stored(h Hash) ([]Frame, error) { return s.stored(h, maxDeltas+1) }
+
+// StoredAlone is Stored without the bases, for a store that is likely to have them.
+func (s *Store) StoredAlone(h Hash) ([]Frame, error) { return s.stored(h, 1) }
+
+func (s *Store) stored(h Hash, most int) (frames []Frame, err error) {
 	buf := borrow()
 	defer buf.release()
 	err = s.shared(func() error {
 		var scratch [maxDeltas + 1]row
 		rows, err := s.chain(scratch[:0], keyOf(h))
 		frames = frames[:0]
-		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
+		for i := min(len(rows), most) - 1; i >= 0 && err == nil; i-- {
 			var f Frame
 			if f, err = s.readFrame(buf, rows[i]); err == errDamaged {
 				err = cmp.Or(s.markDamaged(rows[i]), err)

@@ -68,7 +68,8 @@ func (x *Exchange) serveDeliver(ctx context.Context, s *link.Stream) error {
 	d := &delivery{x: x, stream: s, selection: req.Select, sel: sel, waiting: segments, small: len(segments) < manySegments}
 	defer d.close()
 	if !d.small {
-		req.NoRefer = req.NoRefer || len(segments) > mostReferred
+		req.NoRefer = req.NoRefer || len(segments) > mostReferred ||
+			slices.ContainsFunc(segments, func(seg prolly.Subtree) bool { return x.Builders.uncopied(seg.Anchor) }) // a boat knows only the custodians
 		instead, done := x.traffic.admit(d.keys(), req)
 		defer done()
 		if instead == endCrowded {

@@ -35,6 +35,8 @@ type Exchange struct {
 	Store  *chunk.Store
 	Health *Health
 	Log    *slog.Logger
+	// Builders says who has the segments that may not have reached their custodians yet.
+	Builders Builders
 
 	library   Library
 	shelf     shelf

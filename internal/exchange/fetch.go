@@ -217,6 +217,8 @@ func (j *job) holders(anchor []byte) []member.ID {
 	}
 	if anchor == nil {
 		ids, anchor = append(ids, roster.Witnesses()...), self[:]
+	} else {
+		ids = append(ids, j.x.Builders.Of(anchor)...)
 	}
 	most := len(ids) + likelyHolders
 	for id := range roster.Order(anchor) {

@@ -138,11 +138,13 @@ func (r *relay) ask(ctx context.Context, numbers []uint64, turn int) {
 	wg.Wait()
 }
 
-// writers lists who is asked for a segment's recipe: this station first, if it is a custodian.
+// writers lists who is asked for a segment's recipe: its builder if it is new, or else this station, if that is a custodian.
 func (r *relay) writers(anchor []byte) []member.ID {
 	ranked, self := r.x.Book.Roster().Rank(anchor), r.x.Self.ID()
 	custodians := ranked[:min(len(ranked), member.Copies)]
-	if slices.Contains(custodians, self) {
+	if r.x.Builders.uncopied(anchor) {
+		custodians = r.x.Builders.Before(anchor, custodians)
+	} else if slices.Contains(custodians, self) {
 		return []member.ID{self}
 	}
 	return r.x.Health.UpFirst(custodians)

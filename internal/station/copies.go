@@ -61,7 +61,7 @@ func (s *Station) inboxIsCopied() bool {
 func (s *Station) copyLoop(ctx context.Context) {
 	var before map[chunk.Hash]bool
 	for last := time.Now(); op.Sleep(ctx, inboxAge) == nil; {
-		if (s.driver.busy.Load() > 0 || s.serving("relay", "rows", "ship")) && time.Since(last) < stuckPatience {
+		if (s.driver.busy.Load() > 0 || s.serving("relay", "rows")) && time.Since(last) < stuckPatience {
 			continue
 		}
 		last = time.Now()

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// courierBytes may wait for each station, and yardBytes more for any. Only then
+	// courierBytes may wait for each station, and spareBytes more for any. Only then
 	// does the sender wait, and with it all the other stations that it has data for.
 	courierBytes = 8 << 20
-	yardBytes    = 96 << 20
+	spareBytes   = 96 << 20
 	// messageBytes is the least that a message counts as.
 	messageBytes = 1 << 10
 	// courierStall is how long a sender waits for a station that takes nothing.
@@ -34,37 +34,10 @@ type courier struct {
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
 	posted      bell
-	moved       func() // nil, or called for each message sent
 
 	mu     sync.Mutex
 	queue  []posted
 	closed bool // nothing more will be posted
-}
-
-// dispatch is what a station's couriers share.
-type dispatch struct {
-	spare *semaphore.Weighted
-
-	mu   sync.Mutex
-	last map[member.ID]*courier // of a large epoch's frames
-}
-
-// follow returns the courier that c must let finish first, or nil. An epoch's
-// frames are deltas on the last one's, whose third copy may still be on its way.
-func (d *dispatch) follow(to member.ID, c *courier) *courier {
-	d.mu.Lock()
-	before := d.last[to]
-	d.last[to] = c
-	d.mu.Unlock()
-	if before == nil {
-		return nil
-	}
-	before.mu.Lock()
-	defer before.mu.Unlock()
-	if !before.closed {
-		return nil
-	}
-	return before
 }
 
 type posted struct {
@@ -85,7 +58,6 @@ type couriers struct {
 	s      *Station
 	method link.Method
 	all    map[member.ID]*courier
-	moved  func() // nil, or called for each message sent
 }
 
 func (s *Station) newCouriers(m link.Method) *couriers {
@@ -97,17 +69,10 @@ func (cs *couriers) to(id member.ID) *courier {
 	if c := cs.all[id]; c != nil {
 		return c
 	}
-	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.dispatch.spare, moved: cs.moved}
+	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.spareRoom}
 	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
 	cs.all[id] = c
-	var before *courier
-	if cs.method == shipMethod(true) {
-		before = cs.s.dispatch.follow(id, c)
-	}
 	cs.s.spawn(func(context.Context) {
-		if before != nil {
-			await(c.ctx, time.Minute, before.ctx.Done(), nil)
-		}
 		c.abandon(c.deliver(cs.s.x.Node, id, cs.method))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)
@@ -135,8 +100,6 @@ func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
 			}
 			if p.room.Release(p.size); err != nil {
 				return err
-			} else if c.moved != nil {
-				c.moved()
 			}
 		case closed:
 			return awaitReceipt(stream)
@@ -258,7 +221,7 @@ func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i
 		if err != nil || len(failed) == 0 || !s.needsCopy() {
 			return err
 		}
-		cs, groups = &couriers{s: s, method: cs.method, all: map[member.ID]*courier{}, moved: cs.moved}, nil
+		cs, groups = &couriers{s: s, method: cs.method, all: map[member.ID]*courier{}}, nil
 		for n, f := range failed {
 			i := items[f]
 			untried := slices.DeleteFunc(s.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })

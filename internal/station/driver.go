@@ -2,11 +2,14 @@ package station
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
@@ -21,7 +24,7 @@ import (
 type driver struct {
 	*Station
 	sequencer atomic.Pointer[member.ID] // that the station follows
-	busy      atomic.Int32              // flights and jobs
+	busy      atomic.Int32              // steps of flights and jobs that are running
 	missing   missingSegments
 
 	mu       sync.Mutex
@@ -32,6 +35,8 @@ type driver struct {
 	jobs     map[epoch.Attempt]*job
 	calls    map[uint64]*waiter
 	lastCall uint64
+	copied   []chunk.Hash        // the heads of which the machine was last told that the station has its share
+	replayed chan epoch.Replayed // for the replay that custody waits for
 }
 
 func newDriver(s *Station) *driver {
@@ -143,18 +148,25 @@ func (d *driver) perform(action epoch.Action) {
 		})
 	case epoch.Keep:
 		d.spawn(func(ctx context.Context) { d.keep(ctx, a) })
+	case epoch.Lag:
+		d.custody.SetShoreLag(time.Duration(a))
+	case epoch.Replayed:
+		d.replayed <- a
 	case epoch.Warn:
 		d.metrics.failures.Inc()
 		d.log.Warn(a.Text, "calls", a.Calls, "error", a.Why)
 
 	case epoch.Fetch:
-		j := d.beginJob(a)
+		j := d.jobs[a.Attempt]
+		if j == nil {
+			j = d.beginJob(a)
+		}
 		j.do(func(ctx context.Context) epoch.Event { return j.fetch(ctx, a.Order) })
 	case epoch.Pull:
 		d.jobs[a.Attempt].startPull(a)
 	case epoch.Build:
 		j := d.jobs[a.Attempt]
-		j.do(func(ctx context.Context) epoch.Event { return j.build(ctx, a.Order) })
+		j.do(func(context.Context) epoch.Event { return j.build(a.Order) })
 	case epoch.Drop:
 		d.dropJob(a.Attempt)
 
@@ -175,6 +187,38 @@ func (d *driver) roots() []history.Root {
 	return d.machine.Roots()
 }
 
+// holds tells the machine of which heads the station has its share.
+func (d *driver) holds(heads []chunk.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.machine != nil && !slices.Equal(heads, d.copied) {
+		d.copied = heads
+		d.stepLocked(epoch.HoldsChanged{Roots: heads})
+	}
+}
+
+// replay asks the sequencer for a replay, and waits for it. Calls must not overlap.
+func (d *driver) replay(ctx context.Context, r epoch.Replay) error {
+	replayed := make(chan epoch.Replayed, 1)
+	d.mu.Lock()
+	started := d.machine != nil
+	if d.replayed = replayed; started {
+		d.stepLocked(epoch.Missed{Replay: r})
+	}
+	if d.mu.Unlock(); !started {
+		return errors.New("the station is not serving")
+	}
+	select {
+	case answer := <-replayed:
+		if answer.Err != "" {
+			return errors.New(answer.Err)
+		}
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // A scope is the goroutines of one flight or job, and what they hold. Collections spare all that they write.
 type scope struct {
 	*driver
@@ -187,7 +231,6 @@ type scope struct {
 func (d *driver) open(sc *scope) {
 	sc.driver, sc.done = d, d.db.Work()
 	sc.ctx, sc.cancel = context.WithCancel(d.ctx)
-	d.busy.Add(1)
 }
 
 // do is answer, within the scope.
@@ -195,6 +238,8 @@ func (sc *scope) do(work func(context.Context) epoch.Event) {
 	sc.running.Add(1)
 	started := sc.spawn(func(context.Context) {
 		defer sc.running.Done()
+		sc.busy.Add(1)
+		defer sc.busy.Add(-1)
 		sc.step(work(sc.ctx))
 	})
 	if !started {
@@ -209,7 +254,6 @@ func (sc *scope) close(free func()) {
 		sc.running.Wait()
 		free()
 		sc.done()
-		sc.busy.Add(-1)
 	}
 	if !sc.spawn(finish) {
 		finish(sc.ctx)

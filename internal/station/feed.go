@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -37,6 +38,7 @@ type bulletin struct {
 	Frames   []chunk.Frame    `cbor:"1,keyasint,omitempty"`
 	Root     *history.Root    `cbor:"2,keyasint,omitempty"`
 	Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
+	Built    []exchange.Built `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
 }
 
 type feed struct {
@@ -61,7 +63,10 @@ func (f *feed) pass(b bulletin) {
 	}
 }
 
-func (f *feed) passFrames(frames []chunk.Frame) {
+func (f *feed) passFrames(frames []chunk.Frame, built []exchange.Built) {
+	if len(built) > 0 {
+		f.pass(bulletin{Built: built})
+	}
 	first, size := 0, 0
 	for i, frame := range frames {
 		if size += len(frame.Body); size >= bulletinBytes || i == len(frames)-1 {
@@ -99,7 +104,8 @@ func (f *feed) setSource(id member.ID) {
 }
 
 // putFrames stores what the sequencer wrote for a root. Learning the root fetches whatever this leaves out.
-func (s *Station) putFrames(frames []chunk.Frame) {
+func (s *Station) putFrames(frames []chunk.Frame, built []exchange.Built) {
+	s.x.Builders.Note(built)
 	for _, f := range frames {
 		_ = s.store.PutFrame(f)
 	}
@@ -110,9 +116,9 @@ func (s *Station) putFrames(frames []chunk.Frame) {
 func (s *Station) takeRoot(ctx context.Context, sequencer member.ID, req voteRequest) error {
 	feeds := s.feed.source().IsZero() && len(req.Frames) > 0
 	if feeds {
-		s.feed.passFrames(req.Frames)
+		s.feed.passFrames(req.Frames, req.Built)
 	}
-	s.putFrames(req.Frames)
+	s.putFrames(req.Frames, req.Built)
 	s.kin.Pedigrees.Add(req.Root.Hash, req.Pedigree)
 	err := s.learn(ctx, req.Root, sequencer)
 	if feeds && err == nil {
@@ -238,8 +244,8 @@ func (s *Station) readFeed(ctx context.Context, feeder member.ID, latest chan hi
 			return err
 		}
 		s.feed.setSource(feeder)
-		s.feed.passFrames(b.Frames)
-		s.putFrames(b.Frames)
+		s.feed.passFrames(b.Frames, b.Built)
+		s.putFrames(b.Frames, b.Built)
 		if b.Root != nil {
 			s.kin.Pedigrees.Add(b.Root.Hash, b.Pedigree)
 			select {

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
@@ -61,7 +63,7 @@ func (d *driver) framesOf(flights []epoch.Flight) (frames []chunk.Frame) {
 }
 
 func (f *flight) sink() chunk.Sink {
-	return frameSink{f.Station, func(frame chunk.Frame, _, _ chunk.Chunk) {
+	return frameSink{f.Station, func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
 		f.frames = append(f.frames, frame)
@@ -69,7 +71,11 @@ func (f *flight) sink() chunk.Sink {
 }
 
 func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
-	planned, err := f.choose(ctx, a)
+	choose := f.choose
+	if a.Replay != nil {
+		choose = f.planReplay
+	}
+	planned, err := choose(ctx, a)
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
 }
@@ -171,6 +177,70 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	return p, nil
 }
 
+// planReplay finds the lost segments of a root and, if there are any, the commits that lead to it from the base.
+func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
+	root := *a.Replay
+	for _, r := range []history.Root{a.Base, root} {
+		if err := f.holdTop(ctx, r, f.self); err != nil {
+			return p, err
+		}
+	}
+	if p.Lost, err = f.custody.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
+		return p, err
+	}
+	parts, err := f.partsBeyond(ctx, a.Base, root)
+	if err != nil {
+		return p, err
+	}
+	if p.Plan, _, err = f.kin.Plan(ctx, a.Base, parts); err != nil {
+		return p, err
+	}
+	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
+		return p, err
+	} else if p.Log != root.Log || p.Plan.Recomputes() && !a.Base.Log.IsZero() {
+		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
+	}
+	p.Unsorted = history.RunsOf(p.Plan.All())
+	for i := range p.Plan.Parts {
+		p.Plan.Parts[i].Marks = nil
+	}
+	f.metrics.replays.Inc()
+	f.log.Warn("replaying commits, as no station in reach has some segments", "root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted))
+	p.Forked, err = root.Forked(ctx, f.shop.Reader)
+	return p, err
+}
+
+// partsBeyond returns the commits of root that base lacks. Unless a writer has forked, it needs only the descriptions of their runs.
+func (s *Station) partsBeyond(ctx context.Context, base, root history.Root) (parts []history.Part, err error) {
+	var lacked []history.Stretch
+	var tips []history.Tip
+	forked := false
+	err = history.DiffChains(ctx, s.shop.Reader, base, root, func(old, now history.Chain) error {
+		if forked = forked || now.Forked(); old.Trunk.Seq < now.Trunk.Seq {
+			lacked, tips = append(lacked, history.StretchTo(old.Trunk.Seq, now.Trunk)), append(tips, now.Trunk)
+		}
+		return nil
+	})
+	if err == nil && forked {
+		if tips, err = s.kin.Beyond(ctx, base, root); err == nil {
+			return s.db.Gather(ctx, base, tips)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	runs, err := s.db.FindRuns(ctx, lacked)
+	byWriter := history.ByWriter(runs)
+	for i, tip := range tips {
+		own, ok := history.Cover(byWriter[tip.Writer], lacked[i].From-1, tip)
+		if !ok {
+			return nil, cmp.Or(err, op.Unreachable("no peer in reach has the commits of writer %s", tip.Writer))
+		}
+		parts = append(parts, own...)
+	}
+	return parts, nil
+}
+
 func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	defer f.rota.hurry()()
 	if a.Stage == epoch.Indexes {
@@ -218,24 +288,12 @@ type either [2]prolly.Selector
 
 func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
 
-const (
-	// taskRows is what a task costs apart from its rows, in rows.
-	taskRows = 100
-	// A segment that splits or joins costs a row for every movedPerRow entries: about half of them move, each at half the cost of a row.
-	movedPerRow = 4
-)
+// taskRows is what a task costs apart from its rows, in rows.
+const taskRows = 100
 
 // weigh estimates the work of each task from a sample of the rows' keys.
 func weigh(tasks []prolly.Task, sample [][]byte) []int {
 	weights := slices.Repeat([]int{taskRows}, len(tasks))
-	for t, task := range tasks {
-		for _, old := range task.Old {
-			// What lay under another anchor was kept by another group, and must be fetched and shipped whole.
-			if !bytes.Equal(old.Anchor, task.Span.Lo) {
-				weights[t] += int(old.Count) / movedPerRow
-			}
-		}
-	}
 	for _, key := range sample {
 		t, starts := slices.BinarySearchFunc(tasks, key, func(t prolly.Task, key []byte) int { return bytes.Compare(t.Span.Lo, key) })
 		if !starts {
@@ -282,8 +340,15 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
 	pedigree := d.kin.Publish(op.WithTimeout(ctx, learnPatience), a.Root)
-	outcome := d.putToVote(ctx, a.Root, frames, a.Askers)
+	outcome := d.putToVote(ctx, a.Root, frames, hintsOf(a.Locations), a.Askers)
 	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
+}
+
+func hintsOf(locations []epoch.Location) (hints []exchange.Built) {
+	for _, at := range locations {
+		hints = append(hints, exchange.NewBuilt(at.Station, at.Anchors))
+	}
+	return hints
 }
 
 func (d *driver) keep(ctx context.Context, a epoch.Keep) {

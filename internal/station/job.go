@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/op"
@@ -23,10 +24,11 @@ import (
 // A job is an owner's reading and writing for one order.
 type job struct {
 	scope
-	attempt epoch.Attempt
-	spans   prolly.Spans
-	began   time.Time
-	movedAt atomic.Int64 // when the machine was last told so, in seconds since began
+	attempt  epoch.Attempt
+	spans    prolly.Spans
+	began    time.Time
+	fetching time.Duration // how long it took to get the old segments
+	movedAt  atomic.Int64  // when the machine was last told so, in seconds since began
 
 	pulled    *sheet.Set
 	pulls     sync.WaitGroup
@@ -65,11 +67,6 @@ func (d *driver) dropJob(attempt epoch.Attempt) {
 	j := d.jobs[attempt]
 	delete(d.jobs, attempt)
 	j.close(func() {
-		select {
-		case m := <-j.made: // it was never asked for
-			m.yard.couriers.cancel()
-		default:
-		}
 		j.pulled.Close()
 		for _, free := range slices.Backward(j.free) {
 			free()
@@ -151,11 +148,9 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	}
 }
 
-// made is a job's result, whose segments may still be on their way to a second disk.
 type made struct {
 	result *epoch.Result
 	err    error
-	yard   *yard
 }
 
 // begin starts the building, unless it has begun. It may do so before the rows are all
@@ -163,17 +158,14 @@ type made struct {
 func (j *job) begin(order *epoch.Order) {
 	j.building.Do(func() {
 		j.first = order
-		y := &yard{s: j.Station, down: order.Down, bulk: order.Large, couriers: j.newCouriers(shipMethod(order.Large)), moved: j.moved}
-		y.couriers.moved = j.moved
 		j.running.Go(func() {
-			result, err := j.make(j.ctx, order, y)
-			j.made <- made{result, err, y}
+			result, err := j.make(j.ctx, order)
+			j.made <- made{result, err}
 		})
 	})
 }
 
-// build reports the job's result itself, and returns the event that says whether it is on two disks.
-func (j *job) build(ctx context.Context, order *epoch.Order) epoch.Event {
+func (j *job) build(order *epoch.Order) epoch.Event {
 	j.stopPulls()
 	j.pulls.Wait()
 	pulled := time.Now()
@@ -183,18 +175,47 @@ func (j *job) build(ctx context.Context, order *epoch.Order) epoch.Event {
 	}
 	j.arrivals.end(err)
 	m := <-j.made
+	if m.err == nil {
+		m.err = j.custody.MarkWhole(slices.DeleteFunc(slices.Clone(m.result.Segments), func(seg prolly.Subtree) bool { return seg.Hash.IsZero() }))
+	}
 	if m.err != nil {
-		m.yard.couriers.cancel()
 		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
 	}
-	built, rows := time.Now(), j.pulled.Rows()
-	j.pulled.Close()
-	j.step(epoch.Built{Attempt: j.attempt, Result: m.result})
-	if err = m.yard.secure(ctx); err == nil && order.Large {
-		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", rows, "pulling", pulled.Sub(j.began).Round(time.Millisecond),
-			"building", built.Sub(pulled).Round(time.Millisecond), "copying", time.Since(built).Round(time.Millisecond))
+	if order.Large {
+		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
+			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", time.Since(pulled).Round(time.Millisecond))
 	}
-	return epoch.Copied{Attempt: j.attempt, Failure: failureOf(err)}
+	j.pulled.Close()
+	return epoch.Built{Attempt: j.attempt, Result: m.result}
+}
+
+// buildSegment is a settle.Job's Build.
+func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
+	sink := frameSink{j.Station, func(chunk.Frame) {
+		if j.moved(); j.first.Large {
+			j.rota.pause(ctx)
+		}
+	}}
+	return prolly.BuildSegment(ctx, j.shop.Source(t), sink, t.Span, t.Old, edits)
+}
+
+// A frameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
+type frameSink struct {
+	s  *Station
+	to func(chunk.Frame)
+}
+
+func (k frameSink) Put(c, like chunk.Chunk) error {
+	f := chunk.Pack(c, like)
+	err := k.s.store.PutFrame(f)
+	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
+		f = chunk.Pack(c, chunk.Chunk{})
+		err = k.s.store.PutFrame(f)
+	}
+	if k.s.custody.Entrust(f); err == nil {
+		k.to(f)
+	}
+	return err
 }
 
 func failureOf(err error) *epoch.Failure {
@@ -207,7 +228,7 @@ func failureOf(err error) *epoch.Failure {
 	return &epoch.Failure{Kind: epoch.Broken, Why: err.Error()}
 }
 
-func (j *job) make(ctx context.Context, order *epoch.Order, y *yard) (*epoch.Result, error) {
+func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, error) {
 	if order.Stage == epoch.Sort {
 		lot, err := j.shop.Stage(ctx, order.Runs)
 		if err != nil {
@@ -223,7 +244,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order, y *yard) (*epoch.Res
 	if err := addBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: y.build}
+	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(j.others()) == 0 // else they may be pulling the same rows
 		outcome, err := j.shop.Indexes(ctx, work)

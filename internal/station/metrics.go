@@ -8,8 +8,8 @@ import (
 
 // metrics counts what one station does.
 type metrics struct {
-	stages          *prometheus.HistogramVec
-	edits, failures prometheus.Counter
+	stages                   *prometheus.HistogramVec
+	edits, failures, replays prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -22,6 +22,7 @@ func newMetrics() metrics {
 			Buckets: prometheus.ExponentialBuckets(0.004, 2, 16),
 		}, []string{"stage"}),
 		edits:    counter("round_edits", "Edits settled in those epochs."),
+		replays:  counter("replays", "Times that this station led a replay of commits, to make lost segments again."),
 		failures: counter("round_failures", "Attempts at an epoch that failed."),
 	}
 }
@@ -35,7 +36,7 @@ func (m metrics) round(edits uint64, documents, indexes time.Duration) {
 // Metrics sends the station's counters.
 func (s *Station) Metrics(to chan<- prometheus.Metric) {
 	m := s.metrics
-	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures} {
+	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.replays} {
 		c.Collect(to)
 	}
 	s.custody.Metrics(to)

@@ -20,10 +20,10 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// A job starts from old segments, which its station may lack: after a split, as a
-// stand-in, or when its copy is late. A lane waits while they are fetched, so it must not
-// wait for a search that is hopeless. If all of a segment's custodians are down, or a
-// search for it has just failed, the job fails at once, and the search goes on in the background.
+// A job starts from old segments, which its station may lack: as a stand-in, when its copy is
+// late, or when it has been given the job to even out the work. A lane waits while they are fetched,
+// so the job asks only the likely holders. If that fails, a search goes on in the background, and the job
+// tries again. If all of a segment's custodians are down, it fails at once.
 
 // missingMemory is how long a failed search counts against a segment.
 const missingMemory = time.Minute
@@ -56,28 +56,25 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 // fetch gets the parts of old segments that the job needs and this station lacks.
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
-	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool {
-		return !slices.ContainsFunc(t.Old, func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) })
-	})
+	j.x.Builders.Note(hintsOf(order.Locations))
+	lacking := func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) }
+	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, lacking) })
 	old, spans := settle.OldSegments(tasks), index.Selection{Spans: spansOf(tasks)}
 	for _, seg := range old {
 		if e.Failure = j.hopeless(ctx, seg, spans, order.Down); e.Failure != nil {
 			return e
 		}
 	}
-	err := j.fetchOld(ctx, old, spans)
-	for errors.Is(err, exchange.ErrLate) && ctx.Err() == nil {
-		err = j.fetchOld(ctx, old, spans) // if that takes too long, the assembler asks another station too
-	}
-	if err == nil {
+	// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
+	j.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) }))
+	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !lacking(seg) })
+	err := j.fetchOld(ctx, j.x.Glancing(), old, spans)
+	if e.Failure = failureOf(err); err == nil {
+		j.fetching = time.Since(j.began)
 		j.begin(order)
-	}
-	if e.Failure = failureOf(err); errors.Is(err, op.ErrUnreachable) {
-		e.Failure.Kind = epoch.Missing
-		for _, seg := range old {
-			if j.lacks(ctx, seg, spans) {
-				j.missing.update(seg.Hash, func(s *search) { s.failed = time.Now() })
-			}
+	} else if errors.Is(err, op.ErrUnreachable) {
+		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
+			j.search(old, spans)
 		}
 	}
 	return e
@@ -90,42 +87,43 @@ func (s *Station) lacks(ctx context.Context, seg prolly.Subtree, spans index.Sel
 
 // hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.
 func (d *driver) hopeless(ctx context.Context, seg prolly.Subtree, spans index.Selection, down []member.ID) *epoch.Failure {
-	custodians := d.roster().Custodians(seg.Anchor)
-	allDown := !slices.ContainsFunc(custodians, func(id member.ID) bool { return !slices.Contains(down, id) })
-	failed := !d.missing.update(seg.Hash, func(*search) {}).failed.IsZero()
-	if !allDown && !failed || !d.lacks(ctx, seg, spans) {
+	custodians, up := d.roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
+	if slices.ContainsFunc(custodians, up) || !d.lacks(ctx, seg, spans) {
 		return nil
 	}
-	if !d.missing.update(seg.Hash, func(s *search) { s.running = true }).running {
+	failure := &epoch.Failure{Kind: epoch.Missing, Why: fmt.Sprintf("it needs segment %s, whose custodians %v are all down", seg.Hash.Short(), custodians)}
+	if d.search([]prolly.Subtree{seg}, spans) {
+		failure.WaitsFor = custodians
+	}
+	return failure
+}
+
+// search looks everywhere for some segments, in the background, unless that is under way. It reports whether the last search for them failed.
+func (d *driver) search(segments []prolly.Subtree, spans index.Selection) (failed bool) {
+	first := segments[0].Hash
+	was := d.missing.update(first, func(s *search) { s.running = true })
+	if !was.running {
 		d.spawn(func(ctx context.Context) {
 			defer d.db.Work()()
-			err := d.fetchOld(op.WithTimeout(ctx, learnPatience), []prolly.Subtree{seg}, spans)
-			d.missing.update(seg.Hash, func(s *search) {
+			err := d.fetchOld(op.WithTimeout(ctx, learnPatience), d.shop.Reader, segments, spans)
+			d.missing.update(first, func(s *search) {
 				if *s = (search{}); err != nil {
 					s.failed = time.Now()
 				}
 			})
 		})
 	}
-	failure := &epoch.Failure{Kind: epoch.Missing, Why: fmt.Sprintf("no station in reach has segment %s", seg.Hash.Short())}
-	if allDown {
-		failure.Why = fmt.Sprintf("it needs segment %s, whose custodians %v are all down", seg.Hash.Short(), custodians)
-	}
-	if allDown && failed {
-		failure.WaitsFor = custodians
-	}
-	return failure
+	return !was.failed.IsZero()
 }
 
-func (s *Station) fetchOld(ctx context.Context, old []prolly.Subtree, spans index.Selection) error {
+func (s *Station) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
 	if len(old) == 0 {
 		return nil
 	}
-	// A custodian that is merely an epoch behind has nearly every leaf. If it
-	// fetched whole segments, it would fall further behind, and slow its sources too.
+	// The inner nodes show which leaves a custodian has already, as parts of older versions.
 	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.custody.InCustody(seg.Anchor) })
-	if err := s.shop.Reader.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
+	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
 		return err
 	}
-	return s.shop.Reader.Secure(ctx, fetch.Want{From: old, Select: spans})
+	return from.Secure(ctx, fetch.Want{From: old, Select: spans})
 }

@@ -43,20 +43,20 @@ type Station struct {
 	stop  context.CancelFunc
 	tasks tasks
 
-	heads    heads
-	pulse    pulse
-	feed     feed
-	dispatch dispatch
-	witness  witness
-	inbox    inbox
-	held     heldRows
-	custody  *custody.Custodian
-	driver   *driver
-	decoded  *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota     *rota
-	leases   sync.Map // member.ID → when its last call ended
-	metrics  metrics
-	opened   time.Time
+	heads     heads
+	pulse     pulse
+	feed      feed
+	spareRoom *semaphore.Weighted // that the couriers share
+	witness   witness
+	inbox     inbox
+	held      heldRows
+	custody   *custody.Custodian
+	driver    *driver
+	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
+	rota      *rota
+	leases    sync.Map // member.ID → when its last call ended
+	metrics   metrics
+	opened    time.Time
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
@@ -64,7 +64,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
 	s.custody = custody.New(x, db, custodyHost{s})
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
-	s.dispatch.spare, s.dispatch.last = semaphore.NewWeighted(yardBytes), map[member.ID]*courier{}
+	s.spareRoom = semaphore.NewWeighted(spareBytes)
 	s.rota = newRota()
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
@@ -96,14 +96,13 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(rowsMethod, s.serveRows)
 	for _, bulk := range []bool{false, true} {
 		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
-		x.Node.Handle(shipMethod(bulk), s.serveShip)
 		x.Node.Handle(relayMethod(bulk), s.serveRelay)
 	}
 
 	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custody.RepairLoop, s.barLoop,
+		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop,
 		s.custody.CheckLoop, s.copyLoop,
 	} {
 		s.spawn(loop)

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tidewater/internal/member"
 	"tidewater/internal/station/peers"
@@ -12,17 +13,18 @@ import (
 // Status is how a station is doing.
 type Status struct {
 	Sequencer member.ID
-	Segments  int64 // of the head, in its custody
-	Unsettled int64 // runs in its inbox
-	Whole     bool  // it holds its share of all that is retained
-	Lacking   bool  // it has tried to fetch its share, and failed
-	AllWhole  bool  // so does every other station, all are up, and what is not settled is on all its custodians
+	Segments  int64         // of the head, in its custody
+	Unsettled int64         // runs in its inbox
+	Lag       time.Duration // of the checkpoint
+	Whole     bool          // it holds its share of all that is retained
+	Lacking   bool          // it has tried to fetch its share, and failed
+	AllWhole  bool          // so does every other station, all are up, and what is not settled is on all its custodians
 	Waiting   []string
 }
 
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
-	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer()}
+	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer(), Lag: s.custody.Lag()}
 	runs, err := s.unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.custody.Whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }

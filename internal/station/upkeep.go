@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
 )
 
@@ -22,7 +23,12 @@ func (h custodyHost) HeadsChanged() <-chan struct{} { return h.s.heads.changed.l
 func (h custodyHost) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h custodyHost) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h custodyHost) ServingCalls() bool            { return h.s.servingCalls() }
-func (h custodyHost) ExpectsCopies() bool           { return h.s.driver.busy.Load() > 0 || h.s.serving("ship") }
+func (h custodyHost) Working() bool                 { return h.s.working() }
+func (h custodyHost) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
+
+func (h custodyHost) Replay(ctx context.Context, base, root history.Root) error {
+	return h.s.driver.replay(ctx, epoch.Replay{Base: base, Root: root})
+}
 
 func (h custodyHost) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
 	return h.s.hear(ctx, heads, from)
@@ -51,7 +57,12 @@ func (s *Station) serving(methods ...string) bool {
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {
-	return s.driver.busy.Load() > 0 || s.serving("sync", "relay", "vote", "rows", "ship", "walk", "deliver", "parcel", "recipes")
+	return s.working() || s.serving("sync", "relay", "vote", "copy")
+}
+
+// working leaves out calls that are uploading or waiting, which take little of the station.
+func (s *Station) working() bool {
+	return s.driver.busy.Load() > 0 || s.serving("rows", "walk", "deliver", "parcel", "recipes")
 }
 
 // Custody returns the part that repairs, collects and rebalances what this station stores.

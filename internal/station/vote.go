@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -21,18 +22,19 @@ type voteRequest struct {
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
+	Built     []exchange.Built
 }
 
 // putToVote sends a root to the witnesses and, if that is cheap, to the stations that
 // wait for it. It returns as soon as the outcome is clear, and the other calls go on.
-func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, askers []member.ID) quorum.Outcome {
+func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, built []exchange.Built, askers []member.ID) quorum.Outcome {
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	for _, f := range frames {
 		proposal.Bytes += len(f.Body) + 2*len(f.Hash)
 	}
 	tally := quorum.NewTally(proposal)
-	req := voteRequest{root, s.kin.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives)}
+	req := voteRequest{root, s.kin.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), built}
 	type reply struct {
 		from   member.ID
 		ballot quorum.Ballot

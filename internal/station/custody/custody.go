@@ -2,13 +2,17 @@
 //
 // A station's share is the top tree and log of every retained root, and the segments and runs whose
 // keys the roster gives to it. Nobody hands out shares. Each station works out its own from the roster,
-// and four activities bring its disk into line.
+// and five activities bring its disk into line.
 //
-// A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. Owners ship
-// new segments to their custodians, so a pass usually finds nothing. It matters after the station has
-// joined, been away or lost data. Every new root is queued, and stays in the queue until a pass has found
-// its share complete, so a pass costs what has changed since the last. What no station has any more is
-// rebuilt from the commits (rebuild.go).
+// The copier (copier.go, transfer.go) fetches the new segments of each root from the stations that built
+// them. No boat waits for that, so it gives way to calls, for a limited time.
+//
+// A repair pass (schedule.go, repair.go) fetches what the station should hold and doesn't. It comes after
+// the copier, so it usually finds nothing. It matters after the station has joined, been away or lost data.
+// Every new root is queued, and stays in the queue until a pass has found its share complete, so a pass
+// costs what has changed since the last. The last heads found complete are the station's checkpoint.
+// What no station has any more is replayed from an older root (replay.go) or, if that fails, rebuilt
+// here from all the commits (rebuild.go).
 //
 // An inventory (inventory.go) asks other stations which roots exist, which they need, and how long their
 // oldest work has been under way. Heartbeats spread only the heads, so this is how a station hears of roots
@@ -29,7 +33,7 @@
 //  3. No root expires unless most witnesses have reported, and none does that any report needs. Nothing is
 //     dropped that is younger than the oldest work reported, as that work may yet put it in a root.
 //
-// Damage is found by reads, by the check of what was shipped (arrivals.go), and by a member's request to
+// Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
 // verify a root (verify.go, audit.go). It makes the next pass check every mark. All of this work gives way
 // to boats' calls (pacing.go).
 package custody
@@ -72,8 +76,12 @@ type Host interface {
 
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool
-	// ExpectsCopies reports whether the segments of a new root may still be on their way here.
-	ExpectsCopies() bool
+	// Working reports whether it is computing or sending for one, rather than just waiting with it.
+	Working() bool
+	// Holds takes the heads of which this station holds its share.
+	Holds(heads []chunk.Hash)
+	// Replay has the shore make the lost segments of a root again, from an older root.
+	Replay(ctx context.Context, base, root history.Root) error
 }
 
 // A Custodian looks after one station's share. It is safe for concurrent use.
@@ -87,6 +95,8 @@ type Custodian struct {
 	self   member.ID
 	opened time.Time
 
+	copier    copier
+	replaying op.Turn
 	state     repairState
 	woken     chan struct{} // of capacity one: a repair pass is wanted
 	inventory inventoryState
@@ -99,10 +109,12 @@ type Custodian struct {
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs RepairLoop and CheckLoop.
+// A running station also calls Serve, and runs CopyLoop, RepairLoop and CheckLoop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
+	held, _, _ := history.ReadNote[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
 	return &Custodian{
-		host: host, x: x, db: db, store: x.Store, reader: db.Shop().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
+		copier: copier{woken: make(chan struct{}, 1), held: held},
+		host:   host, x: x, db: db, store: x.Store, reader: db.Shop().Reader, log: x.Log, self: x.Self.ID(), opened: time.Now(),
 		woken:    make(chan struct{}, 1),
 		arrivals: arrivals{added: make(chan struct{}, 1)},
 		auditors: make(chan struct{}, op.Workers()),
@@ -117,6 +129,7 @@ func (cu *Custodian) Serve() {
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
+	node.Handle(copyMethod, cu.serveCopy)
 	node.Handle(auditMethod, cu.serveAudit)
 	node.Handle(inventoryMethod, cu.serveInventory)
 }

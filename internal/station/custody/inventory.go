@@ -245,7 +245,7 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 			return err
 		}
 		cu.inventory.recent.add(r.Root)
-		c.enqueue(named.Hash, time.Time{})
+		c.enqueue(named.Hash)
 		cu.wake()
 	}
 	return nil
@@ -271,7 +271,7 @@ func (cu *Custodian) needed(ctx context.Context) ([]chunk.Hash, error) {
 		roots = append(roots, head.Hash)
 	}
 	runs, err := cu.host.Unsettled(ctx)
-	return history.BasesOf(runs, roots...), err
+	return history.BasesOf(runs, append(roots, cu.checkpoint()...)...), err
 }
 
 // wanted returns the roots that this station knows to be needed or claimed.

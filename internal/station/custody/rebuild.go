@@ -27,9 +27,9 @@ const (
 	lostAnywayAfter = 15 * time.Minute
 )
 
-// fillGaps gives up the roots with gaps that other stations have collected, or
-// else rebuilds one that is lost. It reports whether it did either.
-func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool) (bool, error) {
+// fillGaps gives up the roots with gaps that other stations have collected, or else
+// replays them, or else rebuilds one that is lost. It reports whether it did any of these.
+func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool, replayed map[chunk.Hash]bool) (bool, error) {
 	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
 		return err == nil, err
 	}
@@ -41,7 +41,13 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool) (boo
 		if c.missed[g.root].IsZero() {
 			c.missed[g.root] = time.Now()
 		}
-		if urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) {
+	}
+	lost := func(g gap) bool { return urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) }
+	if cu.replayGaps(ctx, gaps, replayed, lost) {
+		return true, nil
+	}
+	for _, g := range gaps {
+		if lost(g) {
 			delete(c.missed, g.root)
 			err := cu.rebuild(ctx, g)
 			return err == nil, err

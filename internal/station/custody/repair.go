@@ -33,8 +33,6 @@ const (
 	maxVainSearches = rootsAtOnce
 	// olderTurn is how long a pass goes on with older roots while a new head waits.
 	olderTurn = 2 * time.Second
-	// shipTimeout is how long after an epoch its segments may still be on their way here.
-	shipTimeout = 10 * time.Second
 	// maxSeen bounds the memory of passes. Forgetting costs one more walk of a top tree.
 	maxSeen = 1 << 18
 )
@@ -107,7 +105,7 @@ func (p *pass) run(ctx context.Context) error {
 	failure = cmp.Or(failure, runsErr, p.takeInventoryIfDue(ctx))
 	if p.depth > quick {
 		err := cmp.Or(p.store.Room(), p.eachShoreRoot(func(named history.Named) error {
-			c.enqueue(named.Hash, time.Time{})
+			c.enqueue(named.Hash)
 			return nil
 		}))
 		if p.depth == thorough {
@@ -127,9 +125,13 @@ func (p *pass) run(ctx context.Context) error {
 func (p *pass) inTheWay() bool { return !p.urgent && p.state.repairs.Load() > 0 }
 
 func (p *pass) repairHeads(ctx context.Context) (failure error) {
-	for _, head := range p.host.Heads() {
-		p.state.enqueue(head.Hash, time.Time{})
+	heads, began := p.host.Heads(), time.Now()
+	for _, head := range heads {
+		p.state.enqueue(head.Hash)
 		failure = cmp.Or(failure, p.repairRoot(ctx, head.Hash))
+	}
+	if failure == nil {
+		p.noteHeld(heads, began)
 	}
 	return failure
 }
@@ -141,6 +143,9 @@ func (p *pass) repairOlder(ctx context.Context) error {
 	queued := slices.Collect(maps.Keys(p.state.queued))
 	p.state.mu.Unlock()
 	queued = slices.DeleteFunc(queued, func(h chunk.Hash) bool { return slices.ContainsFunc(p.gaps, func(g gap) bool { return g.root == h }) })
+	if !p.urgent {
+		queued = slices.DeleteFunc(queued, p.copier.has) // waiting for them would hold up the next heads
+	}
 	var g errgroup.Group
 	g.SetLimit(rootsAtOnce)
 	began := time.Now()
@@ -166,9 +171,6 @@ func (p *pass) repairOlder(ctx context.Context) error {
 // repairRoot sees to one root, which stays queued if that fails.
 func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 	c := &p.state
-	c.mu.Lock()
-	settled := c.queued[h]
-	c.mu.Unlock()
 	named, _, err := history.Names{Store: p.store}.Get(h)
 	if err != nil {
 		return err
@@ -179,7 +181,7 @@ func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 		if c.failed.has(h) {
 			c.needs(full) // other roots may have left to this one the segments that they share
 		}
-	} else if err := p.fetchShare(ctx, h, settled); err != nil {
+	} else if err := p.fetchShare(ctx, h); err != nil {
 		c.failed.add(h)
 		return err
 	}
@@ -248,16 +250,15 @@ func (cu *Custodian) topHint() [][32]byte {
 }
 
 // fetchShare makes the store hold this station's share of a root.
-func (p *pass) fetchShare(ctx context.Context, h chunk.Hash, settled time.Time) (failure error) {
+func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
+	if !p.urgent {
+		p.copier.await(ctx, h) // fetching here costs both ends several times as much
+	}
 	segments, added, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(failure, h, func() (err error) {
 		segments, added, err = p.listLacking(ctx, p.reader, h, true)
 		return err
 	})
-	// Fetching what is being shipped would cost both ends several times as much, in the middle of a burst.
-	for len(segments) > 0 && time.Since(settled) < shipTimeout && p.host.ExpectsCopies() && op.Sleep(ctx, repairDelay/4) == nil {
-		segments = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return p.HoldsWhole(seg.Hash) })
-	}
 	if len(segments) > 0 && h == p.head.Hash {
 		p.state.wantInventory(soon) // it has been out of touch, and may have missed whole roots
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// repairDelay leaves time for copies that are on their way anyway.
+	// repairDelay is the time between two passes.
 	repairDelay    = time.Second
 	fullInterval   = 24 * time.Hour
 	maxRepairRetry = 8 * time.Second
@@ -50,21 +50,25 @@ type repairState struct {
 	due          depth
 	unsure       bool // something is known to have been lost since the last pass began
 	inventoryDue urgency
-	wanted       int                      // how often an inventory has been asked for
-	losses       int64                    // the store's, as of the last thorough pass
-	queued       map[chunk.Hash]time.Time // roots to see to, and when each was settled, if just now
+	wanted       int                 // how often an inventory has been asked for
+	losses       int64               // the store's, as of the last thorough pass
+	queued       map[chunk.Hash]bool // roots to see to
 }
 
 // enqueue has a later pass see to a root.
-func (c *repairState) enqueue(root chunk.Hash, settled time.Time) {
+func (c *repairState) enqueue(root chunk.Hash) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.queued == nil {
-		c.queued = map[chunk.Hash]time.Time{}
+		c.queued = map[chunk.Hash]bool{}
 	}
-	if _, already := c.queued[root]; !already {
-		c.queued[root] = settled
-	}
+	c.queued[root] = true
+}
+
+func (c *repairState) isQueued(root chunk.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queued[root]
 }
 
 // needs makes the next pass at least so deep.
@@ -113,7 +117,8 @@ func (cu *Custodian) Problem() error {
 // Learned queues a root that is about to join the heads, or to be found superseded. Call it before the heads change.
 func (cu *Custodian) Learned(root history.Root) {
 	cu.inventory.recent.add(append(slices.Clip(cu.host.Heads()), root)...)
-	cu.state.enqueue(root.Hash, time.Now())
+	cu.copier.add(root)
+	cu.state.enqueue(root.Hash)
 	pedigrees := cu.db.Kin().Pedigrees
 	if was, now := pedigrees.Of(cu.newest().Hash).Own, pedigrees.Of(root.Hash).Own; now.Line != was.Line || now.N != was.N+1 {
 		cu.state.wantInventory(whenQuiet) // the roots between the two are retained too
@@ -211,7 +216,7 @@ func (cu *Custodian) Repair(ctx context.Context) error {
 	return cu.repair(ctx, true)
 }
 
-// repair makes a pass over this station's share, and again whenever it has rebuilt or given up a root.
+// repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	timeout := op.AtMost(ctx, fetchTimeout)
 	ctx, err := cu.state.running.Take(ctx)
@@ -220,14 +225,14 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	}
 	defer cu.state.running.Unlock()
 	ctx = op.WithTimeout(ctx, timeout)
-	for {
+	for replayed := map[chunk.Hash]bool{}; ; {
 		p := cu.beginPass(urgent)
 		err := p.run(ctx)
 		cu.endPass(p, err)
 		if err == nil || ctx.Err() != nil || p.inTheWay() {
 			return err
 		}
-		if again, lossErr := cu.fillGaps(ctx, p.gaps, urgent); !again {
+		if again, lossErr := cu.fillGaps(ctx, p.gaps, urgent, replayed); !again {
 			return errors.Join(err, lossErr)
 		}
 	}

@@ -50,22 +50,23 @@ func (cu *Custodian) countUnder(ctx context.Context, trees []prolly.Subtree, kno
 	return segments, err
 }
 
-type metrics struct{ taken, checked, rebuilds prometheus.Counter }
+type metrics struct{ copied, taken, checked, rebuilds prometheus.Counter }
 
 func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
 	}
 	return metrics{
+		copied:   counter("custody_copied_segments", "New segments that this station copied from their builders."),
 		taken:    counter("custody_fetched_segments", "Segments that this station lacked and fetched."),
-		checked:  counter("shipped_checked_chunks", "Chunks that were shipped here, and have since been checked."),
+		checked:  counter("shipped_checked_chunks", "Chunks that were copied here, and have since been checked."),
 		rebuilds: counter("rebuilds", "Times that lost segments were rebuilt from the commits."),
 	}
 }
 
 // Metrics sends custody's counters.
 func (cu *Custodian) Metrics(to chan<- prometheus.Metric) {
-	for _, c := range []prometheus.Counter{cu.metrics.taken, cu.metrics.checked, cu.metrics.rebuilds} {
+	for _, c := range []prometheus.Counter{cu.metrics.copied, cu.metrics.taken, cu.metrics.checked, cu.metrics.rebuilds} {
 		c.Collect(to)
 	}
 }

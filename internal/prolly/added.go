@@ -1,0 +1,53 @@
+package prolly
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/internal/chunk"
+)
+
+// Added returns the subtrees at or under from that are not at or under old, parents first. It opens only
+// those for which open is true, and of the old ones only those that differ, so it costs what has changed.
+// An old node that can't be read is passed over, and what lies under it may then be returned too.
+func Added(ctx context.Context, src chunk.Source, from, old []Subtree, open func(Subtree) bool) (added []Subtree, err error) {
+	inOld, inNew := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
+	below := func(s Subtree) ([]Subtree, error) {
+		if s.Kind == Leaf || !open(s) {
+			return nil, nil
+		}
+		c, err := chunk.GetOne(ctx, src, s.Hash)
+		if err != nil {
+			return nil, err
+		}
+		n, err := s.Open(c)
+		if err != nil || n.Kind() == Leaf {
+			return nil, err
+		}
+		return n.Children(s), nil
+	}
+	for len(from)+len(old) > 0 {
+		var nextFrom, nextOld []Subtree
+		for _, s := range old {
+			inOld[s.Hash] = true
+		}
+		for _, s := range from {
+			if inNew[s.Hash] = true; !inOld[s.Hash] {
+				children, err := below(s)
+				if err != nil {
+					return nil, err
+				}
+				added, nextFrom = append(added, s), append(nextFrom, children...)
+			}
+		}
+		for _, s := range old {
+			if !inNew[s.Hash] {
+				children, _ := below(s)
+				nextOld = append(nextOld, children...)
+			}
+		}
+		from, old = nextFrom, nextOld
+	}
+	// If the old tree is the taller, it has named some of them only since.
+	return slices.DeleteFunc(added, func(s Subtree) bool { return inOld[s.Hash] }), context.Cause(ctx)
+}

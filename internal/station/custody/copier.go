@@ -1,0 +1,197 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+const (
+	// copyDelay lets the boats that waited for a root begin their queries, and small roots gather.
+	copyDelay = time.Second
+	// longestGiveWay is how long after a root its copies give way to calls. Then they go ahead regardless.
+	longestGiveWay = 30 * time.Second
+
+	checkpointKey = "station/checkpoint"
+)
+
+// The copier fetches this station's share of each new root from the stations that built it, when calls leave
+// time for that. It promises nothing. A repair pass follows it, finds what is still missing, and moves the checkpoint.
+type copier struct {
+	woken chan struct{} // of capacity one
+
+	mu      sync.Mutex
+	running bool
+	queue   []newRoot
+	done    history.Root // the last that has left the queue
+
+	// held is the last heads of which a repair pass has found the share complete. They are retained, as a replay may start from them.
+	held        []chunk.Hash
+	behindSince time.Time // when the first root after them was learned
+	shoreLag    time.Duration
+	toldLag     time.Time
+}
+
+type newRoot struct {
+	history.Root
+	learned time.Time
+}
+
+func (c *copier) add(root history.Root) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running {
+		c.queue = append(c.queue, newRoot{root, time.Now()})
+		signal(c.woken)
+	}
+	if c.behindSince.IsZero() {
+		c.behindSince = time.Now()
+	}
+}
+
+func (c *copier) last() history.Root {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.done
+}
+
+func (c *copier) has(root chunk.Hash) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.queue, func(r newRoot) bool { return r.Hash == root })
+}
+
+// await returns once a root is not in the queue.
+func (c *copier) await(ctx context.Context, root chunk.Hash) {
+	for c.has(root) && op.Sleep(ctx, 2*giveWayStep) == nil {
+	}
+}
+
+// CopyLoop runs the copier.
+func (cu *Custodian) CopyLoop(ctx context.Context) {
+	c := &cu.copier
+	c.mu.Lock()
+	c.running, c.done = true, cu.newest()
+	c.mu.Unlock()
+	for {
+		select {
+		case <-c.woken:
+		case <-ctx.Done():
+		}
+		if op.Sleep(ctx, copyDelay) != nil {
+			return
+		}
+		c.mu.Lock()
+		roots, before := slices.Clone(c.queue), c.done
+		c.mu.Unlock()
+		if len(roots) == 0 {
+			continue
+		}
+		cu.copyRoots(ctx, before, roots)
+		c.mu.Lock()
+		c.queue, c.done = c.queue[len(roots):], roots[len(roots)-1].Root
+		c.mu.Unlock()
+	}
+}
+
+// copyRoots copies what some roots add to the one before, and has what it can't find replayed.
+func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) {
+	deadline := roots[0].learned.Add(longestGiveWay)
+	_ = cu.afterCalls(ctx, deadline)
+	shares, bases := make([][]prolly.Subtree, len(roots)), make([]history.Root, len(roots))
+	for i, root := range roots {
+		segments, _ := cu.addedSegments(ctx, before, root.Root) // the repair pass reports a top tree that can't be read
+		// One whose builder isn't known has not just been built. The station is catching up, and checks all that it fetches.
+		shares[i] = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
+			return cu.x.Builders.Of(seg.Anchor) == nil || !cu.InCustody(seg.Anchor) || cu.HoldsWhole(seg.Hash)
+		})
+		bases[i], before = before, root.Root
+	}
+	sources := func(anchor []byte) []member.ID { return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor)) }
+	cu.copySegments(ctx, slices.Concat(shares...), deadline, sources)
+	for i, root := range roots {
+		if !slices.ContainsFunc(shares[i], func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }) {
+			continue
+		}
+		if cu.store.Room() != nil || cu.replay(ctx, bases[i], root.Root) != nil {
+			return
+		}
+		cu.copySegments(ctx, slices.Concat(shares[i:]...), time.Time{}, sources)
+	}
+}
+
+// addedSegments lists the segments of a root that another lacks.
+func (cu *Custodian) addedSegments(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
+	inTop := func(sub prolly.Subtree) bool { return sub.Anchor == nil }
+	added, err := prolly.Added(ctx, cu.reader, history.Tree(root.Top), history.Tree(base.Top), inTop)
+	added = slices.DeleteFunc(added, inTop)
+	slices.SortFunc(added, byAnchor)
+	return added, err
+}
+
+// afterCalls waits until the station has no work for calls in hand, or until a deadline.
+func (cu *Custodian) afterCalls(ctx context.Context, deadline time.Time) error {
+	for time.Now().Before(deadline) && cu.host.Working() && op.Sleep(ctx, 4*giveWayStep) == nil {
+	}
+	return context.Cause(ctx)
+}
+
+// noteHeld moves this station's checkpoint to some heads, which it had learned by the given time.
+func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
+	c := &cu.copier
+	hashes := make([]chunk.Hash, len(heads))
+	for i, head := range heads {
+		hashes[i] = head.Hash
+	}
+	c.mu.Lock()
+	moved := !slices.Equal(c.held, hashes)
+	if c.held = hashes; len(c.queue) == 0 && slices.Equal(heads, cu.host.Heads()) {
+		c.behindSince = time.Time{}
+	} else {
+		c.behindSince = by
+	}
+	c.mu.Unlock()
+	if moved {
+		var b chunk.Batch
+		b.Set(checkpointKey, history.Marshal(hashes))
+		_ = cu.store.Apply(&b) // an older note only retains an older root
+	}
+	cu.host.Holds(hashes)
+}
+
+func (cu *Custodian) checkpoint() []chunk.Hash {
+	cu.copier.mu.Lock()
+	defer cu.copier.mu.Unlock()
+	return slices.Clone(cu.copier.held)
+}
+
+// SetShoreLag takes the sequencer's word for how far the whole shore's checkpoint lags.
+func (cu *Custodian) SetShoreLag(lag time.Duration) {
+	cu.copier.mu.Lock()
+	defer cu.copier.mu.Unlock()
+	cu.copier.shoreLag, cu.copier.toldLag = lag, time.Now()
+}
+
+// shoreLagLife is how long that word counts. A sequencer repeats it while the lag lasts.
+const shoreLagLife = 15 * time.Second
+
+// Lag returns the age of the oldest root that this station, or the shore as far as it knows, has yet to copy.
+func (cu *Custodian) Lag() (lag time.Duration) {
+	c := &cu.copier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if since := time.Since(c.toldLag); c.shoreLag > 0 && since < shoreLagLife {
+		lag = c.shoreLag + since
+	}
+	if !c.behindSince.IsZero() {
+		lag = max(lag, time.Since(c.behindSince))
+	}
+	return lag
+}

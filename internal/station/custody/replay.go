@@ -1,0 +1,158 @@
+package custody
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
+)
+
+// A root depends only on its commits. So a segment that no station has can be made again from any older root
+// that the shore holds, and the commits since. The custodian that misses it picks that root, and the
+// sequencer shares out the work like any epoch's. The result counts only if it has the published hash.
+
+const (
+	// surveyTimeout is how long a station may take to say which segments it has, before they count as lost.
+	surveyTimeout = 5 * time.Second
+	// shortReplay is the most history that is replayed as soon as a segment is missed. More needs the evidence that a rebuild does.
+	shortReplay = 15 * time.Minute
+	// basesTried bounds the older roots that are tried as a replay's base.
+	basesTried = 64
+)
+
+func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error {
+	ctx, err := cu.replaying.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer cu.replaying.Unlock()
+	if err = cu.host.Replay(ctx, base, root); err != nil && ctx.Err() == nil {
+		cu.log.Warn("segments of a root can't be found, and replaying its commits failed", "root", root.Hash.Short(), "error", err)
+	}
+	return err
+}
+
+// Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
+func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
+	lost, err := cu.addedSegments(ctx, base, root)
+	if err != nil {
+		return nil, err
+	}
+	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
+	asked := peers.Others(cu.x)
+	likely := func(anchor []byte) []member.ID { return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor)) }
+	for _, holders := range []func([]byte) []member.ID{likely, func([]byte) []member.ID { return asked }} {
+		if len(lost) == 0 {
+			break
+		}
+		shares := map[member.ID][]chunk.Hash{}
+		for _, seg := range lost {
+			for _, id := range holders(seg.Anchor) {
+				shares[id] = append(shares[id], seg.Hash)
+			}
+		}
+		asking, cancel := context.WithTimeout(ctx, surveyTimeout)
+		answers := peers.AskEachFor[holdsRequest, holdsAnswer](asking, cu.x, asked, holdsMethod, func(id member.ID) holdsRequest {
+			return holdsRequest{Segments: shares[id]}
+		})
+		cancel()
+		held := map[chunk.Hash]bool{}
+		asked = nil
+		for id, a := range answers {
+			asked = append(asked, id)
+			for _, at := range a.Segments {
+				if at >= 0 && at < len(shares[id]) {
+					held[shares[id][at]] = true
+				}
+			}
+		}
+		lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return held[seg.Hash] })
+	}
+	return lost, context.Cause(ctx)
+}
+
+// A datedRoot is a settled root's name, with its place among those of one sequencer.
+type datedRoot struct {
+	history.Named
+	stamp history.Stamp
+}
+
+func (cu *Custodian) dated(named history.Named) datedRoot {
+	return datedRoot{named, cu.db.Kin().Pedigrees.Of(named.Hash).Own}
+}
+
+// byAge orders roots as they were published, as far as that is known. Their times are in whole seconds.
+func byAge(a, b datedRoot) int {
+	if a.stamp.Line == b.stamp.Line && a.stamp.N > 0 {
+		return cmp.Compare(a.stamp.N, b.stamp.N)
+	}
+	return cmp.Compare(a.Time, b.Time)
+}
+
+// replayGaps has the segments of gaps made again, oldest root first, and reports whether it did so for any.
+// It passes over the roots in tried, and adds to them.
+func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk.Hash]bool, worthLong func(gap) bool) (replayed bool) {
+	var roots []datedRoot
+	byRoot := map[chunk.Hash]gap{}
+	for _, g := range gaps {
+		if named, ok, _ := (history.Names{Store: cu.store}).Get(g.root); ok && len(g.segments) > 0 && !tried[g.root] {
+			roots, byRoot[g.root] = append(roots, cu.dated(named)), g
+		}
+	}
+	slices.SortFunc(roots, byAge)
+	made := map[chunk.Hash]bool{} // segments, and the roots that are whole with them
+	for _, named := range roots {
+		g := byRoot[named.Hash]
+		if slices.ContainsFunc(g.segments, func(seg prolly.Subtree) bool { return !made[seg.Hash] }) {
+			root, err := history.LoadRoot(ctx, cu.store, g.root)
+			if err != nil {
+				break
+			}
+			base, span := cu.baseFor(ctx, root, named, made)
+			if span > shortReplay && !worthLong(g) {
+				break
+			}
+			if tried[g.root] = true; cu.replay(ctx, base, root) != nil {
+				break
+			}
+		}
+		made[g.root], replayed = true, true
+		for _, seg := range g.segments {
+			made[seg.Hash] = true
+		}
+	}
+	return replayed
+}
+
+// baseFor returns the newest root that a root contains and of which this station has its
+// share, or will have. That may be the empty root. It also returns the time between the two.
+func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named datedRoot, made map[chunk.Hash]bool) (history.Root, time.Duration) {
+	var held []history.Named
+	first := named.Time
+	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
+		if first = min(first, n.Time); !n.Collected && n.Hash != root.Hash && n.Time <= named.Time+1 && (made[n.Hash] || !cu.state.isQueued(n.Hash)) {
+			held = append(held, n)
+		}
+		return nil
+	})
+	slices.SortFunc(held, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	var candidates []datedRoot
+	for _, n := range held[:min(len(held), basesTried)] {
+		candidates = append(candidates, cu.dated(n))
+	}
+	slices.SortFunc(candidates, byAge)
+	for _, c := range slices.Backward(candidates) {
+		if base, err := history.LoadRoot(ctx, cu.store, c.Hash); err == nil {
+			if contained, _ := cu.db.Kin().Contains(ctx, root, base); contained {
+				return base, time.Duration(named.Time-c.Time) * time.Second
+			}
+		}
+	}
+	return cu.db.Empty(), time.Duration(named.Time-first) * time.Second
+}
