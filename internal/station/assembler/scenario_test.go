@@ -1,8 +1,10 @@
 package assembler_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -24,17 +26,23 @@ import (
 // between, or as run1 if it sorts commit 1. D-abc@a is the rows of that job that station a holds.
 //
 //	epoch 1@g 2@h             starts an epoch on {0}, from commits that g and h have sorted; "3" alone is unsorted.
-//	                          It may be "large", or have a "partial" base, a job "found=D-abc@c", or stations "down=gh"
+//	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
+//	                          "down=gh". It is a replay if some segments are "lost=D-abc,I-def"
 //	base                      makes the base whole
-//	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, and D-def*9 weighs 9 times as much
+//	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
+//	divided D-abc D-def       answers Divide; D-abc<run1 needs only those rows, D-def*9 weighs 9 times as much,
+//	                          and D-def^D-abc starts from an old segment with 8 times the entries of a usual task's rows
 //	built a D-abc             reports a job built, perhaps "differently", with "no-segments" or with its rows "inline"
-//	copied a D-abc            reports it copied, and "done" both
 //	moves a D-abc             reports that it has moved; "moves ab D-abc" has two stations do so
 //	awaits a D-abc run1@g     reports that it waits for those rows, which may be "gone"
+//	lacks a D-abc             reports that it has not found an old segment
+//	remaking                  says that another epoch is getting on with making lost segments again
 //	fails a D-abc             reports a failure, which may be that data is "missing" or that it is "early"
 //	assembled                 answers Assemble; "wrong" says that the sums disagree
 //	down ab, up ab, spare ab  lose stations, give them new streams, and mark them as better left alone
+//	restart ab                gives them new streams, on which they list no jobs
 //	distrust ab               marks them as having held up an earlier epoch
+//	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return &world{Script: s, Roster: "abcdefghij"} })
 }
@@ -42,14 +50,17 @@ func TestScenarios(t *testing.T) {
 type world struct {
 	*scenario.Script
 	scenario.Roster
-	down, spared, suspected []member.ID
+	down, spared, suspected, stalled []member.ID
+
+	builders map[chunk.Hash]assembler.Builder
+	remade   epoch.Time
 
 	out       epoch.Outbox
 	assembler *assembler.Assembler
 	labels    map[epoch.Name]string
 	divide    epoch.Divide
 	assemble  epoch.Assemble
-	ended     bool
+	ended     string // the outcome that was last shown
 }
 
 func (w *world) Up(id member.ID) bool                { return !slices.Contains(w.down, id) }
@@ -58,12 +69,27 @@ func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }
 
+func (w *world) Size() int            { return len(w.Roster) }
+func (w *world) Stalled(id member.ID) { w.stalled = append(w.stalled, id) }
+func (w *world) Remade() epoch.Time   { return w.remade }
+
+func (w *world) Built(segment chunk.Hash, by assembler.Builder) { w.builders[segment] = by }
+
+func (w *world) Builder(segment chunk.Hash) (assembler.Builder, bool) {
+	b, ok := w.builders[segment]
+	return b, ok
+}
+
 func (w *world) Suspect(id member.ID, _ epoch.Time) {
 	w.Say("suspect %s", id)
 }
 
 func (w *world) Tick() {
 	w.assembler.Tick(w.Now)
+	for _, id := range w.stalled {
+		w.assembler.Stalled(w.Now, id)
+	}
+	w.stalled = nil
 	w.show()
 }
 
@@ -75,7 +101,16 @@ func (w *world) Do(c scenario.Command) bool {
 		w.assembler.SetBase(w.Now, scenario.Root("0"))
 	case "divided":
 		w.assembler.Divided(w.Now, w.divided(c[1:]))
-	case "built", "copied", "done", "moves", "awaits", "fails":
+	case "uncopied":
+		anchor, builder, _ := strings.Cut(c[1], "@")
+		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
+	case "remaking":
+		w.remade = w.Now
+	case "locations":
+		for _, at := range w.assembler.Locations() {
+			w.Say("find %s at %s", bytes.Join(at.Anchors, []byte(",")), at.Station)
+		}
+	case "built", "moves", "awaits", "lacks", "fails":
 		for _, id := range scenario.IDs(c[1]) {
 			w.assembler.Report(w.Now, id, w.report(c))
 		}
@@ -90,10 +125,16 @@ func (w *world) Do(c scenario.Command) bool {
 		for _, id := range scenario.IDs(c[1]) {
 			w.assembler.Lost(w.Now, id)
 		}
-	case "up":
+	case "up", "restart":
+		var jobs []epoch.Job
+		for name := range w.labels {
+			if c[0] == "up" {
+				jobs = append(jobs, epoch.Job{Name: name})
+			}
+		}
 		for _, id := range scenario.IDs(c[1]) {
 			w.down = slices.DeleteFunc(w.down, func(other member.ID) bool { return other == id })
-			w.assembler.Attached(w.Now, id)
+			w.assembler.Attached(w.Now, id, jobs)
 		}
 	case "distrust":
 		w.suspected = scenario.IDs(c[1])
@@ -104,6 +145,17 @@ func (w *world) Do(c scenario.Command) bool {
 	}
 	w.show()
 	return true
+}
+
+const usualRows = 1000
+
+// segment returns one version of a segment.
+func segment(anchor, version string) prolly.Subtree {
+	span := settle.DocumentKeys[0]
+	if anchor[0] == 'I' {
+		span = settle.DerivedKeys[0]
+	}
+	return prolly.Subtree{Hash: chunk.Sum([]byte(anchor + version)), Count: 8 * usualRows, Span: span, Anchor: []byte(anchor), Kind: prolly.Leaf}
 }
 
 // job returns the name and the tasks of the job with a label.
@@ -127,10 +179,14 @@ func (w *world) source(text string) (epoch.Source, []prolly.Task) {
 }
 
 func (w *world) start(c scenario.Command) {
-	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, false
-	e := assembler.Epoch{Large: c.Has("large"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
+	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, ""
+	w.builders = map[chunk.Hash]assembler.Builder{}
+	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
 	if e.Partial = c.Has("partial"); e.Partial {
 		e.Base = scenario.Partial(e.Base)
+	}
+	for anchor := range strings.FieldsFuncSeq(c.Value("lost"), func(r rune) bool { return r == ',' }) {
+		e.Remake = append(e.Remake, segment(anchor, "new"))
 	}
 	for _, word := range c[1:] {
 		if found, ok := strings.CutPrefix(word, "found="); ok {
@@ -160,9 +216,13 @@ func (w *world) divided(words []string) epoch.Divided {
 	}
 	for t, word := range words {
 		word, weight, _ := strings.Cut(word, "*")
-		anchor, needs, _ := strings.Cut(word, "<")
+		word, needs, _ := strings.Cut(word, "<")
+		anchor, old, _ := strings.Cut(word, "^")
 		_, tasks := w.job(anchor)
-		e.Tasks, e.Weights = append(e.Tasks, tasks...), append(e.Weights, 1000*int(cmp.Or(scenario.Number(weight), 1)))
+		if old != "" {
+			tasks[0].Old = []prolly.Subtree{segment(old, "old")}
+		}
+		e.Tasks, e.Weights = append(e.Tasks, tasks...), append(e.Weights, usualRows*int(cmp.Or(scenario.Number(weight), 1)))
 		for i, in := range w.divide.Inputs {
 			if in.Rows.Held() && strings.HasPrefix(w.labels[in.Rows.Name], needs) {
 				e.Touches[i].Set(t)
@@ -174,25 +234,23 @@ func (w *world) divided(words []string) epoch.Divided {
 
 func (w *world) report(c scenario.Command) epoch.Report {
 	name, tasks := w.job(c[2])
-	r := epoch.Report{Name: name, Copied: c[0] == "copied" || c[0] == "done", Moved: c[0] != "awaits", Gone: c.Has("gone")}
+	r := epoch.Report{Name: name, Moved: c[0] != "awaits" && c[0] != "lacks", Gone: c.Has("gone")}
 	switch c[0] {
-	case "built", "done":
+	case "built":
 		r.Result = &epoch.Result{Sums: settle.Sums{Edits: uint64(len(tasks))}}
 		if !c.Has("inline") && c[2][0] != 'I' {
 			r.Result.Rows.Name = name
 		}
 		for _, t := range tasks {
-			hash := chunk.Hash{1}
-			if c.Has("differently") {
-				hash[0]++
-			}
 			if !c.Has("no-segments") {
-				r.Result.Segments = append(r.Result.Segments, prolly.Subtree{Hash: hash, Count: 1, Anchor: t.Span.Lo, Kind: prolly.Leaf})
+				r.Result.Segments = append(r.Result.Segments, segment(string(t.Span.Lo), "new"+scenario.If(c.Has("differently"), "er")))
 			}
 		}
 	case "awaits":
 		source, _ := w.source(c[3])
 		r.Awaits = &source
+	case "lacks":
+		r.Lacks = "an old segment has not been found"
 	case "fails":
 		if r.Failure = (&epoch.Failure{Why: "its disk is full"}); c.Has("missing") {
 			r.Failure = &epoch.Failure{Kind: epoch.Missing, Why: "nobody in reach has the old segment"}
@@ -222,15 +280,20 @@ func (w *world) show() {
 			w.Say("%T", a)
 		}
 	}
-	root, failure := w.assembler.Root(), w.assembler.Failure()
-	if root != nil && !w.ended {
-		w.Say("root %s", scenario.Show(*root))
-	} else if failure != nil && !w.ended {
+	outcome := scenario.If(w.assembler.Replayed(), "replayed")
+	if failure := w.assembler.Failure(); failure != nil {
 		why := failure.Why[strings.LastIndex(failure.Why, ":")+1:] // without the last station to be tried
-		w.Say("fail: %s", strings.NewReplacer(chunk.Hash{1}.Short(), "x", chunk.Hash{2}.Short(), "y").Replace(strings.TrimSpace(why)))
+		outcome = "fail: " + hashes.ReplaceAllString(strings.TrimSpace(why), "#")
+	} else if root := w.assembler.Root(); root != nil {
+		outcome = "root " + scenario.Show(*root)
 	}
-	w.ended = root != nil || failure != nil
+	if outcome != w.ended {
+		w.Say("%s", outcome)
+	}
+	w.ended = outcome
 }
+
+var hashes = regexp.MustCompile(`\b[0-9a-f]{12}\b`)
 
 func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	label := cmp.Or(scenario.Join(o.Tasks, ",", func(t prolly.Task) string { return string(t.Span.Lo) }), "run"+scenario.Commits(o.Runs))
@@ -238,5 +301,6 @@ func (w *world) showOrder(to member.ID, o *epoch.Order) {
 	manifest := scenario.Join(o.Inputs, " and ", func(in epoch.Input) string {
 		return scenario.Join(in.Sources, "+", func(s epoch.Source) string { return w.labels[s.Name] + "@" + scenario.Letters(s.Holder) })
 	})
-	w.Say("order %s to do %s%s", to, label, scenario.If(manifest != "", ", from "+manifest))
+	found := scenario.Join(o.Locations, " and ", func(at epoch.Location) string { return string(at.Anchors[0]) + " at " + scenario.Letters(at.Station) })
+	w.Say("order %s to do %s%s%s", to, label, scenario.If(manifest != "", ", from "+manifest), scenario.If(found != "", "; it finds "+found))
 }

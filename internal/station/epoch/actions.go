@@ -92,6 +92,9 @@ type (
 		Askers  []member.ID
 		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
 		Locations []Location
+		// Bases are roots of those flights that will never be published, but that later epochs have started from. Stations
+		// must copy their shares of these before that of Root, or a lost builder would take those epochs with it.
+		Bases []history.Root
 	}
 	// Compare finds out how one of the station's heads differs from the sequencer's tip. It is answered by [Compared].
 	Compare struct {

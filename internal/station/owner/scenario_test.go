@@ -15,7 +15,7 @@ import (
 // sequencer s. Job E1 is of epoch E, and x@b is the rows named x that station b holds.
 //
 //	order E1 x@b y=p@c+q@d   gives a job its inputs, of which y is in two pieces; "hold" has it keep its rows
-//	fetched E1               answers its Fetch; "built" and "copied" its Build; any of them may add "fails"
+//	fetched E1               answers its Fetch; "built" its Build; either may add "fails", and the first "late"
 //	pulled E1 b              ends a pull well; "at=k" breaks it at key k, and "gone=x" for want of rows x
 //	moved E1                 says that its work has got somewhere
 //	follow t                 changes the sequencer, and "follow" leaves it with none
@@ -50,6 +50,8 @@ func (w *world) Do(c scenario.Command) bool {
 	var failure *epoch.Failure
 	if c.Has("fails") {
 		failure = new(epoch.Failure)
+	} else if c.Has("late") {
+		failure = &epoch.Failure{Kind: epoch.Late, Why: "lacks an old segment"}
 	}
 	switch c[0] {
 	case "order":
@@ -61,8 +63,6 @@ func (w *world) Do(c scenario.Command) bool {
 			Reached: []byte(c.Value("at")), Gone: scenario.Name(c.Value("gone"))})
 	case "built":
 		w.owner.Built(w.Now, epoch.Built{Attempt: attempt, Result: new(epoch.Result), Failure: failure})
-	case "copied":
-		w.owner.Copied(w.Now, epoch.Copied{Attempt: attempt, Failure: failure})
 	case "moved":
 		w.owner.Moved(w.Now, epoch.Moved{Attempt: attempt})
 	case "follow":
@@ -126,9 +126,9 @@ func describe(r epoch.Report) string {
 	case r.Gone:
 		return scenario.Letters(r.Awaits.Holder) + " no longer has " + scenario.Spell(r.Awaits.Name)
 	case r.Result != nil:
-		return "built" + scenario.If(r.Copied, " and copied")
-	case r.Copied:
-		return "copied"
+		return "built"
+	case r.Lacks != "":
+		return r.Lacks
 	case r.Awaits != nil:
 		return scenario.If(!r.Moved, "not ") + "moving, awaits " + scenario.Spell(r.Awaits.Name) + "@" + scenario.Letters(r.Awaits.Holder)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -25,7 +26,7 @@ import (
 //	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
-//	ending E1          builds its indexes, but doesn't copy them yet
+//	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	moves E1           says that its job has moved
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
@@ -35,6 +36,8 @@ import (
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
 //	roots              shows what collections must spare
+//	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
+//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost"
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
 }
@@ -53,6 +56,9 @@ type world struct {
 	labels  map[epoch.Name]string
 	orders  map[string]epoch.SendDown // the latest, by epoch and stage
 	hellos  map[member.ID]*epoch.Hello
+	ending  string                     // the epoch whose indexes have just been built by that command
+	endings map[string]epoch.Assembled // that are held back
+	lost    bool                       // as the last request for a replay said
 	ballot  epoch.Vote
 }
 
@@ -79,9 +85,19 @@ func (w *world) Do(c scenario.Command) bool {
 	case "offer", "ask":
 		s.Got(w.Now, c.Station(1), epoch.Up{Offer: w.offer(c)})
 	case "documents", "indexes":
-		w.finish(w.orders[c[1]+c[0]], true)
+		if e, ok := w.endings[c[1]]; ok && c[0] == "indexes" {
+			s.Assembled(w.Now, e)
+		} else {
+			w.finish(w.orders[c[1]+c[0]])
+		}
 	case "ending":
-		w.finish(w.orders[c[1]+"indexes"], false)
+		w.ending = c[1]
+		w.finish(w.orders[c[1]+"indexes"])
+	case "copied":
+		w.copied(scenario.IDs(c[1]), scenario.Root(c[2]))
+	case "missed":
+		w.lost = c.Has("lost")
+		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(c[2]), Root: scenario.Root(c[3])}})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -112,7 +128,7 @@ func (w *world) Do(c scenario.Command) bool {
 	case "resign":
 		s.Lead(w.Now, false)
 	case "succeed":
-		w.sequencer = sequencer.New(c.Station(1), &w.out)
+		w.sequencer, w.endings = sequencer.New(c.Station(1), &w.out), map[string]epoch.Assembled{}
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
@@ -121,7 +137,21 @@ func (w *world) Do(c scenario.Command) bool {
 	default:
 		return false
 	}
+	if (c[0] == "voted" || c[0] == "head" || c[0] == "succeed") && !c.Has("uncopied") {
+		w.copied(fleet.Succession(), w.heads...)
+	}
 	return true
+}
+
+func (w *world) copied(stations []member.ID, roots ...history.Root) {
+	var hashes []chunk.Hash
+	for _, root := range roots {
+		hashes = append(hashes, root.Hash)
+	}
+	for _, id := range stations {
+		w.hellos[id].Holds = hashes
+		w.sequencer.Got(w.Now, id, epoch.Up{Holds: hashes})
+	}
 }
 
 func (w *world) offer(c scenario.Command) *epoch.Offer {
@@ -167,7 +197,7 @@ func (w *world) report(sent epoch.SendDown, r epoch.Report) {
 	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
 }
 
-func (w *world) finish(sent epoch.SendDown, copied bool) {
+func (w *world) finish(sent epoch.SendDown) {
 	result := &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}
 	for _, t := range sent.Order.Tasks {
 		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
@@ -181,7 +211,7 @@ func (w *world) finish(sent epoch.SendDown, copied bool) {
 			}
 		}
 	}
-	w.report(sent, epoch.Report{Result: result, Copied: copied, Moved: true})
+	w.report(sent, epoch.Report{Result: result, Moved: true})
 }
 
 // carryOut shows the sequencer's actions, and answers those that take no time.
@@ -198,12 +228,19 @@ func (w *world) carryOut() {
 			if a.Check == nil {
 				root = scenario.Partial(root)
 			}
-			w.sequencer.Assembled(w.Now, epoch.Assembled{Flight: a.Flight, Root: root})
+			if e := (epoch.Assembled{Flight: a.Flight, Root: root}); w.ending != "" {
+				w.endings[w.ending], w.ending = e, ""
+			} else {
+				w.sequencer.Assembled(w.Now, e)
+			}
 		case epoch.Compare:
 			w.sequencer.Compared(w.Now, epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))})
 		case epoch.Vote:
 			w.ballot = a
 			w.Say("vote on %s", scenario.Show(a.Root))
+			for _, base := range a.Bases {
+				w.Say("copy %s too", scenario.Show(base))
+			}
 		case epoch.Gather:
 			w.Say("gather the commits of %s that %s lacks", scenario.Show(a.Root), scenario.Show(a.Base))
 		case epoch.SendDown:
@@ -212,7 +249,23 @@ func (w *world) carryOut() {
 	}
 }
 
+func (w *world) planReplay(a epoch.Plan) epoch.Planned {
+	p := epoch.Planned{Flight: a.Flight}
+	if w.Say("survey what %s adds to %s", scenario.Show(*a.Replay), scenario.Show(a.Base)); !w.lost {
+		return p
+	}
+	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), 1)
+	for _, run := range p.Unsorted {
+		p.Plan.Parts = append(p.Plan.Parts, run.Whole())
+	}
+	w.labels[epoch.NameOfReplay(epoch.Replay{Base: a.Base, Root: *a.Replay}, a.Flight)] = fmt.Sprint("E", len(w.labels)+1)
+	return p
+}
+
 func (w *world) plan(a epoch.Plan) epoch.Planned {
+	if a.Replay != nil {
+		return w.planReplay(a)
+	}
 	p, has := epoch.Planned{Flight: a.Flight}, scenario.Digits(a.Base)
 	take := func(run history.Info) {
 		has, p.Plan.Parts = has+string(run.Hash[:1]), append(p.Plan.Parts, run.Whole())
@@ -262,7 +315,7 @@ func (w *world) deliver(m epoch.SendDown) {
 	}
 	switch {
 	case m.Order != nil && m.Order.Stage == epoch.Sort:
-		w.finish(m, true)
+		w.finish(m)
 	case m.Order != nil:
 		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m
 		had := slices.ContainsFunc(hello.Jobs, func(j epoch.Job) bool { return j.Name == m.Order.Name })
@@ -275,6 +328,10 @@ func (w *world) deliver(m epoch.SendDown) {
 		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
 	case m.Release != nil:
 		keep(func(name epoch.Name) bool { return name != *m.Release })
+	case m.Replayed != nil:
+		w.Say("replayed %s for %s%s", scenario.Show(history.Root{Log: m.Replayed.Root}), m.To, scenario.If(m.Replayed.Err != "", ", in vain"))
+	case m.Lag != nil && m.To == fleet.Succession()[0]:
+		w.Say("lag: %s", scenario.If(*m.Lag > 0, "long")+scenario.If(*m.Lag == 0, "none"))
 	case m.Backup != nil:
 		hello.Backup = m.Backup
 		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)
