@@ -419,6 +419,10 @@ func (s *Sequencer) abandon(l *lane, i int) {
 		s.end(f)
 	}
 	if l.large {
+		// An epoch can fail after it has made its root, if it loses segments. A rebase onto it goes with it.
+		if rebase := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(dropped, f.onto) }); rebase >= 0 {
+			s.abandon(&s.small, rebase)
+		}
 		calls = append(calls, s.dropScript()...)
 		s.trimRecent(0)
 		s.backUp()

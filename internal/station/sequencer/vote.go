@@ -41,6 +41,9 @@ func (s *Sequencer) vote() {
 	for _, f := range s.inVote {
 		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
 		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
+		if root := *f.root(); root != s.tip && slices.ContainsFunc(s.inLanes(), func(later *flight) bool { return later.base == root }) {
+			s.ballot.Bases = append(s.ballot.Bases, root)
+		}
 	}
 	for _, c := range s.voters {
 		s.ballot.Askers = append(s.ballot.Askers, c.Station)
