@@ -15,7 +15,7 @@ import (
 //
 // Replays run side by side, and one that starts from another's segments waits for them like any epoch.
 
-// replayDelay leaves time for the loss of a builder to be noticed.
+// replayDelay leaves time for the loss of a builder to be noticed, if the root's epoch is still in flight.
 const replayDelay = 2 * time.Second
 
 type replay struct {
@@ -32,7 +32,10 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	}
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
-		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, due: s.now + replayDelay})
+		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
+		if slices.ContainsFunc(s.published, func(p *publication) bool { return p.root == asked.Root.Hash && len(p.flights) > 0 }) {
+			s.replays[i].due = s.now + replayDelay
+		}
 	}
 	s.replays[i].askers = append(s.replays[i].askers, from)
 }
