@@ -171,8 +171,8 @@ func (a *Assembler) Replayed() bool { return a.replayed }
 
 // Remaking reports whether the epoch is a replay, or has lost segments that it had built.
 func (a *Assembler) Remaking() bool {
-	for st, sh := range a.shares() {
-		if st.kind != epoch.Sort && sh.result != nil && !sh.safe() && !sh.needless() {
+	for _, st := range a.stages[epoch.Documents:] {
+		if st.anyLost && slices.ContainsFunc(st.first, func(sh *share) bool { return sh.built() && !sh.safe() }) {
 			return true
 		}
 	}

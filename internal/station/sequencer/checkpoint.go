@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
 
@@ -21,46 +23,90 @@ const (
 	lagInterval = 5 * time.Second
 )
 
-// A checkpoint is the newest published root that is wholly on two disks, and what has been published since.
+// A checkpoint is the newest published root of which all custodians but one have their shares, or those
+// of a later root. It lists what has been published since, which no report or tick looks through.
 type checkpoint struct {
-	published []*publication // since the checkpoint, oldest first
-	numbered  uint64         // how many there have been
+	published []publication         // oldest first
+	numbers   map[chunk.Hash]uint64 // of the latest of those with each root
+	numbered  uint64                // how many there have been
 	last      history.Root
 	behind    bool // most stations lag by more than maxLag
+
+	uncopied []*flight          // the epochs that made those roots, oldest first
+	names    map[epoch.Name]int // how many of them have each name
+	mending  []*flight          // those of them that are making lost segments again
 
 	toldLag   epoch.Time
 	toldLagAt epoch.Time
 }
 
 type publication struct {
-	number  uint64
-	root    chunk.Hash
-	at      epoch.Time
-	flights []*flight // that made it
+	number uint64
+	root   chunk.Hash
+	at     epoch.Time
 }
 
-// notePublished lists a root that every station is to hold its share of.
+// notePublished lists a root that every station is to hold its share of, and the epochs that made it.
 func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	if root == s.last && len(flights) == 0 {
 		return
 	}
 	s.numbered++
-	s.last, s.published = root, append(s.published, &publication{s.numbered, root.Hash, s.now, flights})
+	p := publication{s.numbered, root.Hash, s.now}
+	s.last, s.published, s.numbers[root.Hash] = root, append(s.published, p), p.number
+	for _, f := range flights {
+		f.published, s.uncopied = p, append(s.uncopied, f)
+		s.names[f.name]++
+	}
+	s.noteMending(flights)
 	for _, st := range s.listed() {
-		if slices.Contains(st.holds, root.Hash) {
-			st.copied = s.numbered
-		}
+		s.noteHolds(st, st.holds)
 	}
 }
 
 // noteHolds takes a station's word for how far its copies have come.
 func (s *Sequencer) noteHolds(st *station, roots []chunk.Hash) {
 	st.holds = roots
-	for _, p := range s.published {
-		if slices.Contains(roots, p.root) {
-			st.copied = max(st.copied, p.number)
+	for _, root := range roots {
+		st.copied = max(st.copied, s.numbers[root])
+	}
+}
+
+// noteMending looks among some published epochs for those that have lost segments.
+func (s *Sequencer) noteMending(flights []*flight) {
+	for _, f := range flights {
+		if (f.assembler.Remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
+			s.mending = append(s.mending, f)
 		}
 	}
+}
+
+// tellAll gives news of a station to every assembler, including those that have nothing to do.
+func (s *Sequencer) tellAll(tell func(*assembler.Assembler)) {
+	for a := range assemblersOf(s.allFlights()) {
+		tell(a)
+	}
+	s.noteMending(s.uncopied)
+}
+
+// checkMending gives up the published epochs that can't make their segments again. Those are then replayed.
+func (s *Sequencer) checkMending() {
+	for _, f := range slices.Clone(s.mending) {
+		if failure := f.failed(); failure != nil {
+			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
+			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
+			s.endPublished(f)
+		}
+	}
+	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.assembler.Remaking() })
+}
+
+func (s *Sequencer) endPublished(f *flight) {
+	s.mending = slices.DeleteFunc(s.mending, func(other *flight) bool { return other == f })
+	if s.names[f.name]--; s.names[f.name] == 0 {
+		delete(s.names, f.name)
+	}
+	s.end(f)
 }
 
 // moveCheckpoint lets go of the epochs whose segments are copied, and works out how far the rest lag.
@@ -93,34 +139,32 @@ func (s *Sequencer) moveCheckpoint() {
 
 // lagAfter returns the age of the first root that was published after some number.
 func (s *Sequencer) lagAfter(number uint64) epoch.Time {
-	if i := slices.IndexFunc(s.published, func(p *publication) bool { return p.number > number }); i >= 0 {
-		return s.now - s.published[i].at
+	i, _ := slices.BinarySearchFunc(s.published, number+1, func(p publication, n uint64) int { return cmp.Compare(p.number, n) })
+	if i == len(s.published) {
+		return 0
 	}
-	return 0
+	return s.now - s.published[i].at
 }
 
-// letGo forgets the roots up to some number. It also ends the later epochs that
-// have failed or are too old. If their segments are lost, they are replayed.
+// letGo forgets the roots up to some number. It also ends the later epochs that are too old. If their segments are lost, they are replayed.
 func (s *Sequencer) letGo(copied uint64) {
-	var ended []*flight
-	done := func(p *publication) bool { return p.number <= copied && s.now-p.at >= backupTime }
-	for i, p := range s.published {
-		over := done(p) || s.now-p.at > longestCopy || i < len(s.published)-maxPublished
-		p.flights = slices.DeleteFunc(p.flights, func(f *flight) bool {
-			if failure := f.failed(); failure != nil {
-				s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
-			} else if !over {
-				return false
-			}
-			ended = append(ended, f)
-			return true
-		})
+	done := func(p publication) bool { return p.number <= copied && s.now-p.at >= backupTime }
+	for len(s.uncopied) > 0 {
+		f := s.uncopied[0]
+		if !done(f.published) && s.now-f.published.at <= longestCopy && s.numbered-f.published.number < maxPublished {
+			break
+		}
+		s.uncopied[0], s.uncopied = nil, s.uncopied[1:]
+		s.endPublished(f)
 	}
-	if s.published = slices.DeleteFunc(s.published, done); len(s.published) > maxPublished+1 {
-		s.published = slices.Delete(s.published, 1, len(s.published)-maxPublished) // the first says how long the lag is
-	}
-	for _, f := range ended {
-		s.end(f)
+	for len(s.published) > 0 && done(s.published[0]) || len(s.published) > maxPublished {
+		first := s.published[0]
+		if s.numbers[first.root] == first.number {
+			delete(s.numbers, first.root)
+		}
+		if s.published = s.published[1:]; !done(first) {
+			s.published[0].at = first.at // which says how long the lag is
+		}
 	}
 }
 

@@ -125,9 +125,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		return
 	}
 	s.sendLive(st.id)
-	for a := range s.assemblers() {
-		a.Attached(s.now, st.id, hello.Jobs)
-	}
+	s.tellAll(func(a *assembler.Assembler) { a.Attached(s.now, st.id, hello.Jobs) })
 	if st.id == s.standby {
 		s.backUp()
 	}
@@ -172,9 +170,7 @@ func (s *Sequencer) noteLosses() {
 		st.up, s.down = false, nil
 	}
 	for _, st := range missing {
-		for a := range s.assemblers() {
-			a.Lost(s.now, st.id)
-		}
+		s.tellAll(func(a *assembler.Assembler) { a.Lost(s.now, st.id) })
 		if st.id == s.standby {
 			s.backUp()
 		}

@@ -68,6 +68,7 @@ type flight struct {
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan
+	published publication
 }
 
 func (f *flight) root() *history.Root {
@@ -89,23 +90,17 @@ func (s *Sequencer) inLanes() []*flight { return slices.Concat(s.small.flights, 
 // inFlight adds the epochs that are in the tip, but not yet published.
 func (s *Sequencer) inFlight() []*flight { return slices.Concat(s.inVote, s.landed, s.inLanes()) }
 
-// allFlights adds those that are published but not yet copied, and the replays.
+// atWork adds the replays, and the published epochs that are making lost segments again.
+func (s *Sequencer) atWork() []*flight { return slices.Concat(s.inFlight(), s.replaying(), s.mending) }
+
+// allFlights has all the published epochs that are not yet copied. They may be hundreds.
 func (s *Sequencer) allFlights() []*flight {
-	flights := s.inFlight()
-	for _, p := range s.published {
-		flights = append(flights, p.flights...)
-	}
-	for _, r := range s.replays {
-		if r.flight != nil {
-			flights = append(flights, r.flight)
-		}
-	}
-	return flights
+	return slices.Concat(s.inFlight(), s.replaying(), s.uncopied)
 }
 
-func (s *Sequencer) assemblers() iter.Seq[*assembler.Assembler] {
+func assemblersOf(flights []*flight) iter.Seq[*assembler.Assembler] {
 	return func(yield func(*assembler.Assembler) bool) {
-		for _, f := range s.allFlights() {
+		for _, f := range flights {
 			if f.assembler != nil && !yield(f.assembler) {
 				return
 			}
@@ -118,7 +113,7 @@ func (s *Sequencer) flight(number epoch.Flight) *flight {
 	if s.term == nil {
 		return nil
 	}
-	flights := s.allFlights()
+	flights := s.atWork()
 	if i := slices.IndexFunc(flights, func(f *flight) bool { return f.number == number }); i >= 0 {
 		return flights[i]
 	}
@@ -446,9 +441,9 @@ func (s *Sequencer) end(f *flight) {
 
 // release tells the stations that have jobs of epochs that are no longer live.
 func (s *Sequencer) release() {
-	live := s.live()
+	live := s.live(s.atWork())
 	for _, name := range slices.SortedFunc(maps.Keys(s.found), func(a, b epoch.Name) int { return bytes.Compare(a[:], b[:]) }) {
-		if slices.Contains(live, name) {
+		if s.names[name] > 0 || slices.Contains(live, name) {
 			continue
 		}
 		told := map[member.ID]bool{}
@@ -462,10 +457,10 @@ func (s *Sequencer) release() {
 	}
 }
 
-// live lists the epochs whose jobs may still be of use.
-func (s *Sequencer) live() []epoch.Name {
+// live lists the epochs whose jobs may still be of use: some flights, and those that are yet to be cut again.
+func (s *Sequencer) live(flights []*flight) []epoch.Name {
 	names := []epoch.Name{}
-	for _, f := range s.allFlights() {
+	for _, f := range flights {
 		names = append(names, f.name)
 	}
 	for _, b := range s.script {
@@ -474,4 +469,4 @@ func (s *Sequencer) live() []epoch.Name {
 	return names
 }
 
-func (s *Sequencer) sendLive(to member.ID) { s.send(to, epoch.Down{Live: new(s.live())}) }
+func (s *Sequencer) sendLive(to member.ID) { s.send(to, epoch.Down{Live: new(s.live(s.allFlights()))}) }

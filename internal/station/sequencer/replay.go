@@ -33,18 +33,20 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
 		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
-		if slices.ContainsFunc(s.published, func(p *publication) bool { return p.root == asked.Root.Hash && len(p.flights) > 0 }) {
+		if slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}
 	s.replays[i].askers = append(s.replays[i].askers, from)
 }
 
-// remaking reports whether a published epoch is making lost segments again.
-func (s *Sequencer) remaking() bool {
-	return slices.ContainsFunc(s.published, func(p *publication) bool {
-		return slices.ContainsFunc(p.flights, func(f *flight) bool { return f.assembler.Remaking() })
-	})
+func (s *Sequencer) replaying() (flights []*flight) {
+	for _, r := range s.replays {
+		if r.flight != nil {
+			flights = append(flights, r.flight)
+		}
+	}
+	return flights
 }
 
 // replay starts the replays that are due, and answers those that have ended.
@@ -59,7 +61,7 @@ func (s *Sequencer) replay() {
 		case f != nil && f.assembler == nil:
 			s.remade = s.now
 		case f != nil || s.now < r.due:
-		case s.remaking():
+		case len(s.mending) > 0:
 			r.due = s.now + epoch.TickInterval
 		default:
 			s.flights++
@@ -76,7 +78,7 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		f.failure = &epoch.Failure{Why: e.Err}
 	case len(e.Lost) == 0:
 		s.endReplay(r, "")
-	case s.remaking(): // the loss was noticed meanwhile
+	case len(s.mending) > 0: // the loss was noticed meanwhile
 		r.flight = nil
 		s.end(f)
 	default:

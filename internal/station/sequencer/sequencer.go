@@ -48,7 +48,8 @@
 //
 // # Cost
 //
-// Each call is touched a fixed number of times, and no step looks through the queues.
+// Each call is touched a fixed number of times, and no step looks through the queues. Only the
+// loss or return of a station looks through the epochs that wait for their copies.
 // The rest of the work is for each epoch, and goes with the segments that it changes.
 package sequencer
 
@@ -108,6 +109,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 	}
 	if leading {
 		s.term = &term{began: now, tip: s.heads[0], calls: map[callID]*call{}, large: lane{large: true}}
+		s.numbers, s.names = map[chunk.Hash]uint64{}, map[epoch.Name]int{}
 		s.found, s.builders = map[epoch.Name][]assembler.Found{}, map[chunk.Hash]assembler.Builder{}
 	} else {
 		for _, f := range s.allFlights() {
@@ -167,7 +169,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.take(offer)
 	case m.Report != nil:
 		s.moved = s.moved || m.Report.Moved
-		for a := range s.assemblers() {
+		for a := range assemblersOf(s.atWork()) {
 			if a.Name != m.Report.Epoch {
 				continue
 			}
@@ -209,15 +211,14 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		return
 	}
 	s.noteLosses()
-	for a := range s.assemblers() {
+	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)
 	}
 	for _, id := range s.stalled {
-		for a := range s.assemblers() {
-			a.Stalled(now, id)
-		}
+		s.tellAll(func(a *assembler.Assembler) { a.Stalled(now, id) })
 	}
 	s.stalled = nil
+	s.checkMending()
 	s.moveCheckpoint()
 	if s.moved && now-s.told >= progressInterval {
 		s.tellProgress()
