@@ -22,12 +22,13 @@ type voting struct {
 	due    []*call
 	landed []*flight // in the tip
 
-	ballot   *epoch.Vote // nil between votes
-	voters   []*call
-	inVote   []*flight
-	rejected history.Root // the last root that was not found fresh
-	revoteAt epoch.Time
-	spreadBy epoch.Time // when the last new root should have reached every station
+	ballot         *epoch.Vote // nil between votes
+	voters         []*call
+	inVote         []*flight
+	numberedAtVote uint64       // how many roots had been published when it began
+	rejected       history.Root // the last root that was not found fresh
+	revoteAt       epoch.Time
+	spreadBy       epoch.Time // when the last new root should have reached every station
 }
 
 // vote puts the tip to the witnesses if anything is waiting for that.
@@ -50,6 +51,7 @@ func (s *Sequencer) vote() {
 	}
 	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
 	s.ballot.Askers = slices.Compact(s.ballot.Askers)
+	s.numberedAtVote = s.numbered
 	s.noteHeld(s.tip)
 	s.out.Do(*s.ballot)
 }
@@ -81,7 +83,10 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
 		}
 	}
-	s.notePublished(ballot.Root, flights...)
+	adopted, latest := s.numbered > s.numberedAtVote, s.last
+	if s.notePublished(ballot.Root, flights...); adopted {
+		s.notePublished(latest) // it is the one that stations will say they have
+	}
 	if slices.ContainsFunc(flights, func(f *flight) bool { return f.large }) {
 		s.backUp()
 	}
