@@ -146,7 +146,7 @@ func TestASegmentWithNoCopyLeftIsRebuiltFromTheCommits(t *testing.T) {
 				f.reopen(Options{})
 				eventually(t, "it was rebuilt", func() bool { v, _ := only.Verify(hasty, "", VerifyOptions{}); return v.OK })
 				f.awaitAllCopies()
-				if only.metric(t, "tidewater_rebuilds_total")+f.stations[1].metric(t, "tidewater_rebuilds_total") == 0 {
+				if f.total("tidewater_rebuilds_total")+f.total("tidewater_replays_total") == 0 {
 					t.Fatal("nothing was lost")
 				}
 			}

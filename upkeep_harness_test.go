@@ -2,8 +2,10 @@ package tidewater
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"path/filepath"
@@ -140,14 +142,29 @@ func (p *testPeer) metric(t testing.TB, name string) (sum float64) {
 	return 0
 }
 
+// frameIn returns where a pack's first record of a chunk has its hash, or -1. A parent, or a delta on it, may name it earlier.
+func frameIn(pack []byte, h chunk.Hash) int {
+	const header = 13 // the kind, the payload's length, its checksum and the header's
+	for at := header; at < len(pack); at++ {
+		next := bytes.Index(pack[at:], h[:])
+		if at += next; next < 0 {
+			break
+		}
+		length, sum := binary.LittleEndian.Uint32(pack[at-header+1:]), binary.LittleEndian.Uint32(pack[at-header+5:])
+		if end := at + int(length); end <= len(pack) && length > 0 && crc32.Checksum(pack[at:end], crc32.MakeTable(crc32.Castagnoli)) == sum {
+			return at
+		}
+	}
+	return -1
+}
+
 // corrupt flips a bit in the stored frames of some chunks. A frame follows its hash.
 func (p *testPeer) corrupt(chunks map[chunk.Hash]bool) {
 	for _, path := range must(filepath.Glob(filepath.Join(p.dir, "store", "*.pack"))) {
 		// It is changed in place, as the peer may be appending to it.
 		data, pack := must(os.ReadFile(path)), must(os.OpenFile(path, os.O_WRONLY, 0))
 		for h, doomed := range chunks {
-			// Children are written before the parents that name them.
-			if at := bytes.Index(data, h[:]); doomed && at >= 0 {
+			if at := frameIn(data, h); doomed && at >= 0 {
 				at += len(h) + 2
 				must(pack.WriteAt([]byte{data[at] ^ 4}, int64(at)))
 			}

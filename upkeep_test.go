@@ -1,12 +1,14 @@
 package tidewater
 
 import (
+	"context"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -20,7 +22,7 @@ func (p *testPeer) served(method string) int64 {
 	return u.Calls + u.Running
 }
 
-func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
+func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2, 4)
 	f.load(50)
@@ -29,25 +31,18 @@ func TestAWrongShippedCopyIsFoundAndMendedUnread(t *testing.T) {
 	receiver.reopen(receiver.options())
 	f.awaitAllCopies()
 
-	// A root that the receiver hasn't heard of yet has a new leaf, and it is shipped other bytes for that.
+	// A root that the receiver hasn't heard of yet has a new leaf, and it is sent other bytes for that.
 	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
-	wrong := chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{})
-	type shipped struct {
-		_       struct{} `cbor:",toarray"`
-		Frames  []byte
-		Segment *prolly.Subtree
-		Old     []chunk.Hash
-	}
 	segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
 	check(t, builder.store.Put(leaf, chunk.Chunk{}))
-	stream := must(builder.node.Open(patient, link.Target{ID: receiver.self.ID()}, link.Method{Name: "ship"}))
-	defer stream.Close()
-	var frames chunk.Bundle
-	frames.Add(chunk.Frame{Hash: leaf.Hash, Body: wrong.Body})
-	check(t, stream.Send(shipped{Frames: frames.Seal()}))
-	check(t, stream.Send(shipped{Segment: &segment}))
-	check(t, stream.CloseSend())
-	must(io.Copy(io.Discard, stream))
+	builder.node.Handle(link.Method{Name: "copy"}, func(_ context.Context, stream *link.Stream) error {
+		var frames chunk.Bundle
+		frames.Add(chunk.Frame{Hash: leaf.Hash, Body: chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{}).Body})
+		must(io.Copy(io.Discard, stream))
+		return stream.Send([]any{frames.Seal(), []int{0}})
+	})
+	receiver.x.Builders.Note([]exchange.Built{exchange.NewBuilt(builder.self.ID(), [][]byte{segment.Anchor})})
+	receiver.workingStation().Custody().CopyNow(patient, []prolly.Subtree{segment})
 	forger{fleet: f, root: builder.workingStation().Head()}.with(segment)
 
 	eventually(t, "the wrong copy was found and replaced", func() bool {

@@ -78,7 +78,7 @@ func (f *fleet) usurp(serve func(context.Context, *link.Stream) error) *rogue {
 	if r.Book.Roster().Succession()[0] != r.Self.ID() {
 		f.t.Fatal("the rogue does not rank first")
 	}
-	for _, method := range []string{"ship", "relay"} {
+	for _, method := range []string{"copy", "relay"} {
 		r.Node.Handle(link.Method{Name: method}, swallow)
 	}
 	r.Node.Handle(followMethod, serve)
@@ -150,7 +150,7 @@ func (m *mangler) report(o *epoch.Order) epoch.Report {
 		result.Segments = append(result.Segments, segment)
 	}
 	failure := epoch.Failure{Kind: epoch.FailureKind(m.IntN(5)), WaitsFor: some(m, m.station)}
-	return epoch.Report{Result: oneOf(m, &result, &result, nil), Copied: true, Failure: oneOf(m, &failure, nil, nil), Moved: m.flag(), Awaits: maybe(m, m.source()), Gone: m.flag()}
+	return epoch.Report{Result: oneOf(m, &result, &result, nil), Lacks: oneOf(m, "", "", "a segment"), Failure: oneOf(m, &failure, nil, nil), Moved: m.flag(), Awaits: maybe(m, m.source()), Gone: m.flag()}
 }
 
 func (m *mangler) plan() (plan history.Plan) {
@@ -221,7 +221,7 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 	f, m, ids := stocked(t, 2)
 	r, more := f.enlist(), names("s", 200)
 	m.stations = r.Book.Roster().Succession()
-	r.Node.Handle(link.Method{Name: "ship.bulk"}, swallow)
+	r.Node.Handle(link.Method{Name: "copy"}, swallow)
 	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
 	s, orders := must(r.attach(t.Context())), 0
 	// A large epoch is shared among all custodians, however far away.

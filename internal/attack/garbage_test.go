@@ -248,10 +248,10 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			for _, task := range o.Tasks {
 				result.Segments = append(result.Segments, prolly.Subtree{Hash: chunk.Sum(nil), Anchor: task.Span.Lo})
 			}
-			return report(s, o, epoch.Report{Result: &result, Copied: true})
+			return report(s, o, epoch.Report{Result: &result})
 		},
-		"a receipt for nothing": func(_ context.Context, s *link.Stream, o *epoch.Order) error {
-			return errors.Join(report(s, o, epoch.Report{Copied: true}), s.Close())
+		"a report of nothing": func(_ context.Context, s *link.Stream, o *epoch.Order) error {
+			return errors.Join(report(s, o, epoch.Report{}), s.Close())
 		},
 		"progress without end": func(ctx context.Context, s *link.Stream, o *epoch.Order) error {
 			return repeating(epoch.Up{Report: &epoch.Report{Epoch: o.Epoch, Name: o.Name, Moved: true, Awaits: new(epoch.Source)}})(ctx, s)
@@ -265,7 +265,7 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			r := f.enlist()
 			asked := r.work(build)
 			// It takes copies as if it were sound.
-			for _, method := range []string{"ship", "relay"} {
+			for _, method := range []string{"copy", "relay"} {
 				r.Node.Handle(link.Method{Name: method}, swallow)
 			}
 			for _, method := range []string{"walk", "walk.bulk", "stock"} {
@@ -295,7 +295,7 @@ func TestACallWhoseEpochsKeepFailingRunsOutOfTime(t *testing.T) {
 		lost := &epoch.Failure{Kind: epoch.Missing, Why: "a segment is out of reach"}
 		return errors.Join(op.Sleep(ctx, 2*time.Second), report(s, o, epoch.Report{Failure: lost, Moved: true}))
 	})
-	for _, method := range []string{"ship.bulk", "relay"} { // or it would be taken to be down
+	for _, method := range []string{"copy", "relay"} { // or it would be taken to be down
 		r.Node.Handle(link.Method{Name: method}, swallow)
 	}
 	for _, s := range f.stations {

@@ -24,7 +24,7 @@ const (
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
 	OldestProtocol = 1
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 1
+	Shore = 2
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
 	Socket = 2
 )

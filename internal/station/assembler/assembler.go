@@ -446,7 +446,9 @@ func (a *Assembler) advance(now epoch.Time) {
 		return
 	}
 	if len(a.Plan.Parts) == 0 {
-		if !a.Partial {
+		if a.Remake != nil {
+			a.fail("the root has no commits beyond the base, and yet has other segments")
+		} else if !a.Partial {
 			a.partial, a.root = &a.Base, &a.Base
 		}
 		return

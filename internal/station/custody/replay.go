@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -134,9 +135,8 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk
 // share, or will have. That may be the empty root. It also returns the time between the two.
 func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named datedRoot, made map[chunk.Hash]bool) (history.Root, time.Duration) {
 	var held []history.Named
-	first := named.Time
 	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
-		if first = min(first, n.Time); !n.Collected && n.Hash != root.Hash && n.Time <= named.Time+1 && (made[n.Hash] || !cu.state.isQueued(n.Hash)) {
+		if !n.Collected && n.Hash != root.Hash && n.Time <= named.Time+1 && (made[n.Hash] || !cu.state.isQueued(n.Hash)) {
 			held = append(held, n)
 		}
 		return nil
@@ -154,5 +154,5 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 			}
 		}
 	}
-	return cu.db.Empty(), time.Duration(named.Time-first) * time.Second
+	return cu.db.Empty(), math.MaxInt64
 }

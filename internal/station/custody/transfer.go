@@ -33,6 +33,8 @@ const (
 	bundleBytes = 256 << 10
 	// copyStall is how long a source may send nothing, beyond the time for which it may give way.
 	copyStall = 5 * time.Second
+	// longestCopy bounds a request, or a source that trickles would hold up all later copies. A repair pass takes over.
+	longestCopy = longestGiveWay + 2*time.Minute
 	// maxOrphanBytes bounds the deltas that wait in memory for their bases.
 	maxOrphanBytes = 2 << 20
 )
@@ -200,6 +202,8 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if err := cu.afterCalls(ctx, deadline); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, longestCopy)
+	defer cancel()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: deadline}
 	var whole []prolly.Subtree
 	err := r.ask(ctx, copyRequest{Segments: wanted}, func(m copied) error {

@@ -34,8 +34,13 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	if i < 0 {
 		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, due: s.now + replayDelay})
 	}
+	if r := s.replays[i]; r.flight == nil && fromScratch(r) {
+		r.Base = asked.Base
+	}
 	s.replays[i].askers = append(s.replays[i].askers, from)
 }
+
+func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
 
 // remaking reports whether a published epoch is making lost segments again.
 func (s *Sequencer) remaking() bool {
@@ -58,6 +63,8 @@ func (s *Sequencer) replay() {
 		case f != nil || s.now < r.due:
 		case s.remaking():
 			r.due = s.now + epoch.TickInterval
+		case fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) }):
+			r.due = s.now + replayDelay // its asker may have lost its disk, and the others know of a shorter way
 		default:
 			s.flights++
 			r.flight = &flight{number: s.flights, base: r.Base, replays: true}

@@ -1,0 +1,157 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+func (f *fleet) total(metric string) (sum float64) {
+	for _, s := range f.stations {
+		sum += s.metric(f.t, metric)
+	}
+	return sum
+}
+
+// hoard makes a station keep what it builds from all other stations' copiers and repair passes, until it restarts.
+// They wait for it, as they would for one that is busy.
+func (p *testPeer) hoard() {
+	p.node.Handle(link.Method{Name: "copy"}, func(ctx context.Context, stream *link.Stream) error {
+		for op.Sleep(ctx, time.Second) == nil && stream.Send([]any{nil, nil}) == nil {
+		}
+		return errors.New("no")
+	})
+}
+
+// holdsAlone returns the segments of some roots that no other station has.
+func (f *fleet) holdsAlone(holder *testPeer, roots ...string) (segments []prolly.Subtree) {
+	for _, name := range roots {
+		root := must(history.LoadRoot(patient, holder.db.Shop().Reader, must(chunk.ParseHash(name))))
+		for _, seg := range must(prolly.Segments(patient, holder.db.Shop().Reader, root.Top, nil)) {
+			if !slices.ContainsFunc(f.stations, func(s *testPeer) bool { return s.store.Has(seg.Hash) != (s == holder) }) {
+				segments = append(segments, seg)
+			}
+		}
+	}
+	return segments
+}
+
+// uncopiedFleet returns a fleet in which one station alone has segments of a large root and of some small ones
+// after it. It also returns the checkpoint and those roots, and what each must hold.
+func uncopiedFleet(t *testing.T, holder int) (f *fleet, roots []string, want [][]string) {
+	t.Parallel()
+	f = newFleet(t, 5, 6)
+	f.load(3000)
+	f.awaitAllCopies()
+	boat := f.join("boat")
+	must(boat.Keep(patient, Filter{}))
+	f.stations[holder].hoard()
+	roots, want = []string{boat.sync().Root}, [][]string{boat.all("")}
+	for n, edits := range [][]string{puts(3000, 14_000), {patch(1, `"count":1`), remove(2)}, puts(20_000, 20_050)} {
+		boat.commit(edits...)
+		want = append(want, boat.all("")) // from the commits aboard, and not from anything that the stations have built since
+		roots = append(roots, boat.syncWith(f.stations[n+2].addr()).Root)
+	}
+	if len(f.holdsAlone(f.stations[holder], roots[1:]...)) == 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	if st := must(f.stations[2].Status(patient)); st.AllCopies || st.CheckpointLag == 0 {
+		t.Fatalf("a station says that nothing is left to copy: %+v", st)
+	}
+	return f, roots, want
+}
+
+// showsAll checks each root's documents and indexes, and that all then get their copies.
+func (f *fleet) showsAll(roots []string, want [][]string) {
+	f.t.Helper()
+	reader := f.stations[len(f.stations)-1]
+	for i, root := range roots {
+		reader.shows(root, want[i])
+	}
+	eventually(f.t, "the checkpoint reached the head", func() bool { return f.total("tidewater_checkpoint_lag_seconds") == 0 })
+	if n := f.total("tidewater_rebuilds_total"); n > 0 {
+		f.t.Errorf("the whole atlas was rebuilt %v times", n)
+	}
+}
+
+func TestALostBuildersShareIsBuiltAgainAfterItsRootsWereReturned(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	f.drop(f.stations[1])
+	f.showsAll(roots, want)
+	if n := f.total("tidewater_replays_total"); n > 0 {
+		t.Errorf("%v roots were replayed, although the sequencer still had their epochs", n)
+	}
+}
+
+func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 0)
+	f.drop(f.stations[0])
+	f.stations[2].commit(puts(30_000, 30_200)...) // a call that needs them waits
+	f.stations[2].sync()
+	f.showsAll(roots, want)
+	if f.total("tidewater_replays_total") == 0 {
+		t.Error("nothing was replayed")
+	}
+}
+
+// No station remembers an epoch, or who built what.
+func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	stop(f.stations...)
+	f.stations[1].wipe()
+	start(f.stations...)
+	f.awaitAllCopies()
+	f.showsAll(roots, want)
+	if f.total("tidewater_replays_total") == 0 {
+		t.Error("nothing was replayed")
+	}
+}
+
+func TestACollectionSparesTheCheckpoint(t *testing.T) {
+	f, roots, want := uncopiedFleet(t, 1)
+	sequencer := f.stations[0]
+	sequencer.reopen(Options{Retention: time.Nanosecond}) // so that no epoch in flight needs it
+	expired := func(root string) bool {
+		named, _, err := history.Names{Store: sequencer.store}.Get(must(chunk.ParseHash(root)))
+		return must(named, err).Collected
+	}
+	eventually(t, "a root after the checkpoint expired", func() bool {
+		sequencer.collect()
+		return expired(roots[1])
+	})
+	if expired(roots[0]) {
+		t.Fatal("the checkpoint has expired")
+	}
+	sequencer.shows(roots[0], want[0])
+}
+
+func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 10)
+	f.load(8000)
+	f.awaitAllCopies()
+	received := func() (sum int64) {
+		for _, s := range f.stations {
+			sum += s.store.Stats().Bytes
+		}
+		return sum
+	}
+	before, copied, fetched := received(), f.total("tidewater_custody_copied_segments_total"), f.total("tidewater_custody_fetched_segments_total")
+	f.stations[0].commit(patch(1, `"count":1`))
+	f.stations[0].sync()
+	f.awaitAllCopies()
+	if n := f.total("tidewater_custody_copied_segments_total") - copied; n != 2*4 || f.total("tidewater_custody_fetched_segments_total") != fetched {
+		t.Errorf("%v segments were copied, not two copies of a document's four", n)
+	}
+	if grown := received() - before; grown > 64<<10 {
+		t.Errorf("one edit took %d bytes on the three stations", grown)
+	}
+}
