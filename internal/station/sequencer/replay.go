@@ -15,7 +15,7 @@ import (
 //
 // Replays run side by side, and one that starts from another's segments waits for them like any epoch.
 
-// replayDelay leaves time for the loss of a builder to be noticed, if the root's epoch is still in flight.
+// replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
 
 type replay struct {
@@ -33,12 +33,17 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
 		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
-		if slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
+		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}
+	if r := s.replays[i]; r.flight == nil && fromScratch(r) {
+		r.Base = asked.Base
+	}
 	s.replays[i].askers = append(s.replays[i].askers, from)
 }
+
+func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
 
 func (s *Sequencer) replaying() (flights []*flight) {
 	for _, r := range s.replays {
@@ -63,6 +68,8 @@ func (s *Sequencer) replay() {
 		case f != nil || s.now < r.due:
 		case len(s.mending) > 0:
 			r.due = s.now + epoch.TickInterval
+		case fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) }):
+			r.due = s.now + replayDelay // its asker may have lost its disk, and the others know of a shorter way
 		default:
 			s.flights++
 			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
