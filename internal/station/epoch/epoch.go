@@ -16,8 +16,8 @@ package epoch
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -59,8 +59,9 @@ func NameOf(base history.Root, log [32]byte) Name {
 }
 
 // NameOfReplay names one try at a replay. It must find no finished jobs: their segments are what is lost.
-func NameOfReplay(r Replay, try Flight) Name {
-	return nameOf(binary.AppendUvarint(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), uint64(try)))
+// So it goes by the time too, as each sequencer numbers its flights from one.
+func NameOfReplay(r Replay, try Flight, now Time) Name {
+	return nameOf(fmt.Appendf(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), "%d %d", try, now))
 }
 
 // NameOfRuns names the sorted edits of some runs.

@@ -89,7 +89,7 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		r.flight = nil
 		s.end(f)
 	default:
-		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
+		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
 		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, Base: r.Base, Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
 	}

@@ -258,7 +258,7 @@ func (w *world) planReplay(a epoch.Plan) epoch.Planned {
 	for _, run := range p.Unsorted {
 		p.Plan.Parts = append(p.Plan.Parts, run.Whole())
 	}
-	w.labels[epoch.NameOfReplay(epoch.Replay{Base: a.Base, Root: *a.Replay}, a.Flight)] = fmt.Sprint("E", len(w.labels)+1)
+	w.labels[epoch.NameOfReplay(epoch.Replay{Base: a.Base, Root: *a.Replay}, a.Flight, w.Now)] = fmt.Sprint("E", len(w.labels)+1)
 	return p
 }
 
