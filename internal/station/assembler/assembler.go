@@ -369,7 +369,7 @@ func (sh *share) overdue(now epoch.Time) bool {
 }
 
 // Tick gives up on shares that are overdue. The first time, one that is waiting
-// for rows blames their holder. If new rows don't help either, the fault is its own.
+// for rows blames their holder, unless its own owner is suspected. If new rows don't help either, the fault is its own.
 // Whoever is at fault loses its other shares too, as each would cost another wait.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
@@ -382,11 +382,10 @@ func (a *Assembler) Tick(now epoch.Time) {
 		case !sh.open() || !sh.overdue(now):
 		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
 			sh.began, sh.sent, sh.moved = now, now, now
-		case sh.awaits != nil && !sh.blamed && a.loseSource(st, *sh.awaits, "it does not send its rows"):
+		case sh.awaits != nil && !sh.blamed && !a.fleet.Suspected(sh.owner) && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
 			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
 			a.fleet.Suspect(sh.awaits.Holder, now)
-			a.fleet.Stalled(sh.awaits.Holder)
 		default:
 			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
 			a.fleet.Suspect(sh.owner, now)
