@@ -130,6 +130,7 @@ func (b *boat) callAt(p *process, runs set) *call {
 	c.ended = func(answer *epoch.Answer) {
 		if b.call, c.took = nil, w.now-c.began; answer != nil {
 			w.counts["call answered"]++
+			w.read(answer.Root, p.station)
 			b.settled = w.model.commitsOf(answer.Root)
 			b.known = b.known.union(b.settled)
 		}

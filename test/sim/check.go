@@ -19,7 +19,8 @@ type checker struct {
 	sums  string
 }
 
-// checkRoot demands that a root is what one peer computes from its commits, and that its segments have reached two disks.
+// checkRoot demands that a root is what one peer computes from its commits, that those have reached two disks,
+// and that its segments have reached one. A fault may have destroyed them since.
 func (w *world) checkRoot(root history.Root) {
 	m, commits := w.model, w.model.commitsOf(root)
 	if w.checker.right[root] {
@@ -28,14 +29,16 @@ func (w *world) checkRoot(root history.Root) {
 	for n := range commits.all() {
 		if !commits.holds(m.commits[n].past) {
 			w.violate("wrong root: %s holds commit %d without its past", root.Hash.Short(), n)
+		} else if run := m.commits[n].run; !run.twice || run.copies == 0 {
+			w.violate("unsafe root: commit %d of %s is on %d disks", n, root.Hash.Short(), run.copies)
 		}
 	}
 	if want := m.rootOf(commits); root != want {
 		w.violate("wrong root: %s was put to the vote, where one peer computes %s", root.Hash.Short(), want.Hash.Short())
 	}
 	for _, seg := range m.tops[root.Top] {
-		if it := m.byHash[seg.Hash]; !seg.Hash.IsZero() && (!it.twice || it.copies == 0) {
-			w.violate("unsafe root: segment %s of %s is on %d disks", seg.Hash.Short(), root.Hash.Short(), it.copies)
+		if it := m.byHash[seg.Hash]; !seg.Hash.IsZero() && len(it.hadBy) == 0 {
+			w.violate("unsafe root: segment %s of %s has been on no disk", seg.Hash.Short(), root.Hash.Short())
 		}
 	}
 	if w.checker.right == nil {
@@ -166,6 +169,9 @@ func (w *world) checkEnd() {
 
 // unrest says what keeps the fleet from being at rest, if anything does.
 func (w *world) unrest() string {
+	if why := w.uncopiedRoot(); why != "" {
+		return why
+	}
 	first := w.station(w.roster().ids[0])
 	for _, id := range w.roster().ids {
 		switch p := w.station(id).process; {

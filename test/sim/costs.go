@@ -10,6 +10,8 @@ type costs struct {
 	skipEdit time.Duration
 	// Processor time for each segment that is built, and for each that is listed or put in the top tree.
 	buildSegment, listSegment time.Duration
+	// copySegment is that for a custodian to take its copy of a segment.
+	copySegment time.Duration
 	// Processor time for planning one offer, and for one event of a state machine.
 	planOffer, event time.Duration
 	// disk is the time that one read or synced write takes.
@@ -29,7 +31,7 @@ type costs struct {
 var usualCosts = costs{
 	sortEdit: 5 * time.Microsecond, documentEdit: 24 * time.Microsecond, indexEdit: 25 * time.Microsecond,
 	skipEdit:     time.Microsecond,
-	buildSegment: time.Millisecond, listSegment: 20 * time.Microsecond,
+	buildSegment: time.Millisecond, listSegment: 20 * time.Microsecond, copySegment: time.Millisecond,
 	planOffer: 50 * time.Microsecond, event: 20 * time.Microsecond,
 	disk:     3 * time.Millisecond,
 	rowBytes: 200, segmentBytes: 200 << 10, runBytes: 100, messageBytes: 300,

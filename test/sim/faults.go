@@ -35,6 +35,10 @@ var faults = append(slices.Clone(lastingFaults), []fault{
 	{"stream reset", (*world).resetStream},
 	{"station joined", (*world).join},
 	{"station retired", (*world).retire},
+	{"only holder destroyed", inWindow((*world).destroy)},
+	{"only holder wiped", inWindow(func(w *world, st *station) func() { return w.forget(st, 0) })},
+	{"only holder rolled back", inWindow((*world).rollBack)},
+	{"all lost power before the copies", inWindow((*world).blackOut)},
 }...)
 
 // minorFaults are those of single messages and actions, which are counted apart.
@@ -104,13 +108,13 @@ func (w *world) hangDisk(st *station) (end func()) {
 	return st.unhang
 }
 
-// canLose reports whether the promises outlive a station's disk: another has all that was ever
-// confirmed as being on two, and another witness has every root that was fresh.
+// canLose reports whether the promises outlive a station's disk: another has every run and every published top tree that was
+// ever on two, and another witness has every root that was fresh. Segments have no such protection.
 func (w *world) canLose(st *station) bool {
-	for it := range st.items {
-		if it.key != nil && it.twice && it.copies == 1 {
-			return false
-		}
+	last := func(it *item) bool { return it.twice && it.copies == 1 && st.has(it) }
+	if slices.ContainsFunc(w.model.commits, func(c *commit) bool { return last(c.run) }) ||
+		slices.ContainsFunc(w.published, func(pub publication) bool { return last(w.model.byHash[pub.root.Hash]) }) {
+		return false
 	}
 	var anywhere, witnessed set
 	for _, id := range w.roster().ids {
@@ -251,6 +255,11 @@ func (w *world) retire(st *station) (end func()) {
 			}
 		}
 		for _, id := range w.roster().witnesses() {
+			for _, pub := range w.published {
+				if st.lists(pub.root) {
+					w.station(id).store(w.model.byHash[pub.root.Hash])
+				}
+			}
 			w.station(id).addHeads(st.heads)
 		}
 		st.gone = true

@@ -17,6 +17,8 @@ type job struct {
 	rows     []row
 	pulls    []*end
 	building bool
+	built    bool
+	late     bool // it has not found an old segment
 	dropped  bool
 	holds    epoch.Name
 	movedAt  time.Duration
@@ -51,8 +53,10 @@ func (p *process) releaseRows(name epoch.Name) {
 func (p *process) doForOwner(action epoch.Action) bool {
 	switch a := action.(type) {
 	case epoch.Fetch:
-		p.jobs[a.Attempt] = &job{p: p, attempt: a.Attempt, order: a.Order}
-		p.jobs[a.Attempt].fetch()
+		if p.jobs[a.Attempt] == nil {
+			p.jobs[a.Attempt] = &job{p: p, attempt: a.Attempt, order: a.Order}
+		}
+		p.jobs[a.Attempt].fetch(a.Order)
 	case epoch.Pull:
 		p.job(a.Attempt).pull(a)
 	case epoch.Build:
@@ -83,8 +87,10 @@ func (j *job) moved() {
 	}
 }
 
-func (j *job) fetch() {
+func (j *job) fetch(order *epoch.Order) {
 	p, m := j.p, j.p.w.model
+	j.order = order
+	p.hear(order.Locations)
 	items := m.itemsOf(j.order.Runs)
 	for _, t := range j.order.Tasks {
 		for _, old := range t.Old {
@@ -110,7 +116,31 @@ func (j *job) fetch() {
 		p.onDisk(func() { end(it, custodians) })
 		return
 	}
-	p.fetch(items, j.moved, func(missing *item) { end(missing, nil) })
+	if order.Stage == epoch.Sort {
+		p.fetch(items, j.moved, func(missing *item) { end(missing, nil) })
+		return
+	}
+	p.fetchFrom(p.among(likelyHolders), items, j.moved, func(missing *item) {
+		if j.late = missing != nil; !j.late {
+			end(nil, nil)
+			return
+		}
+		p.w.counts["old segment late"]++
+		p.search(items)
+		p.step(epoch.Fetched{Attempt: j.attempt, Failure: &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}})
+	})
+}
+
+func notFound(it *item) string { return "it has not found segment " + it.hash.Short() }
+
+// search looks at all stations for those items that the disk lacks, in the background.
+func (p *process) search(items []*item) {
+	for _, it := range items {
+		if !p.has(it) && !p.searching[it] {
+			p.searching[it] = true
+			p.fetch([]*item{it}, func() {}, func(*item) { delete(p.searching, it) })
+		}
+	}
 }
 
 // pull gets rows in pieces, so that a stream may break between them.
@@ -128,6 +158,11 @@ func (j *job) pull(a epoch.Pull) {
 		result.Done, result.Gone = gone.IsZero(), gone
 		p.onDisk(func() { p.step(result) })
 	}
+	moved := func() {
+		if !p.hung {
+			j.moved()
+		}
+	}
 	serve := func(holder *process) {
 		var rows []row
 		for _, name := range a.Names {
@@ -142,12 +177,14 @@ func (j *job) pull(a epoch.Pull) {
 			}
 		}
 		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
-			e.far.send(int(weightOf(piece))*p.w.costs.rowBytes, func() {
+			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
+			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
+				e.far.send(p.w.costs.bytesPerSecond, moved)
+			}
+			e.far.send(bytes%p.w.costs.bytesPerSecond, func() {
 				// The last key may have more rows in the next piece.
 				j.rows, result.Reached = append(j.rows, piece...), []byte(piece[len(piece)-1].key)
-				if !p.hung {
-					j.moved()
-				}
+				moved()
 			})
 		}
 		e.far.send(0, func() { finish(epoch.Name{}) })
@@ -203,7 +240,7 @@ func (j *job) build(order *epoch.Order) {
 	}})
 }
 
-// deliver reports what a job has built, and copies its segments to a second disk.
+// deliver reports what a job has built, once that is on its disk.
 func (j *job) deliver(order *epoch.Order, result *epoch.Result, rows []row) {
 	p := j.p
 	var items []*item
@@ -216,12 +253,6 @@ func (j *job) deliver(order *epoch.Order, result *epoch.Result, rows []row) {
 		result.Rows = p.offerRows(order.Name, rows, order.Hold)
 		j.holds = result.Rows.Name
 	}
+	j.built = true
 	p.step(epoch.Built{Attempt: j.attempt, Result: result})
-	p.copyOut(items, order.Down, func(ok bool) {
-		e := epoch.Copied{Attempt: j.attempt}
-		if !ok {
-			e.Failure = &epoch.Failure{Why: "no second station takes its segments"}
-		}
-		p.step(e)
-	})
 }

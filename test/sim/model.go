@@ -8,11 +8,13 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
@@ -53,12 +55,20 @@ type model struct {
 
 // An item is what a disk may hold: a run, a segment, or the top tree and log of a root.
 type item struct {
-	hash    chunk.Hash
-	key     []byte // by which it is placed; nil for a root
-	edits   uint64 // of a run
-	entries []entry
-	copies  int
-	twice   bool // it has been on two disks at once
+	hash     chunk.Hash
+	key      []byte // by which it is placed; nil for a root
+	edits    uint64 // of a run
+	entries  []entry
+	segments []*item // of a root, once they have been asked for
+	copies   int
+	twice    bool // it has been on two disks at once
+
+	hadBy    set           // the numbers of the stations that have ever had it
+	builder  int           // and of the first
+	storedAt time.Duration // when it was last put on a disk, which may have had it
+
+	roster     *roster // by which its custodians were last worked out
+	custodians []member.ID
 }
 
 type entry struct {
@@ -164,12 +174,19 @@ func (m *model) editsOf(s set) uint64 { return epoch.Offer{Runs: m.runsOf(s)}.Ed
 
 func (m *model) commitsOf(root history.Root) set { return m.logs[root.Log] }
 
+func (m *model) contains(root, other history.Root) bool {
+	return m.commitsOf(root).holds(m.commitsOf(other))
+}
+
 func (m *model) newLog(s set) chunk.Hash {
 	text := []byte("log")
 	for _, word := range s {
 		text = binary.BigEndian.AppendUint64(text, word)
 	}
 	h := chunk.Sum(text)
+	if len(s) == 0 {
+		h = chunk.Hash{}
+	}
 	m.logs[h] = s
 	return h
 }

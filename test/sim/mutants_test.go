@@ -24,8 +24,20 @@ var incompleteRows = mutant{"an index is built from the rows of a pull that brok
 	"= false, e.Done, now+pullPause", "= false, bug(e.Done || j.order.Stage == epoch.Indexes, e.Done), now+pullPause", ""}
 
 var mutants = []mutant{
-	{"a root doesn't wait for second copies", "assembler/share.go",
-		"sh.either(sh.copied, (*share).safe)", "sh.either(bug(sh.result != nil, sh.copied), (*share).safe)", "unsafe root"},
+	{"the checkpoint follows most stations", "sequencer/checkpoint.go",
+		"s.letGo(up[0])", "s.letGo(up[bug(len(up)/2, 0)])", "early checkpoint"},
+	{"the checkpoint spares a station while another is down", "sequencer/checkpoint.go",
+		"len(up) == len(s.succession) &&", "bug(true, len(up) == len(s.succession)) &&", "early checkpoint"},
+	{"a replay of an index skips the documents that aren't lost", "assembler/assign.go",
+		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "wrong replay"},
+	{"a replay doesn't trouble with one segment", "sequencer/replay.go",
+		"case len(e.Lost) == 0:", "case len(e.Lost) <= bug(1, 0):", "false replay"},
+	{"the next sequencer isn't asked for a replay", "shore/shore.go",
+		"if m.replay != nil {", "if bug(false, m.replay != nil) {", "missing copy"},
+	{"a replay never starts while its root is remembered", "sequencer/replay.go",
+		"case len(s.mending) > 0:\n", "case len(s.mending) > 0 || bug(len(s.published) > 0, false):\n", "unreadable root"},
+	{"a replay's jobs are never released", "sequencer/replay.go",
+		"}); r.flight != nil {", "}); bug(false, r.flight != nil) {", "leak"},
 	{"a rebase forgets the small calls of the meantime", "sequencer/lanes.go",
 		"onto: done, carried: slices.Clone(s.recent[done.upTo:])", "onto: done, carried: bug(nil, slices.Clone(s.recent[done.upTo:]))", "lost commits"},
 	{"a call is due before its epoch has landed", "sequencer/lanes.go",
@@ -97,7 +109,7 @@ func (m mutant) run(binary string, flags ...string) string {
 }
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
-var lastCaught = map[string]int{"a witness votes before it has caught up": 139, "jobs that a hello lists are never released": 21}
+var lastCaught = map[string]int{"a witness votes before it has caught up": 139, "jobs that a hello lists are never released": 44}
 
 // catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {

@@ -72,6 +72,13 @@ func (r *roster) firstOf(key []byte, n int, except []member.ID) (ids []member.ID
 
 func (r *roster) custodians(key []byte) []member.ID { return r.firstOf(key, member.Copies, nil) }
 
+func (r *roster) custodiansOf(it *item) []member.ID {
+	if it.roster != r {
+		it.roster, it.custodians = r, r.custodians(it.key)
+	}
+	return it.custodians
+}
+
 func (r *roster) witnesses() []member.ID { return slices.Clip(r.ids[:min(5, len(r.ids))]) }
 
 func (r *roster) forQuorum(self member.ID) quorum.Roster {

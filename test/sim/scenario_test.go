@@ -40,6 +40,7 @@ type ledger struct {
 	names     map[*process]map[epoch.Flight]epoch.Name
 	published map[epoch.Name]bool
 	troubles  []string
+	lacked    []string // why epochs have failed for want of a segment that no station in reach had
 }
 
 // A piece is one segment of one epoch.
@@ -71,16 +72,26 @@ func keepLedger(w *world, except *station) *ledger {
 				l.published[l.names[p][number]] = true
 			}
 		case epoch.Warn:
-			if p.station != except {
+			if p.isLost(a.Why) {
+				l.lacked = append(l.lacked, a.Why)
+			} else if p.station != except {
 				l.troubles = append(l.troubles, a.Text+": "+a.Why)
 			}
 		case epoch.Tell:
-			if p.station != except && a.Waiting != "" {
+			if p.station != except && a.Waiting != "" && !slices.Contains(l.lacked, a.Waiting) {
 				l.troubles = append(l.troubles, "a call waits: "+a.Waiting)
 			}
 		}
 	}
 	return l
+}
+
+// isLost reports whether a failure is that of a small epoch which needs a segment that only a lost station had built.
+// It doesn't wait for that to be made again, and its calls are offered anew. A large epoch that fails shows as waste.
+func (p *process) isLost(why string) bool {
+	return slices.ContainsFunc(p.w.model.items, func(it *item) bool {
+		return why == notFound(it) && !p.inReach(p.w.fleet[it.builder])
+	})
 }
 
 // waste counts the segments that stations other than one built, and those of them that they built twice or for nothing.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
 )
 
@@ -14,6 +15,14 @@ type flight struct {
 	ended  bool
 	inline [3][]row // by stage
 	frames []*item  // its root, which goes with the vote
+
+	voted   history.Root // in which it was published
+	votedAt time.Duration
+
+	// Of a replay: its root, and what its plan found to be lost.
+	replays   history.Root
+	lost      []prolly.Subtree
+	plannedAt time.Duration
 }
 
 func (p *process) doForSequencer(action epoch.Action) bool {
@@ -21,6 +30,10 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 	switch a := action.(type) {
 	case epoch.Plan:
 		p.flights[a.Flight] = new(flight)
+		if a.Replay != nil {
+			p.planReplay(a)
+			break
+		}
 		p.onRoot(a.Flight, a.Base, times(len(a.Offers), costs.planOffer), func(err string) epoch.Event {
 			if err != "" {
 				return epoch.Planned{Flight: a.Flight, Err: err}
@@ -44,10 +57,13 @@ func (p *process) doForSequencer(action epoch.Action) bool {
 	case epoch.Vote:
 		var frames []*item
 		for _, number := range a.Flights {
-			frames = append(frames, p.flight(number).frames...)
+			f := p.flight(number)
+			frames, f.voted, f.votedAt = append(frames, f.frames...), a.Root, p.w.now
 		}
 		p.w.checkRoot(a.Root)
 		p.checkTip(a.Root)
+		p.w.publish(a.Root)
+		p.w.spring(p.station, a)
 		p.vote(a, frames)
 	case epoch.Compare:
 		p.onDisk(func() {

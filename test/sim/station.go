@@ -63,6 +63,10 @@ type process struct {
 	ballots map[uint64]func(quorum.Ballot)
 	votes   uint64
 	ready   bool
+
+	custody
+	searching map[*item]bool
+	attached  map[member.ID]bool // the stations that have said hello to it, as sequencer, on streams that are open
 }
 
 func (w *world) addStation() *station {
@@ -76,11 +80,13 @@ func (st *station) start() {
 	p := &process{station: st, started: st.w.now, machine: shore.New(st.id, st.roster, st.heads),
 		up: map[member.ID]*end{}, down: map[member.ID]*end{}, flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{},
 		waiting: map[uint64]*call{}, held: map[epoch.Name]*heldRows{}, notFound: map[*item]bool{}, ballots: map[uint64]func(quorum.Ballot){}}
+	p.custody = custody{builders: map[string][]member.ID{}, learnedAt: map[history.Root]time.Duration{}, holds: map[history.Root]bool{}, previous: st.heads[0]}
+	p.searching, p.attached = map[*item]bool{}, map[member.ID]bool{}
 	st.process, st.off = p, false
 	p.startWitness()
 	p.after(st.w.between(0, epoch.TickInterval), p.tick)
 	p.after(st.w.between(0, heartbeatInterval), p.heartbeat)
-	p.after(st.w.between(0, time.Second), p.refill)
+	p.after(st.w.between(0, time.Second), p.repair)
 }
 
 // stop kills the process. If the power fails, nobody is told, and the witness's memo is lost.
@@ -157,6 +163,7 @@ func (p *process) tick() {
 // step gives the machine an event, and carries out its actions. None of them leads straight to another step.
 func (p *process) step(event epoch.Event) {
 	actions := p.machine.Step(p.clock(), event)
+	p.watch(event, actions)
 	if _, tick := event.(epoch.Tick); !tick {
 		p.core.owed += p.w.costs.event
 		p.w.record(p.station, "<", event)
@@ -165,7 +172,7 @@ func (p *process) step(event epoch.Event) {
 		if p.w.record(p.station, ">", action); p.w.observer != nil {
 			p.w.observer(p, action)
 		}
-		if !p.doForStreams(action) && !p.doForSequencer(action) && !p.doForOwner(action) && !p.doForIntake(action) {
+		if !p.doForStreams(action) && !p.doForSequencer(action) && !p.doForOwner(action) && !p.doForIntake(action) && !p.doForCustody(action) {
 			p.w.violate("the simulator doesn't know the action %T", action)
 		}
 	}

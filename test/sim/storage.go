@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
-	"tidewater/internal/station/epoch"
 )
 
 const (
@@ -23,8 +22,11 @@ func (st *station) has(it *item) bool {
 
 func (st *station) store(items ...*item) {
 	for _, it := range items {
-		if !st.has(it) {
-			st.items[it] = st.w.now
+		if it.storedAt = st.w.now; !st.has(it) {
+			if len(it.hadBy) == 0 {
+				it.builder = st.number
+			}
+			st.items[it], it.hadBy = st.w.now, it.hadBy.with(st.number)
 			it.copies++
 			it.twice = it.twice || it.copies >= 2
 		}
@@ -72,21 +74,32 @@ func (m *model) itemsOf(runs []history.Info) (items []*item) {
 // holderOf returns a station from which an item can be had now, or nil.
 func (p *process) holderOf(it *item) *station {
 	for k := range p.w.fleet {
-		if st := p.w.fleet[(p.number+k)%len(p.w.fleet)]; st.has(it) && !st.hung && p.inReach(st) {
+		if st := p.w.fleet[(p.number+k)%len(p.w.fleet)]; p.canGet(it, st) {
 			return st
 		}
 	}
 	return nil
 }
 
+func (p *process) canGet(it *item, from *station) bool {
+	return from.has(it) && !from.hung && p.inReach(from)
+}
+
+// A finder is like holderOf, but may look at fewer stations.
+type finder func(*item) *station
+
 // fetch gets items onto the disk, from whoever has them. It ends with one that no station in reach has, or nil.
 func (p *process) fetch(items []*item, moved func(), done func(missing *item)) {
+	p.fetchFrom(p.holderOf, items, moved, done)
+}
+
+func (p *process) fetchFrom(find finder, items []*item, moved func(), done func(missing *item)) {
 	p.onDisk(func() {
 		var from batches
 		for _, it := range items {
 			if p.has(it) {
 				continue
-			} else if holder := p.holderOf(it); holder != nil {
+			} else if holder := find(it); holder != nil {
 				from.add(holder, it)
 				continue
 			}
@@ -99,7 +112,7 @@ func (p *process) fetch(items []*item, moved func(), done func(missing *item)) {
 		}
 		ended := func() {
 			if left--; left == 0 {
-				p.fetch(items, moved, done)
+				p.fetchFrom(find, items, moved, done)
 			}
 		}
 		for _, b := range from {
@@ -138,7 +151,7 @@ func (bs *batches) add(st *station, it *item) {
 	(*bs)[i].items = append((*bs)[i].items, it)
 }
 
-// copyOut sends items from the disk to their custodians, or to stand-ins for those
+// copyOut sends runs from the disk to their custodians, or to stand-ins for those
 // that are down or fail. It ends once each is on a second disk, or one can't be.
 func (p *process) copyOut(items []*item, down []member.ID, done func(ok bool)) {
 	var to batches
@@ -182,23 +195,4 @@ func (p *process) copyOut(items []*item, down []member.ID, done func(ok bool)) {
 			ended()
 		})
 	}
-}
-
-// refill stands for the repair pass after a start or a change of roster. It gets the station's share, and then says that it is ready.
-func (p *process) refill() {
-	if !p.witness.CaughtUp() {
-		p.after(time.Second, p.refill)
-		return
-	}
-	p.onDisk(func() {
-		for _, it := range p.w.model.items {
-			if it.key != nil && it.twice && !p.has(it) && slices.Contains(p.roster.custodians(it.key), p.id) && p.holderOf(it) != nil {
-				p.store(it)
-			}
-		}
-		if !p.ready {
-			p.ready = true
-			p.step(epoch.ReadyChanged{Ready: true})
-		}
-	})
 }

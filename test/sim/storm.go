@@ -101,6 +101,9 @@ func (s *storm) loseTwo() {
 			s.violate("no progress: with two stations down, call %d at station %d got no fresh root in 90 s, and was last told %+v", c.number, c.at.number, c.told)
 		}
 	}
+	if !s.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(s.readers, func(r *reader) bool { return len(r.wanted) > 0 }) }) {
+		s.violate("no progress: with two stations down, a root that was returned can't be read")
+	}
 	for _, end := range ends {
 		end()
 	}

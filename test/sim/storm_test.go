@@ -22,7 +22,8 @@ func TestFixedSeeds(t *testing.T) {
 		t.Errorf("replay one with `make sim SEED=N TRACE=1`:\n%s", &out)
 	}
 	// Seeds that never came to these would prove little.
-	wanted := append([]string{"victim was the sequencer", "pull resumed from a key", "job too early", "repair planned", "recomputation planned", "gathered another root"}, minorFaults...)
+	wanted := append([]string{"victim was the sequencer", "pull resumed from a key", "job too early", "repair planned", "recomputation planned", "gathered another root",
+		"only holder struck", "only holder struck with the sequencer", "old segment late", "checkpoint checked", "replay checked"}, minorFaults...)
 	for _, f := range faults {
 		wanted = append(wanted, f.name)
 	}

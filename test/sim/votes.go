@@ -59,7 +59,7 @@ func (p *process) takeRoster(r *roster) {
 		p.roster = r
 		p.witnessDoes(p.witness.SetRoster(p.clock(), r.forQuorum(p.id)))
 		p.step(epoch.RosterChanged{Roster: r})
-		p.after(time.Second, p.refill)
+		clear(p.holds)
 	}
 }
 
@@ -99,7 +99,11 @@ func (st *station) addHeads(roots []history.Root) {
 		}
 		st.store(m.byHash[root.Hash])
 		if st.saveHeads(heads); st.process != nil {
-			st.process.do(func() { st.process.step(epoch.HeadsChanged{Heads: st.heads}) })
+			p := st.process
+			p.do(func() {
+				p.step(epoch.HeadsChanged{Heads: st.heads})
+				p.learned(root)
+			})
 		}
 	}
 }
@@ -141,13 +145,14 @@ func (p *process) vote(v epoch.Vote, frames []*item) {
 		p.step(epoch.Voted{Number: v.Number, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful})
 		if len(v.Flights) > 0 {
 			for _, id := range p.roster.ids {
-				p.tell(p.w.station(id))
+				p.broadcast(p.w.station(id), v)
 			}
 		}
 	}
 	for _, id := range tally.Audience() {
 		p.request(p.w.station(id), 0, quorum.VoteTimeout, func(q *process, reply reply) {
 			q.store(frames...)
+			q.hearSome(v)
 			q.serveVote(v.Root, roster.Witnesses, lives, func(b quorum.Ballot) {
 				reply(0, func() {
 					p.learn(b.Beyond, func() {
@@ -161,6 +166,23 @@ func (p *process) vote(v epoch.Vote, frames []*item) {
 			tally.Fail(id)
 			decide()
 		})
+	}
+}
+
+// broadcast gives a station a root that has been voted on.
+func (p *process) broadcast(st *station, v epoch.Vote) {
+	p.request(st, 0, stallTimeout, func(q *process, reply reply) {
+		q.hearSome(v)
+		q.learn([]history.Root{v.Root}, func() {})
+		reply(0, func() {})
+	}, func() {})
+}
+
+// hearSome takes the locations and the bases that come with a root, which may be lost on their own.
+func (p *process) hearSome(v epoch.Vote) {
+	if !p.w.chance(10 * p.w.noise.lost) {
+		p.hear(v.Locations)
+		p.bases = append(p.bases, v.Bases...)
 	}
 }
 

@@ -43,11 +43,16 @@ type world struct {
 	counts   map[string]int // of faults, and of what else is worth knowing
 	checker  checker
 	observer func(*process, epoch.Action) // may be nil
+
+	published []publication // oldest first
+	readers   []*reader
+	traps     []*trap
 }
 
 func newWorld(c config) *world {
 	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}}
 	w.history.out = c.trace
+	w.publish(w.model.empty)
 	for range c.stations {
 		w.addStation()
 	}

@@ -1,0 +1,394 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// The copier lets roots gather for copyDelay, and then gives way to the station's work until a root is copyPatience old.
+	copyDelay    = time.Second
+	copyPatience = 30 * time.Second
+	// repairInterval is the time between two repair passes.
+	repairInterval = 5 * time.Second
+	// lagLife is how long the sequencer's word for the lag counts.
+	lagLife = 15 * time.Second
+	// likelyHolders is how many stations of a key's order a job asks for an old segment.
+	likelyHolders = 5
+)
+
+// custody is how a process comes by its share of each root: from the copier, or else from a repair pass.
+type custody struct {
+	builders  map[string][]member.ID // the last two that it has heard of for each anchor, latest first
+	holds     map[history.Root]bool  // the roots of which it has found that it has its share
+	said      []history.Root         // in its last HoldsChanged
+	queue     []history.Root         // for the copier, with those that it is at
+	learnedAt map[history.Root]time.Duration
+	bases     []history.Root // that are not published, and that it copies with them
+	passed    bool           // a repair pass has been made
+	previous  history.Root   // the root before the first in the queue
+	asks      []ask          // for replays; the machine has the first
+	lagUntil  time.Duration  // for how long it shows the lag that the sequencer told it of
+}
+
+type ask struct {
+	epoch.Replay
+	then func(err string)
+}
+
+// publish notes a root that has been put to the vote.
+func (w *world) publish(root history.Root) {
+	if slices.ContainsFunc(w.published, func(pub publication) bool { return pub.root == root }) {
+		return
+	}
+	pub := publication{root: root, at: w.now}
+	if len(w.rosters) > 0 && !slices.ContainsFunc(w.fleet, func(st *station) bool { return !st.retired && st.roster != w.roster() }) {
+		pub.roster = w.roster()
+	}
+	w.published = append(w.published, pub)
+}
+
+type publication struct {
+	root   history.Root
+	at     time.Duration
+	roster *roster // that all stations had then, or nil
+}
+
+// segmentsOf returns a list that must not be changed.
+func (w *world) segmentsOf(root history.Root) []*item {
+	top := w.model.byHash[root.Hash]
+	if top.segments == nil {
+		for _, seg := range w.model.tops[root.Top] {
+			if !seg.Hash.IsZero() {
+				top.segments = append(top.segments, w.model.byHash[seg.Hash])
+			}
+		}
+	}
+	return top.segments
+}
+
+// lists reports whether a station knows of a root, which is then retained.
+func (st *station) lists(root history.Root) bool { return st.has(st.w.model.byHash[root.Hash]) }
+
+func (p *process) hear(locations []epoch.Location) {
+	for _, at := range locations {
+		for _, anchor := range at.Anchors {
+			if ids := p.builders[string(anchor)]; len(ids) == 0 || ids[0] != at.Station {
+				p.builders[string(anchor)] = append([]member.ID{at.Station}, ids[:min(len(ids), 1)]...)
+			}
+		}
+	}
+}
+
+// among finds an item only at the builders that the process has heard of, or at the first n stations in its order.
+func (p *process) among(n int) finder {
+	return func(it *item) *station {
+		for _, id := range slices.Concat(p.builders[string(it.key)], p.roster.firstOf(it.key, n, nil)) {
+			if st := p.w.station(id); p.canGet(it, st) {
+				return st
+			}
+		}
+		return nil
+	}
+}
+
+// lacking lists what the disk lacks of its share of some roots.
+func (p *process) lacking(roots ...history.Root) (items []*item) {
+	for _, root := range roots {
+		if p.holds[root] {
+			continue
+		}
+		whole := true
+		for _, it := range p.w.segmentsOf(root) {
+			if slices.Contains(p.roster.custodiansOf(it), p.id) && !p.has(it) {
+				if whole = false; !slices.Contains(items, it) {
+					items = append(items, it)
+				}
+			}
+		}
+		p.holds[root] = whole
+	}
+	return items
+}
+
+func (p *process) lacks(root history.Root) bool { return len(p.lacking(root)) > 0 }
+
+// copyIn gets as much of its share of some roots as it can find.
+func (p *process) copyIn(roots []history.Root, find finder, then func()) {
+	items := slices.DeleteFunc(p.lacking(roots...), func(it *item) bool { return find(it) == nil })
+	if len(items) == 0 {
+		p.onDisk(then)
+		return
+	}
+	p.compute(&work{left: times(len(items), p.w.costs.copySegment), large: true, done: func() {
+		p.fetchFrom(find, items, func() {}, func(missing *item) {
+			if missing != nil {
+				p.copyIn(roots, find, then)
+			} else {
+				then()
+			}
+		})
+	}})
+}
+
+// sayHolds tells the machine of its heads, or else of those that it had when it began to copy, if it has its share of them.
+func (p *process) sayHolds(earlier []history.Root) {
+	for _, heads := range [][]history.Root{p.heads, earlier} {
+		if slices.ContainsFunc(heads, p.lacks) {
+			continue
+		} else if !slices.Equal(heads, p.said) {
+			var hashes []chunk.Hash
+			for _, head := range heads {
+				hashes = append(hashes, head.Hash)
+			}
+			p.said = heads
+			p.step(epoch.HoldsChanged{Roots: hashes})
+		}
+		return
+	}
+}
+
+// learned gives the copier a new head. Until the first repair pass, that is left to the pass.
+func (p *process) learned(root history.Root) {
+	if p.learnedAt[root] = p.w.now; !p.passed {
+		p.previous = root
+	} else if p.queue = append(p.queue, root); len(p.queue) == 1 {
+		p.after(copyDelay, p.awaitQuiet)
+	}
+}
+
+// working reports whether some job is getting on. One that can't find an old segment is not.
+func (p *process) working() bool {
+	for _, j := range p.jobs {
+		if !j.built && !j.late {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitQuiet starts the copier once the station has no work, or the oldest root in the queue has waited long enough.
+func (p *process) awaitQuiet() {
+	p.after(epoch.TickInterval, func() {
+		if p.working() && p.w.now-p.learnedAt[p.queue[0]] < copyPatience {
+			p.awaitQuiet()
+		} else {
+			p.copyQueued()
+		}
+	})
+}
+
+// copyQueued is one round of the copier. It has the roots replayed that it can't copy, until that fails.
+func (p *process) copyQueued() {
+	roots, heads, find := slices.Clone(p.queue), p.heads, p.among(member.Copies)
+	done := func() {
+		p.sayHolds(heads)
+		if p.queue, p.previous = p.queue[len(roots):], roots[len(roots)-1]; len(p.queue) > 0 {
+			p.after(copyDelay, p.awaitQuiet)
+		}
+	}
+	var replayFrom func(i int)
+	replayFrom = func(i int) {
+		for i < len(roots) && !p.lacks(roots[i]) {
+			i++
+		}
+		if i == len(roots) {
+			done()
+			return
+		}
+		base := slices.Insert(slices.Clone(roots), 0, p.previous)[i]
+		if !p.w.model.contains(roots[i], base) {
+			base = p.newestHeldIn(roots[i])
+		}
+		p.askReplay(base, roots[i], func(err string) {
+			if err != "" {
+				done()
+			} else {
+				p.copyIn(roots[i:], find, func() { replayFrom(i + 1) })
+			}
+		})
+	}
+	p.copyIn(slices.Concat(p.bases, roots), find, func() { replayFrom(0) })
+	p.bases = nil
+}
+
+// newestHeldIn returns the newest root that another contains and of which the disk has its share.
+func (p *process) newestHeldIn(root history.Root) history.Root {
+	m, newest := p.w.model, p.w.model.empty
+	for _, pub := range p.w.published {
+		if pub.root != root && p.lists(pub.root) && m.contains(root, pub.root) && !m.contains(newest, pub.root) && !p.lacks(pub.root) {
+			newest = pub.root
+		}
+	}
+	return newest
+}
+
+// askReplay waits for its turn, as the machine remembers only one request.
+func (p *process) askReplay(base, root history.Root, then func(err string)) {
+	if p.asks = append(p.asks, ask{epoch.Replay{Base: base, Root: root}, then}); len(p.asks) == 1 {
+		p.askNext()
+	}
+}
+
+func (p *process) askNext() {
+	p.w.counts["replay asked for"]++
+	p.step(epoch.Missed{Replay: p.asks[0].Replay})
+}
+
+func (p *process) doForCustody(action epoch.Action) bool {
+	switch a := action.(type) {
+	case epoch.Replayed:
+		if len(p.asks) == 0 || p.asks[0].Root.Hash != a.Root {
+			p.w.violate("station %d was told of a replay that it had not asked for", p.number)
+		}
+		p.after(0, func() {
+			then := p.asks[0].then
+			if p.asks = p.asks[1:]; len(p.asks) > 0 {
+				p.askNext()
+			}
+			then(a.Err)
+		})
+	case epoch.Lag:
+		if p.lagUntil = 0; a > 0 {
+			p.lagUntil = p.w.now + lagLife
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// repair stands for a repair pass. It hears of the roots that other stations list, and searches all stations for its share.
+// The station is ready if its last pass left nothing lacking.
+func (p *process) repair() {
+	if !p.witness.CaughtUp() {
+		p.after(time.Second, p.repair)
+		return
+	}
+	p.onDisk(func() {
+		p.refill()
+		var roots []history.Root
+		for _, pub := range p.w.published {
+			top := p.w.model.byHash[pub.root.Hash]
+			if p.passed && p.w.now-pub.at < repairInterval || slices.Contains(p.queue, pub.root) {
+				continue
+			} else if p.has(top) || p.holderOf(top) != nil {
+				p.store(top)
+				roots = append(roots, pub.root)
+			}
+		}
+		heads := p.heads
+		p.copyIn(roots, p.holderOf, func() {
+			if p.passed = true; !slices.ContainsFunc(roots, p.lacks) {
+				p.setReady(true)
+			}
+			p.replayLacking(roots, func() {
+				p.setReady(!slices.ContainsFunc(roots, p.lacks))
+				p.sayHolds(heads)
+				p.after(repairInterval, p.repair)
+			})
+		})
+	})
+}
+
+func (p *process) setReady(ready bool) {
+	if p.ready != ready {
+		p.ready = ready
+		p.step(epoch.ReadyChanged{Ready: ready})
+	}
+}
+
+// refill gets the station's share of the runs at once.
+func (p *process) refill() {
+	for _, c := range p.w.model.commits {
+		if it := c.run; it.twice && slices.Contains(p.roster.custodiansOf(it), p.id) && !p.has(it) && p.holderOf(it) != nil {
+			p.store(it)
+		}
+	}
+}
+
+// replayLacking has the roots replayed that the disk still lacks, oldest first, until one fails.
+// One that can't be replayed, as everything was recomputed for it, is rebuilt here from the commits.
+func (p *process) replayLacking(roots []history.Root, then func()) {
+	i := slices.IndexFunc(roots, p.lacks)
+	if i < 0 {
+		then()
+		return
+	}
+	m, root := p.w.model, roots[i]
+	next := func() {
+		p.copyIn(roots[i:], p.holderOf, func() {
+			if p.lacks(root) {
+				then()
+			} else {
+				p.replayLacking(roots[i+1:], then)
+			}
+		})
+	}
+	p.askReplay(p.newestHeldIn(root), root, func(err string) {
+		if err != recomputedSince {
+			next()
+			return
+		}
+		p.fetch(m.itemsOf(m.runsOf(m.commitsOf(root))), func() {}, func(missing *item) {
+			if missing == nil {
+				p.w.counts["root rebuilt from all its commits"]++
+				p.store(p.lacking(root)...)
+			}
+			next()
+		})
+	})
+}
+
+// recomputedSince is why a plan refuses a replay.
+const recomputedSince = "everything has been recomputed since its base"
+
+// planReplay asks all stations what they hold. It waits for a silent one that has a stream to it.
+func (p *process) planReplay(a epoch.Plan) {
+	f, wait := p.flights[a.Flight], p.w.costs.mostRoundTrip
+	if slices.ContainsFunc(p.roster.ids, func(id member.ID) bool { return p.attached[id] && p.seemsDown(id) }) {
+		wait = stallTimeout
+	}
+	f.replays = *a.Replay
+	p.after(wait, func() {
+		if f.ended {
+			return
+		}
+		p.onRoot(a.Flight, a.Base, p.w.costs.planOffer, func(err string) epoch.Event {
+			if err != "" {
+				return epoch.Planned{Flight: a.Flight, Err: err}
+			}
+			planned := p.findLost(a)
+			f.lost, f.plannedAt = planned.Lost, p.w.now
+			return planned
+		})
+	})
+}
+
+// findLost plans the segments of a root that its base lacks and no station in reach has.
+func (p *process) findLost(a epoch.Plan) epoch.Planned {
+	m := p.w.model
+	old := map[chunk.Hash]bool{{}: true}
+	for _, seg := range m.tops[a.Base.Top] {
+		old[seg.Hash] = true
+	}
+	lost := slices.Clone(m.tops[a.Replay.Top])
+	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return old[seg.Hash] || p.holderOf(m.byHash[seg.Hash]) != nil })
+	if len(lost) == 0 {
+		return epoch.Planned{Flight: a.Flight}
+	}
+	a.Holding = a.Replay
+	planned := m.plan(a)
+	if planned.From != nil {
+		return epoch.Planned{Flight: a.Flight, Err: recomputedSince}
+	}
+	planned.Lost = lost
+	p.w.counts["replay planned"]++
+	return planned
+}
