@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
 )
@@ -110,6 +111,7 @@ func (a *atlas) hits(c *call, stage epoch.Stage, hot bool) (hits []hit) {
 type change struct {
 	segment int
 	parts   []part
+	old     *task   // that last built the segment; nil if none has
 	pieces  []*task // into which the segment is cut; there is one unless it splits
 }
 
@@ -122,15 +124,15 @@ type part struct {
 // A task is a new segment.
 type task struct {
 	*change
-	key      []byte
-	share    float64 // of the change
-	rows     float64
-	added    float64 // entries
-	leaves   float64 // old ones that it rewrites
-	moved    float64 // old entries that it takes from under another anchor
-	builds   int
-	previous *change // of the same segment, in the last large epoch; nil once this task is built
-	safe     bool
+	key     []byte
+	share   float64 // of the change
+	rows    float64
+	added   float64 // entries
+	leaves  float64 // old ones that it rewrites
+	kept    float64 // entries that it takes over from the old segment
+	builds  int
+	hash    chunk.Hash
+	holders []*station // its builder first
 }
 
 // keyOf returns the anchor of a segment, or of a piece that splits from it.
@@ -145,7 +147,7 @@ func keyOf(segment, piece int, salt uint64) []byte {
 const oldKeyBytes = 4
 
 // divide lists the tasks of a stage, in key order.
-func (w *world) divide(calls []*call, stage epoch.Stage) (tasks []*task) {
+func (w *world) divide(base *tree, calls []*call, stage epoch.Stage) (tasks []*task) {
 	type sum struct {
 		change
 		rows, added, leaves float64
@@ -155,7 +157,7 @@ func (w *world) divide(calls []*call, stage epoch.Stage) (tasks []*task) {
 		for _, h := range w.atlas.hits(c, stage, w.hot) {
 			s := sums[h.segment]
 			if s == nil {
-				s = &sum{change: change{segment: h.segment}}
+				s = &sum{change: change{segment: h.segment, old: base.version(h.segment)}}
 				sums[h.segment] = s
 			}
 			s.parts = append(s.parts, part{int32(i), h.rows})
@@ -170,13 +172,22 @@ func (w *world) divide(calls []*call, stage epoch.Stage) (tasks []*task) {
 		for left := 1.0; left > 0; {
 			share := min(left, w.dice.ExpFloat64()*segmentEntries/s.added)
 			t := &task{change: &s.change, key: keyOf(segment, len(s.pieces), w.dice.Uint64()), share: share, rows: s.rows * share, added: s.added * share, leaves: leaves * share}
-			if len(s.pieces) > 0 && !w.design.splitsStay {
-				t.moved = entries * share * w.costs.MovedShare
+			if t.hash, t.kept = w.newHash(), entries*share; len(s.pieces) > 0 {
+				t.kept *= w.costs.MovedShare
 			}
 			s.pieces, tasks, left = append(s.pieces, t), append(tasks, t), left-share
 		}
 	}
 	return tasks
+}
+
+// oldSegment describes what a change starts from.
+func (w *world) oldSegment(c *change) prolly.Subtree {
+	old := prolly.Subtree{Anchor: keyOf(c.segment, 0, 0), Count: uint64(w.atlas.entries(c.segment)) + 1}
+	if copy(old.Hash[len(old.Hash)-oldKeyBytes-1:], append(old.Anchor, 1)); c.old != nil {
+		old.Hash = c.old.hash
+	}
+	return old
 }
 
 func findTask(tasks []*task, t prolly.Task) *task {

@@ -71,6 +71,7 @@ const (
 	segmentBytes = 130
 	inputBytes   = 80
 	keyBytes     = 45
+	hintBytes    = 4
 	topBytes     = 60 // of a delta of a top node, for each child that changes, and as much again for the node
 )
 

@@ -65,13 +65,12 @@ func (st *station) plan(a epoch.Plan) {
 // These are the weights that package station gives to tasks.
 const (
 	taskRows    = 100
-	movedPerRow = 4
 	sampleEvery = 1021
 )
 
 func (st *station) divide(a epoch.Divide) {
 	w, f := st.w, st.w.flights[a.Flight]
-	tasks, d := w.divide(f.calls, a.Stage), epoch.Divided{Flight: a.Flight, Stage: a.Stage}
+	tasks, d := w.divide(w.trees[a.Base.Hash], f.calls, a.Stage), epoch.Divided{Flight: a.Flight, Stage: a.Stage}
 	f.tasks[a.Stage], f.middle = tasks, st.now
 	touches := make([]epoch.Bits, len(f.calls))
 	for i := range touches {
@@ -79,17 +78,10 @@ func (st *station) divide(a epoch.Divide) {
 	}
 	for i, t := range tasks {
 		weight := taskRows + sampleEvery*int(t.rows/sampleEvery+w.dice.Float64())
-		if t.moved > 0 {
-			weight += int(w.atlas.entries(t.segment)) / movedPerRow
-		}
-		d.Tasks, d.Weights = append(d.Tasks, prolly.Task{Span: prolly.Span{Lo: t.key}}), append(d.Weights, weight)
+		d.Tasks = append(d.Tasks, prolly.Task{Span: prolly.Span{Lo: t.key}, Old: []prolly.Subtree{w.oldSegment(t.change)}})
+		d.Weights = append(d.Weights, weight)
 		for _, p := range t.parts {
 			touches[p.call].Set(i)
-		}
-		if f.large {
-			if t.previous = w.changed[t.segment]; t == t.pieces[len(t.pieces)-1] {
-				w.changed[t.segment] = t.change
-			}
 		}
 	}
 	cost := w.costs.ListTask * float64(len(tasks))
@@ -119,16 +111,18 @@ func (st *station) assemble(a epoch.Assemble) {
 		f.printStage(stage, st.now)
 	}
 	var segments []int
+	root, made := w.newRoot(a.Log), &tree{w.trees[a.From.Hash], map[int]*task{}}
 	for _, t := range tasks {
-		segments = append(segments, t.segment)
+		segments, made.changed[t.segment] = append(segments, t.segment), t.pieces[0]
 	}
+	w.trees[root.Hash] = made
 	nodes, bytes := w.atlas.topChange(segments)
-	f.topNodes, f.topBytes, f.epochRecord.tasks = f.topNodes+nodes, f.topBytes+bytes, f.epochRecord.tasks+len(tasks)
+	f.topNodes, f.topBytes, f.epochRecord.tasks = f.topNodes+nodes, f.topBytes+bytes+float64(hintBytes*len(tasks)), f.epochRecord.tasks+len(tasks)
 	st.compute(urgent, w.costs.ListTask*float64(len(tasks))+w.costs.TopNode*float64(nodes), func() {
 		if f.done = st.now; f.large && a.Check != nil {
 			w.epochs = append(w.epochs, f.epochRecord)
 		}
-		st.step(epoch.Assembled{Flight: a.Flight, Root: w.newRoot(a.Log)})
+		st.step(epoch.Assembled{Flight: a.Flight, Root: root})
 	})
 }
 
@@ -152,6 +146,7 @@ func (st *station) vote(a epoch.Vote) {
 		nodes, bytes = nodes+float64(w.flights[number].topNodes), bytes+w.flights[number].topBytes
 	}
 	w.votes[a.Root.Hash], w.topNodes = int(a.Number), w.topNodes+nodes
+	w.publish(a)
 	var give func(from, to *station, then func())
 	give = func(from, to *station, then func()) {
 		from.streamTo(to, urgent).send(bytes, 0, func() {
@@ -187,6 +182,7 @@ func (st *station) vote(a epoch.Vote) {
 func (st *station) learn(vote int) {
 	awaited := st.awaited
 	st.learnt, st.awaited = max(st.learnt, vote), nil
+	st.wakeCopier()
 	for _, f := range awaited {
 		f()
 	}

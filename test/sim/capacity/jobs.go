@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/station/epoch"
 )
 
-// A job fetches, pulls, builds and copies as one of package station does, but only counts.
+// A job fetches, pulls and builds as one of package station does, but only counts.
 type job struct {
 	*station
 	attempt  epoch.Attempt
@@ -28,18 +28,11 @@ type job struct {
 	next     int                    // task to build
 	building bool
 	reported bool
-	unsafe   int // tasks that are not yet on a second disk
-	couriers map[courier]*stream
-}
-
-type courier struct {
-	to       *station
-	priority priority
 }
 
 func (st *station) newJob(a epoch.Fetch) *job {
-	w, f := st.w, st.w.named[a.Order.Epoch]
-	j := &job{station: st, began: st.now, attempt: a.Attempt, order: a.Order, flight: f, arrived: map[epoch.Name]float64{}, couriers: map[courier]*stream{}}
+	f := st.w.named[a.Order.Epoch]
+	j := &job{station: st, began: st.now, attempt: a.Attempt, order: a.Order, flight: f, arrived: map[epoch.Name]float64{}}
 	if f == nil { // its epoch is over
 		j.dropped = true
 		return j
@@ -47,22 +40,61 @@ func (st *station) newJob(a epoch.Fetch) *job {
 		j.priority = bulk
 	}
 	j.tasks = f.tasksOf(a.Order)
-	j.rows, j.unsafe, j.fetching = f.rowsByCall(j.tasks), len(j.tasks), 1
+	j.rows, j.fetching, st.working = f.rowsByCall(j.tasks), 1, st.working+1
 	for _, in := range a.Order.Inputs {
 		j.arrived[in.Name] = 0
 	}
-	for _, t := range j.tasks {
-		if old := w.custodians(t.key[:oldKeyBytes]); t.moved > 0 && !slices.Contains(old[:], st) {
-			j.fetching++
-			from := old[w.dice.IntN(len(old))]
-			// One round trip is for the inner nodes.
-			st.after(2*st.delay+from.delay, func() {
-				from.streamTo(st, j.priority).send(t.moved*w.costs.EntryBytes, t.moved*w.costs.MoveEntry, j.fetched)
-			})
-		}
-	}
+	j.fetchOld()
 	st.after(st.wait(), j.fetched)
 	return j
+}
+
+// fetchOld gets the old segments that the station lacks. A custodian catches up on what has changed, and any other fetches all that a task takes over.
+func (j *job) fetchOld() {
+	type want struct{ bytes, work float64 }
+	var sources []*station
+	wants := map[*station]*want{}
+	for _, t := range j.tasks {
+		if j.holds(t.segment, t.old) {
+			continue
+		}
+		custodians := j.w.custodians(t.key[:oldKeyBytes])
+		from := custodians[j.w.dice.IntN(len(custodians))]
+		if t.old != nil {
+			from = t.old.holders[0]
+		}
+		if wants[from] == nil {
+			sources, wants[from] = append(sources, from), new(want)
+		}
+		if !slices.Contains(custodians[:], j.station) {
+			wants[from].bytes += t.kept * j.costs.EntryBytes
+			wants[from].work += t.kept * j.costs.MoveEntry
+			continue
+		}
+		for v := t.old; !j.holds(t.segment, v); v = v.old {
+			wants[from].bytes += v.deltaBytes(j.costs)
+		}
+		t.old.holders = append(t.old.holders, j.station)
+	}
+	for _, from := range sources {
+		j.fetching++
+		j.w.fetchedBytes += wants[from].bytes
+		// One round trip is for the inner nodes.
+		j.after(2*j.delay+from.delay, func() {
+			stream, n := from.streamTo(j.station, j.priority), math.Ceil(wants[from].bytes/(4*pieceBytes))
+			for range int(n) {
+				stream.send(wants[from].bytes/n, wants[from].work/n, j.moved)
+			}
+			stream.send(0, 0, j.fetched)
+		})
+	}
+}
+
+func (j *job) drop() {
+	if !j.dropped && !j.reported {
+		j.working--
+	}
+	j.dropped = true
 }
 
 func (j *job) fetched() {
@@ -129,23 +161,7 @@ func (j *job) mayBuild() bool {
 			return false
 		}
 	}
-	// This holds up only machines that start a stage before the same stage of the last epoch has ended.
-	left := j.tasks[j.next:]
-	if i := slices.IndexFunc(left, (*task).hasOld); i == 0 || i > 0 && j.complete {
-		left[0], left[i] = left[i], left[0]
-		return true
-	}
-	j.building = true
-	j.after(epoch.TickInterval, func() {
-		j.building = false
-		j.moved()
-		j.build()
-	})
-	return false
-}
-
-func (t *task) hasOld() bool {
-	return t.previous == nil || !slices.ContainsFunc(t.previous.pieces, func(t *task) bool { return !t.safe })
+	return true
 }
 
 // build takes the job's next step, if it can.
@@ -166,47 +182,28 @@ func (j *job) build() {
 		if j.building = true; j.order.Stage == epoch.Documents {
 			row = j.costs.DocumentEdit
 		}
-		j.compute(j.priority, j.costs.Task+t.rows*row+t.leaves*j.costs.Leaf, func() {
+		j.work(j.costs.Task+t.rows*row+t.leaves*j.costs.Leaf, func() {
 			if t.builds++; t.builds > 1 {
 				j.w.rebuilt++
 			}
-			j.building, j.next, t.previous = false, j.next+1, nil
-			j.ship(t)
+			j.building, j.next, t.holders = false, j.next+1, append(t.holders, j.station)
 			j.moved()
 			j.build()
 		})
 	}
 }
 
-// ship sends a custodian that had the old segment what has changed, and any other all of it.
-func (j *job) ship(t *task) {
-	w, sent, safe := j.w, 0, false
-	secured := func() {
-		if !safe {
-			safe, t.safe, j.unsafe = true, true, j.unsafe-1
-			j.reportCopies()
-		}
+// work computes for so many microseconds, and says meanwhile that the job moves.
+func (j *job) work(us float64, done func()) {
+	const step = 50_000
+	if us <= step {
+		j.compute(j.priority, us, done)
+		return
 	}
-	old := w.custodians(t.key[:oldKeyBytes])
-	for _, to := range w.custodians(t.key) {
-		if to == j.station {
-			continue
-		}
-		bytes, work, c := t.added*j.costs.EntryBytes+t.leaves*j.costs.DeltaBytes, 0.0, courier{to, j.priority}
-		if !slices.Contains(old[:], to) {
-			bytes, work = bytes+t.moved*j.costs.EntryBytes, t.moved*j.costs.MoveEntry
-		}
-		if sent++; sent > w.design.pathCopies {
-			c.priority = idle
-		}
-		if j.couriers[c] == nil {
-			j.couriers[c] = j.streamTo(to, c.priority)
-		}
-		j.couriers[c].send(bytes, work, func() { to.after(to.delay+j.wait(), secured) })
-	}
-	if w.design.pathCopies == 0 {
-		secured()
-	}
+	j.compute(j.priority, step, func() {
+		j.moved()
+		j.work(us-step, done)
+	})
 }
 
 func (j *job) report() {
@@ -214,24 +211,17 @@ func (j *job) report() {
 		return
 	}
 	result := &epoch.Result{}
-	for _, t := range j.order.Tasks {
-		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
+	for _, t := range j.tasks {
+		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.key, Hash: t.hash, Count: 1, Kind: prolly.Leaf})
 	}
 	if j.order.Stage == epoch.Documents {
 		result.Rows = j.derive()
 	} else if j.order.Stage == epoch.Sort {
 		result.Rows.Name = j.order.Name
 	}
-	j.reported = true
+	j.reported, j.ended, j.flight.jobs[j.order.Stage] = true, j.now, append(j.flight.jobs[j.order.Stage], j)
+	j.working--
 	j.step(epoch.Built{Attempt: j.attempt, Result: result})
-	j.reportCopies()
-}
-
-func (j *job) reportCopies() {
-	if j.reported && j.unsafe == 0 && !j.dropped {
-		j.unsafe, j.ended, j.flight.jobs[j.order.Stage] = -1, j.now, append(j.flight.jobs[j.order.Stage], j)
-		j.step(epoch.Copied{Attempt: j.attempt})
-	}
 }
 
 // derive describes the rows for the indexes. A job has as much of a call's as it had of its edits, spread in the same way.

@@ -54,7 +54,7 @@ const (
 	urgent  priority = iota // small epochs, messages and the sequencer
 	network                 // the packets of large epochs
 	bulk                    // the rest of their work
-	idle                    // copies that nobody waits for
+	copying                 // takes turns with that, packets and all
 )
 
 const timeSlice = 10 * time.Millisecond
@@ -66,7 +66,7 @@ type machine struct {
 	slowness float64
 	delay    time.Duration
 
-	queues   [idle + 1][]work
+	queues   [bulk + 1][]work
 	running  bool
 	linkFree time.Duration
 
@@ -103,6 +103,7 @@ func (m *machine) handle(p priority, bytes float64, done func()) {
 }
 
 func (m *machine) enqueue(p priority, d time.Duration, done func()) {
+	p = min(p, bulk)
 	if m.queues[p] = append(m.queues[p], work{d, done}); !m.running {
 		m.running = true
 		m.runSlice()

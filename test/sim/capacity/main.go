@@ -29,9 +29,7 @@ func main() {
 	flag.IntVar(&c.bursts, "bursts", 1, "how many, a minute apart")
 	flag.DurationVar(&c.spread, "spread", 0, "the calls of a load or a backlog begin evenly over this time")
 	flag.BoolVar(&c.hot, "hot", false, "put 30% of every call in one species, and half in one bay")
-	flag.IntVar(&c.design.pathCopies, "path-copies", c.design.pathCopies, "copies of a new segment that are sent at once; the rest wait for idle cores")
-	flag.IntVar(&c.design.builders, "builders", c.design.builders, "how many of a segment's custodians may build it")
-	flag.BoolVar(&c.design.splitsStay, "splits-stay", false, "keep the pieces of a segment that splits with its group")
+	flag.DurationVar(&c.design.giveWay, "give-way", c.design.giveWay, "how long after a root its copies give way to jobs")
 	flag.BoolVar(&c.design.lateBuilder, "build-late", false, "build nothing of a job until it has all its rows")
 	flag.BoolVar(&c.trace, "trace", false, "print a line for each stage of each large epoch")
 	flag.Func("costs", "`JSON` that replaces some of the costs, such as {\"Megabyte\":5000}", func(text string) error {

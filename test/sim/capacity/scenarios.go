@@ -47,9 +47,12 @@ func bursts(w *world, calls int) figures {
 		}
 	}
 	w.settle()
-	w.run(every / 2) // for copies that nobody waits for
+	w.awaitCopies()
 	mean, _ := w.usage()
-	return figures{"survey p50": percentile(surveys, 50), "p99": percentile(large, 99), "small p50": percentile(smalls, 50), "small p99": percentile(smalls, 99),
+	last := large[len(large)-calls:]
+	return figures{"last burst's p99": percentile(last, 99), "longest lag": w.longestLag.Seconds(),
+		"MB a call fetched": w.fetchedBytes / 1e6 / float64(len(large)), "MB a call copied": w.copiedBytes / 1e6 / float64(len(large)),
+		"survey p50": percentile(surveys, 50), "p99": percentile(large, 99), "small p50": percentile(smalls, 50), "small p99": percentile(smalls, 99),
 		"own CPU a burst": mean.own.Seconds() / count, "MB a burst": mean.sent / 1e6 / count, "epochs a burst": float64(len(w.epochs)) / count}
 }
 
@@ -84,6 +87,8 @@ func backlog(only *profile) scenario {
 		mean, _ := w.usage()
 		f := figures{"all calls": (w.now - began).Seconds(), "CPU a call": mean.busy().Seconds() * float64(len(w.fleet)) / float64(calls),
 			"sequencer busy %": 100 * w.fleet[0].busy().Seconds() / (w.now - began).Seconds()}
+		w.awaitCopies()
+		f["longest lag"], f["MB a call fetched"] = w.longestLag.Seconds(), w.fetchedBytes/1e6/float64(calls)
 		f["calls a minute"] = 60 * float64(calls) / f["all calls"]
 		for _, c := range w.calls {
 			f["told a place"] += float64(min(c.place, 1))

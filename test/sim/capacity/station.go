@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/shore"
@@ -22,6 +24,12 @@ type station struct {
 	waiting  map[uint64]*call
 	learnt   int      // the newest vote whose root it has
 	awaited  []func() // until it learns another
+	working  int      // jobs that are not built yet
+	copier
+}
+
+func (st *station) sayHolds(root history.Root) {
+	st.step(epoch.HoldsChanged{Roots: []chunk.Hash{root.Hash}})
 }
 
 func (st *station) streamTo(to *station, p priority) *stream {
@@ -71,7 +79,7 @@ func (st *station) do(actions []epoch.Action) {
 		case epoch.Build:
 			st.jobs[a.Attempt].allThere()
 		case epoch.Drop:
-			st.jobs[a.Attempt].dropped = true
+			st.jobs[a.Attempt].drop()
 			delete(st.jobs, a.Attempt)
 		case epoch.Tell:
 			if st.waiting[a.Call].place = max(st.waiting[a.Call].place, a.Place); a.Waiting != "" {
@@ -81,7 +89,7 @@ func (st *station) do(actions []epoch.Action) {
 			st.finish(a)
 		case epoch.Warn:
 			w.troubles = append(w.troubles, a.Text+": "+a.Why)
-		case epoch.HangUp, epoch.Keep:
+		case epoch.HangUp, epoch.Keep, epoch.Lag:
 		default:
 			panic(fmt.Sprintf("the model has no cost for the action %T", action))
 		}
@@ -128,5 +136,5 @@ func (w *world) bytesDown(a epoch.SendDown) (bytes float64) {
 	for _, p := range f.inline[a.Order.Stage] {
 		bytes += rows[p.call] * float64(p.amount) * w.costs.RowBytes
 	}
-	return bytes + float64(taskBytes*len(a.Order.Tasks)+inputBytes*len(a.Order.Inputs))
+	return bytes + float64(taskBytes*len(a.Order.Tasks)+inputBytes*(len(a.Order.Inputs)+len(a.Order.Locations)))
 }

@@ -32,13 +32,11 @@ type config struct {
 
 // A design is what the layer around the machines does. That of the product is productDesign.
 type design struct {
-	pathCopies  int  // how many copies of a new segment are sent at once; the rest go when a core is idle
-	builders    int  // how many of a segment's custodians may build it
-	splitsStay  bool // the pieces of a segment that splits stay with its group
-	lateBuilder bool // a job builds nothing until it has all its rows
+	giveWay     time.Duration // how long after a root its copies give way to jobs
+	lateBuilder bool          // a job builds nothing until it has all its rows
 }
 
-var productDesign = design{pathCopies: member.Copies - 1, builders: member.Copies}
+var productDesign = design{giveWay: 30 * time.Second}
 
 // A world is a fleet and its boats. It has no faults, and one seed gives one history.
 type world struct {
@@ -53,15 +51,19 @@ type world struct {
 	open    int // of the calls
 	flights map[epoch.Flight]*flight
 	named   map[epoch.Name]*flight
-	changed map[int]*change    // by segment, in the last large epoch that had it
-	epochs  []epochRecord      // the large ones
-	votes   map[chunk.Hash]int // the number of each root's
+	trees   map[chunk.Hash]*tree // by root
+	epochs  []epochRecord        // the large ones
+	votes   map[chunk.Hash]int   // the number of each root's
 	hashes  uint64
 
 	troubles []string // warnings, and what calls were told that they wait for
 	rebuilt  int      // segments
 	topNodes float64  // that have been sent to every station
 	resorted int      // calls
+
+	published                 []publication
+	longestLag                time.Duration // from a root until some station had its share
+	fetchedBytes, copiedBytes float64       // of segments: by jobs, and in the background
 }
 
 // An epochRecord says when an epoch was cut, when its indexes were divided, and when it had its root.
@@ -73,7 +75,7 @@ type epochRecord struct {
 
 func newWorld(c config) *world {
 	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)),
-		flights: map[epoch.Flight]*flight{}, named: map[epoch.Name]*flight{}, changed: map[int]*change{}, votes: map[chunk.Hash]int{}}
+		flights: map[epoch.Flight]*flight{}, named: map[epoch.Name]*flight{}, trees: map[chunk.Hash]*tree{}, votes: map[chunk.Hash]int{}}
 	w.atlas = newAtlas(c.segments, w.dice)
 	for n := range c.stations {
 		st := &station{w: w, number: n, up: map[member.ID]*stream{}, down: map[member.ID]*stream{},
@@ -88,6 +90,7 @@ func newWorld(c config) *world {
 	for _, st := range w.fleet {
 		st.shore = shore.New(st.id, w, []history.Root{first})
 		st.step(epoch.ReadyChanged{Ready: true})
+		st.sayHolds(first)
 		w.after(time.Duration(w.dice.Int64N(int64(epoch.TickInterval))), st.tick)
 	}
 	w.run(5 * time.Second)
@@ -129,9 +132,6 @@ func (w *world) formGroups() {
 }
 
 func (w *world) custodians(key []byte) (group [member.Copies]*station) {
-	if w.design.splitsStay {
-		key = key[:oldKeyBytes]
-	}
 	h := xxh3.Hash(key)
 	for k := range group {
 		group[k] = w.groups[h>>8%uint64(len(w.groups))][(k+int(h&0xff))%len(group)]
@@ -147,15 +147,10 @@ func (w *world) Succession() (ids []member.ID) {
 	return ids
 }
 
-// Order names a custodian more than once if not all of them may build. The sequencer's own station comes last then.
 func (w *world) Order(key []byte) iter.Seq[member.ID] {
 	return func(yield func(member.ID) bool) {
-		group := w.custodians(key)
-		if i := slices.Index(group[:], w.fleet[0]); i >= 0 {
-			group[i], group[len(group)-1] = group[len(group)-1], group[i]
-		}
-		for k := range group {
-			if !yield(group[k%w.design.builders].id) {
+		for _, st := range w.custodians(key) {
+			if !yield(st.id) {
 				return
 			}
 		}
