@@ -22,7 +22,7 @@ type voteRequest struct {
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
-	Built     []exchange.Built
+	Built     []exchange.Built `cbor:",omitempty"`
 }
 
 // putToVote sends a root to the witnesses and, if that is cheap, to the stations that

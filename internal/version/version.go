@@ -9,6 +9,7 @@
 //	2027-01-05  protocol 1  The first with a number. Certificates carry versions.
 //	2027-01-05  shore 1     The first with a number.
 //	2027-01-05  socket 2    Unknown and missing fields are refused.
+//	2027-01-05  shore 2     Custodians fetch new segments after the vote, in place of being shipped them. Replays.
 package version
 
 import (
