@@ -15,7 +15,7 @@ import (
 //
 // Replays run side by side, and one that starts from another's segments waits for them like any epoch.
 
-// replayDelay leaves time for the loss of a builder to be noticed.
+// replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
 
 type replay struct {
@@ -32,7 +32,10 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	}
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
-		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, due: s.now + replayDelay})
+		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
+		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
+			s.replays[i].due = s.now + replayDelay
+		}
 	}
 	if r := s.replays[i]; r.flight == nil && fromScratch(r) {
 		r.Base = asked.Base
@@ -42,11 +45,13 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 
 func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
 
-// remaking reports whether a published epoch is making lost segments again.
-func (s *Sequencer) remaking() bool {
-	return slices.ContainsFunc(s.published, func(p *publication) bool {
-		return slices.ContainsFunc(p.flights, func(f *flight) bool { return f.assembler.Remaking() })
-	})
+func (s *Sequencer) replaying() (flights []*flight) {
+	for _, r := range s.replays {
+		if r.flight != nil {
+			flights = append(flights, r.flight)
+		}
+	}
+	return flights
 }
 
 // replay starts the replays that are due, and answers those that have ended.
@@ -61,7 +66,7 @@ func (s *Sequencer) replay() {
 		case f != nil && f.assembler == nil:
 			s.remade = s.now
 		case f != nil || s.now < r.due:
-		case s.remaking():
+		case len(s.mending) > 0:
 			r.due = s.now + epoch.TickInterval
 		case fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) }):
 			r.due = s.now + replayDelay // its asker may have lost its disk, and the others know of a shorter way
@@ -80,11 +85,11 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		f.failure = &epoch.Failure{Why: e.Err}
 	case len(e.Lost) == 0:
 		s.endReplay(r, "")
-	case s.remaking(): // the loss was noticed meanwhile
+	case len(s.mending) > 0: // the loss was noticed meanwhile
 		r.flight = nil
 		s.end(f)
 	default:
-		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
+		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
 		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, Base: r.Base, Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
 	}
