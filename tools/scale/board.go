@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -46,8 +47,9 @@ type arrival struct {
 	Name        string
 	Machine, Of int
 	Until       time.Time
-	// Strict waits for machines that have gone silent too.
-	Strict bool
+	// Silence is how long ago a machine may have been heard from, and still be waited for.
+	Silence time.Duration
+	Lead    time.Duration // is added to the time of closing
 }
 
 type barrier struct {
@@ -66,6 +68,7 @@ type closing struct {
 const (
 	heartbeat = 10 * time.Second
 	silence   = 4 * heartbeat
+	forever   = time.Duration(math.MaxInt64) // as a Silence, it waits for machines that were never heard
 	// longPoll bounds a request, so that one lost with its connection is soon made again.
 	longPoll  = 20 * time.Second
 	boardTick = 20 * time.Millisecond
@@ -216,8 +219,8 @@ func (b *board) alive(_ context.Context, machine int) (bool, error) {
 	return true, nil
 }
 
-// meet waits until a barrier closes, and says when it did: also to those that come later.
-func (b *board) meet(ctx context.Context, a arrival) (time.Time, error) {
+// meet waits until a barrier closes, and says how it did: also to those that come later.
+func (b *board) meet(ctx context.Context, a arrival) (closing, error) {
 	b.mu.Lock()
 	r := b.barriers[a.Name]
 	if r == nil {
@@ -229,9 +232,9 @@ func (b *board) meet(ctx context.Context, a arrival) (time.Time, error) {
 	b.mu.Unlock()
 	select {
 	case <-r.closed:
-		return r.At, nil
+		return r.closing, nil
 	case <-ctx.Done():
-		return time.Time{}, ctx.Err()
+		return closing{}, ctx.Err()
 	}
 }
 
@@ -244,7 +247,7 @@ func (b *board) watch(r *barrier) {
 			log.Printf("  %s waits for %d machines %v", r.Name, len(r.Absent), first(r.Absent, 8))
 		}
 	}
-	r.At = time.Now()
+	r.At = time.Now().Add(r.Lead)
 	if !strings.HasSuffix(r.Name, "/begin") || len(r.Absent) > 0 {
 		log.Printf("%s after %.1f s; %d absent %v", r.Name, r.At.Sub(began).Seconds(), len(r.Absent), first(r.Absent, 8))
 	}
@@ -263,7 +266,7 @@ func (b *board) ready(r *barrier) bool {
 			r.Absent = append(r.Absent, i)
 		}
 	}
-	awaited := func(i int) bool { return r.Strict || time.Since(b.heard[i]) < silence }
+	awaited := func(i int) bool { return time.Since(b.heard[i]) <= r.Silence }
 	return time.Now().After(r.Until) || !slices.ContainsFunc(r.Absent, awaited)
 }
 

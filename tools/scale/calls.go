@@ -14,21 +14,44 @@ import (
 
 const ageingEdits = 10
 
-// lone is one large call with nothing else going on. Its cost should not depend on the atlas's size.
-func (m *machine) lone(ctx context.Context) {
-	_, boat, _ := m.layout.cast(0, 1, m.SmallSite)
-	trips := m.sail(ctx, "lone", boat, nil, true)
-	m.step(ctx, "lone", m.Limit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })
-	m.tallyAll(ctx, "lone", trips)
+func (m *machine) lone(ctx context.Context) { m.loneCalls(ctx, "lone", false) }
+
+// loneCalls makes one call of each kind with nothing else going on, and measures the stations
+// until it has its root and until they are quiet. Neither should depend on the atlas's size.
+func (m *machine) loneCalls(ctx context.Context, name string, tenth bool) {
+	_, boats, _ := m.layout.cast(0, len(loneKinds), m.SmallSite)
+	waves := first([]wave{{Edits: m.Edits, Moves: m.Moves}, {Edits: m.Edits, Moves: m.Moves, Scattered: 100}, {Edits: m.SmallEdits}}, len(boats))
+	for i := range waves {
+		waves[i].Name, waves[i].Count, waves[i].Tenth = m.Take+"/"+name+"-"+loneKinds[i], 1, tenth
+	}
+	trips := m.sail(ctx, name, boats, waves, true, func(t *trip, i int) { t.Step, t.Kind = waves[i].Name, loneKinds[i] })
+	for i := range waves {
+		m.step(ctx, name+"-"+loneKinds[i], m.ChoreLimit, func(ctx context.Context, s step) error {
+			synced := func() { m.board.write(ctx, newNote(syncedTopic, s.name, true)) }
+			if boats[i].machine == m.Index {
+				if t := trips[boats[i].slot]; t != nil { // it is nil on a machine that has started again
+					t.synced = synced
+					makeCalls(ctx, s, []*trip{t})
+				}
+				synced() // if it failed
+			}
+			if m.Station && m.board.read(ctx, syncedTopic, s.name, new(bool)) == nil {
+				m.postUsage(ctx, s.name+untilRoot, s.before)
+			}
+			return m.awaitQuiet(ctx, s)
+		})
+	}
+	m.tallyAll(ctx, name, trips, false)
 }
 
 // calls sends boats to sea, lets the atlas age without them, and has them call in bursts.
 func (m *machine) calls(ctx context.Context) {
 	large, small, rest := m.layout.cast(m.Calls, m.Small, m.SmallSite)
-	trips := m.sail(ctx, "calls", large, small, false)
+	trips := m.sailForBursts(ctx, "calls", large, small)
 	m.age(ctx, first(rest, m.Ageing))
+	defer m.watch(ctx)()
 	m.step(ctx, "calls", m.burstsLast(len(large))+m.Limit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })
-	m.tallyAll(ctx, "calls", trips)
+	m.tallyAll(ctx, "calls", trips, true)
 }
 
 func (m *machine) bursts(calls int) int { return max(1, (calls+m.Burst-1)/m.Burst) }
@@ -38,24 +61,30 @@ func (m *machine) burstsLast(calls int) time.Duration {
 	return time.Duration(m.bursts(calls)-1)*m.Every + max(m.Spread, m.Every/2)
 }
 
-// sail gets boats ready for the step of this name, and returns this machine's trips by slot.
-func (m *machine) sail(ctx context.Context, name string, large, small []berth, lone bool) []*trip {
+// sail gets boats ready with the voyages of some waves, and returns this machine's trips by slot.
+// The function assign gives the ith its step, kind and time. Lone calls need a quiet shore.
+func (m *machine) sail(ctx context.Context, name string, boats []berth, waves []wave, lone bool, assign func(t *trip, i int)) []*trip {
 	trips := make([]*trip, len(m.peers))
-	callStep, scattered := m.Take+"/"+name, m.ScatteredCalls
-	if lone {
-		scattered = 0
-	}
-	waves := []wave{{callStep, len(large), m.Edits, scattered}, {callStep + "/small", len(small), m.SmallEdits, scattered}}
-	m.step(ctx, name+"-sail", m.Limit, func(ctx context.Context, _ step) error {
+	m.chore(ctx, name+"-sail", func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, waves...)
 		if err != nil {
 			return err
 		}
-		voyages := slices.Concat(c.byWave[waves[0].Name], c.byWave[waves[1].Name])
-		return m.each(slices.Concat(large, small), func(i int, p *peer) error {
-			t, v := m.newTrip(callStep, kindSurvey, p), voyages[i]
-			trips[slices.Index(m.peers, p)] = t
-			m.schedule(t, v, i, len(large), len(small))
+		var voyages []voyage
+		for _, w := range waves {
+			voyages = append(voyages, c.byWave[w.Name]...)
+		}
+		room := make(chan struct{}, 2) // a large commit takes most of a gigabyte, with its text
+		m.each(boats, func(i int, p *peer) error {
+			if voyages[i].Edits > m.SmallEdits {
+				room <- struct{}{}
+				defer func() { <-room }()
+			}
+			t, v := m.newTrip(m.Take+"/"+name, kindSurvey, p), voyages[i]
+			if trips[slices.Index(m.peers, p)] = t; v.Scattered {
+				t.Kind = kindScattered
+			}
+			assign(t, i)
 			t.do(func() error {
 				if err := t.chooseQuery(c, v, lone); err != nil {
 					return err
@@ -67,30 +96,41 @@ func (m *machine) sail(ctx context.Context, name string, large, small []berth, l
 			})
 			return nil
 		})
+		if lone {
+			return m.awaitQuiet(ctx, s)
+		}
+		return nil
 	})
 	return trips
 }
 
-// schedule gives the ith trip its kind and its time.
-func (m *machine) schedule(t *trip, v voyage, i, large, small int) {
+func (m *machine) sailForBursts(ctx context.Context, name string, large, small []berth) []*trip {
+	waves := []wave{
+		{Name: m.Take + "/" + name, Count: len(large), Edits: m.Edits, Scattered: m.ScatteredCalls, Moves: m.Moves},
+		{Name: m.Take + "/" + name + "/small", Count: len(small), Edits: m.SmallEdits, Scattered: m.ScatteredCalls},
+	}
+	return m.sail(ctx, name, slices.Concat(large, small), waves, false, func(t *trip, i int) { m.schedule(t, i, len(large), len(small)) })
+}
+
+// schedule gives the ith trip its time.
+func (m *machine) schedule(t *trip, i, large, small int) {
 	if i >= large {
 		at := (i - large) * m.bursts(large) // over small, the burst and how far into it
 		t.Kind, t.after = kindSmall, time.Duration(at/small)*m.Every+m.Every/2*time.Duration(at%small)/time.Duration(small)
 		return
 	}
-	if v.Scattered {
-		t.Kind = kindScattered
-	}
-	t.after = time.Duration(i/m.Burst)*m.Every + m.Spread*time.Duration(i%m.Burst)/time.Duration(m.Burst)
+	burst := i / m.Burst
+	t.Prefetch = !m.older && (m.Prefetch == "always" || m.Prefetch == "alternate" && burst%2 == 1)
+	t.after = time.Duration(burst)*m.Every + m.Spread*time.Duration(i%m.Burst)/time.Duration(m.Burst)
 }
 
 func (t *trip) chooseQuery(c *catalogue, v voyage, box bool) (err error) {
 	t.Shape, t.Filter = survey.ShapeBox, new(survey.Filter)
-	switch {
-	case box:
-		*t.Filter, err = c.scattered.Query(t.Shape, uint64(v.Number), t.m.Results)
+	switch loaded := c.loaded(v); {
 	case t.Kind == kindSmall:
-		*t.Filter, err = c.scattered.SmallBox(uint64(v.Number), c.beforeGrowth(t.m.SmallHits))
+		*t.Filter, err = loaded.sizing.SmallBox(uint64(v.Number), c.beforeGrowth(t.m.SmallHits))
+	case box:
+		*t.Filter, err = loaded.query(t.Shape, v.Number, t.m.Results)
 	default:
 		t.Shape, *t.Filter, err = c.query(v.Number, t.m.Results)
 	}
@@ -115,7 +155,7 @@ func (m *machine) age(ctx context.Context, boats []berth) {
 	if len(boats) == 0 {
 		return
 	}
-	m.step(ctx, "ageing", m.Spread+m.Limit, func(ctx context.Context, s step) error {
+	m.step(ctx, "ageing", m.Spread+m.ChoreLimit, func(ctx context.Context, s step) error {
 		c, err := m.plan(ctx, wave{Name: s.name, Count: m.Ageing, Edits: ageingEdits})
 		if err != nil {
 			return err
@@ -153,7 +193,7 @@ func makeCalls(ctx context.Context, s step, trips []*trip) error {
 func (m *machine) herd(ctx context.Context) {
 	for _, name := range []string{"herd-same", "herd-different"} {
 		trips := make([]*trip, len(m.peers))
-		m.step(ctx, name+"-sail", m.Limit, func(ctx context.Context, s step) error {
+		m.chore(ctx, name+"-sail", func(ctx context.Context, s step) error {
 			c, err := m.plan(ctx, wave{Name: s.name, Count: 1, Edits: m.SmallEdits})
 			if err != nil {
 				return err
@@ -177,6 +217,6 @@ func (m *machine) herd(ctx context.Context) {
 			})
 		})
 		m.step(ctx, name, m.Limit, func(ctx context.Context, s step) error { return makeCalls(ctx, s, trips) })
-		m.tallyAll(ctx, name, trips)
+		m.tallyAll(ctx, name, trips, false)
 	}
 }

@@ -82,7 +82,7 @@ func (c client) list(ctx context.Context, topic string, values any) error {
 	return c.ask(ctx, "/list", topic, values)
 }
 
-func (c client) meet(ctx context.Context, a arrival) (closed time.Time, err error) {
+func (c client) meet(ctx context.Context, a arrival) (closed closing, err error) {
 	err = c.ask(ctx, "/meet", a, &closed)
 	return closed, err
 }

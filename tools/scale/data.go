@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -17,19 +18,48 @@ type data struct {
 	Seed      uint64
 	Records   int64
 	RandomIDs int64 // percent
+	Payload   int
+	HotSpot   bool
 }
 
-// worlds makes the records. The two differ in their ids alone.
-type worlds struct {
+// A base is loaded records. Its two worlds differ in their ids alone.
+type base struct {
 	survey    *survey.World // the serial numbers below its Records
-	scattered *survey.World // the rest
+	scattered *survey.World // those from the first random id up to its Records
+	size      int64
+	// Queries are drawn from sizing, whose records are all loaded and none at the hot spot, as a query
+	// of that has a third of the atlas for its answer. An answer has about scale times as many records.
+	sizing *survey.World
+	scale  float64
+}
+
+// query returns the nth filter of a shape that about so many of these records match.
+func (b base) query(shape survey.Shape, n int, results int64) (survey.Filter, error) {
+	return b.sizing.Query(shape, uint64(n), int64(float64(results)/b.scale))
+}
+
+// worlds makes the records: all of them, and the tenth of each kind that is loaded first.
+type worlds struct {
+	base
+	tenth base
 }
 
 func (d data) worlds() (w worlds, err error) {
-	w.survey, err = survey.New(survey.Config{Seed: d.Seed, Profile: survey.Survey, Records: d.Records - d.Records*d.RandomIDs/100})
-	if err == nil {
-		w.scattered, err = survey.New(survey.Config{Seed: d.Seed, Profile: survey.Scattered, Records: d.Records})
+	world := func(profile survey.Profile, records int64, hot bool) *survey.World {
+		made, failed := survey.New(survey.Config{Seed: d.Seed, Profile: profile, Records: records, Payload: d.Payload, HotSpot: hot})
+		err = cmp.Or(err, failed)
+		return made
 	}
+	random := d.Records * d.RandomIDs / 100
+	split := d.Records - random
+	part := func(n, sized int64) base {
+		b := base{survey: world(survey.Survey, split/n, d.HotSpot), scattered: world(survey.Scattered, split+random/n, d.HotSpot), size: split/n + random/n}
+		if b.sizing, b.scale = world(survey.Scattered, sized, false), float64(b.size)/float64(sized); d.HotSpot {
+			b.scale *= 2.0 / 3
+		}
+		return b
+	}
+	w = worlds{part(1, d.Records), part(10, split/10)}
 	return w, err
 }
 
@@ -37,7 +67,9 @@ func (d data) worlds() (w worlds, err error) {
 type voyage struct {
 	Number    int
 	Scattered bool
-	// A voyage of the load imports the base records from Lo up to Hi.
+	Tenth     bool // it loads the first tenth, or is made before the rest is loaded
+	Moves     bool
+	// A voyage of the load imports the base records from Lo up to Hi, in the order of eachPart.
 	Lo, Hi int64
 	// Any other makes Edits, and corrects only records in its own plot.
 	Edits        int
@@ -50,6 +82,7 @@ type wave struct {
 	Name         string
 	Count, Edits int // no edits for the load
 	Scattered    int // percent
+	Tenth, Moves bool
 }
 
 // A catalogue is the voyages of some waves.
@@ -57,8 +90,10 @@ type catalogue struct {
 	worlds
 	all    []voyage // by number
 	byWave map[string][]voyage
-	// The records that are set aside, with each kind of id; and about how many the voyages add.
-	surveyPlots, scatteredPlots, added int64
+	// The records that are set aside: with survey ids in the first tenth and beyond it, and with random ids.
+	tenthPlots, surveyPlots, scatteredPlots int64
+
+	added int64 // about how many records the voyages add
 }
 
 func (w worlds) catalogue(waves []wave) *catalogue {
@@ -73,28 +108,50 @@ func (w worlds) catalogue(waves []wave) *catalogue {
 }
 
 func (c *catalogue) plan(w wave, i int) voyage {
-	v := voyage{Number: len(c.all), Edits: w.Edits}
+	v := voyage{Number: len(c.all), Edits: w.Edits, Tenth: w.Tenth, Moves: w.Moves}
 	if w.Edits == 0 {
-		v.Lo, v.Hi = c.scattered.Records*int64(i)/int64(w.Count), c.scattered.Records*int64(i+1)/int64(w.Count)
+		from, size := c.tenth.size, c.size-c.tenth.size
+		if w.Tenth {
+			from, size = 0, c.tenth.size
+		}
+		v.Lo, v.Hi = from+size*int64(i)/int64(w.Count), from+size*int64(i+1)/int64(w.Count)
 		return v
 	}
 	v.Scattered = (i+1)*w.Scattered/100 > i*w.Scattered/100
 	corrections := int64(w.Edits * c.world(v).Profile.Corrections() / 100)
-	taken, extent := &c.surveyPlots, 2*corrections
-	if v.Scattered { // these lie all over the indexes anyhow, and are scarce
-		taken, extent = &c.scatteredPlots, corrections*9/8
+	v.Extent = 2 * corrections
+	if v.Scattered || v.Moves { // the former lie all over the indexes anyhow, and the latter empty whole ranges
+		v.Extent = corrections * 9 / 8
 	}
-	v.Plot, v.Extent = *taken, (extent/survey.PlotUnit+1)*survey.PlotUnit
-	*taken += v.Extent
+	v.Extent = (v.Extent/survey.PlotUnit + 1) * survey.PlotUnit
+	switch {
+	case v.Scattered && v.Tenth: // its ranges of ids will hold ten times as many records
+		v.Plot = (c.scatteredPlots + 9) / 10
+		c.scatteredPlots += 11 * v.Extent
+	case v.Scattered:
+		v.Plot, c.scatteredPlots = c.scatteredPlots, c.scatteredPlots+v.Extent
+	case v.Tenth:
+		v.Plot, c.tenthPlots = c.tenthPlots, c.tenthPlots+v.Extent
+	default:
+		v.Plot, c.surveyPlots = c.surveyPlots, c.surveyPlots+v.Extent
+	}
 	c.added += int64(w.Edits) - corrections
 	return v
 }
 
+// loaded returns the records that are there when a voyage is made.
+func (w worlds) loaded(v voyage) base {
+	if v.Tenth {
+		return w.tenth
+	}
+	return w.base
+}
+
 func (w worlds) world(v voyage) *survey.World {
 	if v.Scattered {
-		return w.scattered
+		return w.loaded(v).scattered
 	}
-	return w.survey
+	return w.loaded(v).survey
 }
 
 // edits makes a voyage that is not of the load.
@@ -102,17 +159,28 @@ func (w worlds) edits(v voyage) (*survey.Voyage, error) {
 	world, first := w.world(v), int64(0)
 	if v.Scattered {
 		first = w.survey.Records
+	} else if !v.Tenth {
+		first = w.tenth.survey.Records
 	}
 	return world.Voyage(survey.Plan{
-		Voyage: uint64(v.Number), Edits: v.Edits, Corrections: world.Profile.Corrections(), Plot: world.Plot(first, v.Plot, v.Extent),
+		Voyage: uint64(v.Number), Edits: v.Edits, Corrections: world.Profile.Corrections(), Moves: v.Moves, Plot: world.Plot(first, v.Plot, v.Extent),
 	})
 }
 
-// eachPart calls f with the parts of a voyage of the load that have each kind of id.
+// eachPart calls f with the serial numbers that a voyage of the load imports. The load's order
+// is the first tenth of each kind of id, and then the rest of each.
 func (w worlds) eachPart(v voyage, f func(world *survey.World, lo, hi int64)) {
-	split := min(max(w.survey.Records, v.Lo), v.Hi)
-	f(w.survey, v.Lo, split)
-	f(w.scattered, split, v.Hi)
+	var at int64
+	part := func(world *survey.World, lo, hi int64) {
+		if from, to := max(lo, lo+v.Lo-at), min(hi, lo+v.Hi-at); from < to {
+			f(world, from, to)
+		}
+		at += hi - lo
+	}
+	part(w.survey, 0, w.tenth.survey.Records)
+	part(w.scattered, w.survey.Records, w.tenth.scattered.Records)
+	part(w.survey, w.tenth.survey.Records, w.survey.Records)
+	part(w.scattered, w.tenth.scattered.Records, w.scattered.Records)
 }
 
 // Every voyage puts a marker: a record with only an id, which no generated query matches. The
@@ -146,11 +214,11 @@ func (c *catalogue) query(n int, results int64) (survey.Shape, survey.Filter, er
 	if shape == survey.ShapeBox || shape == survey.ShapeSpecies {
 		results = c.beforeGrowth(results) // new records are all later than any period asked for
 	}
-	f, err := c.scattered.Query(shape, uint64(n), results)
+	f, err := c.base.query(shape, n, results)
 	return shape, f, err
 }
 
 // beforeGrowth returns how many base records an answer has that grows to this size.
 func (c *catalogue) beforeGrowth(results int64) int64 {
-	return results * c.scattered.Records / (c.scattered.Records + c.added)
+	return results * c.size / (c.size + c.added)
 }

@@ -39,6 +39,8 @@ type ending struct {
 	Peers         int     `json:"peers_at_root"`
 	Verified      int64   `json:"verified_records"`
 	VerifySeconds float64 `json:"verify_s"`
+	Command       string  `json:"verify_command"`
+	LogSeconds    float64 `json:"log_s"`
 	Acknowledged  int     `json:"acknowledged_commits"`
 	Logged        int     `json:"logged_commits"`
 }
@@ -139,6 +141,7 @@ func (j *judge) checkEnd(take string) {
 	}
 	root, read := j.holds[e.Root]
 	e.Verified, e.VerifySeconds = audits[auditVerify].Records, audits[auditVerify].Seconds
+	e.Command, e.LogSeconds = audits[auditVerify].Command, audits[auditLog].Seconds
 	if want := j.model.records(root) + audits[auditOthers].Records; read && e.Verified > 0 && e.Verified != want {
 		j.fail("take %s: verify counted %d records, but there must be %d", take, e.Verified, want)
 	}

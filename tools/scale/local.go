@@ -57,19 +57,27 @@ func runLocally(ctx context.Context, s *script, stations int, binary, journal st
 		return err
 	}
 	g, ctx := errgroup.WithContext(meeting)
-	for i := range s.Machines {
-		home := filepath.Join(filepath.Dir(journal), strconv.Itoa(i))
-		m := &machine{
-			script: s, board: newClient(l.Addr().String()), folders: folders{binary, home, home},
-			place: place{Index: i, Host: "127.0.0.1", Site: string(rune('a' + i%4)), Station: i < stations},
-		}
-		if m.Station {
-			m.Port = ports[i]
-		}
+	for _, m := range localMachines(s, ports, binary, filepath.Dir(journal), l.Addr().String()) {
 		defer m.down(ctx)
 		g.Go(func() error { return m.run(ctx) })
 	}
 	return g.Wait()
+}
+
+// localMachines has a station for each port, and then the machines with boats.
+func localMachines(s *script, ports []int, binary, dir, board string) (machines []*machine) {
+	for i := range s.Machines {
+		home := filepath.Join(dir, strconv.Itoa(i))
+		m := &machine{
+			script: s, board: newClient(board), folders: folders{binary, home, home},
+			place: place{Index: i, Host: "127.0.0.1", Site: string(rune('a' + i%4)), Station: i < len(ports)},
+		}
+		if m.Station {
+			m.Port = ports[i]
+		}
+		machines = append(machines, m)
+	}
+	return machines
 }
 
 // freePorts finds pairs of unused ports, below those that the system hands out.

@@ -3,12 +3,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -29,8 +31,11 @@ type machine struct {
 	worlds worlds
 	peers  []*peer
 
+	older bool // the build is from before sync took filters and said whether it had handed over
+
 	mu     sync.Mutex
 	outbox []note // sent when a step ends
+	gauges []gauge
 }
 
 func runCommand(ctx context.Context, args []string) error {
@@ -70,12 +75,17 @@ func (m *machine) run(ctx context.Context) error {
 	if err := m.open(ctx); err != nil {
 		return err
 	}
+	help, err := exec.CommandContext(ctx, m.binary, "sync", "--help").Output()
+	if err != nil {
+		return fmt.Errorf("run %s: %w", m.binary, err)
+	}
+	m.older = !bytes.Contains(help, []byte("FILTERS"))
 	if err := m.learnLayout(ctx); err != nil {
 		return err
 	}
 	phases := map[string]func(context.Context){
-		"up": m.up, "load": m.load, "idle": m.idle, "lone": m.lone, "calls": m.calls,
-		"herd": m.herd, "faults": m.faults, "end": m.end, "down": m.down,
+		"up": m.up, "tenth": m.tenth, "load": m.load, "idle": m.idle, "lone": m.lone, "calls": m.calls,
+		"silent": m.silent, "herd": m.herd, "faults": m.faults, "end": m.end, "down": m.down,
 	}
 	for _, name := range strings.Split(m.Phases, ",") {
 		if done := m.Take + "." + name; !m.did(done) {
@@ -83,6 +93,11 @@ func (m *machine) run(ctx context.Context) error {
 				return context.Cause(ctx)
 			}
 			m.note(done)
+		}
+		for _, p := range m.peers {
+			if !m.did(p.Name() + ".joined") { // it would hold up every step until its limit
+				return fmt.Errorf("%s has not joined, so this machine leaves the run", p.Name())
+			}
 		}
 	}
 	m.announce(ctx, "take %s has finished %s", m.Take, m.Phases)
@@ -106,10 +121,13 @@ func (m *machine) learnLayout(ctx context.Context) (err error) {
 	if err := m.board.write(ctx, newNote(placeTopic, strconv.Itoa(m.Index), m.place), newNote(scriptTopic, m.Take, m.script)); err != nil {
 		return err
 	}
-	if _, err := m.meet(ctx, "start", time.Now().Add(m.Limit), true); err != nil {
+	if _, err := m.meet(ctx, "start", arrival{Until: time.Now().Add(m.ChoreLimit), Silence: forever}); err != nil {
 		return err
 	}
-	if m.Index == 0 {
+	// The machines take turns to propose it, as any of them may be missing.
+	turn, cancel := context.WithTimeout(ctx, time.Duration(m.Index)*2*time.Second)
+	defer cancel()
+	if m.board.read(turn, setupTopic, layoutKey, &m.layout) != nil {
 		var places []place
 		if err := m.board.list(ctx, placeTopic, &places); err != nil {
 			return err
@@ -117,9 +135,9 @@ func (m *machine) learnLayout(ctx context.Context) (err error) {
 		if err := m.board.write(ctx, newNote(setupTopic, layoutKey, newLayout(places, m.script))); err != nil {
 			return err
 		}
-	}
-	if err := m.board.read(ctx, setupTopic, layoutKey, &m.layout); err != nil {
-		return err
+		if err := m.board.read(ctx, setupTopic, layoutKey, &m.layout); err != nil {
+			return err
+		}
 	}
 	l := &m.layout
 	switch {
@@ -134,14 +152,17 @@ func (m *machine) learnLayout(ctx context.Context) (err error) {
 	return err
 }
 
-func (m *machine) meet(ctx context.Context, name string, until time.Time, strict bool) (time.Time, error) {
-	return m.board.meet(ctx, arrival{Name: m.Take + "/" + name, Machine: m.Index, Of: m.Machines, Until: until, Strict: strict})
+func (m *machine) meet(ctx context.Context, name string, a arrival) (closing, error) {
+	a.Name, a.Machine, a.Of, a.Silence = m.Take+"/"+name, m.Index, m.Machines, max(a.Silence, silence)
+	return m.board.meet(ctx, a)
 }
 
 // A step is work that all machines begin at the same time.
 type step struct {
 	name  string // with the take
 	start time.Time
+
+	before reading
 }
 
 // wait sleeps until some time after the start, and reports false if ctx ends first.
@@ -152,30 +173,52 @@ func (s step) wait(ctx context.Context, after time.Duration) bool {
 // grace is how long after a step's limit its results may take to reach the board.
 const grace = 20 * time.Second
 
-// step runs work between two barriers, for at most limit, and records what the peers used until
-// every machine was done. If work fails, that is recorded and the script goes on.
+// step runs work that is on the clock between two barriers, for at most limit, and records what
+// the peers used until every machine was done. If work fails, that is recorded and the script goes on.
 func (m *machine) step(ctx context.Context, name string, limit time.Duration, work func(context.Context, step) error) {
+	m.between(ctx, name, m.Lead, limit, work)
+}
+
+// chore is a step that the machines need not begin at the same instant.
+func (m *machine) chore(ctx context.Context, name string, work func(context.Context, step) error) {
+	m.between(ctx, name, 0, m.ChoreLimit, work)
+}
+
+func (m *machine) between(ctx context.Context, name string, lead, limit time.Duration, work func(context.Context, step) error) {
 	done := m.Take + ".step-" + name
 	if m.did(done) {
 		return
 	}
-	closed, err := m.meet(ctx, name+"/begin", time.Now().Add(2*grace), false)
-	s := step{m.Take + "/" + name, closed.Add(m.Lead)}
+	closed, err := m.meet(ctx, name+"/begin", arrival{Until: time.Now().Add(grace), Lead: lead})
+	s := step{name: m.Take + "/" + name, start: closed.At}
 	if err != nil || !s.wait(ctx, 0) {
 		return
 	}
-	before, deadline := m.startMeter(ctx), s.start.Add(limit)
-	timed, cancel := context.WithDeadlineCause(ctx, deadline, fmt.Errorf("not done within the limit of %v", limit))
+	s.before = m.startMeter(ctx)
+	timed, cancel := context.WithDeadlineCause(ctx, s.start.Add(limit), fmt.Errorf("not done within the limit of %v", limit))
 	defer cancel()
 	if err := work(timed, s); err != nil {
 		log.Printf("%s: %v", s.name, err)
 		m.post(failureTopic, s.name+" "+strconv.Itoa(m.Index), failure{s.name, m.Index, fmt.Sprintf("%.1000v", err)})
 	}
 	m.flush(ctx)
-	if _, err := m.meet(ctx, name+"/end", deadline.Add(grace), false); err == nil {
-		m.post(usageTopic, s.name+" "+strconv.Itoa(m.Index), m.readMeter(ctx, s, before))
+	if _, err := m.meet(ctx, name+"/end", arrival{Until: s.start.Add(limit + grace)}); err == nil {
+		m.postUsage(ctx, s.name, s.before)
+		m.revive(ctx, s)
 		m.flush(ctx)
 		m.note(done)
+	}
+}
+
+// revive reports the peers that have died, and serves them again.
+func (m *machine) revive(ctx context.Context, s step) {
+	ctx, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	for _, p := range m.peers {
+		if m.did(p.Name()+".joined") && !p.Running() {
+			m.post(failureTopic, s.name+" "+p.Name(), failure{s.name, m.Index, p.Name() + " died: " + p.LastWords()})
+			p.serve(ctx) // if this fails too, the next step says so
+		}
 	}
 }
 

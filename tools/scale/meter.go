@@ -60,25 +60,49 @@ func (m *machine) startMeter(ctx context.Context) reading {
 // The metrics whose rise a station's row keeps: where its time went, and what failed.
 var keptMetric = regexp.MustCompile(`^(request|round_stage_seconds_(sum|count)|round_(edits|failures)|custody_fetched|rebuilds|store_read_bytes).*`)
 
-func (m *machine) readMeter(ctx context.Context, s step, before reading) usageRow {
+// A gauge is how far behind a station was at some time.
+type gauge struct {
+	At    int64   `json:"at"`              // in Unix seconds
+	Lag   float64 `json:"lag_s,omitempty"` // of the checkpoint
+	Inbox float64 `json:"inbox,omitempty"` // runs that are not settled
+}
+
+// watch reads a station's gauges until it is stopped. They go into the row of the step that is running.
+func (m *machine) watch(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for m.Station && sleep(ctx, m.Every/12) {
+			metrics := scrape(ctx, m.peers[0].Metrics)
+			if g := (gauge{time.Now().Unix(), math.Ceil(metrics["checkpoint_lag_seconds"]), metrics["inbox_runs"]}); g.Lag+g.Inbox > 0 {
+				m.mu.Lock()
+				m.gauges = append(m.gauges, g)
+				m.mu.Unlock()
+			}
+		}
+	}()
+	return stop
+}
+
+// postUsage records what the peers have used since an earlier reading.
+func (m *machine) postUsage(ctx context.Context, name string, before reading) {
 	now := m.read(ctx)
 	row := usageRow{
-		Step: s.name, Machine: m.Index, Station: m.Station, Peers: len(m.peers),
+		Step: name, Machine: m.Index, Station: m.Station, Peers: len(m.peers),
 		Busy: (now.busy - before.busy) / max(now.total-before.total, 0.01), Sent: now.sent - before.sent, Received: now.received - before.received,
 	}
-	for i, p := range m.peers {
-		if now.pids[i] != before.pids[i] {
-			before.peers[i] = fleet.Usage{}
+	for i, used := range now.peers {
+		if now.pids[i] == before.pids[i] {
+			used = used.Since(before.peers[i])
 		}
-		row.Add(now.peers[i].Since(before.peers[i]))
-		row.Resident = max(row.Resident, now.peers[i].Memory)
-		if m.did(p.Name()+".joined") && !p.Running() {
-			m.post(failureTopic, s.name+" "+p.Name(), failure{s.name, m.Index, p.Name() + " died: " + p.LastWords()})
-			p.serve(ctx) // if this fails too, the next step says so
-		}
+		row.Add(used)
+		row.Resident = max(row.Resident, used.Memory)
 	}
+	m.mu.Lock()
+	row.Gauges, m.gauges = m.gauges, nil
+	m.mu.Unlock()
 	if m.Station {
 		row.Disk, row.Segments = int64(now.metrics["disk_bytes"]), int64(now.metrics["custody_segments"])
+		_, row.HasLag = now.metrics["checkpoint_lag_seconds"]
 		row.Counters, row.Warnings = map[string]float64{}, warnings(m.peers[0].LogPath(), before.logged)
 		for name, value := range now.metrics {
 			if rise := math.Round(100*(value-before.metrics[name])) / 100; rise > 0 && keptMetric.MatchString(name) {
@@ -86,7 +110,7 @@ func (m *machine) readMeter(ctx context.Context, s step, before reading) usageRo
 			}
 		}
 	}
-	return row
+	m.post(usageTopic, name+" "+strconv.Itoa(m.Index), row)
 }
 
 // scrape returns a station's own metrics, or none if it doesn't answer.

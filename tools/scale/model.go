@@ -103,7 +103,7 @@ func (p *pass) run(w worlds, v voyage) error {
 	}
 	for _, e := range edits.Edits {
 		r := e.Record
-		if r.Serial < w.scattered.Records {
+		if r.Serial < w.size {
 			r = world.Record(r.Serial)
 			p.count(world, &r, -1)
 		}

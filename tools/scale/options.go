@@ -19,6 +19,7 @@ type script struct {
 	Boats    int // on each machine that has boats
 	data
 	SegmentBits int
+	Retention   time.Duration
 
 	LoadOver, Idle time.Duration
 	Ageing         int
@@ -29,7 +30,8 @@ type script struct {
 	Results, SmallHits  int64
 	ScatteredCalls      int // percent
 	SmallSite           string
-	Prefetch            bool
+	Prefetch            string
+	Moves               bool
 
 	FaultCalls, Probes int
 	FaultsFor, CueWait time.Duration
@@ -40,24 +42,30 @@ type script struct {
 	Restart  bool
 	BoatEnv  string
 
-	Lead                          time.Duration
-	Limit, LoadLimit, VerifyLimit time.Duration
+	Lead, SilentAfter, SilentFor              time.Duration
+	Limit, ChoreLimit, LoadLimit, VerifyLimit time.Duration
 }
 
-const allPhases = "up,load,idle,lone,calls,herd,faults,end"
+const (
+	usualPhases = "up,tenth,load,lone,idle,calls,herd,faults,end"
+	allPhases   = usualPhases + ",silent,down"
+)
 
 func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.StringVar(&s.Take, "take", "1", "names this run of the phases; give a new `name` to run a phase again")
-	fs.StringVar(&s.Phases, "phases", allPhases, "the phases to run, in order; `down` stops the peers")
+	fs.StringVar(&s.Phases, "phases", usualPhases, "the phases to run, in order; there are also silent and down")
 	fs.IntVar(&s.Machines, "machines", 1000, "number of machines")
 	fs.IntVar(&s.Boats, "boats", 5, "boats on each machine that has boats")
 	fs.Uint64Var(&s.Seed, "seed", 1, "seed of the data")
 	fs.Int64Var(&s.Records, "records", 200_000_000, "records to load")
-	fs.Int64Var(&s.RandomIDs, "random-ids", 10, "`percent` of those that are of the scattered profile")
+	fs.Int64Var(&s.RandomIDs, "random-ids", 50, "`percent` of those that are of the scattered profile")
+	fs.IntVar(&s.Payload, "payload", 0, "add this many random `bytes` to each record, so that it compresses badly")
+	fs.BoolVar(&s.HotSpot, "hot-spot", false, "put a third of the records at one position")
+	fs.DurationVar(&s.Retention, "retention", 0, "passed to serve; a root's markers are read when its phase ends, so it must last until then")
 	fs.IntVar(&s.SegmentBits, "segment-bits", 0, "passed to init")
 
-	fs.DurationVar(&s.LoadOver, "load-over", 2*time.Minute, "the boats begin their imports evenly over this time")
-	fs.DurationVar(&s.Idle, "idle", 30*time.Second, "length of the idle phase")
+	fs.DurationVar(&s.LoadOver, "load-over", time.Minute, "the boats begin their imports evenly over this time")
+	fs.DurationVar(&s.Idle, "idle", 20*time.Second, "length of the idle phase")
 	fs.IntVar(&s.Ageing, "ageing", 3000, "small commits by other boats while the callers are at sea")
 
 	fs.IntVar(&s.Calls, "calls", 500, "large port calls")
@@ -70,14 +78,17 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.IntVar(&s.SmallEdits, "small-edits", 1000, "edits of a small call")
 	fs.Int64Var(&s.SmallHits, "small-results", 2000, "about how many records its query returns")
 	fs.IntVar(&s.ScatteredCalls, "scattered-calls", 20, "`percent` of calls that have the scattered profile's edits")
-	fs.BoolVar(&s.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
+	fs.StringVar(&s.Prefetch, "prefetch", "alternate", "in which bursts a large call gives sync the filters of its query: never, always or alternate")
+	fs.BoolVar(&s.Moves, "moves", false, "the large calls' corrections move whole ranges of every index")
 	fs.StringVar(&s.SmallSite, "small-site", "", "make the small and the lone calls in this `site`; with --shape, they reach only its stations")
 
 	fs.IntVar(&s.FaultCalls, "fault-calls", 200, "large calls during the faults")
 	fs.IntVar(&s.Probes, "probes", 24, "boats that edit the same few records during the faults, for the promise checker")
 	fs.DurationVar(&s.FaultsFor, "faults-for", 150*time.Second, "every fault must be over this long after the cue")
 	fs.DurationVar(&s.CueWait, "cue-wait", 5*time.Minute, "how long to wait for the cue before going on without it")
-	fs.StringVar(&s.Verify, "verify", "verify --ashore", "the `command` that checks the last root")
+	fs.StringVar(&s.Verify, "verify", "verify --ashore --all-copies", "the `command` that checks the last root")
+	fs.DurationVar(&s.SilentAfter, "silent-after", 12*time.Second, "in the phase silent: how far into a burst a station is paused")
+	fs.DurationVar(&s.SilentFor, "silent-for", 45*time.Second, "and for how long")
 
 	fs.BoolVar(&s.Shape, "shape", false, "put each boat behind NAT, on a link of its own (needs root, ip and tc)")
 	fs.Float64Var(&s.Down, "down", 50, "with --shape: Mbit/s to each boat")
@@ -86,20 +97,23 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.StringVar(&s.BoatEnv, "boat-env", "", "`NAME=VALUE` pairs for the boats' environment, separated by spaces")
 
 	fs.DurationVar(&s.Lead, "lead", 2*time.Second, "from the last arrival at a barrier to the common start")
-	fs.DurationVar(&s.Limit, "limit", 2*time.Minute, "how long a step may go on after its last planned start; then stragglers have failed")
-	fs.DurationVar(&s.LoadLimit, "load-limit", 10*time.Minute, "the same for the load")
+	fs.DurationVar(&s.Limit, "limit", 3*time.Minute, "how long a step may go on after its last planned call; then stragglers have failed")
+	fs.DurationVar(&s.ChoreLimit, "chore-limit", 90*time.Second, "the same for steps that prepare, wait or check, and for lone calls")
+	fs.DurationVar(&s.LoadLimit, "load-limit", 15*time.Minute, "the same for the load")
 	fs.DurationVar(&s.VerifyLimit, "verify-limit", 5*time.Minute, "the same for verify")
 }
 
 func (s *script) validate() error {
 	for _, name := range strings.Split(s.Phases, ",") {
-		if !slices.Contains(strings.Split(allPhases+",down", ","), name) {
-			return fmt.Errorf("unknown phase %q: use some of %s, or down", name, allPhases)
+		if !slices.Contains(strings.Split(allPhases, ","), name) {
+			return fmt.Errorf("unknown phase %q: use some of %s", name, allPhases)
 		}
 	}
 	switch {
-	case min(s.Machines-1, s.Boats, s.Burst, s.Edits, s.SmallEdits) < 1 || min(s.Records, s.Results, s.SmallHits) < 1:
-		return errors.New("give at least two machines; boats, burst, edits, records and results must be above 0")
+	case min(s.Machines-1, s.Boats, s.Burst, s.Edits, s.SmallEdits) < 1 || min(s.Records/100, s.Results, s.SmallHits, int64(s.Every)) < 1:
+		return errors.New("give at least two machines and 100 records; boats, burst, every, edits and results must be above 0")
+	case !slices.Contains([]string{"never", "always", "alternate"}, s.Prefetch):
+		return errors.New("--prefetch takes never, always or alternate")
 	case s.RandomIDs < 0 || s.RandomIDs > 99 || s.ScatteredCalls < 0 || s.ScatteredCalls > 100:
 		return errors.New("--random-ids takes 0 to 99, and --scattered-calls 0 to 100")
 	case s.Take == "" || strings.ContainsAny(s.Take, "/ "):

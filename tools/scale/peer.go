@@ -47,6 +47,9 @@ func (m *machine) open(ctx context.Context) error {
 		if !m.did(p.Name()+".joined") || p.Running() {
 			return nil
 		}
+		if !restart {
+			m.post(markTopic, p.Name()+" "+time.Now().String(), mark{time.Now(), "a " + p.Role + " was started again"})
+		}
 		return p.serve(ctx)
 	})
 }
@@ -73,7 +76,7 @@ func (m *machine) addBoats() error {
 func (m *machine) addPeer(role string) *peer {
 	name := peerName(role, berth{m.Index, len(m.peers)})
 	p := &peer{
-		Peer:  &fleet.Peer{Binary: m.binary, Dir: filepath.Join(m.folders.data, name), Role: role, Detached: true, Timeout: patience},
+		Peer:  &fleet.Peer{Binary: m.binary, Dir: filepath.Join(m.folders.data, name), Role: role, Detached: true, Timeout: patience, Retention: m.Retention},
 		files: filepath.Join(m.work, name),
 	}
 	pid, _ := os.ReadFile(p.files + ".pid") // none if it was never served

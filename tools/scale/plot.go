@@ -49,6 +49,7 @@ func (s *summary) latencyChart() chart {
 	c := chart{title: fmt.Sprintf("Time of a call: %d million records, %d machines", s.Records/1e6, s.Machines), x: "seconds", y: "% of calls done"}
 	for _, which := range [][3]string{
 		{"calls", kindSmall, "small calls"}, {"calls", kindSurvey, "survey calls"}, {"calls", kindScattered, "scattered calls"},
+		{"calls", kindSurvey + withFilters, "survey, FILTERS"}, {"calls", kindScattered + withFilters, "scattered, FILTERS"},
 		{"herd-same", kindHerd, "herd, one query"}, {"herd-different", kindHerd, "herd, many queries"}, {"faults", kindSurvey, "survey calls, faults"},
 	} {
 		if step := s.step(which[0]); step != nil {
@@ -81,16 +82,22 @@ func (s *summary) stationChart() chart {
 
 func costChart(runs []summary) chart {
 	c := chart{title: "Cost of one lone call", x: "million records", y: "times the cost at the least size", dots: true}
-	c.lines = []line{{name: "station CPU"}, {name: "bytes written"}, {name: "a query's bytes"}}
-	var least [3]float64
-	for _, s := range runs {
-		if lone := s.step("lone"); lone != nil {
-			cost := s.loneCost(lone)
-			for i, value := range []float64{cost.cpu, cost.written, cost.query} {
-				if least[i] = cmp.Or(least[i], value); least[i] > 0 {
-					c.lines[i].points = append(c.lines[i].points, [2]float64{float64(s.Records) / 1e6, value / least[i]})
+	for _, kind := range loneKinds[:2] {
+		for i, what := range costNames {
+			l, least := line{name: kind + ": " + what}, 0.0
+			for _, s := range runs {
+				for name, share := range map[string]float64{"tenth-lone-": 0.1, "lone-": 1} {
+					if lone := s.step(name + kind); lone != nil && s.loneCost(lone, kind)[i] > 0 {
+						l.points = append(l.points, [2]float64{share * float64(s.Records) / 1e6, s.loneCost(lone, kind)[i]})
+					}
 				}
 			}
+			slices.SortFunc(l.points, func(a, b [2]float64) int { return cmp.Compare(a[0], b[0]) })
+			for j := range l.points {
+				least = cmp.Or(least, l.points[j][1])
+				l.points[j][1] /= least
+			}
+			c.lines = append(c.lines, l)
 		}
 	}
 	return c
@@ -127,7 +134,7 @@ func (c chart) ticks(axis int) (step float64, n int) {
 
 func (c chart) svg() []byte {
 	const left, top, width, height = 60.0, 40.0, 500.0, 280.0
-	colours := []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555"}
+	colours := []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555", "#56b4e9", "#000000"}
 	var b bytes.Buffer
 	text := func(x, y float64, attributes, words string) {
 		fmt.Fprintf(&b, "<text x=\"%.1f\" y=\"%.1f\" %s>%s</text>\n", x, y, attributes, html.EscapeString(words))

@@ -27,6 +27,7 @@ type probe struct {
 	*rand.Rand
 	take    string
 	keeps   bool
+	older   bool
 	history *history.Writer
 	commits int
 	seen    []string // the records of its last answer
@@ -50,7 +51,7 @@ func probeMarkers() []string {
 }
 
 func (m *machine) newProbe(i int, p *peer) (*probe, error) {
-	r := &probe{peer: p, Rand: rand.New(rand.NewPCG(m.Seed, uint64(i))), take: m.Take, keeps: i%3 > 0, known: map[string]bool{}}
+	r := &probe{peer: p, Rand: rand.New(rand.NewPCG(m.Seed, uint64(i))), take: m.Take, keeps: i%3 > 0, older: m.older, known: map[string]bool{}}
 	var err error
 	r.history, err = history.Create(r.historyPath())
 	return r, err
@@ -61,7 +62,7 @@ func (p *probe) historyPath() string { return p.files + "." + p.take + ".history
 // run makes a call and records it.
 func (p *probe) run(ctx context.Context, c *history.Call) *history.Call {
 	quick := *p.Peer
-	if c.Disk = p.Name(); c.Must == "" {
+	if c.Disk, c.Older = p.Name(), p.older; c.Must == "" {
 		quick.Timeout = probeTimeout
 	}
 	var stdout, stderr bytes.Buffer

@@ -25,6 +25,7 @@ type record struct {
 	ends      []endRow
 	audits    []audit
 	failures  []failure
+	marks     []mark
 }
 
 type probeHistory struct{ take, text string }
@@ -91,6 +92,8 @@ func (r *record) add(n note, calls map[string]*call) error {
 		return decode(n, func(e endRow) { r.ends = append(r.ends, e) })
 	case auditTopic:
 		return decode(n, func(a audit) { r.audits = append(r.audits, a) })
+	case markTopic:
+		return decode(n, func(m mark) { r.marks = append(r.marks, m) })
 	case failureTopic:
 		return decode(n, func(f failure) { r.failures = append(r.failures, f) })
 	}

@@ -37,7 +37,7 @@ func reportCommand(_ context.Context, args []string) error {
 		if s.Verdict, err = r.judge(); err != nil {
 			return err
 		}
-		s.Verdict.print(os.Stdout)
+		s.Verdict.print(os.Stdout, s.Stations+s.Boats)
 	}
 	if *path != "" {
 		text, _ := json.Marshal(s)
@@ -50,6 +50,9 @@ func reportCommand(_ context.Context, args []string) error {
 func (s *summary) outcome() error {
 	var failures, wrong int
 	for _, step := range s.Steps {
+		if step.Seconds == 0 {
+			failures++
+		}
 		failures += len(step.Failures) + step.Absent
 	}
 	if s.Verdict != nil {
@@ -63,19 +66,27 @@ func (s *summary) outcome() error {
 
 func (s *summary) print(w io.Writer, detailed *regexp.Regexp) {
 	fmt.Fprintf(w, "%d records on %d machines: %d stations and %d boats. Pairs are the mean and the most.\n\n", s.Records, s.Machines, s.Stations, s.Boats)
-	const row = "%-24s %8s %6s %6s | %13s %15s %15s %7s %4s | %11s %7s %4s\n"
-	fmt.Fprintf(w, row, "step", "began", "s", "failed", "station CPU s", "written MB", "sent MB", "busy %", "MiB", "boat CPU s", "busy %", "MiB")
+	const row = "%-26s %8s %6s %6s | %13s %15s %15s %11s %7s %4s | %11s %7s %4s\n"
+	fmt.Fprintf(w, row, "step", "began", "s", "failed", "station CPU s", "written MB", "sent MB", "disk MB", "busy %", "MiB", "boat CPU s", "busy %", "MiB")
 	for _, step := range s.Steps {
 		pair := func(s spread, digits int) string { return fmt.Sprintf("%.*f/%.*f", digits, s.Mean, digits, s.Max) }
 		st, b := step.Stations, step.Boats
 		fmt.Fprintf(w, row, step.Name, step.Start.Format("15:04:05"), fmt.Sprintf("%.1f", step.Seconds), fmt.Sprint(len(step.Failures)+step.Absent),
-			pair(st["cpu_s"], 1), pair(st["written_mb"], 0), pair(st["sent_mb"], 1), pair(st["busy_percent"], 0), fmt.Sprintf("%.0f", st["peak_mib"].Max),
+			pair(st["cpu_s"], 1), pair(st["written_mb"], 0), pair(st["sent_mb"], 1), pair(st["disk_mb"], 0), pair(st["busy_percent"], 0), fmt.Sprintf("%.0f", st["peak_mib"].Max),
 			pair(b["cpu_s"], 1), pair(b["busy_percent"], 0), fmt.Sprintf("%.0f", b["peak_mib"].Max))
 	}
+	if n := len(s.Steps); n > 0 {
+		fmt.Fprintf(w, "%.1f minutes in all\n", (s.Steps[n-1].Start.Sub(s.Steps[0].Start).Seconds()+s.Steps[n-1].Seconds)/60)
+	}
+	absent := 0
 	for _, step := range s.Steps {
 		var text strings.Builder
 		step.printCalls(&text)
 		s.printTargets(&text, &step)
+		if step.Absent != absent && step.Seconds > 0 {
+			absent = step.Absent
+			fmt.Fprintf(&text, "  from its end on, %d machines were absent\n", absent)
+		}
 		step.printTrouble(&text)
 		if detailed.MatchString(step.Name) {
 			step.printDetail(&text)
@@ -98,62 +109,6 @@ func (s *stepSummary) printCalls(w io.Writer) {
 	}
 }
 
-func (s *summary) printTargets(w io.Writer, step *stepSummary) {
-	target := func(what string, value, limit float64) {
-		fmt.Fprintf(w, "  %s: %.2f (at most %g: %s)\n", what, value, limit, map[bool]string{true: "met", false: "MISSED"}[value <= limit])
-	}
-	stations, boats := step.Stations, step.Boats
-	if step.Seconds == 0 || stations["cpu_s"].N == 0 {
-		return
-	}
-	switch _, name, _ := strings.Cut(step.Name, "/"); name {
-	case "load":
-		fmt.Fprintf(w, "  %.0f records a second\n", float64(s.Records)/step.Seconds)
-	case "copies":
-		fmt.Fprintf(w, "  %.0f MB on a mean station, in %.0f segments\n", stations["disk_mb"].Mean, stations["segments"].Mean)
-		target("the fullest over the mean", stations["disk_mb"].Max/stations["disk_mb"].Mean, 1.5)
-	case "idle":
-		for i, f := range []map[string]spread{stations, boats} {
-			fmt.Fprintf(w, "  a %s, mean/most: %.2f/%.2f%% of a core, %.0f/%.0f B/s sent, %.0f/%.0f MiB\n", []string{"station", "boat"}[i],
-				100*f["cpu_s"].Mean/step.Seconds, 100*f["cpu_s"].Max/step.Seconds, megabyte*f["sent_mb"].Mean/step.Seconds, megabyte*f["sent_mb"].Max/step.Seconds,
-				f["resident_mib"].Mean, f["resident_mib"].Max)
-		}
-	case "lone":
-		c := s.loneCost(step)
-		fmt.Fprintf(w, "  cost: %.1f s of station CPU above idle, %.0f MB written, %.1f MB down for 200,000 results\n", c.cpu, c.written, c.query)
-	case "calls":
-		for _, kind := range []string{kindSurvey, kindScattered, kindSmall} {
-			f := step.Calls[kind]
-			if f == nil {
-				continue
-			} else if kind == kindSmall {
-				target("small, p99 s", f["seconds"].P99, 3)
-				continue
-			}
-			target(kind+", p99 of time - 1.5 F", f["over_1.5_floor_s"].P99, 10)
-			target(kind+", most up over 1.5 U + 1 MB", f["up_of_bound"].Max, 1)
-			target(kind+", most down over 2 D + 1 MB", f["down_of_bound"].Max, 1)
-		}
-	case "herd-same", "herd-different":
-		target("p99 s", step.Calls[kindHerd]["seconds"].P99, 20)
-		target("most that a station sent over the mean", stations["sent_mb"].Max/stations["sent_mb"].Mean, 3)
-	case "agree":
-		fmt.Fprintf(w, "  on a station's disk: mean %.0f MB, most %.0f\n", stations["disk_mb"].Mean, stations["disk_mb"].Max)
-	}
-}
-
-// A cost is what one call takes.
-type cost struct{ cpu, written, query float64 }
-
-func (s *summary) loneCost(lone *stepSummary) cost {
-	f := lone.Calls[kindSurvey]
-	c := cost{lone.Stations["cpu_s"].sum(), lone.Stations["written_mb"].sum(), f["query_down_mb"].Max * 200_000 / max(f["results"].Max, 1)}
-	if idle := s.step("idle"); idle != nil {
-		c.cpu -= idle.Stations["cpu_s"].sum() * lone.Seconds / idle.Seconds
-	}
-	return c
-}
-
 // step returns the last finished take of a step, or nil.
 func (s *summary) step(name string) *stepSummary {
 	for i, step := range slices.Backward(s.Steps) {
@@ -164,9 +119,24 @@ func (s *summary) step(name string) *stepSummary {
 	return nil
 }
 
+// sibling returns a finished step of the same take as another, or else of the last take, or nil.
+func (s *summary) sibling(of *stepSummary, name string) *stepSummary {
+	return cmp.Or(s.takeStep(takeOf(of.Name)+"/"+name), s.step(name))
+}
+
+func (s *summary) takeStep(name string) *stepSummary {
+	if i := slices.IndexFunc(s.Steps, func(step stepSummary) bool { return step.Name == name && step.Seconds > 0 }); i >= 0 {
+		return &s.Steps[i]
+	}
+	return nil
+}
+
 func (s *stepSummary) printTrouble(w io.Writer) {
-	if s.Absent > 0 {
-		fmt.Fprintf(w, "  %d machines were absent at its end\n", s.Absent)
+	if s.Seconds == 0 {
+		fmt.Fprintln(w, "  UNFINISHED: calls that were still running are not counted")
+	}
+	for _, text := range s.Marks {
+		fmt.Fprintf(w, "  %s\n", text)
 	}
 	for i, texts := range [][]string{s.Failures, s.Retried} {
 		for _, text := range first(texts, 2) {
@@ -192,17 +162,20 @@ func (s *stepSummary) printDetail(w io.Writer) {
 	}
 }
 
-func (v *verdict) print(w io.Writer) {
+func (v *verdict) print(w io.Writer, peers int) {
 	fmt.Fprintf(w, "\nChecked %d answers with %d records, and %d fresh roots; %d answers could not be checked.\n", v.Answers, v.Records, v.FreshRoots, v.Unchecked)
 	if p := v.Probes; p != nil {
 		fmt.Fprintf(w, "Probes: %d commits merged, %d records and %d conflict lines checked, %d answers unread, %d records unsure; calls %v\n",
 			p.Merged, p.Records, p.ConflictLines, p.Unread, p.Unsure, p.Calls)
 	}
 	for _, e := range v.Ends {
-		fmt.Fprintf(w, "Take %s: %d peers at %.12s; verify counted %d records in %.0f s; %d commits acknowledged, %d in the log\n",
-			e.Take, e.Peers, e.Root, e.Verified, e.VerifySeconds, e.Acknowledged, e.Logged)
+		fmt.Fprintf(w, "Take %s: %d peers at %.12s; `%s` counted %d records in %.0f s; %d commits acknowledged, %d in the log, which took %.0f s to read\n",
+			e.Take, e.Peers, e.Root, e.Command, e.Verified, e.VerifySeconds, e.Acknowledged, e.Logged, e.LogSeconds)
+		atLeast(w, "peers at one root", float64(e.Peers), float64(peers))
+		atLeast(w, "checks of all copies that passed", float64(strings.Count(e.Command, "--all-copies")), 1)
+		atLeast(w, "acknowledged commits in the log", float64(e.Logged), float64(e.Acknowledged))
 	}
-	fmt.Fprintf(w, "%d violations\n", len(v.Violations))
+	atMost(w, "violations", float64(len(v.Violations)), 0)
 	for _, text := range first(v.Violations, 10) {
 		fmt.Fprintf(w, "  %s\n", text)
 	}

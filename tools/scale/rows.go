@@ -14,7 +14,9 @@ import (
 const (
 	placeTopic   = "places"   // place
 	setupTopic   = "setup"    // layout, under layoutKey
-	servingTopic = "serving"  // the index of a station that has joined
+	servingTopic = "serving"  // the index of a station that has joined; with a take's name after it, of one that has ended
+	syncedTopic  = "synced"   // true, by step, once a lone call has its root
+	markTopic    = "marks"    // mark
 	scriptTopic  = "scripts"  // script, by take
 	waveTopic    = "waves"    // wave
 	cueTopic     = "cues"     // a time, by take
@@ -38,6 +40,15 @@ type failure struct {
 	Text    string `json:"text"`
 }
 
+// A mark says when a fault began or ended. The report knows "cut SITE" and "heal".
+type mark struct {
+	At   time.Time `json:"at"`
+	Text string    `json:"text"`
+}
+
+// untilRoot ends the name of the usage rows that stop when a lone call's sync does.
+const untilRoot = " until the root"
+
 // A usageRow is what one machine's peers used in one step.
 type usageRow struct {
 	Step    string `json:"step"`
@@ -56,6 +67,8 @@ type usageRow struct {
 	Segments int64              `json:"segments,omitempty"`
 	Counters map[string]float64 `json:"counters,omitempty"` // by how much some metrics rose
 	Warnings map[string]int     `json:"warnings,omitempty"` // in its log
+	HasLag   bool               `json:"has_lag,omitempty"`  // older builds have no checkpoint
+	Gauges   []gauge            `json:"gauges,omitempty"`
 }
 
 // The kinds of call.
@@ -66,7 +79,11 @@ const (
 	kindScattered = "scattered"
 	kindSmall     = "small"
 	kindHerd      = "herd"
+
+	withFilters = " with FILTERS" // after a kind, in a summary
 )
+
+var loneKinds = []string{kindSurvey, kindScattered, kindSmall}
 
 // A call is one boat's sync, with the commit before it and the query after it if it has them.
 type call struct {
@@ -75,6 +92,8 @@ type call struct {
 	Site  string `json:"site"`
 	Kind  string `json:"kind"`
 	Error string `json:"error,omitempty"`
+
+	Prefetch bool `json:"prefetch,omitempty"` // sync was given the query's filters
 
 	// Commit is the acknowledged root of the voyage of this number.
 	Commit        string  `json:"commit,omitempty"`
@@ -128,6 +147,7 @@ type audit struct {
 	Check   string  `json:"check"`
 	Root    string  `json:"root"`
 	Seconds float64 `json:"s"`
+	Command string  `json:"command,omitempty"` // the verify that passed
 	// Records is the count by verify, or of those that no voyage made.
 	Records int64    `json:"records,omitempty"`
 	Tips    []string `json:"tips,omitempty"` // each writer's latest commit

@@ -3,9 +3,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -33,6 +35,21 @@ type stepSummary struct {
 	Calls    map[string]map[string]spread `json:"calls,omitempty"`
 	Counters map[string]float64           `json:"counters,omitempty"` // summed over the stations
 	Warnings map[string]int               `json:"warnings,omitempty"`
+	// UntilRoot has the stations' figures until a lone call's sync returned.
+	UntilRoot map[string]spread `json:"until_root,omitempty"`
+	Minutes   []minute          `json:"minutes,omitempty"`
+	HasLag    bool              `json:"has_lag,omitempty"`
+	Marks     []string          `json:"marks,omitempty"`
+	// Cut has the figures of the large calls that were under way while a site was cut off.
+	Cut map[string]spread `json:"cut,omitempty"`
+}
+
+// A minute has the greatest values from the start of one burst to that of the next.
+type minute struct {
+	Lag   float64 `json:"checkpoint_lag_s"`
+	Inbox float64 `json:"inbox_runs"` // of one station
+	// Backlog is the large calls that still had no root at its end.
+	Backlog float64 `json:"backlog"`
 }
 
 // A spread describes some values.
@@ -82,7 +99,7 @@ func (r *record) summarize() *summary {
 	}
 	for _, name := range r.steps {
 		script := r.scripts[takeOf(name)]
-		step := stepSummary{Name: name, Start: r.barriers[name+"/begin"].At.Add(script.Lead)}
+		step := stepSummary{Name: name, Start: r.barriers[name+"/begin"].At}
 		if end, over := r.barriers[name+"/end"]; over {
 			step.Seconds, step.Absent = end.At.Sub(step.Start).Seconds(), len(end.Absent)
 		}
@@ -93,10 +110,81 @@ func (r *record) summarize() *summary {
 		}
 		step.addUsage(r.usage[name])
 		step.addCalls(r.calls, script)
+		step.addMinutes(r, script.Every)
+		var early stepSummary
+		early.addUsage(r.usage[name+untilRoot])
+		step.UntilRoot = early.Stations
+		step.addMarks(r)
 		s.Steps = append(s.Steps, step)
 	}
 	return s
 }
+
+func (s *stepSummary) addMinutes(r *record, every time.Duration) {
+	at := func(t time.Time) *minute {
+		i := max(0, int(t.Sub(s.Start)/every))
+		s.Minutes = append(s.Minutes, make([]minute, max(0, i+1-len(s.Minutes)))...)
+		return &s.Minutes[i]
+	}
+	for _, u := range r.usage[s.Name] {
+		s.HasLag = s.HasLag || u.HasLag
+		for _, g := range u.Gauges {
+			m := at(time.Unix(g.At, 0))
+			m.Lag, m.Inbox = max(m.Lag, g.Lag), max(m.Inbox, g.Inbox)
+		}
+	}
+	for _, c := range r.calls {
+		if c.Step != s.Name || c.Began.IsZero() || !c.large() {
+			continue
+		}
+		at(c.Began)
+		for t := s.Start.Add(every); t.Before(cmp.Or(c.Synced, c.ended())); t = t.Add(every) {
+			if c.Began.Before(t) {
+				at(t.Add(-every)).Backlog++
+			}
+		}
+	}
+}
+
+// addMarks lists what happened during the step, and once for all that happened alike.
+func (s *stepSummary) addMarks(r *record) {
+	var cut mark
+	times := figures{}
+	for _, m := range r.marks {
+		after := m.At.Sub(s.Start).Seconds()
+		if after < 0 || after > s.Seconds {
+			continue
+		}
+		times.add(m.Text, after)
+		if strings.HasPrefix(m.Text, "cut ") {
+			cut = m
+		} else if m.Text == "heal" && cut.Text != "" {
+			s.addCut(r.calls, cut, m.At)
+		}
+	}
+	for text, after := range times {
+		s.Marks = append(s.Marks, fmt.Sprintf("from %3.0f to %3.0f s, %d times: %s", slices.Min(after), slices.Max(after), len(after), text))
+	}
+	slices.Sort(s.Marks)
+}
+
+func (s *stepSummary) addCut(calls []*call, cut mark, healed time.Time) {
+	f := figures{}
+	for _, c := range calls {
+		switch {
+		case c.Step != s.Name || !c.large() || c.Began.After(healed) || c.ended().Before(cut.At):
+		case "cut "+c.Site == cut.Text:
+			f.add("own_after_heal_s", c.ended().Sub(healed).Seconds())
+		default:
+			f.add("others_s", c.Seconds)
+		}
+	}
+	s.Cut = f.spreads()
+}
+
+func (c *call) large() bool { return c.Kind == kindSurvey || c.Kind == kindScattered }
+
+func (c *call) ended() time.Time { return c.Began.Add(time.Duration(c.Seconds * float64(time.Second))) }
 
 func (s *stepSummary) addUsage(rows []usageRow) {
 	stations, boats := figures{}, figures{}
@@ -139,10 +227,11 @@ func (s *stepSummary) addCalls(calls []*call, script script) {
 		if c.Began.IsZero() {
 			continue
 		}
-		if kinds[c.Kind] == nil {
-			kinds[c.Kind] = figures{}
+		kind := c.Kind + map[bool]string{true: withFilters}[c.Prefetch]
+		if kinds[kind] == nil {
+			kinds[kind] = figures{}
 		}
-		kinds[c.Kind].addCall(c, script)
+		kinds[kind].addCall(c, script)
 	}
 	s.Calls = map[string]map[string]spread{}
 	for kind, f := range kinds {
@@ -154,6 +243,7 @@ func (s *stepSummary) addCalls(calls []*call, script script) {
 func (f figures) addCall(c *call, s script) {
 	f.add("seconds", c.Seconds)
 	f.add("boat_cpu_s", c.CPU)
+	f.add("done", map[bool]float64{true: 1}[c.Error == ""])
 	if c.Root != "" {
 		f.add("sync_s", c.Synced.Sub(c.Began).Seconds())
 		f.add("not_fresh", map[bool]float64{false: 1}[c.Fresh])
@@ -162,6 +252,7 @@ func (f figures) addCall(c *call, s script) {
 		f.add("keep_s", c.KeepSeconds)
 		f.add("commit_s", c.CommitSeconds)
 		f.add("corrections", float64(c.Corrections))
+		f.add("uncorrected", map[bool]float64{true: 1}[c.Corrections == 0])
 	}
 	if c.Filter == nil {
 		return
@@ -170,14 +261,17 @@ func (f figures) addCall(c *call, s script) {
 	floor := 8 * (u/s.Up + d/s.Down)
 	f.add("floor_s", floor)
 	f.add("over_1.5_floor_s", c.Seconds-1.5*floor)
+	f.add("over_1.25_floor_s", c.Seconds-1.25*floor)
 	if c.Answer == nil {
 		return
 	}
-	f.add("over_1.25_floor_s", c.Seconds-1.25*floor)
 	f.add("query_s", c.Seconds-c.Synced.Sub(c.Began).Seconds())
 	f.add("results", float64(c.Answer.Records))
 	f.add("u_mb", u)
 	f.add("d_mb", d)
+	if !s.Shape { // so no bytes were counted
+		return
+	}
 	f.add("up_mb", float64(c.Up)/megabyte)
 	f.add("down_mb", float64(c.Down)/megabyte)
 	f.add("query_down_mb", float64(c.QueryDown)/megabyte)

@@ -29,6 +29,7 @@ type trip struct {
 	m      *machine
 	after  time.Duration // the start of its step
 	stages int
+	synced func() // if set, is called when sync has returned
 }
 
 func (m *machine) newTrip(step, kind string, p *peer) *trip {
@@ -118,6 +119,9 @@ func (t *trip) makeCall(ctx context.Context) error {
 	if err := retry(ctx, &t.call, func() error { return t.sync(ctx) }); err != nil || t.Filter == nil {
 		return err
 	}
+	if t.synced != nil {
+		go t.synced()
+	}
 	_, synced := t.link.traffic()
 	err := retry(ctx, &t.call, func() error {
 		answer, err := os.Create(t.answerPath())
@@ -133,7 +137,7 @@ func (t *trip) makeCall(ctx context.Context) error {
 
 func (t *trip) sync(ctx context.Context) error {
 	args := []string{"sync"}
-	if t.m.Prefetch && t.Filter != nil {
+	if t.Prefetch {
 		args = append(args, t.Filter.Args()...)
 	}
 	r, err := t.Do(ctx, args...)
@@ -166,32 +170,38 @@ func (t *trip) tally(ctx context.Context) error {
 }
 
 // readMarkers records which voyages a root holds.
-func (m *machine) readMarkers(ctx context.Context, p *peer, root string) error {
-	return retry(ctx, nil, func() error {
+func (m *machine) readMarkers(ctx context.Context, p *peer, root string) (row rootRow, err error) {
+	err = retry(ctx, nil, func() error {
 		answer, err := p.Answers(ctx, root)(survey.Filter{IDFrom: markerPrefix, IDTo: markerEnd})
 		if err != nil {
 			return err
 		}
 		holds, err := parseMarkers(answer)
 		if err == nil { // peers that agree write the same note
-			m.post(rootTopic, fmt.Sprint(root, " ", crc32.ChecksumIEEE(holds)), rootRow{root, holds})
+			row = rootRow{root, holds}
+			m.post(rootTopic, fmt.Sprint(root, " ", crc32.ChecksumIEEE(holds)), row)
 		}
 		return err
 	})
+	return row, err
 }
 
 func (m *machine) readAllMarkers(ctx context.Context, p *peer, roots []string) error {
 	var g errgroup.Group
 	g.SetLimit(sideBySide)
 	for _, root := range roots {
-		g.Go(func() error { return m.readMarkers(ctx, p, root) })
+		g.Go(func() error {
+			_, err := m.readMarkers(ctx, p, root)
+			return err
+		})
 	}
 	return g.Wait()
 }
 
-// tallyAll runs once every call is over, so that it takes no core from one.
-func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip) {
-	m.step(ctx, name+"-tally", m.Limit, func(ctx context.Context, _ step) (err error) {
+// tallyAll runs once every call is over, so that it takes no core from one. With awaitShore the
+// stations finish their copies meanwhile, so that the step's usage has the rest of the calls' cost.
+func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip, awaitShore bool) {
+	m.chore(ctx, name+"-tally", func(ctx context.Context, s step) (err error) {
 		read := map[string]bool{"": true}
 		for _, t := range trips {
 			if t == nil {
@@ -200,13 +210,17 @@ func (m *machine) tallyAll(ctx context.Context, name string, trips []*trip) {
 			err = errors.Join(err, t.link.setOnline(true))
 			if !read[t.Root] {
 				read[t.Root] = true
-				err = errors.Join(err, m.readMarkers(ctx, t.peer, t.Root))
+				_, failed := m.readMarkers(ctx, t.peer, t.Root)
+				err = errors.Join(err, failed)
 			}
 			if t.Answered {
 				t.do(func() error { return t.tally(ctx) })
 			}
 			err = errors.Join(err, t.link.bar(nil))
 		}
-		return err
+		if m.flush(ctx); !awaitShore {
+			return err
+		}
+		return errors.Join(err, m.awaitQuiet(ctx, s))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tidewater/tools/internal/fleet"
@@ -22,7 +23,7 @@ const elders = 5
 func (m *machine) up(ctx context.Context) {
 	stations := m.layout.Stations
 	rank := slices.Index(stations, m.place)
-	m.step(ctx, "found", m.Limit, func(ctx context.Context, _ step) error {
+	m.chore(ctx, "found", func(ctx context.Context, _ step) error {
 		switch {
 		case rank == 0:
 			return m.found(ctx)
@@ -31,7 +32,7 @@ func (m *machine) up(ctx context.Context) {
 		}
 		return nil
 	})
-	m.step(ctx, "stations", m.Limit, func(ctx context.Context, _ step) error {
+	m.chore(ctx, "stations", func(ctx context.Context, _ step) error {
 		if rank < 0 {
 			return nil
 		}
@@ -41,15 +42,15 @@ func (m *machine) up(ctx context.Context) {
 		}
 		return err
 	})
-	m.step(ctx, "roster", m.Limit, m.awaitRoster)
-	m.step(ctx, "boats", m.Limit, func(ctx context.Context, _ step) error {
+	m.chore(ctx, "roster", m.awaitRoster)
+	m.chore(ctx, "boats", func(ctx context.Context, _ step) error {
 		return m.each(m.allBoats(), func(i int, p *peer) error { return m.join(ctx, p, stations[i%len(stations)]) })
 	})
 }
 
 // awaitRoster waits until a station knows of all that have joined.
 func (m *machine) awaitRoster(ctx context.Context, _ step) error {
-	if !m.Station {
+	if !m.Station || !m.did(m.peers[0].Name()+".joined") {
 		return nil
 	}
 	var serving []int
@@ -127,25 +128,89 @@ func (m *machine) join(ctx context.Context, p *peer, at place) error {
 	return p.serve(ctx)
 }
 
+// tenth loads a tenth of the records, and makes the lone calls at that size.
+func (m *machine) tenth(ctx context.Context) {
+	m.loadSlices(ctx, "tenth-load", true)
+	m.loneCalls(ctx, "tenth-lone", true)
+}
+
 // load has every boat import a slice of the records and sync. Run again, it only delivers what is missing.
 func (m *machine) load(ctx context.Context) {
+	m.loadSlices(ctx, "load", false)
+	m.chore(ctx, "copies", m.awaitCopies)
+}
+
+// loadSlices loads the first tenth, which a tenth of the boats have, or all the records.
+func (m *machine) loadSlices(ctx context.Context, name string, tenth bool) {
+	defer m.watch(ctx)()
 	boats := m.allBoats()
-	m.step(ctx, "load", m.LoadOver+m.LoadLimit, func(ctx context.Context, s step) error {
-		c, err := m.plan(ctx, wave{Name: kindLoad, Count: len(boats)})
-		if err != nil {
+	early, over, limit := (len(boats)+9)/10, m.LoadOver, m.LoadLimit
+	waves := []wave{{Name: "tenth", Count: early, Tenth: true}, {Name: kindLoad, Count: len(boats) - early}}
+	if tenth {
+		boats, over, limit = boats[:early], over/10, limit/4
+	}
+	var voyages []voyage
+	plan := func(ctx context.Context) error {
+		c, err := m.plan(ctx, waves...)
+		if err == nil {
+			voyages = slices.Concat(c.byWave[waves[0].Name], c.byWave[waves[1].Name])
+		}
+		return err
+	}
+	deliver := func(ctx context.Context, s step, p *peer, v voyage) {
+		t, done := m.newTrip(s.name, kindLoad, p), fmt.Sprint("slice-", v.Number)
+		if m.did(done + ".settled") {
+			return
+		}
+		if m.did(done) || t.do(func() error { return t.load(ctx, v) }) {
+			if m.note(done); t.do(func() error { return t.makeCall(ctx) }) {
+				m.note(done + ".settled")
+			}
+		}
+	}
+	m.step(ctx, name, over+limit, func(ctx context.Context, s step) error {
+		if err := plan(ctx); err != nil {
 			return err
 		}
 		return m.each(boats, func(i int, p *peer) error {
-			t := m.newTrip(s.name, kindLoad, p)
-			s.wait(ctx, m.LoadOver*time.Duration(i)/time.Duration(len(boats)))
-			if m.did(p.Name()+".loaded") || t.do(func() error { return t.load(ctx, c.byWave[kindLoad][i]) }) {
-				m.note(p.Name() + ".loaded")
-				t.do(func() error { return t.makeCall(ctx) })
-			}
+			s.wait(ctx, over*time.Duration(i)/time.Duration(len(boats)))
+			deliver(ctx, s, p, voyages[i])
 			return nil
 		})
 	})
-	m.step(ctx, "copies", m.Limit, m.awaitCopies)
+
+	// Every scattered call corrects records of every slice with random ids, and would fail
+	// if one were missing. So other boats load what the machines that died have not.
+	ended, _ := m.meet(ctx, name+"/end", arrival{}) // it has closed
+	dead := func(b berth) bool { return slices.Contains(ended.Absent, b.machine) }
+	living := slices.DeleteFunc(m.allBoats(), dead)
+	if len(living) == 0 || !slices.ContainsFunc(boats, dead) {
+		return
+	}
+	m.chore(ctx, name+"-orphans", func(ctx context.Context, s step) error {
+		if err := plan(ctx); err != nil {
+			return err
+		}
+		var orphans []voyage
+		for i, b := range boats {
+			if dead(b) {
+				orphans = append(orphans, voyages[i])
+			}
+		}
+		return m.each(first(living, len(orphans)), func(i int, p *peer) error {
+			r, err := p.insist(ctx, "sync")
+			if err != nil {
+				return err
+			}
+			root, err := m.readMarkers(ctx, p, r.Root)
+			for ; err == nil && i < len(orphans); i += len(living) {
+				if !root.has(orphans[i].Number) {
+					deliver(ctx, s, p, orphans[i])
+				}
+			}
+			return err
+		})
+	})
 }
 
 func (t *trip) load(ctx context.Context, v voyage) error {
@@ -166,20 +231,41 @@ func (t *trip) load(ctx context.Context, v voyage) error {
 	return err
 }
 
-// awaitCopies waits until a station holds its share, and has nothing to settle.
+// awaitCopies waits until a station holds its share, has made its copies, and has nothing to settle.
 func (m *machine) awaitCopies(ctx context.Context, _ step) error {
 	if !m.Station {
 		return nil
 	}
 	return m.peers[0].await(ctx, func(status fleet.Report) string {
-		if !status.Replicated || status.Unsettled > 0 {
-			return fmt.Sprintf("has replicated=%v and %d runs unsettled", status.Replicated, status.Unsettled)
+		if !status.Replicated || status.Unsettled > 0 || status.CheckpointLag > 0 {
+			return fmt.Sprintf("has replicated=%v, %d runs unsettled and a checkpoint %.0f s old", status.Replicated, status.Unsettled, status.CheckpointLag)
 		}
 		return ""
 	})
 }
 
+// awaitQuiet waits until all copies are made, and then until a station has checked those that it
+// was sent. No status tells the latter, so it goes by the station's CPU. All machines must call it.
+func (m *machine) awaitQuiet(ctx context.Context, s step) error {
+	const quietShare = 0.15 // of a core
+	err := m.awaitCopies(ctx, s)
+	until, _ := ctx.Deadline()
+	if _, failed := m.meet(ctx, strings.TrimPrefix(s.name, m.Take+"/")+"/copied", arrival{Until: until}); !m.Station || err != nil || failed != nil {
+		return err // a barrier's failure is the failure of those that it waited for
+	}
+	for p := m.peers[0]; ; {
+		before := p.Usage()
+		if !sleep(ctx, m.Lead) {
+			return fmt.Errorf("%s is still busy: %w", p.Name(), context.Cause(ctx))
+		}
+		if p.Usage().Since(before).CPU <= quietShare*m.Lead.Seconds() {
+			return nil
+		}
+	}
+}
+
 func (m *machine) idle(ctx context.Context) {
+	m.chore(ctx, "quiet", m.awaitQuiet)
 	m.step(ctx, "idle", m.Idle+grace, func(ctx context.Context, s step) error {
 		s.wait(ctx, m.Idle)
 		return nil

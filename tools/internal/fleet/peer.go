@@ -174,6 +174,8 @@ type Report struct {
 	Segments    int64      `json:"segments"`
 	Peers       []struct{} `json:"peers"` // the stations on the roster
 	Waiting     []string   `json:"waiting"`
+
+	CheckpointLag float64 `json:"checkpoint_lag_seconds"`
 }
 
 // Do runs a command with --json.

@@ -17,7 +17,7 @@ const PlotUnit = haulRecords
 
 // Plot lays the base records from first on out in a row, and returns the size of them that
 // begin at place: fewer at the end of the row, and only about so many if ids are random.
-// With survey ids, neighbours in the row lie on one ground, and first must be 0.
+// With survey ids, neighbours in the row lie on one ground, and it has only whole cruises.
 func (w *World) Plot(first, place, size int64) *Plot {
 	p := new(Plot)
 	if w.Profile == Scattered {
@@ -29,7 +29,7 @@ func (w *World) Plot(first, place, size int64) *Plot {
 		}
 		return p
 	}
-	row := w.cruisesByGround()
+	row := w.cruisesByGround((first + cruiseRecords - 1) / cruiseRecords)
 	for end := min(place+size, int64(len(row))*cruiseRecords); place < end; {
 		n := min(end-place, cruiseRecords-place%cruiseRecords)
 		lo := row[place/cruiseRecords]*cruiseRecords + place%cruiseRecords
@@ -43,13 +43,13 @@ func (w *World) Plot(first, place, size int64) *Plot {
 	return p
 }
 
-// cruisesByGround lists the whole cruises in blocks of neighbours. The blocks are shuffled,
+// cruisesByGround lists the whole cruises from first on in blocks of neighbours. The blocks are shuffled,
 // so that any stretch of the list gives each ground its share.
-func (w *World) cruisesByGround() []int64 {
+func (w *World) cruisesByGround(first int64) []int64 {
 	const block = 32
-	cruises := make([]cruise, w.Records/cruiseRecords)
+	cruises := make([]cruise, max(0, w.Records/cruiseRecords-first))
 	for i := range cruises {
-		cruises[i] = w.cruise(int64(i))
+		cruises[i] = w.cruise(first + int64(i))
 	}
 	slices.SortFunc(cruises, func(a, b cruise) int {
 		return cmp.Or(cmp.Compare(a.ground, b.ground), cmp.Compare(a.lat/(2*degree), b.lat/(2*degree)), cmp.Compare(a.lon, b.lon), cmp.Compare(a.number, b.number))
