@@ -11,8 +11,37 @@ on one ground, or stripes of random ids. The price is that large calls never con
 
 The benchmark's digest is a sum over fields. Summed again over records it would not see two records trade a field, so it is hashed first.
 
-One atlas must take both profiles' edits, so a tenth of the records have random ids. **Scattered corrections therefore fall among a tenth
-of the leaves**, and cost what they would in an atlas of that size.
+One atlas must take both profiles' edits, so some of the records have random ids, and scattered corrections fall only among those.
+That was a tenth in all the runs below, so **their scattered calls cost what they would in an atlas of a tenth of the size**. It is now half.
+
+## One run that measures everything
+The full size costs 17 core-hours a minute, so it gets one run, which must not need a second try or a hand.
+
+**Two sizes in one run.** The load pauses after a tenth of each kind of id, for the lone calls. Those calls correct records of that tenth, and later
+ones keep clear of them. We first drew their queries from the first tenth of the serial numbers, half of which are not loaded by then: for 10,000
+and 2,000 results, the answers had 21,008, 5,053 and 0. They are now drawn from loaded records, and compared in bytes for each result.
+
+**What a call costs in all.** At 250 stations the lone call was charged 239 s of station CPU, but the stations had been checking the load's copies until
+just before it, and no idling was subtracted. No status says when that checking is over, so a station now waits until its own CPU is quiet. The boat tells the stations
+when it has its root, through the board, so "until the root" includes up to half a second more. Reading their metrics several times a second
+would be more exact, but would add to the CPU that it measures.
+
+**A dead machine would have failed every scattered call,** as each corrects records from all over the load, and a patch of a missing record is refused.
+Other boats now load what it left. With 12 stations and 30 boats in network namespaces, one machine never started and one was killed as the load began.
+The run ended by itself, and all 75 answers were right. It lost 40 s waiting for each machine, and 15 s to load the rest.
+
+**The checks at the end** took this much station CPU for 2.4 million records on 12 stations at `a6994b8`, in turns on a busy machine:
+
+| | Three runs, s |
+|---|---|
+| `verify --ashore` | 27, 35, 27 |
+| `verify --ashore --all-copies` | 73, 61, 59 |
+
+`verify --ashore` took 24 s on 250 stations, so we expect about a minute for all copies of 300 million records. The judge runs afterwards and elsewhere.
+From a sample of 2% of the voyages, it needs about 9 minutes of one core at full size. The board used 5.8 s of CPU and 154 MiB for 1,000 simulated machines, ten steps and 32 MB of notes.
+
+**Preparing calls during the load** was considered and not built. A boat must fetch the records that it corrects, so it can't begin before they are loaded,
+and going to sea took only 22 to 28 s at 250 stations. Joining took 4 s. The time is in the load and the bursts. Steps that are not on the clock no longer wait 2 s for a common start.
 
 ## The test network
 The machines' kernel has no `netem`, so delay and loss are the network's: each site adds 25, 75, 100 or 150 ms to what it sends, and
