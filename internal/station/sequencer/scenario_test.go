@@ -22,7 +22,8 @@ import (
 // Plans, comparisons and top trees take no time. Only the lines in shown appear at first.
 //
 //	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
-//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
+//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3".
+//	                   It may be a request to "recompute"
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but doesn't copy them yet
@@ -30,6 +31,7 @@ import (
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
+//	slow-compare       makes the next comparison last until "compared"
 //	gathered 34        ends the call that gathered its commits
 //	down cd, up cd     end these stations' streams, and open new ones
 //	resign             has the sequencer cease to lead
@@ -54,6 +56,8 @@ type world struct {
 	orders  map[string]epoch.SendDown // the latest, by epoch and stage
 	hellos  map[member.ID]*epoch.Hello
 	ballot  epoch.Vote
+	slow    bool // the next comparison
+	compare epoch.Compared
 }
 
 func newWorld(s *scenario.Script) *world {
@@ -98,6 +102,10 @@ func (w *world) Do(c scenario.Command) bool {
 			}
 		}
 		w.learn(scenario.Root(c[1]))
+	case "slow-compare":
+		w.slow = true
+	case "compared":
+		s.Compared(w.Now, w.compare)
 	case "gathered":
 		s.Gathered(w.Now, epoch.Gathered{Root: scenario.Root(c[1])})
 	case "down":
@@ -131,6 +139,9 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 			w.offered[commit] = c
 		}
 		offer.Runs = scenario.Runs(c[2], w.edits(c[2][:1]))
+	}
+	if c.Has("recompute") {
+		offer.Runs[0].Writer[0], offer.Runs[0].Writer[1] = 0xff, 0xff
 	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
@@ -200,7 +211,11 @@ func (w *world) carryOut() {
 			}
 			w.sequencer.Assembled(w.Now, epoch.Assembled{Flight: a.Flight, Root: root})
 		case epoch.Compare:
-			w.sequencer.Compared(w.Now, epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))})
+			w.compare = epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))}
+			if !w.slow {
+				w.sequencer.Compared(w.Now, w.compare)
+			}
+			w.slow = false
 		case epoch.Vote:
 			w.ballot = a
 			w.Say("vote on %s", scenario.Show(a.Root))

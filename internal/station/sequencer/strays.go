@@ -69,7 +69,9 @@ func (s *Sequencer) Compared(now epoch.Time, e epoch.Compared) {
 		s.out.Do(epoch.Warn{Text: "can't compare another root with the tip yet", Why: e.Err})
 	case e.Ahead == 0:
 		s.noteHeld(st.head)
-	case e.Behind == 0 && s.tip == st.tip && len(s.large.flights) == 0, e.Ahead > smallEdits && e.Behind < e.Ahead/2:
+	case e.Behind == 0 && s.tip != st.tip:
+		st.retryAt = now // the tip has moved meanwhile, so it isn't known what adopting the head would lose
+	case e.Behind == 0 && len(s.large.flights) == 0, e.Ahead > smallEdits && e.Behind < e.Ahead/2:
 		s.abandon(&s.small, 0)
 		s.abandon(&s.large, 0)
 		s.replaceTip(st.head)
