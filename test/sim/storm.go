@@ -174,6 +174,9 @@ func (s *storm) sail(b *boat) {
 		} else if s.forked > 0 {
 			c.recomputes = s.chance(s.forked / 4)
 		}
+		if c.recomputes {
+			c.info.Writer[0], c.info.Writer[1] = 0xff, 0xff // as history.Recomputes expects
+		}
 		if other != b && other.call == nil && s.chance(s.forked) {
 			c.twin = s.someCommit(other)
 			c.twin.twin = c

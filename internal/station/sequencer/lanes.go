@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater/internal/history"
@@ -181,12 +182,17 @@ func (s *Sequencer) cut(l *lane) {
 	s.plan(l, f, lagging)
 }
 
-// batch takes calls from the head of the queue, up to a limit of edits.
+// batch takes calls from the head of the queue, up to a limit of edits. An epoch that recomputes applies all
+// edits ever made, so it has no such limit, and the requests that wait behind it don't each cost as much again.
 func (l *lane) batch(limit uint64) []*call {
-	n, edits := 1, l.queue[0].Edits()
+	n, edits := 0, uint64(0)
 	for most := min(len(l.queue), cmp.Or(l.queue[0].company, maxCalls)); n < most; n++ {
-		if edits += l.queue[n].Edits(); edits > limit || l.queue[n].company != l.queue[0].company {
+		c := l.queue[n]
+		if edits += c.Edits(); n > 0 && edits > limit || c.company != l.queue[0].company {
 			break
+		}
+		if l.large && slices.ContainsFunc(c.Runs, func(r history.Info) bool { return history.Recomputes(r.Writer) }) {
+			limit = math.MaxUint64
 		}
 	}
 	batch := slices.Clone(l.queue[:n])
