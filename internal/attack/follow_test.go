@@ -31,7 +31,7 @@ func (r *rogue) attach(ctx context.Context) (*link.Stream, error) {
 	}
 	for down := (epoch.Down{}); err == nil && down.Live == nil; {
 		down = epoch.Down{}
-		if err = s.Recv(&down); err == nil && down.Leading != nil {
+		if err = s.Recv(&down); err == nil && down.Heartbeat != nil {
 			err = s.Send(epoch.Up{Hello: &epoch.Hello{Ready: true}})
 		}
 	}
@@ -81,11 +81,23 @@ func (f *fleet) usurp(serve func(context.Context, *link.Stream) error) *rogue {
 	for _, method := range []string{"ship", "relay"} {
 		r.Node.Handle(link.Method{Name: method}, swallow)
 	}
-	r.Node.Handle(followMethod, serve)
+	r.Node.Handle(followMethod, func(ctx context.Context, s *link.Stream) error {
+		return serve(context.WithValue(ctx, usurperKey{}, r.Self.ID()), s)
+	})
 	return r
 }
 
-var leads = epoch.Down{Leading: new(true)}
+type usurperKey struct{}
+
+// lead says that the usurper leads, and goes on saying so for as long as the stream lasts.
+func lead(ctx context.Context, s *link.Stream) error {
+	leads := epoch.Down{Heartbeat: &epoch.Heartbeat{Sequencer: ctx.Value(usurperKey{}).(member.ID), Firm: true}}
+	go func() {
+		for op.Sleep(ctx, epoch.HeartbeatInterval) == nil && s.Send(leads) == nil {
+		}
+	}()
+	return s.Send(leads)
+}
 
 func oneOf[T any](m *mangler, choices ...T) T { return choices[m.IntN(len(choices))] }
 
@@ -380,7 +392,7 @@ func TestMangledOrdersCrashNoOwner(t *testing.T) {
 	r := f.usurp(func(ctx context.Context, s *link.Stream) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if err := errors.Join(s.Send(leads), s.Recv(new(epoch.Up))); err != nil {
+		if err := errors.Join(lead(ctx, s), s.Recv(new(epoch.Up))); err != nil {
 			return err
 		}
 		select {
@@ -424,8 +436,8 @@ func TestASequencersFalseAnswersReachNoBoat(t *testing.T) {
 	// The first is true, but lacks the call's commit.
 	roots := []history.Root{m.root, {}, {Hash: m.root.Hash}, history.NewRoot(segmentBits+1, m.root.Top, m.root.Log), history.NewRoot(segmentBits, m.root.Log, m.root.Top)}
 	var answered, followers atomic.Int32
-	r := f.usurp(func(_ context.Context, s *link.Stream) (err error) {
-		for err = s.Send(leads); err == nil; {
+	r := f.usurp(func(ctx context.Context, s *link.Stream) (err error) {
+		for err = lead(ctx, s); err == nil; {
 			var up epoch.Up
 			if err = s.Recv(&up); up.Hello != nil {
 				followers.Add(1)
@@ -453,13 +465,18 @@ func TestASequencersFalseAnswersReachNoBoat(t *testing.T) {
 
 func TestASequencerThatSendsGarbageIsPassedOver(t *testing.T) {
 	afterGreeting := func(then func(context.Context, *link.Stream) error) func(context.Context, *link.Stream) error {
-		return func(ctx context.Context, s *link.Stream) error { return errors.Join(s.Send(leads), then(ctx, s)) }
+		return func(ctx context.Context, s *link.Stream) error { return errors.Join(lead(ctx, s), then(ctx, s)) }
 	}
 	for name, serve := range map[string]func(context.Context, *link.Stream) error{
-		"noise":                      endless,
-		"silence":                    swallow,
-		"empty messages":             repeating(epoch.Down{}),
-		"a greeting and no more":     afterGreeting(func(context.Context, *link.Stream) error { return nil }),
+		"noise":                  endless,
+		"silence":                swallow,
+		"empty messages":         repeating(epoch.Down{}),
+		"a greeting and no more": afterGreeting(func(context.Context, *link.Stream) error { return nil }),
+		"one heartbeat, then silence": func(ctx context.Context, s *link.Stream) error {
+			once, cancel := context.WithCancel(ctx)
+			cancel()
+			return errors.Join(lead(once, s), swallow(ctx, s))
+		},
 		"a greeting and noise":       afterGreeting(endless),
 		"a greeting and a bad order": afterGreeting(repeating(epoch.Down{Order: &epoch.Order{Stage: epoch.Documents}})),
 	} {

@@ -21,7 +21,8 @@ import (
 type driver struct {
 	*Station
 	sequencer atomic.Pointer[member.ID] // that the station follows
-	busy      atomic.Int32              // flights and jobs
+	stalled   atomic.Bool
+	busy      atomic.Int32 // flights and jobs
 	missing   missingSegments
 
 	mu       sync.Mutex
@@ -96,6 +97,7 @@ func (d *driver) stepLocked(e epoch.Event) {
 	for _, action := range d.machine.Step(time.Since(d.opened), e) {
 		d.perform(action)
 	}
+	d.stalled.Store(d.machine.Stalled())
 	if id, known := d.machine.Sequencer(), d.sequencer.Load(); known == nil || *known != id {
 		d.sequencer.Store(&id)
 	}
@@ -117,6 +119,11 @@ func (d *driver) perform(action epoch.Action) {
 		d.dialled[a.To].post(func() (any, error) { return a.Up, nil })
 	case epoch.SendDown:
 		d.sendDown(a)
+	case epoch.CheckDisk:
+		d.answer(func(context.Context) epoch.Event {
+			_ = d.store.Sync() // which is free if nothing was written. Whoever wrote is told of an error
+			return epoch.DiskChecked{}
+		})
 
 	case epoch.Plan:
 		f := d.beginFlight(a.Flight)

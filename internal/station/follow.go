@@ -164,9 +164,8 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 			if err := d.holdBasesOf(ctx, up.Offer.Runs, from); err == nil {
 				d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
 			} else {
-				m.post(func() (any, error) {
-					return epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: err.Error()}}, nil
-				})
+				_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: err.Error()}})
+				m.post(func() (any, error) { return down, nil })
 			}
 		})
 	}

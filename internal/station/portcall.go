@@ -43,6 +43,9 @@ type call struct {
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
+	if s.driver.stalled.Load() {
+		return op.Unreachable("this station's disk does not respond; call at another")
+	}
 	defer s.db.Work()()
 	c := &call{s: s, stream: stream}
 	if err := stream.Recv(&c.hello); err != nil {

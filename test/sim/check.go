@@ -17,6 +17,8 @@ type checker struct {
 	fresh set // the commits of all roots that have been found fresh
 	safe  set // and of all that have been found to be on two stations
 	sums  string
+	// answerer is the sequencer that gave each answer.
+	answerer map[*epoch.Answer]*process
 }
 
 // checkRoot demands that a root is what one peer computes from its commits, and that its segments have reached two disks.
@@ -95,7 +97,7 @@ func (w *world) checkAnswer(c *call, f epoch.Finish) {
 		w.violate("unsafe answer: call %d at station %d got root %s, which no vote had put on two stations", c.number, c.at.number, root.Hash.Short())
 	case f.Answer.Fresh && !commits.holds(c.floor):
 		w.violate("stale answer: call %d at station %d got root %s as fresh, without commits %v", c.number, c.at.number, root.Hash.Short(), c.floor.minus(commits).list())
-	case !commits.holds(c.runs) && !c.partial && !c.at.up[f.Sequencer].far.p.mayLose:
+	case !commits.holds(c.runs) && !c.partial && !w.checker.answerer[f.Answer].mayLose:
 		w.violate("short answer: call %d at station %d got root %s, without its commits %v", c.number, c.at.number, root.Hash.Short(), c.runs.minus(commits).list())
 	}
 }

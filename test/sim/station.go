@@ -169,6 +169,9 @@ func (p *process) step(event epoch.Event) {
 			p.w.violate("the simulator doesn't know the action %T", action)
 		}
 	}
+	if !p.machine.Leading() {
+		p.voted = nil
+	}
 }
 
 func (p *process) doForStreams(action epoch.Action) bool {
@@ -180,14 +183,16 @@ func (p *process) doForStreams(action epoch.Action) bool {
 		p.up[a.To] = p.dial(p.w.station(a.To), func(far *end) { far.p.accept(far) }, func() { p.step(epoch.Broke(a)) })
 	case epoch.HangUp:
 		p.up[a.To].close()
+	case epoch.CheckDisk:
+		p.onDisk(func() { p.step(epoch.DiskChecked{}) })
 	case epoch.SendUp:
 		e := p.up[a.To]
 		e.send(0, func() { e.far.p.receive(e.far, epoch.GotUp{From: p.id, Up: a.Up}) })
 	case epoch.SendDown:
 		if a.Order != nil {
 			a.Order = p.withInlineRows(a.Flight, *a.Order)
-		} else if a.Leading != nil && a.To == p.id {
-			p.voted = nil
+		} else if a.Answer != nil && p.w.checker.answerer[a.Answer] == nil { // a relay passes on the same one
+			p.w.checker.answerer[a.Answer] = p
 		}
 		if e := p.down[a.To]; e != nil {
 			e.send(0, func() { e.far.p.step(epoch.GotDown{From: p.id, Down: a.Down}) })

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"tidewater/internal/member"
 )
 
 // A storm is one seed's run: boats call while faults come and go, and then there is calm.
@@ -62,6 +64,48 @@ func (s *storm) blow() {
 	s.run(2 * silenceTimeout) // for the streams that have lost a message to break
 	s.checkEnd()
 	s.loseTwo()
+	s.hamperSequencer()
+}
+
+// hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.
+func (s *storm) hamperSequencer() {
+	ids := s.roster().Succession()
+	for _, id := range ids {
+		s.station(id).process.refill()
+	}
+	first, other := s.station(ids[0]), s.station(pick(s.dice, ids[1:]...))
+	name, begin := "link cut", func() func() { return s.split([]*station{first}, []*station{other}, s.chance(0.7)) }
+	if s.chance(0.5) {
+		name, begin = "disk hung", func() func() { return s.hangDisk(first) }
+	}
+	var end func()
+	s.after(s.between(time.Second, 6*time.Second), func() {
+		s.counts[name]++
+		s.record(first, "!", name)
+		end = begin()
+	})
+	s.run(time.Second)
+	s.demandProgress("the sequencer's "+name, append(ids[1:], other.id, other.id))
+	end()
+	s.run(2 * silenceTimeout)
+	s.checkEnd()
+}
+
+// demandProgress makes some calls at these stations, each of which must get a fresh root.
+func (s *storm) demandProgress(fault string, at []member.ID) {
+	var calls []*call
+	for range 8 {
+		edits := pick[uint64](s.dice, 5, 900, 5_000, 50_000)
+		calls = append(calls, s.newCall(s.station(pick(s.dice, at...)), s.someDocuments(1+s.dice.IntN(20)), edits))
+		s.run(s.between(0, 2*time.Second))
+	}
+	s.run(6 * time.Second)
+	s.runUntil(84*time.Second, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.over }) })
+	for _, c := range calls {
+		if c.answer == nil || !c.answer.Fresh {
+			s.violate("no progress: with %s, call %d at station %d got no fresh root in 90 s, and was last told %+v", fault, c.number, c.at.number, c.told)
+		}
+	}
 }
 
 // loseTwo checks that work goes on while any two stations stay down, from a state in which all data has its copies.
@@ -88,19 +132,7 @@ func (s *storm) loseTwo() {
 			ends = append(ends, f.begin(s.world, s.station(id)))
 		})
 	}
-	var calls []*call
-	for range 8 {
-		edits := pick[uint64](s.dice, 5, 900, 5_000, 50_000)
-		calls = append(calls, s.newCall(s.station(pick(s.dice, ids[2:]...)), s.someDocuments(1+s.dice.IntN(20)), edits))
-		s.run(s.between(0, 2*time.Second))
-	}
-	s.run(6 * time.Second)
-	s.runUntil(84*time.Second, func() bool { return !slices.ContainsFunc(calls, func(c *call) bool { return !c.over }) })
-	for _, c := range calls {
-		if c.answer == nil || !c.answer.Fresh {
-			s.violate("no progress: with two stations down, call %d at station %d got no fresh root in 90 s, and was last told %+v", c.number, c.at.number, c.told)
-		}
-	}
+	s.demandProgress("two stations down", ids[2:])
 	for _, end := range ends {
 		end()
 	}

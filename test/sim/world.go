@@ -47,7 +47,7 @@ type world struct {
 
 func newWorld(c config) *world {
 	w := &world{config: c, dice: rand.New(rand.NewPCG(c.seed, 1)), model: newModel(c.shape), counts: map[string]int{}}
-	w.history.out = c.trace
+	w.history.out, w.checker.answerer = c.trace, map[*epoch.Answer]*process{}
 	for range c.stations {
 		w.addStation()
 	}

@@ -42,6 +42,8 @@ type (
 		Flight Flight
 		Down
 	}
+	// CheckDisk waits until all that the station has written is on its disk. It is answered by [DiskChecked].
+	CheckDisk struct{}
 )
 
 // A Flight numbers an epoch, or a vote, within the sequencer that is working on it.

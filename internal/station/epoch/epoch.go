@@ -118,6 +118,33 @@ type Offer struct {
 	Casual bool `cbor:",omitempty"`
 	// WaitsFor lists the stations for want of which the offer was last returned.
 	WaitsFor []member.ID `cbor:",omitempty"`
+	// Via is the station that relayed the offer, if its own can't reach the sequencer.
+	Via member.ID `cbor:",omitzero"`
+}
+
+// Reply addresses a message about the offer, by the way that it came.
+func (o Offer) Reply(m Down) (to member.ID, _ Down) {
+	if o.Via.IsZero() {
+		return o.Station, m
+	}
+	m.For = o.Station
+	return o.Via, m
+}
+
+// From returns the station on whose stream the offer came.
+func (o Offer) From() member.ID {
+	to, _ := o.Reply(Down{})
+	return to
+}
+
+// SentBy returns the offer as it counts if it came on a station's stream, whatever it says of its sender.
+func (o Offer) SentBy(id member.ID) Offer {
+	if o.Via.IsZero() {
+		o.Station = id
+	} else {
+		o.Via = id
+	}
+	return o
 }
 
 // Edits counts the edits of the offer's runs.

@@ -48,6 +48,8 @@ type (
 	}
 	// Broke says that such a stream has ended, or could not be opened.
 	Broke struct{ To member.ID }
+	// DiskChecked answers CheckDisk, even if the disk gave an error.
+	DiskChecked struct{}
 )
 
 // Calls.

@@ -47,17 +47,32 @@ type Batch struct {
 	Carried []Offer `cbor:",omitempty"` // that the other lane has settled already
 }
 
-// Down is a message from a station that is, or might become, the sequencer. It has one field set.
+// Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
 type Down struct {
-	Leading  *bool     `cbor:"1,keyasint,omitempty"` // comes first, and again whenever it changes
-	Live     *[]Name   `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
-	Order    *Order    `cbor:"3,keyasint,omitempty"`
-	Release  *Name     `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
-	Backup   *Backup   `cbor:"5,keyasint,omitempty"`
-	Queue    *Queue    `cbor:"6,keyasint,omitempty"`
-	Returned *Returned `cbor:"7,keyasint,omitempty"`
-	Answer   *Answer   `cbor:"8,keyasint,omitempty"`
+	Heartbeat *Heartbeat `cbor:"1,keyasint,omitempty"`
+	Live      *[]Name    `cbor:"2,keyasint,omitempty"` // answers Hello: the jobs of all other epochs may go
+	Order     *Order     `cbor:"3,keyasint,omitempty"`
+	Release   *Name      `cbor:"4,keyasint,omitempty"` // the jobs of this epoch may go
+	Backup    *Backup    `cbor:"5,keyasint,omitempty"`
+	Queue     *Queue     `cbor:"6,keyasint,omitempty"`
+	Returned  *Returned  `cbor:"7,keyasint,omitempty"`
+	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
+	// For is the station to pass the message on to, if it is about an offer that was relayed.
+	For member.ID `cbor:"20,keyasint,omitzero"`
 }
+
+// A Heartbeat comes first, whenever it changes, and every HeartbeatInterval while the sender's disk works.
+type Heartbeat struct {
+	// Sequencer is the sender if it leads, or else the one to which it has a stream, if any.
+	Sequencer member.ID `cbor:",omitzero"`
+	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
+	Firm bool `cbor:",omitempty"`
+	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
+	Term uint64
+}
+
+// HeartbeatInterval is how often a station checks its disk, while any has a stream to it.
+const HeartbeatInterval = time.Second
 
 // Queue tells a station that the sequencer is getting somewhere. Large offers are
 // numbered as they arrive, so a call's place is its ticket less those served.

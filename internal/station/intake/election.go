@@ -11,126 +11,213 @@ import (
 const (
 	// redialPause is the time between a broken stream and the next to the same station.
 	redialPause = 500 * time.Millisecond
-	// greetingPatience is how long a station may take to say whether it leads.
-	greetingPatience = 5 * time.Second
+	// heartbeatTimeout is how long a stream may last without a heartbeat. Each needs a
+	// write to disk, as a ballot does, and a disk that is slower than this would fail every vote.
+	heartbeatTimeout = 8 * time.Second
 )
 
-// An election is a station's streams to those that might be its sequencer.
+// A Candidate is this station's own sequencer.
+type Candidate interface {
+	// Attached reports whether a station follows it.
+	Attached(member.ID) bool
+	// Firm reports whether it should keep the lead for now, even if a station of higher rank answers.
+	Firm() bool
+}
+
+// An election is a station's streams to those that might be its sequencer, or know who is.
 type election struct {
 	self     member.ID
 	out      *epoch.Outbox
-	line     []member.ID // those that rank above this station, and then itself
-	stations int
+	line     []*peer // in order of rank, with this station
 	peers    map[member.ID]*peer
-	dialled  []*peer // those with a stream
+	asked    []*peer // those with a stream, or waiting to be dialled again
+	stations int
 
-	leader  member.ID // zero if there is none
-	session int       // counts the streams on which a leader has been followed
-	leading bool
+	sequencer member.ID // zero while there is no way to one
+	leader    member.ID // which gets the offers: the sequencer, or a station that relays them
+	session   int       // counts the streams on which a leader has been followed
+	leading   bool
 }
 
 type peer struct {
 	id      member.ID
+	rank    int
 	open    bool // there is a stream
 	since   epoch.Time
-	greeted bool // on it
-	leads   bool
+	heard   epoch.Time // its last heartbeat, or else the dial
+	greeted bool       // it has sent one on this stream
+	says    epoch.Heartbeat
 	failed  bool // the last stream broke, and no later one has been greeted and lasted
 }
 
-// Leader returns the sequencer that the station follows, or zero, and a number that changes with every stream to one.
+// Leader returns the station that gets the offers, or zero, and a number that changes whenever they must be made again.
 func (e *election) Leader() (id member.ID, session int) { return e.leader, e.session }
+
+// Sequencer returns the sequencer, or zero. It is the leader, unless that is only a relay.
+func (e *election) Sequencer() member.ID { return e.sequencer }
+
+// Following returns the sequencer and whether that is firm, if this station has a stream of its own to it.
+func (e *election) Following() (id member.ID, firm bool) {
+	if e.leader.IsZero() || e.leader != e.sequencer {
+		return member.ID{}, false
+	}
+	return e.leader, e.peers[e.leader].says.Firm
+}
 
 // Leading reports whether this station should be the sequencer.
 func (e *election) Leading() bool { return e.leading }
 
+// Stalled reports whether this station has missed its own heartbeats.
+func (e *election) Stalled() bool { return e.peers[e.self].failed }
+
 // SetRoster takes the roster. A station that has retired ranks last.
 func (e *election) SetRoster(roster epoch.Roster) {
-	line := roster.Succession()
-	e.stations = len(line)
-	if i := slices.Index(line, e.self); i >= 0 {
-		line = line[:i]
+	ids, old := roster.Succession(), e.peers
+	if e.stations = len(ids); !slices.Contains(ids, e.self) {
+		ids = append(slices.Clip(ids), e.self)
 	}
-	e.line = append(slices.Clip(line), e.self)
+	e.line, e.peers = nil, map[member.ID]*peer{}
+	for rank, id := range ids {
+		p := old[id]
+		if p == nil {
+			p = &peer{id: id}
+		}
+		p.rank, e.peers[id], e.line = rank, p, append(e.line, p)
+	}
+	e.askOnly(slices.DeleteFunc(slices.Clone(e.asked), func(p *peer) bool { return e.peers[p.id] == nil }))
 }
 
-// Greeted takes a station's word on whether it leads.
-func (e *election) Greeted(id member.ID, leads bool) {
+// Heard takes a station's heartbeat.
+func (e *election) Heard(now epoch.Time, id member.ID, h epoch.Heartbeat) {
 	if p := e.peers[id]; p != nil && p.open {
-		p.greeted, p.leads = true, leads
-		e.leave(id) // it may have begun a new term
+		if h.Term != p.says.Term {
+			e.leave(id)
+		}
+		p.greeted, p.heard, p.says = true, now, h
 	}
 }
 
-// Broke notes that a stream has ended. One that had worked is dialled again at once, and only then counts as failed.
+// Broke notes that a stream has ended. One that was working until then is dialled
+// again at once, and only then counts as failed. One that had fallen silent has had its chance.
 func (e *election) Broke(now epoch.Time, id member.ID) {
 	if p := e.peers[id]; p != nil && p.open {
-		failed := !p.greeted || now-p.since < redialPause
+		failed := !p.greeted || now-p.since < redialPause || now-p.heard > 3*epoch.HeartbeatInterval
 		e.close(p)
 		p.failed, p.since = failed, now
 	}
 }
 
 func (e *election) close(p *peer) {
-	*p = peer{id: p.id}
-	e.dialled = slices.DeleteFunc(e.dialled, func(other *peer) bool { return other == p })
+	*p = peer{id: p.id, rank: p.rank}
 	e.leave(p.id)
 }
 
 func (e *election) leave(id member.ID) {
 	if e.leader == id {
-		e.leader = member.ID{}
+		e.leader, e.sequencer = member.ID{}, member.ID{}
 		e.session++
 	}
 }
 
-// Elect keeps streams to the stations that matter, and picks the leader. While there
-// is none, it looks twice as far down the line as stations have failed.
-func (e *election) Elect(now epoch.Time) {
-	var leader member.ID
-	var wanted []*peer
-	failed := 0
-	for i, id := range e.line {
-		if !leader.IsZero() || i > 2*failed+1 || id == e.self && failed < i {
-			break
-		}
-		p := e.keep(now, id)
-		if wanted = append(wanted, p); p.leads && !p.failed {
-			leader = id
-		} else if p.failed && id != e.self {
-			failed++
-		}
-	}
-	for _, p := range slices.Clone(e.dialled) {
-		if !slices.Contains(wanted, p) {
+// Elect picks the sequencer and the way to it, and keeps streams to the stations that matter.
+func (e *election) Elect(now epoch.Time, own Candidate) {
+	for _, p := range e.asked {
+		if p.open && now-p.heard > heartbeatTimeout {
 			e.out.Do(epoch.HangUp{To: p.id})
-			e.close(p)
+			e.Broke(now, p.id)
+		}
+		// One that greets and then breaks would otherwise end its successor's term each time that it was dialled.
+		if p.greeted && now-p.since >= redialPause {
+			p.failed = false
 		}
 	}
-	if e.leading = failed == len(e.line)-1; leader != e.leader {
-		e.leader = leader
+	self, best := e.peers[e.self], e.choose(own)
+	e.leading = best.sequencer == self
+	var leader, sequencer member.ID
+	if best.by != nil && best.by.says.Sequencer == best.sequencer.id && (best.by == best.sequencer || best.sequencer.failed) {
+		leader, sequencer = best.by.id, best.sequencer.id
+	}
+	if leader != e.leader || sequencer != e.sequencer {
+		e.leader, e.sequencer = leader, sequencer
 		e.session++
+	}
+	e.askOnly(e.whomToAsk(best, own))
+	for _, p := range e.asked {
+		if !p.open && (!p.failed || now-p.since >= redialPause) {
+			p.open, p.since, p.heard = true, now, now
+			e.out.Do(epoch.Dial{To: p.id})
+		}
 	}
 }
 
-// keep sees that there is a stream to a station, or soon will be.
-func (e *election) keep(now epoch.Time, id member.ID) *peer {
-	p := e.peers[id]
-	if p == nil {
-		p = &peer{id: id}
-		e.peers[id] = p
+// A claim is one station's word that another is the sequencer, or that it is itself.
+type claim struct {
+	sequencer, by *peer
+	firm          bool
+}
+
+func (c claim) beats(other claim) bool {
+	if other.sequencer == nil || c.firm != other.firm {
+		return other.sequencer == nil || c.firm
 	}
-	// One that greets and then breaks would otherwise end its successor's term each time that it was dialled.
-	if p.greeted && now-p.since >= redialPause {
-		p.failed = false
+	return c.sequencer.rank < other.sequencer.rank
+}
+
+// choose returns the best claim, if there is any. What a station says of itself overrides what others say of it.
+func (e *election) choose(own Candidate) (best claim) {
+	if e.Stalled() {
+		return best
 	}
-	if p.open && !p.greeted && now-p.since > greetingPatience {
-		e.out.Do(epoch.HangUp{To: id})
-		e.Broke(now, id)
+	self, answers := e.peers[e.self], func(p *peer) bool { return p.greeted && !p.failed }
+	if firm := own.Firm(); firm || !slices.ContainsFunc(e.line[:self.rank], func(p *peer) bool { return !p.failed }) {
+		best = claim{self, self, firm}
 	}
-	if !p.open && (!p.failed || now-p.since >= redialPause) {
-		p.open, p.since, e.dialled = true, now, append(e.dialled, p)
-		e.out.Do(epoch.Dial{To: id})
+	for _, p := range e.asked {
+		c := claim{e.peers[p.says.Sequencer], p, p.says.Firm}
+		if answers(p) && c.sequencer != nil && c.sequencer != self && p != self && (c.sequencer == p || !answers(c.sequencer)) && c.beats(best) {
+			best = c
+		}
 	}
-	return p
+	return best
+}
+
+// whomToAsk lists the stations to keep streams to. A follower keeps trying all that rank above its sequencer.
+// Any other station asks the first two that don't follow it, and two more for each that fails.
+func (e *election) whomToAsk(best claim, own Candidate) (ask []*peer) {
+	self := e.peers[e.self]
+	if e.Stalled() {
+		return []*peer{self}
+	}
+	following, room := !e.leader.IsZero() && !e.leading, 2
+	for _, p := range e.line {
+		if room == 0 || following && p == best.sequencer {
+			break
+		} else if p == self || own.Attached(p.id) {
+			continue
+		}
+		if ask = append(ask, p); p.failed {
+			room++
+		} else if !following {
+			room--
+		}
+	}
+	for _, p := range []*peer{best.sequencer, best.by} {
+		if p != nil && !slices.Contains(ask, p) {
+			ask = append(ask, p)
+		}
+	}
+	return ask
+}
+
+// askOnly hangs up on all other stations, and forgets that they have failed.
+func (e *election) askOnly(ask []*peer) {
+	for _, p := range e.asked {
+		if slices.Contains(ask, p) {
+			continue
+		} else if p.open {
+			e.out.Do(epoch.HangUp{To: p.id})
+		}
+		e.close(p)
+	}
+	e.asked = ask
 }

@@ -2,11 +2,18 @@
 //
 // # Whom to follow
 //
-// The roster ranks the stations. Each keeps a stream to the sequencer and to all that rank
-// above it, and a station says on such a stream whether it leads. A station follows the
-// highest that does, and leads itself only when no higher one answers at all. So a station
-// that has merely lost its own way to the sequencer finds the second in line standing by,
-// and does not set up a rival. Each side of a split gets a sequencer of its own.
+// The roster ranks the stations. On each stream that is opened to it, a station sends a heartbeat
+// that names its sequencer. One that falls silent has failed, whether it has stopped, is
+// cut off, or its disk hangs. A station puts itself forward once all of higher rank have failed.
+//
+// One rule then picks the sequencer from all that a station hears of, itself included: a firm
+// one, or else the one of highest rank. A sequencer is firm while most stations follow it. So one that
+// comes back follows its stand-in, until that hands back the lead between two large epochs. Each side
+// of a split gets a sequencer of its own, and afterwards the larger side is not disturbed. If a station can't reach
+// the sequencer that it has picked, it sends its offers through the station that named it, and takes no jobs.
+//
+// A follower keeps streams to all that rank above its sequencer. A sequencer keeps
+// asking the first stations that don't follow it, which is how it learns of a rival.
 //
 // # Calls
 //
@@ -77,7 +84,7 @@ type call struct {
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
 func New(self member.ID, out *epoch.Outbox) *Intake {
-	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out, peers: map[member.ID]*peer{}}}
+	return &Intake{out: out, withdrawn: map[uint64]*call{}, election: election{self: self, out: out}}
 }
 
 // Submit begins a call.
@@ -220,10 +227,12 @@ func (c *call) lane() int {
 
 // trouble says why no call is getting anywhere, if that is so.
 func (in *Intake) trouble(now epoch.Time) string {
-	if in.leader.IsZero() && now-in.heard > vacancyPatience {
+	if in.Stalled() && now-in.heard > vacancyPatience {
+		return "this station's disk does not respond"
+	} else if in.leader.IsZero() && now-in.heard > vacancyPatience {
 		return "this station can't reach the one that orders the settling"
 	} else if now-in.heard > silencePatience {
-		return "station " + in.leader.String() + ", which orders the settling, is getting nowhere"
+		return "station " + in.sequencer.String() + ", which orders the settling, is getting nowhere"
 	}
 	return ""
 }

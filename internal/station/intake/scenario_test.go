@@ -1,7 +1,11 @@
 package intake_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/history"
@@ -15,8 +19,12 @@ import (
 // Call 1 hands in commit 1.
 //
 //	start c abcde         starts station c, with this roster; "roster abd" changes that
-//	leads a               has a say on its stream that it leads, and "stands-by a" that it doesn't
+//	leads a               has a say on its stream that it leads, in a new term, perhaps as "firm"
+//	stands-by b           has b say that it doesn't, or that it follows another: "for=a"
+//	silent a              stops the heartbeats in which a goes on saying so
 //	broke ab              ends these streams, or fails to open them
+//	disk hangs            leaves the checks of this station's disk unanswered, until "disk works"
+//	relay d 1             has d send this station its offer 1, and "answer a 1 for=d" has a answer that
 //	submit 1              begins a call, which may be "large", "empty", or so "bulky" that it fills the station's share
 //	withdraw 1            ends it
 //	ticket a 1 7          has a give call 1 ticket 7, and "served a 5" say that it has served five
@@ -30,23 +38,53 @@ func TestScenarios(t *testing.T) {
 type world struct {
 	*scenario.Script
 	machine *shore.Machine
+	self    member.ID
+	says    map[member.ID]epoch.Heartbeat // on each stream
+	silent  map[member.ID]bool
+	terms   uint64
+	hung    bool
+	leads   bool
+	said    epoch.Heartbeat
 }
 
-func (w *world) Tick() { w.step(epoch.Tick{}) }
+func (w *world) Tick() {
+	for _, id := range slices.SortedFunc(maps.Keys(w.says), member.ID.Compare) {
+		if h, open := w.says[id]; open && !w.silent[id] && !(w.hung && id == w.self) {
+			w.step(epoch.GotDown{From: id, Down: epoch.Down{Heartbeat: &h}})
+		}
+	}
+	w.step(epoch.Tick{})
+}
 
 func (w *world) Do(c scenario.Command) bool {
 	hear := func(m epoch.Down) { w.step(epoch.GotDown{From: c.Station(1), Down: m}) }
 	switch first, second := scenario.Number(c.Word(1)), scenario.Number(c.Word(2)); c[0] {
 	case "start":
 		w.machine = shore.New(c.Station(1), scenario.Roster(c[2]), []history.Root{{}})
-		w.machine.Step(w.Now, epoch.Opened{From: member.ID{'z'}}) // to hear when it begins or ceases to lead
+		w.self, w.says, w.silent, w.leads = c.Station(1), map[member.ID]epoch.Heartbeat{}, map[member.ID]bool{}, false
 		w.Tick()
 	case "roster":
 		w.step(epoch.RosterChanged{Roster: scenario.Roster(c[1])})
 	case "leads", "stands-by":
-		hear(epoch.Down{Leading: new(c[0] == "leads")})
+		w.terms++
+		h := epoch.Heartbeat{Firm: c.Has("firm"), Term: w.terms}
+		if named := scenario.IDs(c.Value("for") + scenario.If(c[0] == "leads", c[1])); len(named) > 0 {
+			h.Sequencer = named[0]
+		}
+		w.says[c.Station(1)], w.silent[c.Station(1)] = h, false
+		hear(epoch.Down{Heartbeat: &h})
+	case "silent":
+		w.silent[c.Station(1)] = true
+	case "relay":
+		w.machine.Step(w.Now, epoch.Opened{From: c.Station(1)})
+		w.step(epoch.GotUp{From: c.Station(1), Up: epoch.Up{Offer: &epoch.Offer{Call: second, Runs: scenario.Runs(c[2], 1)}}})
+	case "disk":
+		if w.hung = c[1] == "hangs"; !w.hung {
+			w.step(epoch.DiskChecked{})
+		}
 	case "broke":
 		for _, id := range scenario.IDs(c[1]) {
+			delete(w.says, id)
 			w.step(epoch.Broke{To: id})
 		}
 	case "submit":
@@ -65,7 +103,9 @@ func (w *world) Do(c scenario.Command) bool {
 	case "return":
 		hear(epoch.Down{Returned: &epoch.Returned{Call: second, Why: c.Value("why"), WaitsFor: scenario.IDs(c.Value("for"))}})
 	case "answer":
-		hear(epoch.Down{Answer: &epoch.Answer{Root: scenario.Root(c.Value("root")), Calls: []epoch.Settled{{Call: second}}}})
+		m := epoch.Down{Answer: &epoch.Answer{Root: scenario.Root(c.Value("root")), Calls: []epoch.Settled{{Call: second}}}}
+		copy(m.For[:], c.Value("for"))
+		hear(m)
 	case "unmet":
 		w.step(epoch.Unmet{Call: first, Why: c.Value("why"), RunsHeld: c.Has("runs-held")})
 	default:
@@ -77,19 +117,34 @@ func (w *world) Do(c scenario.Command) bool {
 var bulk = make([]byte, 64<<20)
 
 func (w *world) step(e epoch.Event) {
-	for _, action := range w.machine.Step(w.Now, e) {
+	actions := w.machine.Step(w.Now, e)
+	if w.leads != w.machine.Leading() {
+		w.leads = !w.leads
+		w.Say("lead%s", scenario.If(!w.leads, " no more"))
+	}
+	for _, action := range actions {
 		switch a := action.(type) {
 		case epoch.Dial:
 			w.Say("dial %s", a.To)
 		case epoch.HangUp:
+			delete(w.says, a.To)
 			w.Say("hang up on %s", a.To)
+		case epoch.CheckDisk:
+			if !w.hung {
+				defer w.step(epoch.DiskChecked{})
+			}
 		case epoch.SendDown:
-			w.Say("lead%s", scenario.If(!*a.Leading, " no more"))
+			if a.Answer != nil {
+				w.Say("pass the answer on to %s", a.To)
+			} else if h := a.Heartbeat; h != nil && *h != w.said {
+				w.said = *h
+				w.Say("say that the sequencer is %s, in term %d", cmp.Or(strings.Trim(scenario.Letters(h.Sequencer), "\x00"), "unknown"), h.Term)
+			}
 		case epoch.SendUp:
 			if o := a.Offer; o == nil {
 				w.Say("follow %s", a.To)
 			} else {
-				w.Say("offer %d to %s%s%s", o.Call, a.To, scenario.If(len(o.Runs) == 0, ", without commits"),
+				w.Say("offer %d to %s%s%s%s", o.Call, a.To, scenario.If(!o.Via.IsZero(), ", for "+scenario.Letters(o.Station)), scenario.If(len(o.Runs) == 0, ", without commits"),
 					scenario.If(len(o.WaitsFor) > 0, ", waiting for "+scenario.Letters(o.WaitsFor...)))
 			}
 		case epoch.Tell:

@@ -15,12 +15,18 @@ type pairOfStations [2]member.ID
 func (p pairOfStations) Succession() []member.ID          { return p[:] }
 func (p pairOfStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(p[:]) }
 
+type idle struct{}
+
+func (idle) Attached(member.ID) bool { return false }
+func (idle) Firm() bool              { return false }
+
 func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 	var out epoch.Outbox
 	stations := pairOfStations{{1}, {2}}
 	in, waiting := New(stations[1], &out), ""
 	advance := func(now epoch.Time) {
-		in.Elect(now)
+		in.Heard(now, stations[0], epoch.Heartbeat{Sequencer: stations[0]})
+		in.Elect(now, idle{})
 		in.Advance(now)
 		for _, action := range out.Take() {
 			if tell, ok := action.(epoch.Tell); ok {
@@ -30,7 +36,6 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 	}
 	in.SetRoster(stations)
 	advance(0)
-	in.Greeted(stations[0], true)
 	in.Submit(0, epoch.Offer{Call: 1})
 	now := epoch.Time(0)
 	for ; now <= silencePatience; now += time.Second {

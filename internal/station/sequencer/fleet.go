@@ -28,6 +28,7 @@ type fleet struct {
 	succession []member.ID
 	stations   map[member.ID]*station
 	inOrder    []*station
+	attached   int
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
 }
 
@@ -37,6 +38,7 @@ type station struct {
 	open     bool // it has a stream
 	attached bool // and has said hello on it
 	up       bool // it is attached, or was until a moment ago
+	joined   epoch.Time
 	left     epoch.Time
 	ready    bool
 	calls    int
@@ -52,6 +54,9 @@ func (f *fleet) listed() []*station { return f.inOrder }
 func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(key) }
 
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
+
+// Attached reports whether a station follows this sequencer.
+func (f *fleet) Attached(id member.ID) bool { return f.stations[id] != nil && f.stations[id].attached }
 
 func (f *fleet) Spared(id member.ID) bool {
 	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet
@@ -83,13 +88,13 @@ func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration)
 		s.stations[id], s.inOrder = st, append(s.inOrder, st)
 	}
 	st.open, st.distance = true, distance
-	s.send(id, epoch.Down{Leading: new(s.term != nil)})
 }
 
 // Closed notes that a station's stream has ended.
 func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 	if st := s.stations[id]; st != nil && st.attached {
 		st.open, st.attached, st.left = false, false, now
+		s.attached--
 	} else if st != nil {
 		st.open = false
 	}
@@ -97,6 +102,9 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 
 // attach takes a station's hello.
 func (s *Sequencer) attach(st *station, hello epoch.Hello) {
+	if !st.attached {
+		s.attached, st.joined = s.attached+1, s.now
+	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	if s.inherit(st.id, hello); !s.started {
 		return
@@ -113,11 +121,13 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 }
 
 // start reports whether the term's work can begin, as the stations have had time to attach.
+// Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
-	if s.down = nil; len(s.Down()) > 0 && s.now-s.began < attachPatience {
+	below := s.succession[max(slices.Index(s.succession, s.self), 0):]
+	if s.now-s.began < attachPatience && slices.ContainsFunc(below, func(id member.ID) bool { return !s.Up(id) }) {
 		return false
 	}
-	s.started, s.tip = true, s.heads[0]
+	s.started, s.tip, s.down = true, s.heads[0], nil
 	s.resume()
 	for _, st := range s.listed() {
 		if st.attached {

@@ -17,6 +17,27 @@ import (
 // backupTime is how long a backup may take to reach the standby.
 const backupTime = time.Second
 
+// handBackTime is how long a station of higher rank must have followed before it gets the lead back.
+// That is time enough for the pings between the two to bring any root that it settled while it was away.
+const handBackTime = 5 * time.Second
+
+// Firm reports whether this sequencer keeps the lead against any other. It does while most stations follow it,
+// unless one of higher rank is ready to take over, and no large call would be interrupted.
+func (s *Sequencer) Firm() bool {
+	if s.term == nil || 2*s.attached <= len(s.succession) {
+		return false
+	}
+	rank := slices.Index(s.succession, s.self)
+	isReady := func(id member.ID) bool {
+		return s.Attached(id) && s.stations[id].ready && s.now-s.stations[id].joined >= handBackTime
+	}
+	if rank >= 0 && !slices.ContainsFunc(s.succession[:rank], isReady) {
+		return true
+	}
+	return len(s.heads) > 1 || len(s.script)+len(s.large.queue)+len(s.published) > 0 ||
+		slices.ContainsFunc(s.inFlight(), func(f *flight) bool { return f.large })
+}
+
 type handover struct {
 	// The standby may list the epochs that were last published until backedUpBy. Their jobs stay, or the next sequencer would do them again.
 	published  []*flight
@@ -82,7 +103,7 @@ func (s *Sequencer) resume() {
 	for _, b := range backup.Epochs {
 		next := scripted{name: b.Name, carried: b.Carried}
 		for _, offer := range b.Offers {
-			c := s.calls[callID{offer.Station, offer.Call}]
+			c := s.calls[idOf(offer)]
 			if c == nil {
 				c = s.admit(offer)
 			}

@@ -27,10 +27,13 @@ const (
 	maxCalls = 1024
 )
 
+// An offer that comes again by another way is another call, and is answered by that way.
 type callID struct {
-	station member.ID
-	number  uint64
+	station, via member.ID
+	number       uint64
 }
+
+func idOf(o epoch.Offer) callID { return callID{o.Station, o.Via, o.Call} }
 
 // A call is an offer in hand.
 type call struct {
@@ -102,12 +105,12 @@ func (s *Sequencer) flight(number epoch.Flight) *flight {
 
 // take puts a new offer where it belongs.
 func (s *Sequencer) take(offer epoch.Offer) {
-	c := s.calls[callID{offer.Station, offer.Call}]
+	c := s.calls[idOf(offer)]
 	switch {
 	case c != nil:
 		s.tellTicket(c)
 	case len(offer.WaitsFor) > 0 && s.started && !slices.ContainsFunc(offer.WaitsFor, func(id member.ID) bool { return !slices.Contains(s.Down(), id) }):
-		s.send(offer.Station, epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}})
+		s.send(offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}}))
 	case len(offer.Runs) == 0:
 		s.due = append(s.due, s.admit(offer))
 	case offer.Rows.Held() || s.recentEdits > maxRecentEdits:
@@ -119,21 +122,21 @@ func (s *Sequencer) take(offer epoch.Offer) {
 
 func (s *Sequencer) admit(offer epoch.Offer) *call {
 	c := &call{Offer: offer}
-	if s.calls[callID{c.Station, c.Call}] = c; s.stations[c.Station] != nil {
-		s.stations[c.Station].calls++
+	if s.calls[idOf(c.Offer)] = c; s.stations[c.From()] != nil {
+		s.stations[c.From()].calls++
 	}
 	return c
 }
 
 func (s *Sequencer) forget(c *call) {
-	if delete(s.calls, callID{c.Station, c.Call}); s.stations[c.Station] != nil {
-		s.stations[c.Station].calls = max(s.stations[c.Station].calls-1, 0)
+	if delete(s.calls, idOf(c.Offer)); s.stations[c.From()] != nil {
+		s.stations[c.From()].calls = max(s.stations[c.From()].calls-1, 0)
 	}
 }
 
 func (s *Sequencer) giveBack(c *call, f epoch.Failure) {
 	s.forget(c)
-	s.send(c.Station, epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}})
+	s.send(c.Reply(epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}}))
 }
 
 func (s *Sequencer) queueLarge(c *call) {
@@ -144,7 +147,7 @@ func (s *Sequencer) queueLarge(c *call) {
 
 func (s *Sequencer) tellTicket(c *call) {
 	if c.ticket > 0 {
-		s.send(c.Station, epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}})
+		s.send(c.Reply(epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}}))
 	}
 }
 

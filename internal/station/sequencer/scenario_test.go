@@ -36,6 +36,7 @@ import (
 //	down cd, up cd     end these stations' streams, and open new ones
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
+//	firm               shows whether it would keep the lead
 //	roots              shows what collections must spare
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
@@ -124,6 +125,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
+	case "firm":
+		w.Say("firm: %v", s.Firm())
 	case "roots":
 		w.Say("roots %s", scenario.Join(slices.Compact(s.Roots()), " ", scenario.Show))
 	default:

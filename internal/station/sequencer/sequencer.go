@@ -104,9 +104,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		}
 		s.term = nil
 	}
+	s.attached = 0
 	for _, st := range s.listed() {
 		st.attached, st.up, st.calls = false, false, 0
-		s.send(st.id, epoch.Down{Leading: &leading})
 	}
 }
 
@@ -151,9 +151,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	case m.Ready != nil:
 		st.ready = *m.Ready
 	case m.Offer != nil:
-		offer := *m.Offer
-		offer.Station = from
-		s.take(offer)
+		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
 		s.moved = s.moved || m.Report.Moved
 		for _, f := range s.inLanes() {

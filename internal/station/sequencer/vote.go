@@ -42,7 +42,7 @@ func (s *Sequencer) vote() {
 		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
 	}
 	for _, c := range s.voters {
-		s.ballot.Askers = append(s.ballot.Askers, c.Station)
+		s.ballot.Askers = append(s.ballot.Askers, c.From())
 	}
 	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
 	s.ballot.Askers = slices.Compact(s.ballot.Askers)
@@ -58,6 +58,9 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	ballot, voters, flights := s.ballot, s.voters, s.inVote
 	s.ballot, s.voters, s.inVote = nil, nil, nil
 	answers := map[member.ID][]epoch.Settled{}
+	answer := func(calls ...epoch.Settled) epoch.Down {
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: calls}}
+	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
 			c.staleAt = now + freshPatience
@@ -66,7 +69,11 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 		case !e.Safe:
 			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
 		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
-			answers[c.Station] = append(answers[c.Station], epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts})
+			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts}); c.Via.IsZero() {
+				answers[c.Station] = append(answers[c.Station], settled)
+			} else {
+				s.send(c.Reply(answer(settled)))
+			}
 			s.forget(c)
 		default:
 			s.due, s.rejected, s.revoteAt = append(s.due, c), ballot.Root, now+votePause
@@ -74,7 +81,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	for _, id := range ballot.Askers {
 		if len(answers[id]) > 0 {
-			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
+			s.send(id, answer(answers[id]...))
 		}
 	}
 	if large := slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return !f.large }); len(large) > 0 {

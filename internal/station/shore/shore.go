@@ -29,6 +29,7 @@ import (
 
 // A Machine is one station's part in settling. It is not safe for concurrent use.
 type Machine struct {
+	self      member.ID
 	out       epoch.Outbox
 	intake    *intake.Intake
 	sequencer *sequencer.Sequencer
@@ -37,11 +38,12 @@ type Machine struct {
 	session int
 	ready   bool
 	backup  *epoch.Backup // for the next sequencer
+	heartbeat
 }
 
 // New returns the machine of a station that has just started.
 func New(self member.ID, roster epoch.Roster, heads []history.Root) *Machine {
-	m := new(Machine)
+	m := &Machine{self: self}
 	m.intake, m.sequencer, m.owner = intake.New(self, &m.out), sequencer.New(self, &m.out), owner.New(self, &m.out)
 	m.intake.SetRoster(roster)
 	m.sequencer.SetRoster(0, roster)
@@ -50,10 +52,13 @@ func New(self member.ID, roster epoch.Roster, heads []history.Root) *Machine {
 }
 
 // Sequencer returns the station that this one follows, or zero.
-func (m *Machine) Sequencer() member.ID {
-	id, _ := m.intake.Leader()
-	return id
-}
+func (m *Machine) Sequencer() member.ID { return m.intake.Sequencer() }
+
+// Leading reports whether this station's own sequencer is at work.
+func (m *Machine) Leading() bool { return m.intake.Leading() }
+
+// Stalled reports whether the station has left off settling because its disk hangs.
+func (m *Machine) Stalled() bool { return m.intake.Stalled() }
 
 // Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
 func (m *Machine) Roots() []history.Root {
@@ -72,12 +77,17 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.Tick:
 		m.sequencer.Tick(now)
 		m.owner.Tick(now)
+		m.checkDisk(now)
+	case epoch.DiskChecked:
+		m.checking = false
+		m.say(now, m.callers...)
 	case epoch.RosterChanged:
 		m.intake.SetRoster(e.Roster)
 		m.sequencer.SetRoster(now, e.Roster)
 	case epoch.ReadyChanged:
-		if m.ready = e.Ready; !m.Sequencer().IsZero() {
-			m.out.Do(epoch.SendUp{To: m.Sequencer(), Up: epoch.Up{Ready: &e.Ready}})
+		m.ready = e.Ready
+		if sequencer, _ := m.intake.Following(); !sequencer.IsZero() {
+			m.out.Do(epoch.SendUp{To: sequencer, Up: epoch.Up{Ready: &e.Ready}})
 		}
 	case epoch.GotDown:
 		m.got(now, e)
@@ -101,11 +111,17 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 	case epoch.HeadsChanged:
 		m.sequencer.SetHeads(now, e.Heads)
 	case epoch.Opened:
+		m.closed(e.From)
+		m.callers = append(m.callers, e.From)
 		m.sequencer.Opened(now, e.From, e.Distance)
+		m.say(now, e.From)
 	case epoch.Closed:
+		m.closed(e.From)
 		m.sequencer.Closed(now, e.From)
 	case epoch.GotUp:
-		m.sequencer.Got(now, e.From, e.Up)
+		if m.sequencer.Got(now, e.From, e.Up); e.Offer != nil && !m.Leading() {
+			m.relayOffer(e.From, *e.Offer)
+		}
 	case epoch.Planned:
 		m.sequencer.Planned(now, e)
 	case epoch.Divided:
@@ -144,13 +160,16 @@ func (m *Machine) stepOwner(now epoch.Time, event epoch.Event) bool {
 }
 
 func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
-	if e.Leading != nil {
-		m.intake.Greeted(e.From, *e.Leading)
+	if e.Heartbeat != nil {
+		m.intake.Heard(now, e.From, *e.Heartbeat)
 		return
-	} else if e.From != m.Sequencer() {
+	} else if leader, _ := m.intake.Leader(); e.From != leader {
+		return
+	} else if m.relayReply(e.Down); !e.For.IsZero() {
 		return
 	}
 	switch m.intake.Got(now, e.Down); {
+	case e.From != m.Sequencer(): // a relay gives no orders
 	case e.Order != nil:
 		m.owner.Order(now, e.Order)
 	case e.Live != nil:
@@ -167,15 +186,17 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 
 // follow holds the election, and says hello if there is a new stream to a sequencer.
 func (m *Machine) follow(now epoch.Time) {
-	m.intake.Elect(now)
-	m.sequencer.Lead(now, m.intake.Leading())
-	leader, session := m.intake.Leader()
-	if session == m.session {
+	led := m.Leading()
+	m.intake.Elect(now, m.sequencer)
+	m.sequencer.Lead(now, m.Leading())
+	_, session := m.intake.Leader()
+	if m.announce(now, led != m.Leading() || !led && session != m.session); session == m.session {
 		return
 	}
 	m.session = session
 	m.intake.Restart(now)
-	if m.owner.Follow(leader); !leader.IsZero() {
-		m.out.Do(epoch.SendUp{To: leader, Up: epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup}}})
+	sequencer, _ := m.intake.Following()
+	if m.owner.Follow(sequencer); !sequencer.IsZero() {
+		m.out.Do(epoch.SendUp{To: sequencer, Up: epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup}}})
 	}
 }

@@ -15,7 +15,7 @@ type station struct {
 	number int
 	id     member.ID
 	shore  *shore.Machine
-	events int // that the machines have taken, apart from ticks
+	events int // that the machines have taken, apart from ticks and heartbeats
 
 	up, down map[member.ID]*stream
 	jobs     map[epoch.Attempt]*job
@@ -50,7 +50,14 @@ func (st *station) do(actions []epoch.Action) {
 		case epoch.SendUp:
 			st.up[a.To].send(bytesUp(a.Up), 0, func() { w.station(a.To).step(epoch.GotUp{From: st.id, Up: a.Up}) })
 		case epoch.SendDown:
-			st.down[a.To].send(w.bytesDown(a), 0, func() { w.station(a.To).step(epoch.GotDown{From: st.id, Down: a.Down}) })
+			to, got := w.station(a.To), epoch.GotDown{From: st.id, Down: a.Down}
+			if a.Heartbeat != nil { // like the link's pings, which they replace, they cost nothing here
+				st.after(st.delay+to.delay, func() { to.do(to.shore.Step(st.now, got)) })
+			} else {
+				st.down[a.To].send(w.bytesDown(a), 0, func() { to.step(got) })
+			}
+		case epoch.CheckDisk:
+			st.after(0, func() { st.do(st.shore.Step(st.now, epoch.DiskChecked{})) })
 		case epoch.Plan:
 			st.plan(a)
 		case epoch.Divide:
@@ -81,7 +88,9 @@ func (st *station) do(actions []epoch.Action) {
 			st.finish(a)
 		case epoch.Warn:
 			w.troubles = append(w.troubles, a.Text+": "+a.Why)
-		case epoch.HangUp, epoch.Keep:
+		case epoch.HangUp:
+			st.up[a.To].send(0, 0, func() { w.station(a.To).step(epoch.Closed{From: st.id}) })
+		case epoch.Keep:
 		default:
 			panic(fmt.Sprintf("the model has no cost for the action %T", action))
 		}

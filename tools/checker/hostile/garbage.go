@@ -58,11 +58,13 @@ func (t *thief) shirk(ctx context.Context, at link.Target) {
 		return
 	}
 	defer s.Close()
+	var term uint64
 	for down := new(epoch.Down); s.Recv(down) == nil; down = new(epoch.Down) {
 		if down.Order != nil {
 			t.count("reports of " + babble(ctx, s))
 			return
-		} else if down.Leading != nil && *down.Leading {
+		} else if h := down.Heartbeat; h != nil && h.Sequencer == s.Peer().ID && h.Term != term {
+			term = h.Term
 			s.Send(epoch.Up{Hello: &epoch.Hello{Ready: true}})
 		}
 	}
