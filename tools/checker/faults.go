@@ -90,7 +90,10 @@ func (r *rig) play() {
 	for i, all := 0, r.allowedScenarios(trials()); i < r.trials && len(all) > 0; i++ {
 		rest = append(rest, all[(int(r.seed)+i)%len(all)])
 	}
-	for _, s := range append(rest, r.allowedScenarios(visits())...) {
+	if rest = append(rest, r.allowedScenarios(visits())...); r.only != "" || r.seed%4 == 2 {
+		rest = append(rest, r.allowedScenarios(sequencerFaults())...)
+	}
+	for _, s := range rest {
 		if r.noteDeaths(); r.ctx.Err() == nil {
 			s.play(r.newBlow(s.name, nil))
 			r.history.Note(history.Healed, "%s", s.name)
