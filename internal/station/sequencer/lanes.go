@@ -176,6 +176,7 @@ func (s *Sequencer) cut(l *lane) {
 		s.follow(f)
 	} else if l.large {
 		f.carried, f.upTo = slices.Clone(s.recent[f.upTo:]), len(s.recent)
+		s.takeTurns()
 		f.calls = l.batch(max(leastLargeEdits, stationEdits*uint64(len(s.succession))))
 		s.served = max(s.served, f.calls[len(f.calls)-1].ticket)
 		s.tellProgress()

@@ -12,6 +12,7 @@
 // Each lane is a chain of epochs in flight. The next is cut as soon as the last has
 // its documents, and takes all that is waiting, up to a limit. One epoch's
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
+// The large lane takes each station's calls in turn.
 // A large epoch also waits until half the jobs of the last one's indexes are built, and cores fall idle.
 //
 // The small lane moves the tip, the root that is put to the vote. The large lane
@@ -40,7 +41,7 @@
 //
 // # Cost
 //
-// Each call is touched a fixed number of times, and no step looks through the queues.
+// Each call is touched a fixed number of times, on average, however long the queues are.
 // The rest of the work is for each epoch, and goes with the segments that it changes.
 package sequencer
 
@@ -77,6 +78,7 @@ type term struct {
 	recentEdits uint64
 
 	tickets, served uint64 // of large offers
+	dealt           uint64 // tickets, when the stations' calls were last put in turn
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
