@@ -197,7 +197,7 @@ func TestAGroupThatIsDownHoldsUpOnlyTheCallsThatNeedIt(t *testing.T) {
 		median, most float64 // times as long as with all stations up
 	}{
 		{"small calls", 120, 500 * time.Millisecond, 10, 1.25, 2},
-		{"a burst of large calls", 30, 0, 20_000, 6, 6},
+		{"a burst of large calls", 30, 0, 20_000, 2, 4},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

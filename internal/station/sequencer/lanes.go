@@ -372,8 +372,8 @@ func noteConflicts(calls []*call, f *flight) {
 	}
 }
 
-// fail gives up the epoch at place i of a lane, and those that build on it. Any of
-// its calls may be at fault, so they go again in halves. One that was alone goes back to its station.
+// fail gives up the epoch at place i of a lane, and those that build on it. The calls that can't be
+// at fault go again first, together, and the others in halves. One that was alone goes back to its station.
 func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	f := l.flights[i]
 	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
@@ -381,9 +381,25 @@ func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 		s.giveBack(f.calls[0], failure)
 		f.calls = nil
 	}
-	for _, c := range f.calls {
-		c.company = (len(f.calls) + 1) / 2
+	var cleared, suspects []*call
+	var names map[epoch.Name]bool
+	if failure.Kind == epoch.Missing && f.root() == nil {
+		names = f.assembler.Cleared()
 	}
+	for _, c := range f.calls {
+		if names[c.Rows.Name] {
+			c.company, cleared = 0, append(cleared, c)
+		} else {
+			suspects = append(suspects, c)
+		}
+	}
+	if len(suspects) == 0 {
+		cleared, suspects = nil, cleared
+	}
+	for _, c := range suspects {
+		c.company = (len(suspects) + 1) / 2
+	}
+	f.calls = append(cleared, suspects...)
 	if s.abandon(l, i); f.onto != nil {
 		s.fail(&s.large, 0, failure) // its root can't be brought up to date
 	}

@@ -23,7 +23,7 @@ import (
 //
 //	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
 //	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3".
-//	                   It may be a request to "recompute"
+//	                   It may be a request to "recompute", or touch a segment that "needs=bce" as its custodians
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but doesn't copy them yet
@@ -53,6 +53,7 @@ type world struct {
 
 	offered map[rune]scenario.Command // that brought each commit
 	heads   []history.Root
+	needs   map[epoch.Name]string
 	labels  map[epoch.Name]string
 	orders  map[string]epoch.SendDown // the latest, by epoch and stage
 	hellos  map[member.ID]*epoch.Hello
@@ -63,7 +64,7 @@ type world struct {
 
 func newWorld(s *scenario.Script) *world {
 	w := &world{Script: s, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
-		orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
+		needs: map[epoch.Name]string{}, orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
 	for _, id := range fleet.Succession() {
 		w.hellos[id] = &epoch.Hello{Ready: true}
 	}
@@ -148,6 +149,7 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
+		w.needs[offer.Rows.Name] = c.Value("needs")
 	}
 	return offer
 }
@@ -206,7 +208,13 @@ func (w *world) carryOut() {
 			w.sequencer.Planned(w.Now, w.plan(a))
 		case epoch.Divide:
 			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
-			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: make([]epoch.Bits, len(a.Inputs))})
+			touches := make([]epoch.Bits, len(a.Inputs))
+			for i, in := range a.Inputs {
+				if group := w.needs[in.Rows.Name]; group != "" {
+					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
+				}
+			}
+			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches})
 		case epoch.Assemble:
 			root := history.Root{Hash: a.Log, Log: a.Log}
 			if a.Check == nil {

@@ -29,8 +29,8 @@
 //
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
-// as when a whole group of custodians is down, it is cut again in halves, until the
-// offers at fault are alone and go back too. The epochs that built on it are cut again.
+// as when a whole group of custodians is down, the offers that can't have needed that group go on together.
+// The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
 // # Other sequencers
