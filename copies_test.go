@@ -182,8 +182,8 @@ func TestAllCopiesWaitsForARootThatAStationHasSkipped(t *testing.T) {
 
 func TestInALargeFleetAllCopiesCountsTheCoordinatorToo(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, 26, 5)
-	coordinator, other := f.stations[0], f.stations[25]
+	f := newFleet(t, member.SmallFleet+1, 5) // the smallest that is large
+	coordinator, other := f.stations[0], f.stations[member.SmallFleet]
 	eventually(t, "everything had all its copies", func() bool { return must(other.Status(patient)).AllCopies })
 	// It alone lacks a root, which nobody can supply.
 	var b chunk.Batch
@@ -193,6 +193,12 @@ func TestInALargeFleetAllCopiesCountsTheCoordinatorToo(t *testing.T) {
 	eventually(t, "another station said so", func() bool {
 		st := must(other.Status(patient))
 		return !st.AllCopies && strings.Contains(strings.Join(st.Waiting, "\n"), coordinator.self.ID().String()+" is still fetching")
+	})
+	// It hears of the others only from the sequencer, as it doesn't ping them all.
+	check(t, f.stations[10].Close())
+	eventually(t, "it pointed to the sequencer's status", func() bool {
+		st := must(other.Status(patient))
+		return strings.Contains(strings.Join(st.Waiting, "\n"), "status on "+st.Sequencer+" lists them")
 	})
 }
 

@@ -75,6 +75,8 @@ func (p *pulse) lastFrom(id member.ID) ping {
 	return p.last[id]
 }
 
+func (s *Station) inLargeFleet() bool { return len(s.roster().Stations()) > smallFleet }
+
 // down lists the stations that seem to be down.
 func (s *Station) down() []member.ID {
 	return slices.DeleteFunc(s.others(), func(id member.ID) bool { return !s.x.Health.Down(id) })
@@ -95,13 +97,13 @@ func (s *Station) Sequencer() member.ID {
 func (s *Station) pulseLoop(ctx context.Context) {
 	for turn := rand.N(restfulPulse); ; turn++ {
 		sequencer, targets := s.Sequencer(), s.others()
-		large := len(targets) > smallFleet
+		large := s.inLargeFleet()
 		if sequencer != s.self && large {
 			ids := s.succession()
 			targets = append(ids[:slices.Index(ids, sequencer)+1], targets[rand.N(len(targets))])
 		}
 		rosterChanged := s.x.Book.Changed()
-		if len(s.others()) > smallFleet {
+		if large {
 			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
 		}
 		for _, id := range targets {
@@ -128,9 +130,9 @@ func (s *Station) ownPing() ping {
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, s.kin.Pedigrees.Of(head.Hash))
 	}
-	if others := s.others(); len(others) > smallFleet && s.Sequencer() == s.self {
+	if s.inLargeFleet() && s.Sequencer() == s.self {
 		p.Down = s.down()
-		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(others, func(id member.ID) bool { return s.whyIncomplete(id) != "" })
+		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(s.others(), func(id member.ID) bool { return s.whyIncomplete(id) != "" })
 	}
 	return p
 }
@@ -187,7 +189,7 @@ func (s *Station) servePing(_ context.Context, from member.Member, p ping) (ping
 // feedDelay is how long after a ping has named a root its frames may begin to come. The sequencer has the root
 // before the witnesses do, and a large fleet's may take them all the time that a vote has.
 func (s *Station) feedDelay() time.Duration {
-	if len(s.others()) > smallFleet {
+	if s.inLargeFleet() {
 		return quorum.VoteTimeout
 	}
 	return epoch.SpreadTime

@@ -58,7 +58,7 @@ func (s *Station) Status(ctx context.Context) Status {
 	}
 	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
 	asked, vouched := s.others(), true
-	if len(asked) > smallFleet && st.Sequencer != s.self {
+	if s.inLargeFleet() && st.Sequencer != s.self {
 		if asked, vouched = []member.ID{st.Sequencer}, s.pulse.lastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
 			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Sequencer)
 		}
