@@ -3,6 +3,8 @@ package station
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -55,8 +57,14 @@ func (m *mailbox) post(l letter) {
 	m.posted.ring()
 }
 
-// deliver sends the letters until the stream fails or ctx ends.
-func (m *mailbox) deliver(ctx context.Context, stream *link.Stream) error {
+// A sender is the writing half of a link.Stream.
+type sender interface {
+	Queue(message any) error
+	Flush() error
+}
+
+// deliver sends the letters until the stream fails or ctx ends. For one that is too large, it sends what instead returns, unless that is nil.
+func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(message any, err error) any) error {
 	for {
 		posted := m.posted.listen()
 		m.mu.Lock()
@@ -65,9 +73,16 @@ func (m *mailbox) deliver(ctx context.Context, stream *link.Stream) error {
 		m.mu.Unlock()
 		for _, l := range letters {
 			// A message that can't be made or sent is as good as lost. A new stream wouldn't help it.
-			if message, err := l(); err != nil {
+			message, err := l()
+			if err != nil {
 				continue
-			} else if err := stream.Queue(message); err != nil && !errors.Is(err, link.ErrTooLarge) {
+			}
+			for err = stream.Queue(message); errors.Is(err, link.ErrTooLarge); {
+				if message, err = instead(message, err), nil; message != nil {
+					err = stream.Queue(message)
+				}
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -79,6 +94,22 @@ func (m *mailbox) deliver(ctx context.Context, stream *link.Stream) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// tooLarge returns what to do about a message that no stream can carry. A hello goes without its jobs and
+// backup, which only save time. An offer comes back as if the sequencer had returned it, so that its call is told.
+func tooLarge(log *slog.Logger, giveBack func(epoch.Down)) func(any, error) any {
+	return func(message any, err error) any {
+		log.Warn("a message about settling is too large to send", "error", err)
+		if up, _ := message.(epoch.Up); up.Hello != nil {
+			return epoch.Up{Hello: &epoch.Hello{Ready: up.Hello.Ready}}
+		} else if up.Offer != nil {
+			why := fmt.Sprintf("its commits are too many to describe to the sequencer at once; hand over fewer in one call (%v)", err)
+			_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: why}})
+			giveBack(down)
+		}
+		return nil
 	}
 }
 
@@ -110,7 +141,8 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 	defer stream.Close()
 	d.spawn(func(context.Context) {
 		defer stream.Close()
-		_ = m.deliver(ctx, stream) // the reader hears of it
+		giveBack := func(down epoch.Down) { d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: down}) }
+		_ = m.deliver(ctx, stream, tooLarge(d.log, giveBack)) // the reader hears of it
 	})
 	for {
 		var down epoch.Down
@@ -140,7 +172,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 		defer cancel()
 		_ = d.readCaller(ctx, stream, m) // the caller dials again
 	})
-	return m.deliver(ctx, stream)
+	return m.deliver(ctx, stream, tooLarge(d.log, nil))
 }
 
 func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox) error {
