@@ -65,7 +65,8 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		return st, nil
 	}
 	shore := station.Status(ctx)
-	st.Coordinator, st.Segments, st.Unsettled = shore.Sequencer.String(), shore.Segments, shore.Unsettled
+	st.Sequencer, st.Coordinator = shore.Sequencer.String(), shore.Sequencer.String()
+	st.Segments, st.Unsettled = shore.Segments, shore.Unsettled
 	st.Replicated, st.AllCopies, st.Waiting = shore.Whole, shore.AllWhole, append(st.Waiting, shore.Waiting...)
 	return st, nil
 }

@@ -293,7 +293,8 @@ type Status struct {
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
-	Coordinator string `json:"coordinator,omitempty"` // the sequencer that it follows
+	Sequencer   string `json:"sequencer,omitempty"`   // that it follows
+	Coordinator string `json:"coordinator,omitempty"` // the same, under its older name
 	Segments    int64  `json:"segments,omitempty"`    // in this station's custody
 	Replicated  bool   `json:"replicated"`            // this station holds all that it should
 	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up
