@@ -58,8 +58,8 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	ballot, voters, flights := s.ballot, s.voters, s.inVote
 	s.ballot, s.voters, s.inVote = nil, nil, nil
 	answers := map[member.ID][]epoch.Settled{}
-	answer := func(calls ...epoch.Settled) epoch.Down {
-		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: calls}}
+	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
 	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
@@ -72,7 +72,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts}); c.Via.IsZero() {
 				answers[c.Station] = append(answers[c.Station], settled)
 			} else {
-				s.send(c.Reply(answer(settled)))
+				s.send(c.Reply(answer(false, settled))) // its station may get no broadcast, and fetches the root from the relay
 			}
 			s.forget(c)
 		default:
@@ -81,7 +81,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	for _, id := range ballot.Askers {
 		if len(answers[id]) > 0 {
-			s.send(id, answer(answers[id]...))
+			s.send(id, answer(now < s.spreadBy, answers[id]...))
 		}
 	}
 	if large := slices.DeleteFunc(slices.Clone(flights), func(f *flight) bool { return !f.large }); len(large) > 0 {
