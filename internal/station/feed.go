@@ -38,7 +38,13 @@ type bulletin struct {
 	Frames   []chunk.Frame    `cbor:"1,keyasint,omitempty"`
 	Root     *history.Root    `cbor:"2,keyasint,omitempty"`
 	Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
-	Built    []exchange.Built `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+	Copies   *copyNews        `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+}
+
+// copyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
+type copyNews struct {
+	Built []exchange.Built
+	Bases []history.Root
 }
 
 type feed struct {
@@ -63,9 +69,9 @@ func (f *feed) pass(b bulletin) {
 	}
 }
 
-func (f *feed) passFrames(frames []chunk.Frame, built []exchange.Built) {
-	if len(built) > 0 {
-		f.pass(bulletin{Built: built})
+func (f *feed) passFrames(frames []chunk.Frame, copies *copyNews) {
+	if copies != nil {
+		f.pass(bulletin{Copies: copies})
 	}
 	first, size := 0, 0
 	for i, frame := range frames {
@@ -104,8 +110,11 @@ func (f *feed) setSource(id member.ID) {
 }
 
 // putFrames stores what the sequencer wrote for a root. Learning the root fetches whatever this leaves out.
-func (s *Station) putFrames(frames []chunk.Frame, built []exchange.Built) {
-	s.x.Builders.Note(built)
+func (s *Station) putFrames(frames []chunk.Frame, copies *copyNews) {
+	if copies != nil {
+		s.x.Builders.Note(copies.Built)
+		s.custody.CopyToo(copies.Bases)
+	}
 	for _, f := range frames {
 		_ = s.store.PutFrame(f)
 	}
@@ -116,9 +125,9 @@ func (s *Station) putFrames(frames []chunk.Frame, built []exchange.Built) {
 func (s *Station) takeRoot(ctx context.Context, sequencer member.ID, req voteRequest) error {
 	feeds := s.feed.source().IsZero() && len(req.Frames) > 0
 	if feeds {
-		s.feed.passFrames(req.Frames, req.Built)
+		s.feed.passFrames(req.Frames, req.Copies)
 	}
-	s.putFrames(req.Frames, req.Built)
+	s.putFrames(req.Frames, req.Copies)
 	s.kin.Pedigrees.Add(req.Root.Hash, req.Pedigree)
 	err := s.learn(ctx, req.Root, sequencer)
 	if feeds && err == nil {
@@ -244,8 +253,8 @@ func (s *Station) readFeed(ctx context.Context, feeder member.ID, latest chan hi
 			return err
 		}
 		s.feed.setSource(feeder)
-		s.feed.passFrames(b.Frames, b.Built)
-		s.putFrames(b.Frames, b.Built)
+		s.feed.passFrames(b.Frames, b.Copies)
+		s.putFrames(b.Frames, b.Copies)
 		if b.Root != nil {
 			s.kin.Pedigrees.Add(b.Root.Hash, b.Pedigree)
 			select {

@@ -105,7 +105,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 		if len(able) == 0 {
 			return
 		}
-		old := a.oldOf(st, t)
+		old, custodians := a.oldOf(st, t), slices.Clip(able)
 		// What is made again goes to a custodian, since readers are told only of first builders.
 		if lost == nil && a.Remake == nil {
 			able = a.withHolders(able, old)
@@ -114,8 +114,14 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 			if !a.Large {
 				return cmp.Or(cmp.Compare(old.cost(x), old.cost(y)), cmp.Compare(a.fleet.Distance(x), a.fleet.Distance(y)))
 			}
-			// A fetch costs its source as much again.
-			excess := func(id member.ID) int { return max(load[id]+st.weights[t], fair) + 2*old.cost(id) }
+			// A fetch costs its source as much again. Building elsewhere than on a custodian costs one more copy of the rows, later.
+			excess := func(id member.ID) int {
+				rows := max(load[id]+st.weights[t], fair) + 2*old.cost(id)
+				if !slices.Contains(custodians, id) {
+					rows += st.weights[t] / fetchedPerRow
+				}
+				return rows
+			}
 			return cmp.Or(cmp.Compare(excess(x), excess(y)), cmp.Compare(load[x], load[y]))
 		})
 		assigned[id], load[id] = append(assigned[id], t), load[id]+st.weights[t]+old.cost(id)

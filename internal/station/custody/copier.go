@@ -30,7 +30,8 @@ type copier struct {
 	mu      sync.Mutex
 	running bool
 	queue   []newRoot
-	done    history.Root // the last that has left the queue
+	bases   []history.Root // to copy with the next root
+	done    history.Root   // the last that has left the queue
 
 	// held is the last heads of which a repair pass has found the share complete. They are retained, as a replay may start from them.
 	held        []chunk.Hash
@@ -42,13 +43,26 @@ type copier struct {
 type newRoot struct {
 	history.Root
 	learned time.Time
+	bases   []history.Root
+}
+
+// maxBases is more than a sequencer has epochs in flight.
+const maxBases = 8
+
+// CopyToo has the share of some unpublished roots copied with that of the next root. Epochs in flight have started from them.
+func (cu *Custodian) CopyToo(bases []history.Root) {
+	c := &cu.copier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bases = append(c.bases, bases...)
+	c.bases = c.bases[max(len(c.bases)-maxBases, 0):]
 }
 
 func (c *copier) add(root history.Root) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.running {
-		c.queue = append(c.queue, newRoot{root, time.Now()})
+		c.queue, c.bases = append(c.queue, newRoot{root, time.Now(), c.bases}), nil
 		signal(c.woken)
 	}
 	if c.behindSince.IsZero() {
@@ -105,26 +119,37 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) {
 	deadline := roots[0].learned.Add(longestGiveWay)
 	_ = cu.afterCalls(ctx, deadline)
-	shares, bases := make([][]prolly.Subtree, len(roots)), make([]history.Root, len(roots))
+	var all []prolly.Subtree
+	shares, olders := make([][]prolly.Subtree, len(roots)), make([]history.Root, len(roots))
 	for i, root := range roots {
-		segments, _ := cu.addedSegments(ctx, before, root.Root) // the repair pass reports a top tree that can't be read
-		// One whose builder isn't known has not just been built. The station is catching up, and checks all that it fetches.
-		shares[i] = slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
-			return cu.x.Builders.Of(seg.Anchor) == nil || !cu.InCustody(seg.Anchor) || cu.HoldsWhole(seg.Hash)
-		})
-		bases[i], before = before, root.Root
+		for _, base := range root.bases {
+			if cu.store.Has(base.Hash) {
+				all = append(all, cu.newShare(ctx, root.Root, base)...)
+			}
+		}
+		shares[i], olders[i], before = cu.newShare(ctx, before, root.Root), before, root.Root
+		all = append(all, shares[i]...)
 	}
 	sources := func(anchor []byte) []member.ID { return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor)) }
-	cu.copySegments(ctx, slices.Concat(shares...), deadline, sources)
+	cu.copySegments(ctx, all, deadline, sources)
 	for i, root := range roots {
 		if !slices.ContainsFunc(shares[i], func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }) {
 			continue
 		}
-		if cu.store.Room() != nil || cu.replay(ctx, bases[i], root.Root) != nil {
+		if cu.store.Room() != nil || cu.replay(ctx, olders[i], root.Root) != nil {
 			return
 		}
 		cu.copySegments(ctx, slices.Concat(shares[i:]...), time.Time{}, sources)
 	}
+}
+
+// newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
+// isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
+func (cu *Custodian) newShare(ctx context.Context, other, root history.Root) []prolly.Subtree {
+	segments, _ := cu.addedSegments(ctx, other, root) // the repair pass reports a top tree that can't be read
+	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
+		return cu.x.Builders.Of(seg.Anchor) == nil || !cu.InCustody(seg.Anchor) || cu.HoldsWhole(seg.Hash)
+	})
 }
 
 // addedSegments lists the segments of a root that another lacks.

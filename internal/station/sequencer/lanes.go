@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater/internal/history"
@@ -27,10 +28,13 @@ const (
 	maxCalls = 1024
 )
 
+// An offer that comes again by another way is another call, and is answered by that way.
 type callID struct {
-	station member.ID
-	number  uint64
+	station, via member.ID
+	number       uint64
 }
+
+func idOf(o epoch.Offer) callID { return callID{o.Station, o.Via, o.Call} }
 
 // A call is an offer in hand.
 type call struct {
@@ -122,12 +126,12 @@ func (s *Sequencer) flight(number epoch.Flight) *flight {
 
 // take puts a new offer where it belongs.
 func (s *Sequencer) take(offer epoch.Offer) {
-	c := s.calls[callID{offer.Station, offer.Call}]
+	c := s.calls[idOf(offer)]
 	switch {
 	case c != nil:
 		s.tellTicket(c)
 	case len(offer.WaitsFor) > 0 && s.started && !slices.ContainsFunc(offer.WaitsFor, func(id member.ID) bool { return !slices.Contains(s.Down(), id) }):
-		s.send(offer.Station, epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}})
+		s.send(offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}}))
 	case len(offer.Runs) == 0:
 		s.due = append(s.due, s.admit(offer))
 	case offer.Rows.Held() || s.recentEdits > maxRecentEdits:
@@ -139,21 +143,21 @@ func (s *Sequencer) take(offer epoch.Offer) {
 
 func (s *Sequencer) admit(offer epoch.Offer) *call {
 	c := &call{Offer: offer}
-	if s.calls[callID{c.Station, c.Call}] = c; s.stations[c.Station] != nil {
-		s.stations[c.Station].calls++
+	if s.calls[idOf(c.Offer)] = c; s.stations[c.From()] != nil {
+		s.stations[c.From()].calls++
 	}
 	return c
 }
 
 func (s *Sequencer) forget(c *call) {
-	if delete(s.calls, callID{c.Station, c.Call}); s.stations[c.Station] != nil {
-		s.stations[c.Station].calls = max(s.stations[c.Station].calls-1, 0)
+	if delete(s.calls, idOf(c.Offer)); s.stations[c.From()] != nil {
+		s.stations[c.From()].calls = max(s.stations[c.From()].calls-1, 0)
 	}
 }
 
 func (s *Sequencer) giveBack(c *call, f epoch.Failure) {
 	s.forget(c)
-	s.send(c.Station, epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}})
+	s.send(c.Reply(epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}}))
 }
 
 func (s *Sequencer) queueLarge(c *call) {
@@ -164,7 +168,7 @@ func (s *Sequencer) queueLarge(c *call) {
 
 func (s *Sequencer) tellTicket(c *call) {
 	if c.ticket > 0 {
-		s.send(c.Station, epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}})
+		s.send(c.Reply(epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}}))
 	}
 }
 
@@ -193,6 +197,7 @@ func (s *Sequencer) cut(l *lane) {
 		s.follow(f)
 	} else if l.large {
 		f.carried, f.upTo = slices.Clone(s.recent[f.upTo:]), len(s.recent)
+		s.takeTurns()
 		f.calls = l.batch(max(leastLargeEdits, stationEdits*uint64(len(s.succession))))
 		s.served = max(s.served, f.calls[len(f.calls)-1].ticket)
 		s.tellProgress()
@@ -202,12 +207,17 @@ func (s *Sequencer) cut(l *lane) {
 	s.plan(l, f, lagging)
 }
 
-// batch takes calls from the head of the queue, up to a limit of edits.
+// batch takes calls from the head of the queue, up to a limit of edits. An epoch that recomputes applies all
+// edits ever made, so it has no such limit, and the requests that wait behind it don't each cost as much again.
 func (l *lane) batch(limit uint64) []*call {
-	n, edits := 1, l.queue[0].Edits()
+	n, edits := 0, uint64(0)
 	for most := min(len(l.queue), cmp.Or(l.queue[0].company, maxCalls)); n < most; n++ {
-		if edits += l.queue[n].Edits(); edits > limit || l.queue[n].company != l.queue[0].company {
+		c := l.queue[n]
+		if edits += c.Edits(); n > 0 && edits > limit || c.company != l.queue[0].company {
 			break
+		}
+		if l.large && slices.ContainsFunc(c.Runs, func(r history.Info) bool { return history.Recomputes(r.Writer) }) {
+			limit = math.MaxUint64
 		}
 	}
 	batch := slices.Clone(l.queue[:n])
@@ -387,8 +397,8 @@ func noteConflicts(calls []*call, f *flight) {
 	}
 }
 
-// fail gives up the epoch at place i of a lane, and those that build on it. Any of
-// its calls may be at fault, so they go again in halves. One that was alone goes back to its station.
+// fail gives up the epoch at place i of a lane, and those that build on it. The calls that can't be
+// at fault go again first, together, and the others in halves. One that was alone goes back to its station.
 func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	f := l.flights[i]
 	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
@@ -396,9 +406,25 @@ func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 		s.giveBack(f.calls[0], failure)
 		f.calls = nil
 	}
-	for _, c := range f.calls {
-		c.company = (len(f.calls) + 1) / 2
+	var cleared, suspects []*call
+	var names map[epoch.Name]bool
+	if failure.Kind == epoch.Missing && f.root() == nil {
+		names = f.assembler.Cleared()
 	}
+	for _, c := range f.calls {
+		if names[c.Rows.Name] {
+			c.company, cleared = 0, append(cleared, c)
+		} else {
+			suspects = append(suspects, c)
+		}
+	}
+	if len(suspects) == 0 {
+		cleared, suspects = nil, cleared
+	}
+	for _, c := range suspects {
+		c.company = (len(suspects) + 1) / 2
+	}
+	f.calls = append(cleared, suspects...)
 	if s.abandon(l, i); f.onto != nil {
 		s.fail(&s.large, 0, failure) // its root can't be brought up to date
 	}
