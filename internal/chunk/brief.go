@@ -3,6 +3,7 @@ package chunk
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -74,18 +75,48 @@ const deltaOverhead = headerSize + 2*len(Hash{})
 func (s *Store) joinDeltas(j *joiner, deltas []row, f Frame) (_ Frame, ok bool) {
 	buf := borrow()
 	defer buf.release()
-	joined := Frame{Hash: f.Hash}
+	joined, trial := Frame{Hash: f.Hash}, newTrial()
+	defer trial.release()
 	for _, r := range slices.Backward(deltas) {
 		delta, err := s.readFrame(buf, r)
-		if err != nil || !j.apply(delta.Body) {
+		if err != nil || !j.apply(delta.Body) || !trial.apply(delta.Body) {
 			return Frame{}, false
 		}
 		joined.Base = cmp.Or(joined.Base, delta.Base)
 	}
-	if ok = j.apply(f.Body); ok {
-		joined.Body = j.delta()
+	if !j.apply(f.Body) || !trial.apply(f.Body) {
+		return Frame{}, false
 	}
-	return joined, ok
+	joined.Body = j.delta()
+	return joined, gives(joined.Body, anyBase(), trial.result)
+}
+
+// anyBase stands in for the base of deltas that are joined. If two ways of editing random bytes
+// give the same result, they do so for any bytes. A larger chunk is stored whole instead.
+var anyBase = sync.OnceValue(func() []byte {
+	b := make([]byte, 256<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b) // it can't fail
+	return b
+})
+
+// A trial applies deltas to anyBase, one after the other.
+type trial struct {
+	result      []byte
+	used, spare *buffer
+}
+
+func newTrial() trial { return trial{anyBase(), borrow(), borrow()} }
+
+func (t *trial) release() {
+	t.used.release()
+	t.spare.release()
+}
+
+func (t *trial) apply(delta []byte) bool {
+	var err error
+	t.spare.b, err = applyDelta(t.spare.b, t.result, delta)
+	t.result, t.used, t.spare = t.spare.b, t.spare, t.used
+	return err == nil
 }
 
 // A joiner follows deltas without their base. It knows where each piece of their result comes from.

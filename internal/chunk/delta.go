@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -43,7 +44,17 @@ func appendDelta(dst, base, target []byte, limit int) ([]byte, bool) {
 	if done < len(target) {
 		dst = append(wire.AppendBytes(dst, target[done:]), 0)
 	}
-	return dst, len(dst)-start <= limit
+	return dst, len(dst)-start <= limit && gives(dst[start:], base, target)
+}
+
+// gives reports whether a delta turns base into target. Every delta is tried like this when it is made. That
+// takes one copy while both are in the processor's cache, where a later check must read, decode and hash them.
+func gives(delta, base, target []byte) bool {
+	buf := borrow()
+	defer buf.release()
+	var err error
+	buf.b, err = applyDelta(buf.b, base, delta)
+	return err == nil && bytes.Equal(buf.b, target)
 }
 
 // findRuns covers target with runs, in order, unless more than limit bytes stay uncovered.

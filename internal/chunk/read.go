@@ -56,6 +56,15 @@ func (s *Store) Has(h Hash) bool {
 	}) == nil
 }
 
+// IsDelta reports whether the store holds the chunk as a delta, going by the index alone.
+func (s *Store) IsDelta(h Hash) bool {
+	var e entry
+	return s.shared(func() (err error) {
+		e, err = s.index.get(keyOf(h))
+		return err
+	}) == nil && e.isDelta()
+}
+
 // Get implements Source.
 func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	buf := borrow()

@@ -17,7 +17,7 @@ const MaxStream = 72 << 20
 // The options are constants, so neither constructor can fail.
 var (
 	encoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<18))
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
 		return e
 	}}
 	decoders = sync.Pool{New: func() any {
@@ -26,7 +26,8 @@ var (
 	}}
 )
 
-// Compress appends s in its form for a link: the steps and the text as a Zstandard frame each, after its length in four bytes, and then the noise.
+// Compress appends s in its form for a link: the steps and the text as a Zstandard frame each,
+// with a checksum and after its length in four bytes, and then the noise.
 func (s Streams) Compress(dst []byte) []byte {
 	e := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(e)

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,30 +19,37 @@ const (
 	idleAfter = 3 * time.Second
 	// unreadBatch is how many frames are read between two looks for calls: about a millisecond's worth.
 	unreadBatch = 64
+	// Of a backlog's deltas, one in sampleOneIn is read. Its last alwaysRead frames all are, and so are those of a small epoch.
+	sampleOneIn, alwaysRead = 32, 512
 )
 
 // arrivals is what owners have shipped here, and this station has stored on
 // their word. It checks that when it is idle, and custody mends what is wrong.
+//
+// Every whole frame is read, which checks its hash. Reading a delta costs as much as building it did, and
+// whoever made it has tried it on its base already. So deltas are sampled, and all are read once any frame proves wrong.
 type arrivals struct {
 	added bell
 
 	mu       sync.Mutex
 	frames   []chunk.Hash
 	segments []chunk.Hash
+	skipped  []chunk.Hash // deltas of this backlog that the sample left out
+	suspect  bool         // a frame of this backlog was wrong
 }
 
 func (a *arrivals) add(frames []chunk.Hash, segments []prolly.Subtree) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.frames = append(a.frames, frames[:min(len(frames), maxUnread-len(a.frames))]...)
+	a.frames = append(a.frames, frames[:min(len(frames), max(0, maxUnread-len(a.frames)-len(a.skipped)))]...)
 	for _, seg := range segments[:min(len(segments), maxUnread-len(a.segments))] {
 		a.segments = append(a.segments, seg.Hash)
 	}
 	a.added.ring()
 }
 
-// next takes some frames or, when there are none, a segment.
-func (a *arrivals) next() (frames, segments []chunk.Hash) {
+// next takes some frames or, when there are none, a segment. all says that every one of the frames must be read.
+func (a *arrivals) next() (frames, segments []chunk.Hash, all bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if n := min(len(a.frames), unreadBatch); n > 0 {
@@ -49,9 +57,18 @@ func (a *arrivals) next() (frames, segments []chunk.Hash) {
 	} else if len(a.segments) > 0 {
 		segments, a.segments = a.segments[:1], a.segments[1:]
 	} else {
-		a.frames, a.segments = nil, nil
+		a.frames, a.segments, a.skipped, a.suspect = nil, nil, nil, false
 	}
-	return frames, segments
+	return frames, segments, a.suspect || len(a.frames) < alwaysRead
+}
+
+// done notes the deltas that were not read. If anything was wrong, all such must be read after all.
+func (a *arrivals) done(skipped []chunk.Hash, wrong bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.skipped = append(a.skipped, skipped...); wrong {
+		a.frames, a.skipped, a.suspect = append(a.frames, a.skipped...), nil, true
+	}
 }
 
 func (s *Station) arrivalsLoop(ctx context.Context) {
@@ -85,17 +102,27 @@ func (s *Station) awaitIdle(ctx context.Context) bool {
 
 // checkArrivals checks the hashes of a few frames, or that a segment has all its nodes. It reports whether there were any.
 func (s *Station) checkArrivals(ctx context.Context) bool {
-	frames, segments := s.arrivals.next()
+	frames, segments, all := s.arrivals.next()
 	// Only the store's count tells damage. A collection drops a delta and its base at different
 	// moments, and a read between the two fails as it does for a delta whose base is lost.
 	before := s.store.Losses()
-	_, _ = s.store.Get(ctx, frames)
+	room := chunk.NewRoom()
+	defer room.Release()
+	var skipped []chunk.Hash
+	for _, h := range frames {
+		if all || rand.N(sampleOneIn) == 0 || !s.store.IsDelta(h) {
+			_, _ = s.store.Lend(ctx, h, room)
+		} else {
+			skipped = append(skipped, h)
+		}
+	}
 	wrong := s.store.Losses() > before
 	for _, h := range segments {
 		sound, err := s.isSound(ctx, prolly.Subtree{Hash: h}, map[chunk.Hash]bool{})
 		wrong = wrong || !sound && (err == nil || errors.Is(err, prolly.ErrMalformed)) && s.holdsWhole(h)
 	}
-	if s.metrics.checked.Add(float64(len(frames))); wrong {
+	s.arrivals.done(skipped, wrong)
+	if s.metrics.checked.Add(float64(len(frames) - len(skipped))); wrong {
 		s.log.Warn("a shipped copy is wrong or incomplete, and will be fetched again")
 		s.Damaged()
 	}
