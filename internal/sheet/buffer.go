@@ -15,6 +15,7 @@ const rowHeader = 8
 const (
 	tagNil    = iota
 	tagApart  // in files only: the value is an extent that names its own block
+	tagShared // in pages only: the value is the offset and the length of an earlier one in the page
 	tagInline // must be last
 )
 
@@ -45,6 +46,9 @@ func cutRow(b []byte) (key, value, rest []byte, apart bool) {
 	return key, rest[:n:n], rest[n:], false
 }
 
+// minShared is the size from which a value that comes twice running is held once, as a record's is for its three indexes.
+const minShared = 32
+
 // An entry locates a row. Sorting moves entries and never rows.
 type entry struct {
 	digit        uint64 // scratch for sorting
@@ -60,6 +64,8 @@ type buffer struct {
 	capacity int64 // of the pages
 	bytes    int64 // of keys and values
 	unsorted bool
+	latest   []byte       // the last value of minShared or more in the last page
+	latestAt int          // its offset there
 	reserved atomic.Int64 // what Space.admit granted it
 }
 
@@ -79,7 +85,7 @@ func (b *buffer) grow(sp *Space, size int, large bool) {
 	} else {
 		page = make([]byte, 0, max(size, int(min(b.capacity, pageSize))))
 	}
-	b.pages = append(b.pages, page)
+	b.pages, b.latest = append(b.pages, page), nil
 	b.capacity += int64(cap(page))
 }
 
@@ -90,8 +96,28 @@ func (b *buffer) add(key, value []byte) {
 	}
 	last := len(b.pages) - 1
 	b.entries = append(b.entries, entry{page: uint32(last), offset: uint32(len(b.pages[last]))})
-	b.pages[last] = appendRow(b.pages[last], key, value, valueTag(value))
 	b.bytes += int64(len(key) + len(value))
+	if len(value) >= minShared && bytes.Equal(value, b.latest) {
+		b.pages[last] = binary.LittleEndian.AppendUint64(appendRow(b.pages[last], key, nil, tagShared), uint64(b.latestAt)|uint64(len(value))<<32)
+		return
+	}
+	page := appendRow(b.pages[last], key, value, valueTag(value))
+	if b.pages[last] = page; len(value) >= minShared {
+		b.latestAt = len(page) - len(value)
+		b.latest = page[b.latestAt:]
+	}
+}
+
+func (b *buffer) row(e entry) (key, value []byte) {
+	page := b.pages[e.page]
+	row := page[e.offset:]
+	if binary.LittleEndian.Uint32(row[4:]) != tagShared {
+		key, value, _, _ = cutRow(row)
+		return key, value
+	}
+	end := rowHeader + binary.LittleEndian.Uint32(row)
+	at, n := binary.LittleEndian.Uint32(row[end:]), binary.LittleEndian.Uint32(row[end+4:])
+	return row[rowHeader:end:end], page[at : at+n : at+n]
 }
 
 // share adds the rows of o without copying them. Neither may be recycled after.
@@ -118,7 +144,7 @@ func (b *buffer) recycle(sp *Space) {
 		b.entries = nil // sized for a larger share than the writer has now
 	}
 	b.pages, b.entries = b.pages[:0], b.entries[:0]
-	b.capacity, b.bytes, b.unsorted = 0, 0, false
+	b.capacity, b.bytes, b.unsorted, b.latest = 0, 0, false, nil
 }
 
 func (b *buffer) key(e entry) []byte {
@@ -153,7 +179,7 @@ func (c *bufferCursor) next(h *head) (bool, error) {
 	}
 	e := c.rest[0]
 	c.rest = c.rest[1:]
-	h.key, h.value, _, _ = cutRow(c.buffer.pages[e.page][e.offset:])
+	h.key, h.value = c.buffer.row(e)
 	return true, nil
 }
 

@@ -96,6 +96,8 @@ func randomRows(r *rand.Rand, n, valueSize int) []row {
 		case c < 10:
 		case c < 20:
 			rows[i].value = []byte{}
+		case c > 150 && i > 1:
+			rows[i].value = rows[i-1-c%2].value
 		case c == 20:
 			rows[i].value = bytes.Repeat([]byte{byte(i)}, blockSize-2+r.IntN(5))
 		default:
@@ -201,6 +203,27 @@ func TestSmallSetsMakeNoFile(t *testing.T) {
 	if _, err := os.Stat(sp.dir); err == nil || s.Bytes() != 8 {
 		t.Errorf("the folder exists (%v), or Bytes is wrong (%d)", err, s.Bytes())
 	}
+}
+
+func TestRowsThatFitTheBudgetMakeNoFile(t *testing.T) {
+	// Each value comes three times. Held once, they fill more than one buffer, and less than half the budget.
+	const values, size = 3 * maxBuffer / 2 >> 12, 1 << 12
+	sp := newSpace(t, 4*maxBuffer)
+	s := sp.NewSet()
+	defer s.Close()
+	var rows []row
+	for i := range values {
+		value := fmt.Append(make([]byte, size), i)
+		for _, prefix := range "cst" {
+			rows = append(rows, row{fmt.Append(nil, prefix, i), value})
+		}
+	}
+	if write(t, s, rows); len(files(sp)) > 0 {
+		t.Error("rows went to disk")
+	}
+	it := s.Read(nil, nil)
+	defer it.Close()
+	expect(t, it, rows)
 }
 
 func TestReaderOutlivesItsSet(t *testing.T) {

@@ -60,6 +60,11 @@ func (sp *Space) mustSpill(size int64) bool {
 	return size >= share || size >= share/4 && sp.buffered.Load() > free
 }
 
+// canSpare reports whether a full buffer can stay in memory without making the writers' next ones smaller.
+func (sp *Space) canSpare(size int64) bool {
+	return sp.memory-sp.resident.Load()-size >= sp.writers.Load()*maxBuffer
+}
+
 // admit reserves room for a resident sheet, if it may have it.
 func (sp *Space) admit(size int64) bool {
 	if sp.resident.Add(size) <= sp.memory/2 || size <= tinyBuffer {

@@ -36,8 +36,14 @@ func (w *Writer) makeRoom(size int) error {
 		w.sharing = true
 		w.set.charge(0, 1)
 	}
-	if sp.mustSpill(w.buffer.size()) {
-		sh, err := sp.writeFile([]*sheet{w.buffer.sheet()})
+	if held := w.buffer.size(); sp.mustSpill(held) {
+		var sh *sheet
+		var err error
+		if sp.canSpare(held) {
+			sh, err = sp.keep(w.buffer)
+		} else {
+			sh, err = sp.writeFile([]*sheet{w.buffer.sheet()})
+		}
 		if err == nil {
 			err = w.publish(sh)
 		}
@@ -56,6 +62,8 @@ func (w *Writer) publish(sh *sheet) error {
 	w.set.bytes.Add(w.buffer.bytes)
 	if sh.file != nil {
 		w.buffer.recycle(w.set.space)
+	} else {
+		w.buffer = new(buffer)
 	}
 	w.chargeTo(0)
 	return w.set.add(sh)
