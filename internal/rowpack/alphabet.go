@@ -2,6 +2,7 @@ package rowpack
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -53,13 +54,13 @@ func (s *Streams) spell(v []byte) int {
 	if len(v) < 2 {
 		return inText
 	}
-	first := decimal.numbers[v[0]] | decimal.numbers[v[1]] | decimal.numbers[v[len(v)-1]]
+	first, last := v[0], v[len(v)-1]
 	switch long := len(v) >= minNoise; {
-	case long && s.pack4(hex, v):
+	case long && hex.has(first, v[4], last) && s.pack4(hex, v):
 		return inHex
-	case first&foreign == 0 && s.pack4(decimal, v):
+	case decimal.has(first, v[1], last) && s.pack4(decimal, v):
 		return inDecimal
-	case long && s.packUUID(v):
+	case len(v) >= uuidLength-8 && v[len(v)-13] == '-' && s.packUUID(v):
 		return inUUID
 	case long && s.pack6(v):
 		return inBase64
@@ -67,27 +68,46 @@ func (s *Streams) spell(v []byte) int {
 	return inText
 }
 
+func (a *alphabet) has(x, y, z byte) bool {
+	return (a.numbers[x]|a.numbers[y]|a.numbers[z])&foreign == 0
+}
+
+// every is a word with 1 in each byte.
+const every = 0x0101010101010101
+
+// numbersOf returns the numbers of eight letters, a byte each.
+func (a *alphabet) numbersOf(v *[8]byte) uint64 {
+	n := &a.numbers
+	return uint64(n[v[0]]) | uint64(n[v[1]])<<8 | uint64(n[v[2]])<<16 | uint64(n[v[3]])<<24 |
+		uint64(n[v[4]])<<32 | uint64(n[v[5]])<<40 | uint64(n[v[6]])<<48 | uint64(n[v[7]])<<56
+}
+
 // pack4 adds v at two letters to a byte, unless it has a foreign one.
 func (s *Streams) pack4(a *alphabet, v []byte) bool {
-	out, numbers := s.Noise, &a.numbers
-	for ; len(v) >= 4; v = v[4:] {
-		w, x, y, z := numbers[v[0]], numbers[v[1]], numbers[v[2]], numbers[v[3]]
-		if (w|x|y|z)&foreign != 0 {
-			return false
-		}
-		out = append(out, w|x<<4, y|z<<4)
-	}
-	for i, c := range v {
-		if n := numbers[c]; n == foreign {
-			return false
-		} else if i == 1 {
-			out[len(out)-1] |= n << 4
+	out, size := s.Noise, len(s.Noise)+(len(v)+1)/2
+	for at := 0; at < len(v); at += 8 {
+		var x uint64
+		if at+8 <= cap(v) {
+			x = a.numbersOf((*[8]byte)(v[at : at+8]))
 		} else {
-			out = append(out, n)
+			var rest [8]byte
+			copy(rest[:], v[at:])
+			x = a.numbersOf(&rest)
 		}
+		if x &= ^uint64(0) >> (max(0, 64-8*(len(v)-at)) & 63); x&(foreign*every) != 0 {
+			return false
+		}
+		x = (x | x>>4) & 0x00ff00ff00ff00ff
+		x = (x | x>>8) & 0x0000ffff0000ffff
+		out = binary.LittleEndian.AppendUint32(out, uint32(x|x>>16))
 	}
-	s.Noise = out
+	s.Noise = out[:size]
 	return true
+}
+
+// word returns the eight letters in four bytes.
+func (a *alphabet) word(in *[4]byte) uint64 {
+	return uint64(a.pairs[in[0]]) | uint64(a.pairs[in[1]])<<16 | uint64(a.pairs[in[2]])<<32 | uint64(a.pairs[in[3]])<<48
 }
 
 // unpack4 fills v from noise, and returns the rest of that, or false if it is too short. It may write up to the capacity of v.
@@ -99,7 +119,7 @@ func unpack4(a *alphabet, v, noise []byte) ([]byte, bool) {
 	if words := (len(v) + 7) / 8; cap(v) >= 8*words && len(noise) >= 4*words {
 		// Whole words, so that the loop's length seldom varies. What spills over is written again later.
 		for out, in := v[:8*words], noise; len(out) >= 8 && len(in) >= 4; out, in = out[8:], in[4:] {
-			binary.LittleEndian.PutUint64(out, uint64(a.pairs[in[0]])|uint64(a.pairs[in[1]])<<16|uint64(a.pairs[in[2]])<<32|uint64(a.pairs[in[3]])<<48)
+			binary.LittleEndian.PutUint64(out, a.word((*[4]byte)(in)))
 		}
 		return noise[n:], true
 	}
@@ -111,13 +131,8 @@ func unpack4(a *alphabet, v, noise []byte) ([]byte, bool) {
 
 // pack6 adds v at four letters to three bytes, if it looks like random base64. Words have few capitals and digits.
 func (s *Streams) pack6(v []byte) bool {
-	out, numbers, small := s.Noise, &base64.numbers, 0
-	for _, c := range v[:minNoise] {
-		if c-'a' < 26 {
-			small++
-		}
-	}
-	if small == 0 || small > minNoise*3/4 {
+	out, numbers := s.Noise, &base64.numbers
+	if small := smallLetters(word(v, 0)) + smallLetters(word(v, 8)); small == 0 || small > minNoise*3/4 {
 		return false
 	}
 	for ; len(v) >= 4; v = v[4:] {
@@ -132,6 +147,12 @@ func (s *Streams) pack6(v []byte) bool {
 	}
 	s.Noise = append(out, v...)
 	return true
+}
+
+// smallLetters counts those from a to z among eight bytes.
+func smallLetters(x uint64) int {
+	low := x & (0x7f * every)
+	return bits.OnesCount64((low + (0x80-'a')*every) &^ (low + (0x7f-'z')*every) &^ x & (0x80 * every))
 }
 
 func unpack6(v, noise []byte) ([]byte, bool) {

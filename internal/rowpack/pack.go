@@ -14,6 +14,8 @@ const (
 	minPrefix = 4
 	// minCopy is the least that is worth taking from a key.
 	minCopy = 8
+	// patience is how often in a row a column's value is sought in the key in vain.
+	patience = 2
 )
 
 // A slot remembers a cell by its hash.
@@ -41,7 +43,7 @@ func (s *Streams) Pack(data []byte) bool {
 		return false
 	}
 	p := packers.Get().(*packer)
-	*p = packer{Streams: *s, data: data, key: p.key[:0], columns: append(p.columns[:0], column{id: 1})}
+	*p = packer{Streams: *s, data: slices.Clip(data), key: p.key[:0], columns: append(p.columns[:0], column{id: 1})}
 	p.Steps = append(binary.AppendUvarint(p.Steps, uint64(len(data))), data[0])
 	at := 1
 	for at < len(data) {
@@ -146,6 +148,8 @@ func commonPrefix(a, b []byte) (n int) {
 	return n
 }
 
+func word(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at : at+8]) }
+
 // repeats reports whether data[at:end] starts with a column's last cell.
 func (p *packer) repeats(c *column, at, end int) bool {
 	n := int(c.cell.end - c.cell.start)
@@ -156,12 +160,30 @@ func (p *packer) repeats(c *column, at, end int) bool {
 func (p *packer) fields(at, end int) bool {
 	data, i := p.data[:end], 1
 	for ; at < end; i++ {
+		var c *column // that is due
 		if i < len(p.columns) {
-			if c := &p.columns[i]; p.repeats(c, at, end) {
+			// The eight bytes in which a cell ends nearly always tell one that differs, and are all of a short one.
+			c = &p.columns[i]
+			if n := int(c.cell.end - c.cell.start); n <= end-at && c.cell.end >= 8 {
+				if (word(data, at+n-8)^word(data, int(c.cell.end)-8))>>(max(0, 64-8*n)&63) == 0 && (n <= 8 || p.repeats(c, at, end)) {
+					p.keep(c)
+					at += n
+					continue
+				}
+			} else if p.repeats(c, at, end) {
 				p.keep(c)
-				at += int(c.cell.end - c.cell.start)
+				at += n
 				continue
 			}
+		}
+		if c != nil && data[at] == c.name[0] && data[at] != spelledName && at+1 < end && data[at+1] < 0x80 { // as most are
+			next := at + 2 + int(data[at+1]>>1)
+			if next > end {
+				return false
+			}
+			p.change(c, at, at+2, next, uint64(data[at+1]))
+			at = next
+			continue
 		}
 		lengthAt := at + 1
 		if data[at] == spelledName {
@@ -231,9 +253,9 @@ func (p *packer) drop(c *column) {
 // change packs the cell data[at:end], which is not the column's last.
 func (p *packer) change(c *column, at, valueAt, end int, length uint64) {
 	data := p.data
-	cell, last := data[at:end], data[c.valueAt:c.cell.end]
+	cell, last := data[at:end], span{c.valueAt, c.cell.end}
 	c.cell, c.valueAt, c.absent = span{uint32(at), uint32(end)}, uint32(valueAt), false
-	s := &p.slots[hashCell(cell)]
+	s := &p.slots[hashCell(data, at, end)]
 	if from := int(s.start); s.column == c.id && from+len(cell) <= at && string(data[from:from+len(cell)]) == string(cell) {
 		p.step(stepRecall)
 		p.Steps = binary.AppendUvarint(p.Steps, uint64(s.number))
@@ -242,31 +264,28 @@ func (p *packer) change(c *column, at, valueAt, end int, length uint64) {
 	if n := &p.counts[c.id]; *n < 1<<16-1 {
 		*s, *n = slot{uint32(at), c.id, *n}, *n+1
 	}
-	if value := data[valueAt:end]; len(value) < minCopy || !p.fromKey(c, value, length) {
-		p.spellCell(c, value, last, length)
+	if value := data[valueAt:end]; len(value) < minCopy || p.misses[c.id] >= patience || !p.fromKey(c, value, length) {
+		p.spellCell(c, value, data[last.start:last.end], length)
 	}
 }
 
-func hashCell(cell []byte) uint64 {
+func hashCell(data []byte, at, end int) uint64 {
 	var h uint64
-	if len(cell) >= 8 {
-		h = binary.LittleEndian.Uint64(cell) ^ bits.RotateLeft64(binary.LittleEndian.Uint64(cell[len(cell)-8:]), 29)
+	if end-at >= 8 {
+		h = word(data, at) ^ bits.RotateLeft64(word(data, end-8), 29)
+	} else if end >= 8 {
+		h = bits.ReverseBytes64(word(data, end-8)) & (1<<(8*(end-at)&63) - 1)
 	} else {
-		for _, c := range cell {
+		for _, c := range data[at:end] {
 			h = h<<8 | uint64(c)
 		}
 	}
 	return h * 0x9e3779b97f4a7c15 >> (64 - slotBits)
 }
 
-// fromKey packs a value that the key holds, as ids are often made of other fields. It soon stops looking for a column that isn't there.
+// fromKey packs a value that the key holds, as ids are often made of other fields.
 func (p *packer) fromKey(c *column, value []byte, length uint64) bool {
-	const patience = 2
-	misses := &p.misses[c.id]
-	if *misses >= patience {
-		return false
-	}
-	at := bytes.Index(p.key, value)
+	misses, at := &p.misses[c.id], bytes.Index(p.key, value)
 	if at < 0 {
 		*misses++
 		return false

@@ -94,14 +94,6 @@ type column struct {
 	length uint64 // as the cell has it, with flags in its low bits
 }
 
-// flagBits is how many low bits of a length are flags: a head has two, and a field one.
-func (c *column) flagBits() uint {
-	if len(c.name) == 0 {
-		return 2
-	}
-	return 1
-}
-
 // spelledName starts a name that has a length and text. Any other byte is a name by itself.
 const spelledName = 0xFF
 

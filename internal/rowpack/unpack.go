@@ -8,8 +8,32 @@ import (
 	"tidewater/internal/wire"
 )
 
-// stride is how much a short copy moves, whatever it needs. The output has that much to spare.
-const stride = 64
+// stride is how much a short copy moves, whatever it needs. The output has twice that to spare.
+const stride = 32
+
+// move copies n bytes or more, in whole strides. For a few bytes that takes a fraction of a call of copy.
+func move(dst []byte, to int, src []byte, from, n int) {
+	for {
+		d, s := (*[stride]byte)(dst[to:to+stride]), (*[stride]byte)(src[from:from+stride])
+		*(*[16]byte)(d[:]), *(*[16]byte)(d[16:]) = [16]byte(s[:]), [16]byte(s[16:])
+		if n -= stride; n <= 0 {
+			return
+		}
+		to, from = to+stride, from+stride
+	}
+}
+
+// A cell is where a field lies in the output, with its name and length.
+type cell struct{ start, valueAt, end uint32 }
+
+// A track is a column as the unpacker sees it.
+type track struct {
+	cell               // the last
+	shown          int // its size, or zero while the field is absent
+	prefix, length int // of the last value that was spelled
+	name           []byte
+	cells          []cell // all that it has had
+}
 
 type unpacker struct {
 	Streams // what is left of them
@@ -18,8 +42,8 @@ type unpacker struct {
 	out      []byte
 	at, size int // how much of out is written, and is due
 	key      []byte
-	columns  []column
-	values   [maxColumns + 1][]span // by a column's id
+	columns  []*track
+	tracks   [maxColumns]track
 }
 
 var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
@@ -29,11 +53,11 @@ var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 func Unpack(dst []byte, s Streams) ([]byte, error) {
 	u := unpackers.Get().(*unpacker)
 	defer u.release()
-	u.Streams, u.failed, u.key, u.columns, u.values[1] = s, false, u.key[:0], append(u.columns[:0], column{id: 1}), u.values[1][:0]
+	u.Streams, u.failed, u.key, u.columns = s, false, u.key[:0], append(u.columns[:0], &u.tracks[0])
 	if u.size = u.number(); u.size == 0 || u.size > MaxSize {
 		return nil, wire.ErrMalformed
 	}
-	u.out = slices.Grow(dst[:0], u.size+stride)[:u.size+stride]
+	u.out = slices.Grow(dst[:0], u.size+2*stride)[:u.size+2*stride]
 	for u.out[0], u.at = u.step(), 1; u.at < u.size && !u.failed; {
 		u.row()
 	}
@@ -45,7 +69,9 @@ func Unpack(dst []byte, s Streams) ([]byte, error) {
 
 func (u *unpacker) release() {
 	u.Streams, u.out = Streams{}, nil
-	clear(u.columns)
+	for _, c := range u.columns {
+		*c = track{cells: c.cells[:0]}
+	}
 	unpackers.Put(u)
 }
 
@@ -91,21 +117,6 @@ func (u *unpacker) putNumber(n int) {
 	}
 }
 
-// repeat writes some of the output again.
-func (u *unpacker) repeat(s span) {
-	at, n := u.at, int(s.end-s.start)
-	switch {
-	case n > u.size-at:
-		u.failed = true
-		return
-	case n <= stride/2:
-		*(*[stride / 2]byte)(u.out[at:]) = *(*[stride / 2]byte)(u.out[s.start:])
-	default:
-		copy(u.out[at:], u.out[s.start:s.end])
-	}
-	u.at += n
-}
-
 // read fills v with letters of an alphabet.
 func (u *unpacker) read(v []byte, letters int) {
 	ok := false
@@ -132,7 +143,7 @@ func (u *unpacker) row() {
 	if first&rowBare != 0 {
 		u.read(u.room(u.number()), inText)
 	} else {
-		u.cells()
+		u.failed = !u.cells() || u.failed
 	}
 	var buf [binary.MaxVarintLen32]byte
 	n := binary.PutUvarint(buf[:], uint64(u.at-start))
@@ -172,121 +183,138 @@ func (u *unpacker) readKey(form byte) {
 	u.key = append(u.key[:shared], u.out[start:u.at]...)
 }
 
-// cells writes a row's head and fields.
-func (u *unpacker) cells() {
-	for i := 0; !u.failed; {
-		step := u.step()
-		end := i + int(step>>skipShift)
-		if step &= 1<<skipShift - 1; step == stepEnd {
-			u.keep(u.columns[i:])
-			return
-		} else if end > len(u.columns) || end == len(u.columns) && step != stepInsert {
-			u.failed = true
-			return
+// cells writes a row's head and fields. It is the inner loop of every read, so it makes few calls, and keeps offsets in registers.
+func (u *unpacker) cells() bool {
+	out, at, size, steps, next := u.out, u.at, u.size, u.Steps, 0
+	number := func() int {
+		if next++; next <= len(steps) && steps[next-1] < 0x80 {
+			return int(steps[next-1])
 		}
-		if end > i {
-			u.keep(u.columns[i:end])
-		}
-		if i = end; step == stepInsert {
-			u.insert(i)
-		} else {
-			u.act(&u.columns[i], step)
-			i++
-		}
+		var n uint64
+		n, next = longUvarint(steps, next-1)
+		return int(n)
 	}
-}
-
-// keep repeats the last cells of some columns. Those that lay side by side move in one copy.
-func (u *unpacker) keep(columns []column) {
-	var run span
-	for i := range columns {
-		c := &columns[i]
-		if c.absent {
+	for i := 0; next < len(steps); i++ {
+		step := steps[next]
+		next++
+		if end := i + int(step>>skipShift); end > i || step == stepEnd {
+			if step &= 1<<skipShift - 1; step == stepEnd {
+				end = len(u.columns)
+			} else if end > len(u.columns) {
+				return false
+			}
+			for ; i < end; i++ {
+				c := u.columns[i]
+				if c.shown > size-at {
+					return false
+				}
+				move(out, at, out, int(c.start), c.shown)
+				at += c.shown
+			}
+			if step == stepEnd {
+				u.at, u.Steps = at, steps[next:]
+				return true
+			}
+		}
+		if step == stepInsert && u.insert(i) {
+			i--
+			continue
+		} else if i >= len(u.columns) {
+			return false
+		}
+		c := u.columns[i]
+		if step < stepKey {
+			switch step {
+			case stepRecall:
+				n := number()
+				if n >= len(c.cells) {
+					return false
+				}
+				c.cell = c.cells[n]
+				fallthrough
+			case stepAgain:
+				c.shown = int(c.end - c.start)
+			case stepDrop:
+				c.shown = 0
+			case stepInsert:
+				return false
+			}
+			if c.shown > size-at {
+				return false
+			}
+			move(out, at, out, int(c.start), c.shown)
+			at += c.shown
 			continue
 		}
-		if c.cell.start != run.end {
-			u.repeat(run)
-			run.start = c.cell.start
+
+		// The rest makes a cell that the column hasn't had.
+		letters, prefix, length := int(step>>2)-stepSpell/4, 0, 0
+		if step == stepKey {
+			length = number()
+		} else {
+			if step&newPrefix != 0 {
+				c.prefix = number()
+			}
+			if letters != inText {
+				if step&newLength != 0 {
+					c.length = number()
+				}
+			} else if len(u.Text) > 0 && u.Text[0] < 0x80 {
+				c.length, u.Text = int(u.Text[0]), u.Text[1:]
+			} else {
+				c.length = u.numberIn(&u.Text)
+			}
+			prefix, length = c.prefix, c.length
 		}
-		run.end = c.cell.end
+		start, n := at, length>>1
+		if len(c.name) == 1 && length < 0x80 {
+			binary.LittleEndian.PutUint16(out[at:at+2], uint16(c.name[0])|uint16(length)<<8)
+			at += 2
+		} else if at += copy(out[at:size], c.name); len(c.name) > size-start {
+			return false
+		} else if at += binary.PutUvarint(out[at:], uint64(length)); len(c.name) == 0 {
+			n >>= 1 // a head has two flags
+		}
+		end := at + n
+		if end > size || prefix > n || prefix > int(c.end-c.valueAt) {
+			return false
+		}
+		if prefix > 0 {
+			move(out, at, out, int(c.valueAt), prefix)
+		}
+		c.start, c.valueAt, c.end, c.shown = uint32(start), uint32(at), uint32(end), end-start
+		c.cells = append(c.cells, cell{uint32(start), uint32(at), uint32(end)})
+		switch at, n = at+prefix, n-prefix; {
+		case letters == inText && n+stride <= len(u.Text):
+			move(out, at, u.Text, 0, n)
+			u.Text = u.Text[n:]
+		case letters == inDecimal && n <= 16 && len(u.Noise) > 8:
+			binary.LittleEndian.PutUint64(out[at:at+8], decimal.word((*[4]byte)(u.Noise)))
+			binary.LittleEndian.PutUint64(out[at+8:at+16], decimal.word((*[4]byte)(u.Noise[4:8])))
+			u.Noise = u.Noise[(n+1)>>1:]
+		case step == stepKey:
+			if copy(out[at:end], u.key[min(number(), len(u.key)):]) < n {
+				return false
+			}
+		default:
+			u.read(out[at:end], letters)
+		}
+		at = end
 	}
-	u.repeat(run)
+	return false
 }
 
-func (u *unpacker) insert(i int) {
+func (u *unpacker) insert(i int) bool {
 	end := 1
 	if len(u.Text) > 0 && u.Text[0] == spelledName {
 		n, next := uvarint(u.Text, 1)
 		end = next + int(n)
 	}
 	if end > len(u.Text) || len(u.columns) == maxColumns {
-		u.failed = true
-		return
+		return false
 	}
-	id := len(u.columns) + 1
-	u.columns = slices.Insert(u.columns, i, column{name: u.Text[:end], id: uint16(id)})
-	u.Text, u.values[id] = u.Text[end:], u.values[id][:0]
-}
-
-func (u *unpacker) act(c *column, step byte) {
-	switch {
-	case step >= stepSpell || step == stepKey:
-		u.newCell(c, step)
-	case step == stepRecall:
-		u.recall(c)
-	case step == stepDrop:
-		c.absent = true
-	case step == stepAgain || step == stepKeep && !c.absent:
-		c.absent = false
-		u.repeat(c.cell)
-	case step != stepKeep:
-		u.failed = true
-	}
-}
-
-func (u *unpacker) recall(c *column) {
-	n, values := u.number(), u.values[c.id]
-	if n >= len(values) || u.failed {
-		u.failed = true
-		return
-	}
-	c.cell, c.absent = values[n], false
-	_, valueAt := uvarint(u.out, int(c.cell.start)+len(c.name))
-	c.valueAt = uint32(valueAt)
-	u.repeat(c.cell)
-}
-
-// newCell writes a value that the column hasn't had.
-func (u *unpacker) newCell(c *column, step byte) {
-	start, last, letters := u.at, span{c.valueAt, c.cell.end}, int(step-stepSpell)/4
-	if len(c.name) == 1 && start < u.size {
-		u.out[start], u.at = c.name[0], start+1
-	} else {
-		copy(u.room(len(c.name)), c.name)
-	}
-	if step == stepKey {
-		length, at := u.number(), u.number()
-		u.putNumber(length)
-		c.valueAt = uint32(u.at)
-		v := u.room(length >> c.flagBits())
-		u.failed = u.failed || copy(v, u.key[min(at, len(u.key)):]) < len(v)
-	} else {
-		if step&newPrefix != 0 {
-			c.prefix = u.number()
-		}
-		if letters == inText {
-			c.length = uint64(u.numberIn(&u.Text))
-		} else if step&newLength != 0 {
-			c.length = uint64(u.number())
-		}
-		u.putNumber(int(c.length))
-		if c.valueAt = uint32(u.at); c.prefix > int(last.end-last.start) {
-			u.failed = true
-		} else if c.prefix > 0 {
-			u.repeat(span{last.start, last.start + uint32(c.prefix)})
-		}
-		u.read(u.room(int(c.length>>c.flagBits())-c.prefix), letters)
-	}
-	c.cell, c.absent = span{uint32(start), uint32(u.at)}, false
-	u.values[c.id] = append(u.values[c.id], c.cell)
+	c := &u.tracks[len(u.columns)]
+	c.name, u.Text = u.Text[:end], u.Text[end:]
+	u.columns = slices.Insert(u.columns, i, c)
+	return true
 }
