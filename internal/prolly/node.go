@@ -254,10 +254,7 @@ func appendHeader(dst []byte, kind Kind, level uint8) []byte {
 }
 
 func appendRow(dst, prev, key, value []byte) []byte {
-	shared := 0
-	for shared < len(prev) && shared < len(key) && prev[shared] == key[shared] {
-		shared++
-	}
+	shared := wire.CommonPrefix(prev, key)
 	dst = binary.AppendUvarint(dst, uint64(shared))
 	return wire.AppendBytes(wire.AppendBytes(dst, key[shared:]), value)
 }

@@ -129,23 +129,42 @@ func unpack4(a *alphabet, v, noise []byte) ([]byte, bool) {
 	return noise[n:], true
 }
 
+// sixBits has what each of four letters adds to their three bytes, or to a fourth if it is foreign;
+// and what each of those bytes adds to three letters and the number of the last. It is constant.
+var sixBits = func() (t struct {
+	pack   [4][256]uint32
+	unpack [3][256]uint32
+}) {
+	for c, number := range base64.numbers {
+		n := uint32(number)
+		for i := range 3 {
+			t.pack[i][c] = n&63<<(8*i) | n&foreign<<24
+			t.pack[3][c] |= n>>(2*i)&3<<(8*i+6) | n&foreign<<24
+			t.unpack[i][c] = uint32(base64.letters[c&63])<<(8*i) | uint32(c>>6)<<(24+2*i)
+		}
+	}
+	return t
+}()
+
 // pack6 adds v at four letters to three bytes, if it looks like random base64. Words have few capitals and digits.
 func (s *Streams) pack6(v []byte) bool {
 	out, numbers := s.Noise, &base64.numbers
 	if small := smallLetters(word(v, 0)) + smallLetters(word(v, 8)); small == 0 || small > minNoise*3/4 {
 		return false
 	}
-	for ; len(v) >= 4; v = v[4:] {
-		w, x, y, z := numbers[v[0]], numbers[v[1]], numbers[v[2]], numbers[v[3]]
-		if (w|x|y|z)&foreign != 0 {
+	at := len(out)
+	out = slices.Grow(out, len(v)+1)[:at+len(v)+1]
+	for t := &sixBits.pack; len(v) >= 4; v, at = v[4:], at+3 {
+		x := t[0][v[0]] | t[1][v[1]] | t[2][v[2]] | t[3][v[3]]
+		if x>>24 != 0 {
 			return false
 		}
-		out = append(out, w|z<<6, x|z>>2<<6, y|z>>4<<6)
+		binary.LittleEndian.PutUint32(out[at:at+4], x)
 	}
 	if slices.ContainsFunc(v, func(c byte) bool { return numbers[c] == foreign }) {
 		return false
 	}
-	s.Noise = append(out, v...)
+	s.Noise = append(out[:at], v...)
 	return true
 }
 
@@ -159,12 +178,14 @@ func unpack6(v, noise []byte) ([]byte, bool) {
 	if len(v)/4*3+len(v)%4 > len(noise) {
 		return nil, false
 	}
-	letters := base64.letters[:64]
-	for ; len(v) >= 4 && len(noise) >= 3; v, noise = v[4:], noise[3:] {
-		w, x, y := noise[0], noise[1], noise[2]
-		v[0], v[1], v[2], v[3] = letters[w&63], letters[x&63], letters[y&63], letters[(w>>6|x>>6<<2|y>>6<<4)&63]
+	at, from := 0, 0
+	for t, letters := &sixBits.unpack, base64.letters[:64]; at+4 <= len(v); at, from = at+4, from+3 {
+		in, out := noise[from:from+3], v[at:at+4]
+		x := t[0][in[0]] | t[1][in[1]] | t[2][in[2]]
+		binary.LittleEndian.PutUint32(out, x)
+		out[3] = letters[x>>24&63]
 	}
-	return noise[copy(v, noise):], true
+	return noise[from+copy(v[at:], noise[from:]):], true
 }
 
 // uuidDashes are the places of a UUID's dashes.

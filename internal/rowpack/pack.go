@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"tidewater/internal/wire"
 )
 
 const (
@@ -125,7 +127,7 @@ func (p *packer) packKeyEnd(suffix []byte) (form byte, n int) {
 func longestAligned(a, b []byte) (at, n int) {
 	for i, end := 0, min(len(a), len(b)); i+max(n, minCopy) <= end; i++ {
 		if binary.LittleEndian.Uint64(a[i:]) == binary.LittleEndian.Uint64(b[i:]) {
-			run := commonPrefix(a[i:], b[i:])
+			run := wire.CommonPrefix(a[i:], b[i:])
 			if run > n {
 				at, n = i, run
 			}
@@ -133,19 +135,6 @@ func longestAligned(a, b []byte) (at, n int) {
 		}
 	}
 	return at, n
-}
-
-func commonPrefix(a, b []byte) (n int) {
-	end := min(len(a), len(b))
-	for ; n+8 <= end; n += 8 {
-		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
-			return n + bits.TrailingZeros64(x)/8
-		}
-	}
-	for n < end && a[n] == b[n] {
-		n++
-	}
-	return n
 }
 
 func word(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at : at+8]) }
@@ -297,7 +286,7 @@ func (p *packer) fromKey(c *column, value []byte, length uint64) bool {
 }
 
 func (p *packer) spellCell(c *column, value, last []byte, length uint64) {
-	prefix := commonPrefix(value, last)
+	prefix := wire.CommonPrefix(value, last)
 	if prefix >= c.prefix && prefix < c.prefix+minPrefix {
 		prefix = c.prefix
 	} else if prefix < minPrefix {

@@ -34,7 +34,7 @@ func rows(n int, row func(i int) (key string, value []byte)) []byte {
 	data, last := []byte{1}, ""
 	for i := range n {
 		key, value := row(i)
-		shared := commonPrefix([]byte(last), []byte(key))
+		shared := wire.CommonPrefix([]byte(last), []byte(key))
 		data, last = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(data, uint64(shared)), key[shared:]), value), key
 	}
 	return data

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+
+	"tidewater/internal/wire"
 )
 
 // Keys share long prefixes and lie far apart in memory, so comparing them whole
@@ -27,7 +29,7 @@ func digit(rest []byte) uint64 {
 func (b *buffer) sort(entries []entry, depth int) {
 	shared := b.key(entries[0])[depth:]
 	for i := len(entries) - 1; i > 0 && len(shared) > 0; i-- {
-		shared = shared[:sharedPrefix(shared, b.key(entries[i])[depth:])]
+		shared = shared[:wire.CommonPrefix(shared, b.key(entries[i])[depth:])]
 	}
 	depth += len(shared)
 	for i, e := range entries {
@@ -44,19 +46,6 @@ func (b *buffer) sort(entries []entry, depth int) {
 		}
 		entries = entries[ties:]
 	}
-}
-
-func sharedPrefix(a, b []byte) int {
-	n, i := min(len(a), len(b)), 0
-	for ; i+8 <= n; i += 8 {
-		if x := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); x != 0 {
-			return i + bits.TrailingZeros64(x)/8
-		}
-	}
-	for i < n && a[i] == b[i] {
-		i++
-	}
-	return i
 }
 
 // sortDigits is a quicksort whose partitions don't branch on the data. Random

@@ -44,10 +44,7 @@ func (d *draftBlock) release() {
 func (d *draftBlock) empty() bool { return len(d.last) == 0 }
 
 func (d *draftBlock) add(key, value []byte) {
-	shared := 0
-	for shared < len(d.last) && shared < len(key) && d.last[shared] == key[shared] {
-		shared++
-	}
+	shared := wire.CommonPrefix(d.last, key)
 	d.rows = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(d.rows, uint64(shared)), key[shared:]), value)
 	d.last = append(d.last[:shared], key[shared:]...)
 }

@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrMalformed reports bytes that are cut short or not canonical.
@@ -13,6 +14,20 @@ var ErrMalformed = errors.New("malformed encoding")
 // AppendBytes appends b after its length.
 func AppendBytes[B ~[]byte | ~string](dst []byte, b B) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)
+}
+
+// CommonPrefix returns how many leading bytes a and b share.
+func CommonPrefix(a, b []byte) (n int) {
+	end := min(len(a), len(b))
+	for ; n+8 <= end; n += 8 {
+		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
+			return n + bits.TrailingZeros64(x)/8
+		}
+	}
+	for n < end && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // A Reader consumes a byte slice. After the first error every method returns a
@@ -44,6 +59,10 @@ func (r *Reader) Close() error {
 
 // Uvarint reads an unsigned integer in its shortest form.
 func (r *Reader) Uvarint() uint64 {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 {
+		r.rest = b[1:]
+		return uint64(b[0])
+	}
 	v, n := binary.Uvarint(r.rest)
 	if n <= 0 || n > 1 && r.rest[n-1] == 0 {
 		r.Fail()
