@@ -174,3 +174,17 @@ func benchRule(b *testing.B, r rule, typical int) {
 	b.ReportMetric(float64(bytes)/(3*trials)/1000, "kB/edit")
 	b.ReportMetric(0, "ns/op")
 }
+
+// BenchmarkSparseEdits changes one entry in 4,096, as scattered edits do in a large atlas. Most of the nodes rewritten are then inner ones.
+func BenchmarkSparseEdits(b *testing.B) {
+	entries, src, segment := benchSegment(b)
+	var changes []Change
+	for i := 2000; i < len(entries); i += 4096 {
+		changes = append(changes, Change{entries[i].Key, make([]byte, 360)})
+	}
+	for b.Loop() {
+		_, err := BuildSegment(b.Context(), src, discard{}, segment.Span, []Subtree{segment}, Changes(changes))
+		must(b, err)
+	}
+	perItem(b, len(changes), "edit")
+}

@@ -2,6 +2,7 @@ package prolly
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -26,7 +27,7 @@ type draft struct {
 	header               int
 	first, last          []byte // keys
 	count                uint64
-	child                chunk.Hash  // in the latest entry, above tier 0
+	child                chunk.Hash  // in its entry, if it has only one and is above tier 0
 	like                 chunk.Chunk // the old node that this one replaces, if any
 	latest               chunk.Hash  // the old node that last gave it entries
 	fromLike, fromLatest int         // how many each has given
@@ -89,17 +90,17 @@ func (b *builder) forget(old chunk.Hash) {
 	}
 }
 
-// countOf returns how many leaf entries a value in tier 0 stands for.
-func (b *builder) countOf(value []byte) uint64 {
-	if !b.top {
+// countOf returns how many leaf entries a value in a tier stands for.
+func (b *builder) countOf(tier int, value []byte) uint64 {
+	if tier == 0 && !b.top {
 		return 1
 	}
-	p, _ := parsePointer(value, true)
-	return p.count
+	count, _ := binary.Uvarint(value[min(len(value), len(chunk.Hash{})):])
+	return count
 }
 
 // add appends an entry to tier 0.
-func (b *builder) add(key, value []byte) error { return b.addAt(0, key, value, b.countOf(value)) }
+func (b *builder) add(key, value []byte) error { return b.addAt(0, key, value, b.countOf(0, value)) }
 
 // addNode lists a finished node of the given tier in the tier above.
 func (b *builder) addNode(tier int, r Ref) error {
@@ -116,7 +117,7 @@ func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
 	d.data = appendRow(d.data, d.last, key, value)
 	d.last = append(d.last[:0], key...)
 	if d.count += count; d.count < count {
-		return fmt.Errorf("%w: its counts overflow", ErrMalformed)
+		return errOverflow
 	}
 	if d.add(key, len(value)) {
 		return b.cut(tier)
@@ -124,34 +125,42 @@ func (b *builder) addAt(tier int, key, value []byte, count uint64) error {
 	return nil
 }
 
-// splice appends entries [i, j) of an old node of tier 0. Only a row that
-// follows a different key than it did is encoded again; the rest are copied.
+// splice appends entries [i, j) of an old node to its tier, for which the tiers below must be idle.
+// Only a row that follows a different key than it did is encoded again; the rest are copied.
 func (b *builder) splice(n *Node, i, j int) error {
-	d := b.draft(0)
+	tier := b.tierOf(n)
+	d := b.draft(tier)
 	for i < j {
-		d.take(n, 1)
-		if err := b.add(n.Key(i), n.Value(i)); err != nil {
+		if d.take(n, 1); tier > 0 {
+			d.child = chunk.Hash(n.Value(i))
+		}
+		if err := b.addAt(tier, n.Key(i), n.Value(i), b.countOf(tier, n.Value(i))); err != nil {
 			return err
 		}
-		if i++; d.entries == 0 || b.top { // the top's rows need their counts read
+		if i++; d.entries == 0 {
 			continue
 		}
-		from, ended := i, false
+		from, ended, count := i, false, uint64(0) // one node's counts don't overflow
 		for ; i < j && !ended; i++ {
-			ended = d.add(n.Key(i), len(n.Value(i)))
+			value := n.Value(i)
+			ended, count = d.add(n.Key(i), len(value)), count+b.countOf(tier, value)
+		}
+		if d.count += count; d.count < count {
+			return errOverflow
 		}
 		d.data = append(d.data, n.chunk.Data[n.rows[from-1].end:n.rows[i-1].end]...)
 		d.last = append(d.last[:0], n.Key(i-1)...)
-		d.count += uint64(i - from)
 		d.take(n, i-from)
 		if ended {
-			if err := b.cut(0); err != nil {
+			if err := b.cut(tier); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
 }
+
+var errOverflow = fmt.Errorf("%w: its counts overflow", ErrMalformed)
 
 // cut finishes a tier's draft. A node equal to the one it replaces is neither
 // hashed nor stored.
