@@ -224,7 +224,7 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if err != nil || len(whole) == 0 {
 		return err
 	}
-	defer cu.Arrived(r.frames, whole)
+	defer cu.arrived(r.frames, whole)
 	cu.metrics.copied.Add(float64(len(whole)))
 	return cu.MarkWhole(whole)
 }
@@ -276,7 +276,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 }
 
 func (r *copyReceiver) put(f chunk.Frame) error {
-	if r.Entrust(f); len(r.frames) < MaxUnchecked {
+	if r.Entrust(f); len(r.frames) < maxUnchecked {
 		r.frames = append(r.frames, f.Hash)
 	}
 	err := r.store.PutFrame(f)
