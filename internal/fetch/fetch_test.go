@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,7 +49,9 @@ func (s *shore) Fetch(ctx context.Context, w Want, got func(chunk.Chunk)) error 
 	})
 }
 
-func setUp(t *testing.T) (Reader, *shore, Want) {
+func setUp(t *testing.T) (Reader, *shore, Want) { return setUpWith(t, []byte{1}) }
+
+func setUpWith(t *testing.T, value []byte) (Reader, *shore, Want) {
 	store, err := chunk.Open("/store", chunk.Options{FS: vfs.NewMem()})
 	if err != nil {
 		t.Fatal(err)
@@ -56,7 +61,7 @@ func setUp(t *testing.T) (Reader, *shore, Want) {
 	s.budget.Store(1 << 30)
 	var changes []prolly.Change
 	for n := range entries {
-		changes = append(changes, prolly.Change{Key: fmt.Appendf(nil, "d%05d", n), Value: []byte{1}})
+		changes = append(changes, prolly.Change{Key: fmt.Appendf(nil, "d%05d", n), Value: value})
 	}
 	tree, err := prolly.Edit(t.Context(), &s.chunks, &s.chunks, chunk.Hash{}, prolly.Changes(changes))
 	if err != nil {
@@ -108,6 +113,52 @@ func TestAWalkThatIsCutFailsAndTheNextGoesOn(t *testing.T) {
 			t.Fatalf("attempt %d read %d entries: %v", attempt, n, err)
 		}
 	}
+}
+
+// largeValue makes a tree that is larger than a walk holds in memory.
+var largeValue = make([]byte, 3*handOverBytes/2/entries)
+
+// inBubble runs a test on a fake clock. Then it empties the store's pools of
+// compressors, whose channels may not be used outside the bubble that made them.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	defer runtime.GC()
+	defer runtime.GC()
+	synctest.Test(t, test)
+}
+
+// The bubble's clock moves only while every goroutine waits, so this walk is as
+// starved as one that waits for a socket on one core.
+func TestAFetchGivesWayToItsWalk(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		r, s, all := setUpWith(t, largeValue)
+		err := r.Scan(t.Context(), all, func(_, _ []byte) error {
+			time.Sleep(time.Microsecond)
+			return nil
+		})
+		// A walk that keeps up may find a chunk in the store just before it is handed over.
+		if stats := r.Store.Stats(); err != nil || stats.ChunksRead >= s.sent.Load()/20 {
+			t.Errorf("of %d chunks, %d were read back from the store: %v", s.sent.Load(), stats.ChunksRead, err)
+		}
+	})
+}
+
+func TestAStalledWalkDoesNotStallItsFetch(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		r, _, all := setUpWith(t, largeValue)
+		n := 0
+		err := r.Scan(t.Context(), all, func(_, _ []byte) error {
+			if n++; n == 1 {
+				time.Sleep(time.Second)
+				if _, whole, err := Whole(t.Context(), r.Store, all.From, nil, 2*entries); !whole {
+					t.Errorf("the fetch is still waiting for the walk: %v", err)
+				}
+			}
+			return nil
+		})
+		if n != entries || err != nil {
+			t.Errorf("read %d entries: %v", n, err)
+		}
+	})
 }
 
 func TestRefreshTakesOneCallForEachLevel(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/prolly"
@@ -12,6 +13,16 @@ import (
 // handOverBytes bounds the chunks that wait in memory between their arrival and
 // their turn in the walk. The rest are read back from the store.
 const handOverBytes = 16 << 20
+
+// Each time that a fetch gets leadBytes further ahead of its walk, it pauses for
+// the walk to catch up, but no longer than leadWait: a stalled reader must not
+// stall the link. Otherwise, on one core, a walk that writes to a socket hardly
+// runs, as Go looks for ready sockets only every 10 ms while it has other work.
+// Nearly every chunk would then be read back from the store, and hashed again.
+const (
+	leadBytes = 1 << 20
+	leadWait  = 20 * time.Millisecond
+)
 
 // Stats counts what a walk had to fetch.
 type Stats struct{ Nodes, Bytes int64 }
@@ -75,7 +86,9 @@ type inflow struct {
 	err      error // of the last fetch
 	arrived  map[chunk.Hash]chunk.Chunk
 	waiting  int // bytes in arrived
+	lead     int // how much that has grown since the walk last starved, or the fetch paused
 	awaited  chunk.Hash
+	starved  bool // the walk can't go on without that chunk
 	stats    Stats
 }
 
@@ -129,7 +142,11 @@ func (in *inflow) take(h chunk.Hash) (chunk.Chunk, bool) {
 	c, ok := in.arrived[h]
 	delete(in.arrived, h)
 	in.waiting -= len(c.Data)
-	in.awaited = h
+	in.awaited, in.starved = h, false
+	if in.lead > 0 && len(c.Data) >= in.lead {
+		in.changed.Broadcast()
+	}
+	in.lead = max(in.lead-len(c.Data), 0)
 	return c, ok
 }
 
@@ -144,6 +161,10 @@ func (in *inflow) await(h chunk.Hash) (bool, error) {
 		}
 		if !in.fetching {
 			return waited, in.err
+		}
+		if !in.starved {
+			in.starved, in.lead = true, 0
+			in.changed.Broadcast()
 		}
 		in.changed.Wait()
 	}
@@ -173,9 +194,30 @@ func (in *inflow) got(c chunk.Chunk) {
 	in.stats.Bytes += int64(len(c.Data))
 	if _, ok := in.arrived[c.Hash]; !ok && (c.Hash == in.awaited || in.waiting < handOverBytes) {
 		in.arrived[c.Hash] = c
-		in.waiting += len(c.Data)
+		if in.waiting += len(c.Data); !in.starved {
+			in.lead += len(c.Data)
+		}
 	}
 	if c.Hash == in.awaited {
+		in.starved = false
 		in.changed.Broadcast()
+	}
+	if in.lead >= leadBytes {
+		in.pause()
+	}
+}
+
+// pause waits until the walk has made up the lead, or leadWait has passed. The caller holds mu.
+func (in *inflow) pause() {
+	late := false // other streams of the fetch may add to the lead before this one wakes
+	timer := time.AfterFunc(leadWait, func() {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.lead, late = 0, true
+		in.changed.Broadcast()
+	})
+	defer timer.Stop()
+	for in.lead > 0 && !late {
+		in.changed.Wait()
 	}
 }
