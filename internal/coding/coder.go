@@ -43,6 +43,10 @@ func (c *Coder) Bits() int { return 8*len(c.stream) + 64 - bits.Len64(c.width) }
 func (c *Coder) Unread() int { return len(c.stream) }
 
 func (c *Coder) read32() uint64 {
+	if s := c.stream; len(s) >= 4 {
+		c.stream = s[4:]
+		return uint64(binary.BigEndian.Uint32(s))
+	}
 	var word [4]byte
 	c.stream = c.stream[copy(word[:], c.stream):]
 	return uint64(binary.BigEndian.Uint32(word[:]))
@@ -112,44 +116,78 @@ var oddsRates = func() (rates [oddsMemory + 1]int32) {
 	return rates
 }()
 
-// bit codes 0 or 1. It is the inner loop, so it selects by masks: the branch
-// predictor can't guess bits that are worth coding.
-func (c *Coder) bit(o *Odds, b uint64) uint64 {
+// split is the part of an interval's width that stands for yes.
+func (o *Odds) split(width uint64) uint64 { return width >> 16 * uint64(int32(o.lean)+1<<15) }
+
+// learn takes in an answer: no is -1 for no, and 0 for yes.
+func (o *Odds) learn(no int32) {
 	lean := int32(o.lean)
-	split := c.width >> 16 * uint64(lean+1<<15)
-	if c.Decoding {
-		_, b = bits.Sub64(c.low, split, 0)
-	}
-	no := b - 1
 	// Rounding away from the old estimate lets it reach the limit.
-	step := (maxLean - (lean ^ int32(no) - int32(no))) * oddsRates[uint8(o.seen)]
-	step = (step + 1<<15 - 1) >> 15
-	o.lean, o.seen = int16(lean+(step^int32(no)-int32(no))), min(o.seen+1, oddsMemory)
-	start, width := split&no, split^(split^(c.width-split))&no
-	if c.Decoding && width >= 1<<32 {
-		c.low, c.width = c.low-start, width
-	} else {
-		c.Narrow(start, width)
-	}
-	return b
+	step := ((maxLean-(lean^no-no))*oddsRates[uint8(o.seen)] + 1<<15 - 1) >> 15
+	o.lean, o.seen = int16(lean+(step^no-no)), min(o.seen+1, oddsMemory)
 }
 
-// Flag codes the answer to a question.
+// Flag codes the answer to a question. It branches on the answer, as its caller will.
 func (c *Coder) Flag(o *Odds, yes bool) bool {
-	var b uint64
-	if yes {
-		b = 1
+	split := o.split(c.width)
+	if c.Decoding {
+		yes = c.low < split
 	}
-	return c.bit(o, b) != 0
+	if yes {
+		if o.learn(0); split >= 1<<32 {
+			c.width = split
+		} else {
+			c.Narrow(0, split)
+		}
+		return true
+	}
+	o.learn(-1)
+	c.Narrow(split, c.width-split)
+	return false
 }
 
 // Tree codes the low n bits of v, each under the odds for the bits above it.
 // It needs 2^n odds.
+//
+// These are the inner loops, so they keep the interval in registers, and select
+// by masks: the branch predictor can't guess bits that are worth coding.
 func (c *Coder) Tree(o []Odds, n int, v uint64) uint64 {
-	node := uint64(1)
-	for i := n - 1; i >= 0; i-- {
-		node = node<<1 | c.bit(&o[node], v>>i&1)
+	if c.Decoding {
+		return c.decodeTree(o, n)
 	}
+	low, width, node := c.low, c.width, uint64(1)
+	for i := n - 1; i >= 0; i-- {
+		b := v >> (i & 63) & 1
+		split, no := o[node].split(width), b-1
+		o[node].learn(int32(no))
+		var carry uint64
+		low, carry = bits.Add64(low, split&no, 0)
+		if width, node = split^(split^(width-split))&no, node<<1|b; carry != 0 {
+			c.carry()
+		}
+		if width < 1<<32 {
+			c.low = low
+			c.shift()
+			low, width = c.low, width<<32
+		}
+	}
+	c.low, c.width = low, width
+	return node - 1<<n
+}
+
+func (c *Coder) decodeTree(o []Odds, n int) uint64 {
+	low, width, node := c.low, c.width, uint64(1)
+	for range n {
+		split := o[node].split(width)
+		_, b := bits.Sub64(low, split, 0)
+		no := b - 1
+		o[node].learn(int32(no))
+		low, width, node = low-split&no, split^(split^(width-split))&no, node<<1|b
+		if width < 1<<32 {
+			low, width = low<<32|c.read32(), width<<32
+		}
+	}
+	c.low, c.width = low, width
 	return node - 1<<n
 }
 
@@ -171,7 +209,12 @@ func (c *Coder) Raw(n int, v uint64) (out uint64) {
 	for n > 0 {
 		step := min(n, MaxUniformBits)
 		n -= step
-		out = out<<step | c.Uniform(1<<step, v>>n&(1<<step-1))
+		unit, part := c.width>>step, v>>n&(1<<step-1) // as Uniform, without its division
+		if c.Decoding {
+			part = c.Target(unit, 1<<step)
+		}
+		c.Narrow(part*unit, unit)
+		out = out<<step | part
 	}
 	return out
 }

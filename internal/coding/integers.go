@@ -61,20 +61,26 @@ type Forecast struct {
 	models [Predictions]*Integers
 }
 
-// Code codes v. Overflow wraps alike on both sides.
-func (f *Forecast) Code(c *Coder, v int64, predicted [Predictions]int64) int64 {
-	best := 0
-	for i, miss := range f.misses {
-		if miss < f.misses[best] {
-			best = i
-		}
+// Code codes v, given three predictions. Overflow wraps alike on both sides.
+func (f *Forecast) Code(c *Coder, v, p0, p1, p2 int64) int64 {
+	best, p := 0, p0
+	if f.misses[1] < f.misses[0] {
+		best, p = 1, p1
+	}
+	if f.misses[2] < f.misses[best] {
+		best, p = 2, p2
 	}
 	if f.models[best] == nil {
 		f.models[best] = new(Integers)
 	}
-	v = predicted[best] + f.models[best].Code(c, v-predicted[best])
-	for i, p := range predicted {
-		f.misses[i] += (int32(bits.Len64(Magnitude(v-p)))<<12 - f.misses[i]) >> 5
-	}
+	v = p + f.models[best].Code(c, v-p)
+	f.missed(0, v-p0)
+	f.missed(1, v-p1)
+	f.missed(2, v-p2)
 	return v
+}
+
+func (f *Forecast) missed(i int, by int64) {
+	sign := by >> 63
+	f.misses[i] += (int32(bits.Len64(uint64(by^sign-sign)))<<12 - f.misses[i]) >> 5
 }

@@ -20,7 +20,7 @@ type slot struct {
 // sides know which that is. It also reports whether q differs from the last.
 func (s *slot) code(c *coder, q, neighbour quantity, afterChange bool) (_ quantity, changed bool) {
 	predicted := [coding.Predictions]int64{fromLast: s.last.in(q.scale), fromNeighbour: neighbour.in(q.scale)}
-	q.units = s.cases[one(afterChange)].Code(&c.Coder, q.units, predicted)
+	q.units = s.cases[one(afterChange)].Code(&c.Coder, q.units, predicted[0], predicted[1], predicted[2])
 	s.last = q
 	return q, q.units != predicted[fromLast]
 }

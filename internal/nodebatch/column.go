@@ -73,57 +73,59 @@ func (col *column) size() int {
 // code codes a value. The result is valid until the next call.
 func (col *column) code(b *batch, ctx *context, want []byte) []byte {
 	v := &col.values
-	guesses, said := col.guess(ctx)
+	species, event := &ctx.leads[bySpecies], &ctx.leads[byEvent]
+	says0, guess0, says1, guess1 := saysNoNews, coding.None, saysNoNews, coding.None
+	if species.outcome != repeated {
+		says0, guess0 = col.guess(species, &col.doubts[bySpecies])
+	}
+	if event.outcome != repeated {
+		says1, guess1 = col.guess(event, &col.doubts[byEvent])
+	}
+	said := says0*sayings + says1
 	if b.Flag(&col.same[said][one(ctx.changed)][col.outcome], !b.Decoding && bytes.Equal(want, v.last)) {
 		col.outcome, ctx.changed = repeated, false
 	} else {
 		col.outcome, ctx.changed = recalled, true
-		if !col.codeGuesses(b, guesses, said, want) && !v.recall(b, want) {
+		guessed := guess0 != coding.None && col.codeGuess(b, bySpecies, guess0, said, want) ||
+			guess1 != coding.None && col.codeGuess(b, byEvent, guess1, said, want)
+		if !guessed && !v.recall(b, want) {
 			col.outcome = spelled
 			v.learn(b, col.spell(b, want, v, ctx.restart))
 		}
 	}
-	for _, l := range ctx.leads {
-		if col.number < len(l.implied) {
-			l.implied[col.number] = uint16(v.entry)
-		}
-	}
+	species.note(col.number, v.entry)
+	event.note(col.number, v.entry)
 	return v.last
 }
 
-// guess returns what each lead implies, if that differs from the last value.
-func (col *column) guess(ctx *context) (guesses [leaders]coding.Entry, said int) {
-	for i, l := range ctx.leads {
-		says := saysNothing
-		if l.outcome == repeated {
-			says = saysNoNews
-		} else if l.outcome == recalled && col.number < len(l.implied) {
-			switch e := coding.Entry(l.implied[col.number]); {
-			case e == coding.None || int(e) > col.values.known.Len():
-			case e == col.values.entry:
-				says = saysSame
-			case col.doubts[i].open():
-				says, guesses[i] = saysOther, e
-			}
-		}
-		said = said*sayings + says
+func (l *lead) note(column int, e coding.Entry) {
+	if uint(column) < uint(len(l.implied)) {
+		l.implied[column] = uint16(e)
 	}
-	return guesses, said
 }
 
-func (col *column) codeGuesses(b *batch, guesses [leaders]coding.Entry, said int, want []byte) (right bool) {
-	for i, e := range guesses {
-		if e == coding.None {
-			continue
-		}
-		right = b.Flag(&col.guessed[i][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e)))
-		if col.doubts[i].note(2 * one(right)); right {
-			col.values.use(e)
-			col.values.worth.note(gateReward)
-			return true
+// guess returns what a changed lead says of the column, and what it implies if that differs from the last value.
+func (col *column) guess(l *lead, doubt *gate) (says int, e coding.Entry) {
+	if l.outcome == recalled && col.number < len(l.implied) {
+		switch e := coding.Entry(l.implied[col.number]); {
+		case e == coding.None || int(e) > col.values.known.Len():
+		case e == col.values.entry:
+			return saysSame, coding.None
+		case doubt.open():
+			return saysOther, e
 		}
 	}
-	return false
+	return saysNothing, coding.None
+}
+
+// codeGuess codes whether a leader's guess is right.
+func (col *column) codeGuess(b *batch, leader int, e coding.Entry, said int, want []byte) bool {
+	right := b.Flag(&col.guessed[leader][said], !b.Decoding && bytes.Equal(want, col.values.known.Value(e)))
+	if col.doubts[leader].note(2 * one(right)); right {
+		col.values.use(e)
+		col.values.worth.note(gateReward)
+	}
+	return right
 }
 
 // A dictionary that reaches either limit is emptied.
@@ -169,7 +171,7 @@ func (m *memory) recall(b *batch, want []byte) bool {
 	if size := bits.Len64(uint64(count)); size >= 1 && size <= len(m.few) {
 		n = int64(b.Tree(m.few[size-1][:], size, uint64(e)))
 	} else {
-		n = m.entries.Code(&b.Coder, int64(e), [...]int64{1, count, int64(m.entry)})
+		n = m.entries.Code(&b.Coder, int64(e), 1, count, int64(m.entry))
 	}
 	if n < 1 || n > count {
 		b.failed = true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"math/bits"
 
 	"tidewater/internal/coding"
 )
@@ -22,7 +23,8 @@ const (
 // A number fills a mark. A UUID's first 32 bits count as one, as ids may be sorted.
 type number struct {
 	units int64
-	rest  [3]uint32 // of a UUID
+	mid   uint32 // of a UUID, as is the next
+	low   uint64
 }
 
 // A slot codes the nth number of a column's values.
@@ -65,12 +67,15 @@ func (s *speller) spell(b *batch, want []byte, v *memory, restart bool) []byte {
 // fill codes a template's numbers. Decoding, it sets value.
 func (s *speller) fill(b *batch, template []byte, restart bool) {
 	value, neighbour := s.value[:0], int64(0)
-	for i, n := 0, 0; i < len(template); i++ {
-		mark := template[i]
-		if mark > markUUID {
-			value = append(value, mark)
-			continue
+	for i, n := 0, 0; ; {
+		start := i
+		if i = nextMark(template, i); b.Decoding {
+			value = append(value, template[start:i]...)
 		}
+		if i == len(template) {
+			break
+		}
+		mark := template[i]
 		if n == maxNumbers || i+3 > len(template) || template[i+2] > maxDigits || len(template) > 3*maxTemplated {
 			b.failed = true
 			break
@@ -82,19 +87,33 @@ func (s *speller) fill(b *batch, template []byte, restart bool) {
 		}
 		at := s.slot(n)
 		last := rescale(at.last, at.places, places)
-		x.units = at.cases[one(restart)].Code(&b.Coder, x.units, [...]int64{last, 0, neighbour})
+		x.units = at.cases[one(restart)].Code(&b.Coder, x.units, last, 0, neighbour)
 		at.last, at.places, neighbour, restart = x.units, places, x.units, restart || x.units != last
 		if mark == markUUID {
-			for j, word := range x.rest {
-				x.rest[j] = uint32(b.Raw(32, uint64(word)))
-			}
+			x.mid = uint32(b.Raw(32, uint64(x.mid)))
+			x.low = b.Raw(32, x.low>>32)<<32 | b.Raw(32, x.low)
 		}
 		if b.Decoding {
 			value = x.append(value, mark, int(width), int(places))
 		}
-		i, n = i+2, n+1
+		i, n = i+3, n+1
 	}
 	s.value = value
+}
+
+// nextMark returns where the first mark is from i on, or the template's length.
+func nextMark(template []byte, i int) int {
+	const ones = 0x0101010101010101
+	for ; i+8 <= len(template); i += 8 {
+		word := binary.LittleEndian.Uint64(template[i:])
+		if marks := (word - (markUUID+1)*ones) &^ word & (0x80 * ones); marks != 0 {
+			return i + bits.TrailingZeros64(marks)/8
+		}
+	}
+	for i < len(template) && template[i] > markUUID {
+		i++
+	}
+	return i
 }
 
 func (s *speller) slot(n int) *slot {
@@ -120,7 +139,9 @@ func (s *speller) parse(value []byte) bool {
 	s.template, s.numbers = s.template[:0], s.numbers[:0]
 	ok := len(value) <= maxTemplated
 	for rest := value; len(rest) > 0 && ok; {
-		if x, isUUID := parseUUID(rest); isUUID {
+		if n := literal(rest); n > 0 {
+			s.template, rest = append(s.template, rest[:n]...), rest[n:]
+		} else if x, isUUID := parseUUID(rest); isUUID {
 			s.template, s.numbers, rest = append(s.template, markUUID, 0, 0), append(s.numbers, x), rest[uuidLength:]
 		} else if isDigit(rest[0]) {
 			rest = s.parseDecimal(rest)
@@ -134,6 +155,16 @@ func (s *speller) parse(value []byte) bool {
 		s.worth.note(0)
 	}
 	return ok
+}
+
+// literal counts the bytes at the start of b that are no marks, and can't begin a number or a UUID.
+func literal(b []byte) int {
+	for i, c := range b {
+		if c <= markUUID || isDigit(c) || i+uuidLength <= len(b) && b[i+8] == '-' {
+			return i
+		}
+	}
+	return len(b)
 }
 
 func (s *speller) parseDecimal(b []byte) (rest []byte) {
@@ -178,20 +209,14 @@ func parseUUID(b []byte) (x number, ok bool) {
 	if _, err := hex.Decode(raw[:], digits); err != nil || lower == 0 {
 		return x, false
 	}
-	x.units = int64(binary.BigEndian.Uint32(raw[:]))
-	for i := range x.rest {
-		x.rest[i] = binary.BigEndian.Uint32(raw[4+4*i:])
-	}
-	return x, true
+	return number{int64(binary.BigEndian.Uint32(raw[:])), binary.BigEndian.Uint32(raw[4:]), binary.BigEndian.Uint64(raw[8:])}, true
 }
 
 func (x number) append(dst []byte, mark byte, width, places int) []byte {
 	var buf [20]byte
 	if mark == markUUID {
 		raw := binary.BigEndian.AppendUint32(buf[:0], uint32(x.units))
-		for _, word := range x.rest {
-			raw = binary.BigEndian.AppendUint32(raw, word)
-		}
+		raw = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(raw, x.mid), x.low)
 		dst = hex.AppendEncode(dst, raw[:4])
 		for at := 4; at < 10; at += 2 {
 			dst = hex.AppendEncode(append(dst, '-'), raw[at:at+2])
