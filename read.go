@@ -37,6 +37,9 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	if query.After, err = base64.RawURLEncoding.DecodeString(q.After); err != nil || q.Limit < 0 {
 		return QueryResult{}, op.BadInput("the limit, or the place to go on from, is not one that a query can have")
 	}
+	if q.Packed && len(q.Fields) > 0 {
+		return QueryResult{}, op.BadInput("a packed answer has whole records; leave out Packed or Fields")
+	}
 	if q.Scan {
 		query.Range = index.Documents
 	}
@@ -47,6 +50,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
+	var packer record.Packer
 	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -58,12 +62,14 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		switch {
 		case q.Count:
 			return nil
+		case q.Packed:
+			out = appendPacked(out, &packer, index.ID(key), state)
 		case len(q.Fields) > 0:
-			out = state.AppendFields(out, index.ID(key), q.Fields)
+			out = append(state.AppendFields(out, index.ID(key), q.Fields), '\n')
 		default:
-			out = state.AppendJSON(out, index.ID(key))
+			out = append(state.AppendJSON(out, index.ID(key)), '\n')
 		}
-		if out = append(out, '\n'); len(out) >= outputBytes {
+		if len(out) >= outputBytes {
 			_, err = w.Write(out)
 			out = out[:0]
 		}

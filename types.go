@@ -64,6 +64,9 @@ type Query struct {
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
 	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
+	// Packed writes whole records in a smaller form, for a caller that holds
+	// them before it uses them. [Unpack] makes NDJSON of it. It can't be combined with Fields.
+	Packed bool `json:"packed,omitempty"`
 }
 
 // QueryResult describes a complete answer.

@@ -71,13 +71,24 @@ func (a *app) download(stream bool, f func(context.Context, tidewater.DB, io.Wri
 	if stream {
 		return a.tell(func(ctx context.Context, db tidewater.DB) error { return f(a.besideOutput(ctx), db, a.stdout) })
 	}
+	return a.whenWhole(f, func(held io.Reader) error {
+		_, err := io.Copy(a.stdout, held)
+		return err
+	})
+}
+
+// whenWhole holds what f writes, and passes it to use only if f succeeds.
+func (a *app) whenWhole(f func(context.Context, tidewater.DB, io.Writer) error, use func(io.Reader) error) error {
 	held := &spool{dir: a.dir, memory: spoolMemory}
 	defer held.Close()
 	if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return f(ctx, db, held) }); err != nil {
 		return err
 	}
-	_, err := held.WriteTo(a.stdout)
-	return err
+	r, err := held.Reader()
+	if err != nil {
+		return err
+	}
+	return use(r)
 }
 
 // besideOutput drops progress if it would be drawn among the lines of stdout.

@@ -70,11 +70,17 @@ func (a *app) printRecords(f queryFlags) (result tidewater.QueryResult, err erro
 		format = dwc.Table
 	}
 	switch {
-	case f.Count || format == "" || format == dwc.NDJSON: // the peer's own lines, which need no reading
-		err = a.download(f.stream, func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
+	case f.Count || format == "" || format == dwc.NDJSON:
+		run := func(ctx context.Context, db tidewater.DB, w io.Writer) (err error) {
 			result, err = db.Query(ctx, f.Query, w)
 			return err
-		})
+		}
+		// Packed records cost less to pass between the processes and to hold.
+		if f.Packed = !f.stream && len(f.Fields) == 0; f.Packed {
+			err = a.whenWhole(run, func(held io.Reader) error { return tidewater.Unpack(a.stdout, held) })
+		} else {
+			err = a.download(f.stream, run)
+		}
 		return result, err
 	case f.stream:
 		return result, op.BadInput("--stream prints only NDJSON, as other formats need the whole answer first")

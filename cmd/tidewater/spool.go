@@ -3,12 +3,14 @@ package main
 import (
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"slices"
 )
 
 const (
-	// spoolMemory holds the answer of a usual port call, about 130 MB, and
-	// leaves most of the memory limit to a peer in the same process.
+	// spoolMemory holds the answer of a usual port call, even as 130 MB of NDJSON,
+	// and leaves most of the memory limit to a peer in the same process.
 	spoolMemory = 160 << 20
 
 	minSpoolBlock = 64 << 10
@@ -57,34 +59,20 @@ func (s *spool) makeRoom() error {
 		s.file = file
 		os.Remove(file.Name()) // where the system allows it, a kill then leaves nothing behind
 	}
-	_, err := s.writeBlocks(s.file)
+	_, err := s.blocks().WriteTo(s.file)
 	s.full, s.last, s.held = nil, s.last[:0], 0
 	return err
 }
 
-func (s *spool) writeBlocks(w io.Writer) (total int64, err error) {
-	for _, block := range append(s.full, s.last) {
-		n, err := w.Write(block)
-		total += int64(n)
-		if err != nil {
-			return total, err
-		}
-	}
-	return total, nil
-}
+func (s *spool) blocks() *net.Buffers { return new(net.Buffers(append(slices.Clip(s.full), s.last))) }
 
-// WriteTo writes all that the spool holds.
-func (s *spool) WriteTo(w io.Writer) (total int64, err error) {
-	if s.file != nil {
-		if _, err := s.file.Seek(0, io.SeekStart); err != nil {
-			return 0, err
-		}
-		if total, err = io.Copy(w, s.file); err != nil {
-			return total, err
-		}
+// Reader returns all that the spool holds.
+func (s *spool) Reader() (io.Reader, error) {
+	if s.file == nil {
+		return s.blocks(), nil
 	}
-	n, err := s.writeBlocks(w)
-	return total + n, err
+	_, err := s.file.Seek(0, io.SeekStart)
+	return io.MultiReader(s.file, s.blocks()), err
 }
 
 // Close removes the file, if there is one.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func TestSpool(t *testing.T) {
 				t.Errorf("%d bytes: the file is %v", n, s.file)
 			}
 			var out bytes.Buffer
-			if _, err := s.WriteTo(&out); err != nil || !bytes.Equal(out.Bytes(), data[:n]) {
+			if _, err := printSpool(&out, s); err != nil || !bytes.Equal(out.Bytes(), data[:n]) {
 				t.Errorf("%d bytes in steps of %d: got %d, %v", n, step, out.Len(), err)
 			}
 			s.Close()
@@ -34,6 +35,14 @@ func TestSpool(t *testing.T) {
 			}
 		}
 	}
+}
+
+func printSpool(w io.Writer, s *spool) (int64, error) {
+	r, err := s.Reader()
+	if err != nil {
+		return 0, err
+	}
+	return io.Copy(w, r)
 }
 
 func TestSpoolFailsWithoutRoom(t *testing.T) {
@@ -59,7 +68,7 @@ func BenchmarkSpool(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				if _, err := s.WriteTo(out); err != nil {
+				if _, err := printSpool(out, s); err != nil {
 					b.Fatal(err)
 				}
 				s.Close()
