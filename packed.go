@@ -10,20 +10,22 @@ import (
 	"tidewater/internal/record"
 )
 
-// In a packed answer, each record follows its length in 32 bits.
-const packedHeader = 4
+// A packed record is the lengths of its id and of its fields, in 32 bits each, and then those as they are stored.
+const packedHeader = 8
 
-func appendPacked(dst []byte, p *record.Packer, id []byte, state record.State) []byte {
-	start := len(dst)
-	dst = p.Append(binary.BigEndian.AppendUint32(dst, 0), id, state)
-	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-packedHeader))
-	return dst
+func appendPacked(dst, id []byte, state record.State) []byte {
+	_, fields := state.Cut()
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(id)))
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(fields)))
+	return append(append(dst, id...), fields...)
 }
 
+// splitPacked is a bufio.SplitFunc for packed records.
 func splitPacked(data []byte, atEOF bool) (advance int, packed []byte, err error) {
 	if len(data) >= packedHeader {
-		if end := packedHeader + int64(binary.BigEndian.Uint32(data)); end <= int64(len(data)) {
-			return int(end), data[packedHeader:end], nil
+		end := packedHeader + int64(binary.BigEndian.Uint32(data)) + int64(binary.BigEndian.Uint32(data[4:]))
+		if end <= int64(len(data)) {
+			return int(end), data[:end], nil
 		}
 	}
 	if atEOF && len(data) > 0 {
@@ -37,13 +39,11 @@ func Unpack(w io.Writer, packed io.Reader) (err error) {
 	in := bufio.NewScanner(packed)
 	in.Buffer(make([]byte, 64<<10), chunk.MaxSize)
 	in.Split(splitPacked)
-	var unpacker record.Unpacker
 	var out []byte
 	for in.Scan() {
-		if out, err = unpacker.AppendJSON(out, in.Bytes()); err != nil {
-			return fmt.Errorf("read a packed answer: %w", err)
-		}
-		if out = append(out, '\n'); len(out) >= outputBytes {
+		packed := in.Bytes()
+		fieldsAt := packedHeader + binary.BigEndian.Uint32(packed)
+		if out = append(record.AppendJSON(out, packed[packedHeader:fieldsAt], packed[fieldsAt:]), '\n'); len(out) >= outputBytes {
 			if _, err := w.Write(out); err != nil {
 				return err
 			}

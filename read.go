@@ -50,7 +50,6 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
-	var packer record.Packer
 	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -63,7 +62,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		case q.Count:
 			return nil
 		case q.Packed:
-			out = appendPacked(out, &packer, index.ID(key), state)
+			out = appendPacked(out, index.ID(key), state)
 		case len(q.Fields) > 0:
 			out = append(state.AppendFields(out, index.ID(key), q.Fields), '\n')
 		default:

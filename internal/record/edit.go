@@ -151,7 +151,7 @@ func (e Edit) checkSize() error {
 func (e Edit) AppendJSON(dst []byte) []byte {
 	if e.Op.Whole() {
 		fields, _ := CutReplaced(e.Fields)
-		return append(appendRecord(append(dst, `{"op":"put","doc":`...), e.ID, fields), '}')
+		return append(AppendJSON(append(dst, `{"op":"put","doc":`...), e.ID, fields), '}')
 	}
 	dst = append(append(dst, `{"op":"`...), e.Op.String()...)
 	dst = appendQuoted(append(dst, `","id":`...), e.ID)

@@ -94,16 +94,20 @@ func (s State) Indexed() (species, lon, lat, date Text) {
 }
 
 // AppendJSON appends a live record as a JSON object, its id first.
-func (s State) AppendJSON(dst, id []byte) []byte { return appendRecord(dst, id, s.visible()) }
+func (s State) AppendJSON(dst, id []byte) []byte { return AppendJSON(dst, id, s.visible()) }
 
-func appendRecord(dst, id, list []byte) []byte {
+// AppendJSON appends an id and a list such as Edit.Fields as a JSON object, without the unset fields.
+func AppendJSON(dst, id, list []byte) []byte {
 	dst = appendQuoted(append(dst, `{"`+IDField+`":`...), id)
 	for {
 		name, value, rest := CutField(list)
-		if list = rest; name == nil {
+		switch list = rest; {
+		case name == nil:
 			return append(dst, '}')
-		}
-		if !value.IsNull() {
+		case value.IsNull():
+		case len(name) == 1:
+			dst = value.AppendJSON(append(dst, termKeys[name[0]]...))
+		default:
 			dst = value.AppendJSON(append(name.appendJSON(append(dst, ',')), ':'))
 		}
 	}

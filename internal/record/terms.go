@@ -70,6 +70,14 @@ var termCodes = func() map[string]byte {
 	return codes
 }()
 
+// termKeys has what precedes each term's value in a JSON object.
+var termKeys = func() (keys [256]string) {
+	for code, term := range terms {
+		keys[code] = `,"` + term + `":`
+	}
+	return keys
+}()
+
 // TermLike returns the common term that differs from name at most in case, or else name.
 func TermLike(name string) string {
 	for _, term := range terms {
