@@ -9,6 +9,7 @@
 //	2027-01-05  protocol 1  The first with a number. Certificates carry versions.
 //	2027-01-05  shore 1     The first with a number.
 //	2027-01-05  socket 2    Unknown and missing fields are refused.
+//	2027-01-05  socket 3    A query can ask for its answer packed.
 package version
 
 import (
@@ -26,7 +27,7 @@ const (
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 1
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 2
+	Socket = 3
 )
 
 // build is set by the linker; see the Makefile.
