@@ -21,7 +21,7 @@ type DB interface {
 	Resolve(ctx context.Context, r Resolution) (CommitResult, error)
 
 	// Query writes matching records to w as NDJSON while it finds them. What
-	// was written is the whole answer only if the error is nil.
+	// was written is the whole answer only if the error is nil. See Query.Packed for a smaller form.
 	Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error)
 	// Get returns one record, or an error that matches ErrNotFound.
 	Get(ctx context.Context, id, root string) (Record, error)
