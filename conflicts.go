@@ -3,8 +3,10 @@ package tidewater
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,35 +19,74 @@ import (
 	"tidewater/internal/record"
 )
 
-// Conflicts implements DB.
+// A ConflictQuery says which conflicts to explain.
+type ConflictQuery struct {
+	Root   string `json:"root,omitempty"`
+	ID     string `json:"id,omitempty"`     // only those of this record
+	Before int    `json:"before,omitempty"` // how many get their Before, which takes a few round trips each
+}
+
+// Conflicts implements DB. Its answer is the same on every peer that has the same names.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
-	ctx = fetch.ForReading(ctx)
-	named, release, err := p.db.ResolveToRead(ctx, root)
+	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
+	authors, hasNames := atlas.NewAuthors(p.db), p.directory.HasNames()
+	return p.conflicts(ctx, ConflictQuery{Root: root}, w, func(d record.Dot) (a Author) {
+		if hasNames {
+			a = p.author(authors.Of(ctx, d))
+		}
+		if a.Name == "" {
+			return Author{}
+		}
+		return Author{Peer: a.Peer, Name: a.Name}
+	})
+}
+
+// ExplainConflicts implements DB.
+func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error {
+	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), q.Root)
+	authors := atlas.NewAuthors(p.db)
+	return p.conflicts(ctx, q, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
+}
+
+func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, author func(record.Dot) Author) error {
+	named, release, err := p.db.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
-		return err
+		return p.explainIfOffline(ctx, err)
 	}
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder := newEncoder(out)
-	_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, func(key []byte, state record.State) error {
-		if state.Crowded() {
-			return p.writeCrowded(ctx, named.Version, string(index.ID(key)), out)
+	write := func(key []byte, state record.State) error {
+		id := string(index.ID(key))
+		if q.ID != "" && id != q.ID {
+			return nil
+		} else if state.Crowded() {
+			return p.writeCrowded(ctx, named.Version, id, out, author)
 		}
 		for _, c := range state.Conflicts() {
-			if err := encoder.Encode(newConflict(index.ID(key), c)); err != nil {
+			conflict := newConflict(id, c, author)
+			if q.Before--; q.Before >= 0 {
+				conflict.Before = atlas.ValueBefore(ctx, p.db, id, c)
+			}
+			if err := encoder.Encode(conflict); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	if atlas.IsOffline(ctx) {
+		err = atlas.HeldConflicts(ctx, p.db, named.Version, write)
+	} else {
+		_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)
+	}
+	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.explain(ctx, err, named.Version)
 	}
-	return out.Flush()
+	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id string, out *bufio.Writer) error {
+func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id string, out *bufio.Writer, author func(record.Dot) Author) error {
 	var buf bytes.Buffer
 	encoder := newEncoder(&buf)
 	write := func(prefix string, v any, cut string) error {
@@ -66,7 +107,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id str
 			}
 			current, end, separator = field, "]}\n", ""
 		}
-		return write(separator, newConflictValue(v), "")
+		return write(separator, newConflictValue(v, author), "")
 	})
 	if err == nil {
 		_, err = out.WriteString(end)
@@ -74,14 +115,14 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id str
 	return err
 }
 
-func newConflictValue(v record.Value) ConflictValue {
-	return ConflictValue{Value: v.JSON, Writer: v.Dot.Writer.String(), Time: dotTime(v.Dot)}
+func newConflictValue(v record.Value, author func(record.Dot) Author) ConflictValue {
+	return ConflictValue{Value: v.JSON, Writer: v.Dot.Writer.String(), Time: dotTime(v.Dot), Author: author(v.Dot)}
 }
 
-func newConflict(id []byte, c record.Conflict) Conflict {
-	conflict := Conflict{ID: string(id), Field: c.Field}
+func newConflict(id string, c record.Conflict, author func(record.Dot) Author) Conflict {
+	conflict := Conflict{ID: id, Field: c.Field}
 	for _, v := range slices.Backward(c.Values) {
-		conflict.Values = append(conflict.Values, newConflictValue(v))
+		conflict.Values = append(conflict.Values, newConflictValue(v, author))
 	}
 	if c.Field == record.DeletedField { // the edit is shown, however old: "false" sorts before "true"
 		slices.SortStableFunc(conflict.Values, func(a, b ConflictValue) int { return slices.Compare(a.Value, b.Value) })

@@ -10,6 +10,10 @@ import (
 //
 // Wherever a root is a string, it may be a full hash, a unique prefix of at
 // least four digits, a tag, or empty for the head.
+//
+// With no station in reach, Log, History, Diff, Members and the two kinds of Conflicts answer at once
+// from what is aboard. If that may not be all, they return the answer and an error that matches
+// [ErrPartial]. A call that names its root and has a timeout waits for the whole answer instead.
 type DB interface {
 	// Commit makes one atomic commit of NDJSON edits.
 	Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error)
@@ -20,6 +24,9 @@ type DB interface {
 	// Resolve ends a conflict by committing one value for the field.
 	Resolve(ctx context.Context, r Resolution) (CommitResult, error)
 
+	// Revert commits the undoing of the commit or import that returned a root.
+	Revert(ctx context.Context, o RevertOptions) (RevertResult, error)
+
 	// Query writes matching records to w as NDJSON while it finds them. What
 	// was written is the whole answer only if the error is nil.
 	Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error)
@@ -27,6 +34,10 @@ type DB interface {
 	Get(ctx context.Context, id, root string) (Record, error)
 	// Conflicts writes one NDJSON [Conflict] for each field in conflict.
 	Conflicts(ctx context.Context, root string, w io.Writer) error
+	// ExplainConflicts is Conflicts with the member behind each value, and the values before.
+	ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error
+	// Pending writes one NDJSON [PendingRecord] for each matching record that the head's unsettled commits touch.
+	Pending(ctx context.Context, f Filter, w io.Writer) error
 	// Diff writes {"id","before","after"} for each record that differs.
 	Diff(ctx context.Context, a, b string, w io.Writer) error
 	// Log lists up to limit of a root's commits, newest first.
@@ -44,6 +55,10 @@ type DB interface {
 	Tag(ctx context.Context, name, root string) (string, error)
 	// Untag removes a tag.
 	Untag(ctx context.Context, name string) error
+	// ShareTag is Tag of a settled root, for every member. It needs a station.
+	ShareTag(ctx context.Context, name, root string) (string, error)
+	// UnshareTag removes a shared tag, for every member.
+	UnshareTag(ctx context.Context, name string) error
 
 	// Measure says how large a filter's data is, without fetching the records.
 	Measure(ctx context.Context, f Filter) (Size, error)
@@ -58,7 +73,11 @@ type DB interface {
 	Status(ctx context.Context) (Status, error)
 	// Invite makes a token for one new "station", "boat" or "reader".
 	Invite(ctx context.Context, role string) (string, error)
-	// Revoke shuts a member out of the atlas.
+	// Name names a member, given by its id, its name so far, or its token.
+	Name(ctx context.Context, member, name string) error
+	// Members lists everyone who has joined.
+	Members(ctx context.Context) ([]MemberInfo, error)
+	// Revoke shuts a member, given by its id or name, out of the atlas.
 	Revoke(ctx context.Context, peer string) error
 	// Retire takes a station off the roster: this one, once it has handed its
 	// data on, if peer is empty; otherwise one that is lost.

@@ -27,6 +27,9 @@ func (p *Peer) Invite(_ context.Context, role string) (string, error) {
 func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	id, err := member.ParseID(peer)
 	if err != nil {
+		id, err = p.inviteOf(ctx, peer)
+	}
+	if err != nil {
 		return err
 	}
 	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRevoked(p.self, id) }); err != nil {

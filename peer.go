@@ -11,11 +11,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/boat"
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -48,15 +50,16 @@ type Options struct {
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
 type Peer struct {
-	options Options
-	log     *slog.Logger
-	self    *member.Identity
-	book    *member.Book
-	store   *chunk.Store
-	node    *link.Node
-	x       *exchange.Exchange
-	db      *atlas.DB
-	boat    boat.Boat
+	options   Options
+	log       *slog.Logger
+	self      *member.Identity
+	book      *member.Book
+	store     *chunk.Store
+	node      *link.Node
+	x         *exchange.Exchange
+	db        *atlas.DB
+	boat      boat.Boat
+	directory *directory.Directory
 
 	ctx        context.Context // ends with Close
 	stop       context.CancelFunc
@@ -65,6 +68,7 @@ type Peer struct {
 	wrote      chan struct{} // there may be something to sync
 	syncer     syncer
 	upkeep     upkeep
+	adrift     atomic.Bool // a serving boat's last try for a station failed
 
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
@@ -103,6 +107,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	if err = p.boat.Join(ctx, addr); err == nil {
 		p.noteVersions()
+		p.refreshDirectory(ctx, false)()
 		p.noteSynced(time.Now())
 		err = p.store.Sync()
 	}
@@ -169,9 +174,12 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	}
 	p.node = link.New(self, p.book, o.Log)
 	p.x = exchange.New(self, p.book, p.node, p.store, o.Log)
+	if p.directory = directory.New(p.x); p.isStation() {
+		p.directory.Serve(func() ([]member.Member, error) { return station.Joined(p.store) })
+	}
 	cfg := atlas.Config{
 		Store: p.store, Space: sheet.NewSpace(filepath.Join(dir, "scratch"), sortBytes), Bits: self.SegmentBits(),
-		Network: p.x, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(),
+		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(),
 		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	if self.Role() >= member.Boat {

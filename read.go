@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -88,10 +89,12 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 // explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
 func (p *Peer) explain(ctx context.Context, err error, versions ...history.Version) error {
 	switch {
-	case err != nil && p.online():
+	case errors.Is(err, ErrPartial):
+	case err != nil && p.online() && !atlas.IsOffline(ctx):
 		return p.db.Explain(ctx, err, versions...)
 	case errors.Is(err, ErrUnreachable) && !p.isStation():
-		return fmt.Errorf("part of the answer is not aboard; ask within a kept area, or try again in port (%w)", err)
+		p.log.Debug("a read failed at sea", "error", err)
+		return op.Unreachable("no station is in reach, and part of the answer is not aboard; ask within a kept area, or try again in port")
 	}
 	return err
 }
@@ -132,47 +135,59 @@ func dotTime(d record.Dot) time.Time {
 
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
-	ctx = fetch.ForReading(ctx)
+	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), b)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
-		return err
+		return p.explainIfOffline(ctx, err)
 	}
 	type line struct {
 		ID     string          `json:"id"`
-		Before json.RawMessage `json:"before"`
-		After  json.RawMessage `json:"after"`
+		Before json.RawMessage `json:"before,omitempty"`
+		After  json.RawMessage `json:"after,omitempty"`
+		Unseen string          `json:"unseen,omitempty"`
 	}
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder := newEncoder(out)
-	err = p.db.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error {
-		return encoder.Encode(line{string(id), before, after})
-	})
-	if err != nil {
+	write := func(id, before, after []byte, unseen string) error {
+		if before == nil && unseen != "before" {
+			before = []byte("null")
+		}
+		if after == nil && unseen != "after" {
+			after = []byte("null")
+		}
+		return encoder.Encode(line{string(id), before, after, unseen})
+	}
+	if atlas.IsOffline(ctx) {
+		err = atlas.HeldDiff(ctx, p.db, versions[0], versions[1], write)
+	} else {
+		err = p.db.Diff(ctx, versions[0], versions[1], func(id, before, after []byte) error { return write(id, before, after, "") })
+	}
+	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.explain(ctx, err, versions...)
 	}
-	return out.Flush()
+	return cmp.Or(out.Flush(), unseen(err, "records that are not aboard are left out, and so is a side that is marked as unseen"))
 }
 
-func commitInfo(c atlas.Logged) CommitInfo {
+func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
 	return CommitInfo{
-		Root: c.Hash.String(), Peer: member.ID(c.Author).String(), Writer: c.Dot.Writer.String(), Seq: c.Dot.Seq,
+		Root: c.Hash.String(), Author: p.author(member.Member{ID: c.Author, Invite: c.Invite}), Writer: c.Dot.Writer.String(), Seq: c.Dot.Seq,
 		Time: dotTime(c.Dot), Message: c.Message, Edits: int64(c.Edits),
 	}
 }
 
 // Log implements DB.
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
-	ctx = fetch.ForReading(ctx)
+	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
-		return nil, err
+		return nil, p.explainIfOffline(ctx, err)
 	}
 	commits, err := p.db.Log(ctx, named.Version, max(limit, 0))
 	log := make([]CommitInfo, len(commits))
 	for i, c := range commits {
-		log[i] = commitInfo(c)
+		log[i] = p.commitInfo(c)
 	}
-	return log, err
+	return log, unseen(p.explainIfOffline(ctx, err), "only the commits aboard are listed, and most of other members' are not")
 }
 
 // Writers implements DB.
@@ -191,24 +206,27 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
-	ctx = fetch.ForReading(ctx)
 	if err := checkID(id); err != nil {
 		return History{}, err
 	}
+	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
 	named, release, err := p.db.ResolveToRead(ctx, root)
 	defer release()
 	if err != nil {
-		return History{}, err
+		return History{}, p.explainIfOffline(ctx, err)
 	}
 	found, whole, err := p.db.History(ctx, named.Version, id)
 	if err == nil && len(found) == 0 {
 		err = fmt.Errorf("%q at root %s: %w", id, named.Hash.Short(), ErrNotFound)
 	}
-	changes := make([]Change, len(found))
+	changes, authors := make([]Change, len(found)), atlas.NewAuthors(p.db)
 	for i, c := range found {
-		changes[i] = Change{CommitInfo: commitInfo(c.Logged), Edit: c.Edit.AppendJSON(nil)}
+		if changes[i] = (Change{CommitInfo: p.commitInfo(c.Logged), Edit: c.Edit.AppendJSON(nil)}); c.Hash.IsZero() {
+			changes[i].Root, changes[i].Author = "", p.author(authors.Of(ctx, c.Dot))
+		}
 	}
-	return History{Changes: changes, Truncated: !whole}, err
+	err = unseen(p.explainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
+	return History{Changes: changes, Truncated: !whole && !atlas.IsOffline(ctx)}, err
 }
 
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.

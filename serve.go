@@ -46,6 +46,7 @@ func (p *Peer) Serve(l net.Listener, o ServeOptions) error {
 			return err
 		}
 		p.background.Go(func() { p.stayListed(o) })
+		p.background.Go(func() { p.directory.Follow(p.ctx) })
 	} else {
 		if tcp, ok := l.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 			if err := p.node.Announce(p.ctx, tcp.Port); err != nil {
@@ -117,7 +118,7 @@ func (p *Peer) attend() {
 		ctx, cancel := context.WithTimeout(p.ctx, attendTimeout)
 		station, err := p.x.Nearest(ctx)
 		cancel()
-		if err == nil {
+		if p.adrift.Store(err != nil); err == nil {
 			p.noteWrite() // a link has appeared
 			_ = p.node.Attend(p.ctx, station)
 		}

@@ -38,6 +38,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 	for name, root := range tags {
 		st.Tags[name] = root.Hash.String()
 	}
+	st.Name, st.SharedTags = p.directory.Name(p.self.Member().Invite), map[string]string{}
+	for name, root := range p.directory.Tags() {
+		st.SharedTags[name] = root.String()
+	}
 	p.mu.Lock()
 	station := p.station
 	st.Serving = p.serving

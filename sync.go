@@ -21,10 +21,11 @@ import (
 
 // A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
 type syncer struct {
-	turn     op.Turn
-	progress atomic.Pointer[Progress]
-	broken   atomic.Bool // the last sync failed or didn't wait, so a station may hold part of the upload
-	periodic atomic.Bool // the peer syncs by itself
+	turn      op.Turn
+	progress  atomic.Pointer[Progress]
+	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
+	periodic  atomic.Bool               // the peer syncs by itself
+	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way
@@ -56,7 +57,9 @@ func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, 
 		leave()
 		return nil, nil, err
 	}
-	s.progress.Store(&Progress{Stage: "calling"})
+	if !automatic { // at sea those are tried all day, and get nowhere
+		s.progress.Store(&Progress{Stage: "calling"})
+	}
 	ctx = op.WithProgress(ctx, func(p Progress) {
 		s.progress.Store(&p)
 		op.Report(outer, p)
@@ -96,7 +99,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
+		finish := p.refreshDirectory(ctx, automatic)
 		if result, err = p.portCall(ctx, caller, peer.ID); err == nil {
+			finish()
 			p.claimTags(ctx)
 			p.noteVersions()
 			result.LateTags = p.lateTags()

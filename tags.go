@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 const (
@@ -32,6 +35,9 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if shared, ok := p.directory.Tags()[name]; ok && shared != named.Hash {
+		return "", op.BadInput("the shared tag %q names another root; choose another name", name)
+	}
 	if err := p.db.Tag(name, named); err != nil {
 		return "", err
 	}
@@ -48,6 +54,39 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 		p.claimTags(ctx)
 	}
 	return err
+}
+
+// ShareTag implements DB.
+func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
+	if err := atlas.CheckTagName(name); err != nil {
+		return "", err
+	}
+	named, err := p.db.Resolve(ctx, root)
+	if err != nil {
+		return "", err
+	}
+	if !named.Version.IsSettled() || named.MadeOf != nil {
+		return "", op.BadInput("the stations have not settled root %s, so others may not be able to read it; sync, and share the root that that returns", named.Hash.Short())
+	}
+	if p.self.Role() < member.Boat {
+		return "", op.BadInput("this peer is a reader, and can't share a tag")
+	}
+	if err := p.directory.Share(ctx, name, named.Hash); err != nil {
+		return "", err
+	}
+	// Its own tag has the root claimed, which tells whether it has been collected already.
+	return p.Tag(ctx, name, named.Hash.String())
+}
+
+// UnshareTag implements DB.
+func (p *Peer) UnshareTag(ctx context.Context, name string) error {
+	if err := p.directory.Share(ctx, name, chunk.Hash{}); err != nil {
+		return err
+	}
+	if err := p.Untag(ctx, name); !errors.Is(err, ErrBadInput) { // only the member who shared it has one
+		return err
+	}
+	return nil
 }
 
 // unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.

@@ -19,6 +19,10 @@ var (
 	ErrNotFound = errors.New("no such record")
 	// ErrCollected matches a read at a root whose trees are no longer kept.
 	ErrCollected = atlas.ErrCollected
+	// ErrPartial comes beside an answer that has only what is aboard, and says what is missing. Such an error matches ErrUnreachable too.
+	ErrPartial = atlas.ErrPartial
+	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
+	ErrUnconfirmed = atlas.ErrUnconfirmed
 	// ErrBusy matches a folder that another process has open.
 	ErrBusy = errors.New("another process has this folder open")
 )
@@ -106,6 +110,8 @@ type Record struct {
 type CommitOptions struct {
 	Parent  string `json:"parent,omitempty"`
 	Message string `json:"message,omitempty"`
+	// Ask refuses, with ErrUnconfirmed, to delete or replace ten or more records that other members have written to.
+	Ask bool `json:"ask,omitempty"`
 }
 
 // CommitResult names a saved commit.
@@ -121,6 +127,7 @@ type ImportOptions struct {
 	Replace bool `json:"replace,omitempty"`
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
 }
 
 // RepeatPrefix, in place of the opening brace of a line to import, says that an id
@@ -154,6 +161,8 @@ type Conflict struct {
 	ID     string          `json:"id"`
 	Field  string          `json:"field"`
 	Values []ConflictValue `json:"values"` // the one that queries show comes first
+	// Before is what the field held before them, if ExplainConflicts was asked for it and could reach it.
+	Before json.RawMessage `json:"before,omitempty"`
 }
 
 // ConflictValue is one side of a conflict. Unset is null.
@@ -161,6 +170,7 @@ type ConflictValue struct {
 	Value  json.RawMessage `json:"value"`
 	Writer string          `json:"writer"`
 	Time   time.Time       `json:"time"`
+	Author                 // Conflicts gives only members that have names, and never says Yours
 }
 
 // Resolution picks the value that ends a conflict. Null unsets the field. For
@@ -173,8 +183,8 @@ type Resolution struct {
 
 // CommitInfo describes one commit.
 type CommitInfo struct {
-	Root    string    `json:"root"`
-	Peer    string    `json:"peer"`
+	Root string `json:"root,omitempty"` // empty, like Message and Edits, for a change whose commit is not aboard
+	Author
 	Writer  string    `json:"writer"`
 	Seq     uint64    `json:"seq"`
 	Time    time.Time `json:"time"`
@@ -272,6 +282,7 @@ type SyncResult struct {
 // Status describes a peer.
 type Status struct {
 	Peer         string             `json:"peer"`
+	Name         string             `json:"name,omitempty"`
 	Role         string             `json:"role"`
 	Atlas        string             `json:"atlas"`
 	Version      Version            `json:"version"`
@@ -283,6 +294,7 @@ type Status struct {
 	Carried      int64              `json:"carried"`
 	Kept         []Filter           `json:"kept"`
 	Tags         map[string]string  `json:"tags"`
+	SharedTags   map[string]string  `json:"shared_tags,omitempty"`
 	DiskBytes    int64              `json:"disk_bytes"`
 	Serving      bool               `json:"serving"`
 	Online       bool               `json:"online"`          // in touch with a station

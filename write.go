@@ -25,12 +25,19 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 		}
 		parent = &version
 	}
-	w, err := p.db.Commit(ctx, edits, parent, o.Message)
+	w, err := p.db.Commit(askIf(ctx, o.Ask), edits, parent, o.Message)
 	if err != nil {
 		return CommitResult{}, err
 	}
 	p.noteWrite()
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
+}
+
+func askIf(ctx context.Context, ask bool) context.Context {
+	if ask {
+		return atlas.AskFirst(ctx)
+	}
+	return ctx
 }
 
 func (p *Peer) noteWrite() {
@@ -43,7 +50,7 @@ func (p *Peer) noteWrite() {
 // Import implements DB. The only station of an atlas also settles the records,
 // so that they are indexed; on any other peer they wait for a sync.
 func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
-	w, err := p.db.Import(ctx, records, atlas.ImportOptions(o))
+	w, err := p.db.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun})
 	if err != nil {
 		return ImportResult{}, err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -19,7 +20,8 @@ type app struct {
 	json    bool
 	timeout time.Duration
 
-	began bool // the command line was accepted
+	began  bool   // the command line was accepted
+	unseen string // what an answer at sea lacks; it is said last, on stderr
 }
 
 // operation returns the context of one piece of work. Call done before printing
@@ -48,7 +50,10 @@ func ask[R any](a *app, f func(context.Context, tidewater.DB) (R, error)) (resul
 		return result, err
 	}
 	defer a.close(db)
-	return f(ctx, db)
+	if result, err = f(ctx, db); errors.Is(err, tidewater.ErrPartial) {
+		a.unseen, err = err.Error(), nil
+	}
+	return result, err
 }
 
 // tell is ask for a request without a result.

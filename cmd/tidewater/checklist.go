@@ -46,6 +46,7 @@ many records have no name.
 			if c.Unnamed > 0 {
 				a.note("Not listed: %s with no scientificName.", count(c.Unnamed, "record"))
 			}
+			a.explainNothing(filter, c.Records)
 			return a.describeAnswer(c.QueryResult, false)
 		},
 	}

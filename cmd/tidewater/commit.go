@@ -22,16 +22,19 @@ They take effect in order, and one bad line rejects them all. Each is a line:
   {"op":"patch","id":"a","set":{...},"unset":["x"]}   either part may be left out
   {"op":"delete","id":"a"}
 
-Once the root is printed, the commit survives any crash of this peer.`,
+Once the root is printed, the commit survives any crash of this peer. On a terminal,
+it asks before it deletes or replaces ten or more records of other members.`,
 		Example: `  tidewater commit edits.ndjson -m "Tuesday's trawls"`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			in, err := a.openInput(args[0])
-			if err != nil {
-				return err
-			}
-			defer in.Close()
-			return a.commit(in.reader, options)
+			return a.askingFirst(args[0], &options.Ask, func() error {
+				in, err := a.openInput(args[0])
+				if err != nil {
+					return err
+				}
+				defer in.Close()
+				return a.commit(in.reader, options)
+			})
 		},
 	}
 	addCommitFlags(cmd, &options)
@@ -61,5 +64,7 @@ func (a *app) commitEdits(edits []edit, options tidewater.CommitOptions) error {
 			return err
 		}
 	}
-	return a.commit(func(context.Context) io.Reader { return &lines }, options)
+	return a.askingFirst("", &options.Ask, func() error {
+		return a.commit(func(context.Context) io.Reader { return bytes.NewReader(lines.Bytes()) }, options)
+	})
 }

@@ -10,24 +10,34 @@ import (
 )
 
 func (a *app) conflictsCommand() *cobra.Command {
-	var root string
+	q := tidewater.ConflictQuery{Before: 20}
+	var explain bool
 	cmd := &cobra.Command{
-		Use:   "conflicts",
+		Use:   "conflicts [ID]",
 		Short: "List the fields that concurrent edits disagree on",
 		Long: `Conflicts prints a line of NDJSON for each field in conflict:
 
-  {"id", "field", "values": [{"value", "writer", "time"}]}
+  {"id", "field", "values": [{"value", "writer", "time", "name"}]}
 
 Queries show the first value. Unset is null, and a delete against an edit has
-the field _deleted. End a conflict with resolve, or any later edit of the field.`,
+the field _deleted. End a conflict with resolve, or any later edit of the field.
+
+On a terminal, with --explain, or for one record's ID, each value also has "peer",
+and "yours" if it is. The first 20 lines then have "before": what the field held.
+
+` + atSeaHelp,
 		Example: "  tidewater conflicts",
-		Args:    cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
+		Args:    noEmptyArgs(cobra.MaximumNArgs(1)),
+		RunE: func(_ *cobra.Command, args []string) error {
 			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
-				return db.Conflicts(ctx, root, w)
+				if q.ID = optionalArg(args, 0); explain || q.ID != "" || isTerminal(a.stdout) {
+					return db.ExplainConflicts(ctx, q, w)
+				}
+				return db.Conflicts(ctx, q.Root, w)
 			})
 		},
 	}
-	addRootFlag(cmd, &root)
+	addRootFlag(cmd, &q.Root)
+	cmd.Flags().BoolVar(&explain, "explain", false, "say whose each value is, and what the field held before")
 	return cmd
 }

@@ -15,7 +15,10 @@ func (a *app) diffCommand() *cobra.Command {
 		Use:   "diff A [B]",
 		Short: "Print the records that differ between two roots",
 		Long: `Diff prints {"id", "before", "after"} for each record that differs between root
-A and root B, or the head if B is left out. A record that isn't there is null.`,
+A and root B, or the head if B is left out. A record that isn't there is null.
+
+` + atSeaHelp + `
+A side that is not aboard is left out, and named in "unseen". B counts as the root.`,
 		Example: "  tidewater diff before-cruise 9f3a61c2",
 		Args:    noEmptyArgs(cobra.RangeArgs(1, 2)),
 		RunE: func(_ *cobra.Command, args []string) error {

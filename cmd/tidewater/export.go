@@ -51,6 +51,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 		if err != nil {
 			return err
 		}
+		a.explainNothing(q.Filter, result.Records)
 		return a.describeAnswer(result, false)
 	}
 	answer, err := a.answer(q, format)
@@ -61,6 +62,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
 		return err
 	}
+	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format}, "%s", answer.Root)

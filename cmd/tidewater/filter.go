@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/index"
 )
 
 const filterHelp = `All filters that are given must hold, and no filter means every record. A record
@@ -70,6 +71,15 @@ func (a *app) warnOfScan(f tidewater.Filter) {
 	byID := slices.ContainsFunc(f.Where, func(c string) bool { return strings.HasPrefix(c, "occurrenceID=") })
 	if isTerminal(a.stderr) && !noFilter(f) && noFilter(indexed) && !byID {
 		a.hint("No index serves this search, so it reads the whole atlas. Add --species, --bbox or --from to read less.")
+	}
+}
+
+// explainNothing says what may be a slip in a filter that has matched no record.
+func (a *app) explainNothing(f tidewater.Filter, records int64) {
+	if records == 0 {
+		for _, doubt := range index.Doubts(index.Filter(f)) {
+			a.note("tidewater: warning: nothing matches: %s", doubt)
+		}
 	}
 }
 

@@ -18,7 +18,9 @@ func (a *app) historyCommand() *cobra.Command {
 		Long: `History lists the edits of one record, newest first, each under its commit.
 
 In a large atlas it can't go back beyond the roots that are retained. It then
-says so on stderr, and as "truncated" with --json.`,
+says so on stderr, and as "truncated" with --json.
+
+` + atSeaHelp,
 		Example: "  tidewater history haul-7/1",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -31,7 +33,7 @@ says so on stderr, and as "truncated" with --json.`,
 			if h.Truncated {
 				fmt.Fprintln(a.stderr, "Older edits may be left out: the roots that lead to them were collected.")
 			}
-			return a.report(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}, func(w io.Writer) {
+			return a.report(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}), func(w io.Writer) {
 				for _, c := range h.Changes {
 					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)
 				}

@@ -41,7 +41,9 @@ conflicts. docs/formats.md has the details.`,
   tidewater import occurrence.csv --events event.csv --dry-run
   tidewater import log.csv --dataset skua-2025 --map species=scientificName --map lat=decimalLatitude`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error { return a.importFile(args[0], f) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			return a.askingFirst(args[0], &f.how.Ask, func() error { return a.importFile(args[0], f) })
+		},
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false

@@ -58,5 +58,6 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 	if !synced {
 		a.noteStale(kept.Stale)
 	}
+	a.explainNothing(filter, kept.Records)
 	return a.reportLine(kept, "Keeping %s at root %s.", count(kept.Records, "record"), kept.Root)
 }

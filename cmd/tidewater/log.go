@@ -13,6 +13,9 @@ import (
 	"tidewater/internal/op"
 )
 
+const atSeaHelp = `With no station in reach it answers at once from what is aboard, and says on stderr
+what may be missing. Given both a root and --timeout, it waits for the whole answer.`
+
 func (a *app) logCommand() *cobra.Command {
 	var root string
 	var limit int
@@ -20,6 +23,7 @@ func (a *app) logCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "log",
 		Short:   "List commits, newest first",
+		Long:    "Log lists commits, newest first.\n\n" + atSeaHelp,
 		Example: "  tidewater log --limit 5",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -35,7 +39,7 @@ func (a *app) logCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.report(object{"commits": list(commits)}, func(w io.Writer) {
+			return a.report(a.withUnseen(object{"commits": list(commits)}), func(w io.Writer) {
 				for _, c := range commits {
 					fmt.Fprintln(w, describeCommit(c))
 				}
@@ -64,6 +68,17 @@ func (a *app) logWriters(root string) error {
 }
 
 func describeCommit(c tidewater.CommitInfo) string {
-	return strings.TrimSpace(fmt.Sprintf("%s  %s  peer %s  %s  %s",
-		short(c.Root), c.Time.UTC().Format(time.RFC3339), c.Peer, count(c.Edits, "edit"), printable(c.Message)))
+	when, who := c.Time.UTC().Format(time.RFC3339), "writer "+c.Writer
+	if c.Name != "" {
+		who = printable(c.Name)
+	} else if c.Peer != "" {
+		who = "peer " + c.Peer
+	}
+	if c.Yours {
+		who += " (yours)"
+	}
+	if c.Root == "" {
+		return fmt.Sprintf("(not aboard)  %s  %s", when, who)
+	}
+	return strings.TrimSpace(fmt.Sprintf("%s  %s  %s  %s  %s", short(c.Root), when, who, count(c.Edits, "edit"), printable(c.Message)))
 }

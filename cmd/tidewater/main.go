@@ -37,6 +37,9 @@ func run(args []string) int {
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()
 	if err == nil {
+		if a.unseen != "" {
+			a.note("%s", a.unseen)
+		}
 		return exitDone
 	}
 	a.note("tidewater: %v", err)
@@ -82,11 +85,12 @@ were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnr
 	root.MarkPersistentFlagDirname("dir")
 
 	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
-	a.addGroup(root, "Writing", a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.deleteCommand(), a.resolveCommand())
+	a.addGroup(root, "Writing", a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand())
 	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
-	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.syncCommand(), a.statusCommand())
-	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand(), a.revokeCommand(), a.retireCommand())
+	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
+	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand())
+	a.addGroup(root, "Members", a.membersCommand(), a.nameCommand(), a.revokeCommand(), a.retireCommand())
 	a.addGroup(root, "About", a.versionCommand(), a.completionCommand())
 	root.SetHelpCommandGroupID("About")
 	return root

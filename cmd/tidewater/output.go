@@ -46,6 +46,14 @@ func (a *app) hint(format string, args ...any) {
 // object is a JSON report that has no type of its own.
 type object map[string]any
 
+// withUnseen adds to a report what its answer lacks, if it was made at sea.
+func (a *app) withUnseen(report object) object {
+	if a.unseen != "" {
+		report["unseen"] = a.unseen
+	}
+	return report
+}
+
 // encodeJSON writes one line, leaving <, > and & in values as they are.
 func encodeJSON(w io.Writer, v any) error {
 	e := json.NewEncoder(w)

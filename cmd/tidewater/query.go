@@ -58,6 +58,7 @@ func (a *app) query(f queryFlags) error {
 	if err != nil {
 		return err
 	}
+	a.explainNothing(f.Filter, result.Records)
 	if err := a.describeAnswer(result, f.explain); err != nil || !f.Count {
 		return err
 	}

@@ -10,11 +10,12 @@ import (
 
 func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "revoke PEER",
+		Use:   "revoke NAME|PEER",
 		Short: "Shut a member out of the atlas",
 		Long: `Revoke stops a member's connections and the hand-over of its commits, for good.
-It changes no existing root, and needs the folder that holds the atlas key.`,
-		Example: "  tidewater revoke 5c1e09a7d2b34f68",
+It changes no existing root, and needs the folder that holds the atlas key.
+To rescue edits that it has not handed over, see pending --edits.`,
+		Example: "  tidewater revoke Shearwater\n  tidewater revoke 5c1e09a7d2b34f68",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Revoke(ctx, args[0]) }); err != nil {

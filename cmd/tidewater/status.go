@@ -44,6 +44,9 @@ func describeStatus(w io.Writer, s tidewater.Status) {
 		fmt.Fprintf(w, "%-12s %s\n", label, fmt.Sprintf(format, args...))
 	}
 	row("Peer", "%s, a %s of atlas %s", s.Peer, s.Role, s.Atlas)
+	if s.Name != "" {
+		row("Name", "%s", printable(s.Name))
+	}
 	row("Version", "%s", s.Version)
 	row("Head", "%s (%s)", s.Root, either(s.Settled, "settled", "pending"))
 	if !s.Synced.IsZero() {

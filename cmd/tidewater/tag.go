@@ -14,15 +14,19 @@ import (
 )
 
 func (a *app) tagCommand() *cobra.Command {
-	var remove bool
+	var remove, share bool
 	cmd := &cobra.Command{
 		Use:   "tag [NAME [ROOT]]",
 		Short: "Name a root, or list the names",
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
 never collected, here or ashore, where the next sync takes a tag made offline.
 If the stations have collected the root by then, sync and status say so.
-Without arguments, tag lists the tags.`,
+Without arguments, tag lists the tags.
+
+With --share, every member knows a settled root by that name, and the stations keep
+it even if this member is revoked. That needs a station, and the name can't be moved.`,
 		Example: `  tidewater tag before-cruise
+  tidewater tag --share cod-paper-2025
   tidewater tag --delete before-cruise`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(2)),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -30,27 +34,39 @@ Without arguments, tag lists the tags.`,
 			case remove && len(args) != 1:
 				return op.BadInput("--delete takes one NAME")
 			case remove:
-				return a.deleteTag(args[0])
+				return a.deleteTag(args[0], share)
 			case len(args) == 0:
 				return a.listTags()
 			}
-			return a.setTag(args[0], optionalArg(args, 1))
+			return a.setTag(args[0], optionalArg(args, 1), share)
 		},
 	}
 	cmd.Flags().BoolVarP(&remove, "delete", "d", false, "remove the tag")
+	cmd.Flags().BoolVar(&share, "share", false, "make or remove the tag for every member")
 	return cmd
 }
 
-func (a *app) setTag(name, root string) error {
-	hash, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) { return db.Tag(ctx, name, root) })
+func (a *app) setTag(name, root string, share bool) error {
+	hash, err := ask(a, func(ctx context.Context, db tidewater.DB) (string, error) {
+		if share {
+			return db.ShareTag(ctx, name, root)
+		}
+		return db.Tag(ctx, name, root)
+	})
 	if err != nil {
 		return err
 	}
 	return a.reportLine(object{"tag": name, "root": hash}, "%s", hash)
 }
 
-func (a *app) deleteTag(name string) error {
-	if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return db.Untag(ctx, name) }); err != nil {
+func (a *app) deleteTag(name string, share bool) error {
+	err := a.tell(func(ctx context.Context, db tidewater.DB) error {
+		if share {
+			return db.UnshareTag(ctx, name)
+		}
+		return db.Untag(ctx, name)
+	})
+	if err != nil {
 		return err
 	}
 	return a.reportLine(object{"deleted": name}, "Deleted the tag %s.", name)
@@ -61,9 +77,16 @@ func (a *app) listTags() error {
 	if err != nil {
 		return err
 	}
-	return a.report(object{"tags": status.Tags}, func(w io.Writer) {
-		for _, name := range slices.Sorted(maps.Keys(status.Tags)) {
-			fmt.Fprintf(w, "%s  %s\n", status.Tags[name], name)
+	all := map[string]string{}
+	maps.Copy(all, status.SharedTags)
+	maps.Copy(all, status.Tags)
+	report := object{"tags": all}
+	if len(status.SharedTags) > 0 {
+		report["shared_tags"] = status.SharedTags
+	}
+	return a.report(report, func(w io.Writer) {
+		for _, name := range slices.Sorted(maps.Keys(all)) {
+			fmt.Fprintf(w, "%s  %s%s\n", all[name], printable(name), either(all[name] == status.SharedTags[name], "  (shared)", ""))
 		}
 	})
 }

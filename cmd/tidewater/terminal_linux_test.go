@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,7 +34,9 @@ func (f folder) atTerminal(typed string, args ...string) (stdout, screen string)
 	_, err = keyboard.WriteString(typed)
 	check(err)
 	shown, _ := io.ReadAll(keyboard) // which ends with an error, once the command has gone
-	check(cmd.Wait())
+	if err := cmd.Wait(); !strings.Contains(string(shown), "nothing was written") {
+		check(err)
+	}
 	return out.String(), string(shown)
 }
 
@@ -58,5 +61,42 @@ func TestASearchWithNoIndexSaysSoAtATerminal(t *testing.T) {
 		if _, screen := f.atTerminal("", "query", "--taxon=Gadus", flag); strings.Contains(screen, "whole atlas") != want {
 			t.Errorf("with %s, the terminal has %q", flag, screen)
 		}
+	}
+}
+
+func TestReplacingOthersRecordsAsksFirstAtATerminal(t *testing.T) {
+	t.Parallel()
+	shore, boat := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	imported := shore.must(records("a", 12, 0), "import", "-")
+	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", shore.serve().ready[1])
+	write := func(text string) string {
+		path := filepath.Join(t.TempDir(), "file.ndjson")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	checked := func(prefix string) string {
+		return strings.ReplaceAll(records(prefix, 12, 0), "}\n", `,"checked":true}`+"\n")
+	}
+	for question, args := range map[string][]string{
+		"this replaces 12 records": {"commit", write(puts(checked("a")))},
+		"replaces 12 records that": {"import", write(checked("a")), "--replace"},
+		"this deletes 12 records":  {"revert", imported},
+	} {
+		if _, screen := boat.atTerminal("\n", args...); !strings.Contains(screen, question) || boat.must("", "pending") != "" {
+			t.Errorf("%s wrote without consent, and the terminal has %q", args[0], screen)
+		}
+	}
+	boat.must(puts(records("own", 12, 0)), "commit", "-")
+	harmless := records("a", 12, 0) + records("new", 12, 0) + checked("own")
+	if _, screen := boat.atTerminal("", "commit", write(puts(harmless))); strings.Contains(screen, "Go on?") {
+		t.Errorf("unchanged, new and its own records made the boat ask: %q", screen)
+	}
+	shore.must(records("b", 12, 0), "import", "-")
+	boat.must("", "sync")
+	boat.atTerminal("y\n", "commit", write(puts(checked("b"))))
+	if n := boat.must("", "query", "--where=checked=true", "--count"); n != "24" {
+		t.Errorf("after consent, %s records are replaced", n)
 	}
 }

@@ -69,6 +69,8 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.post("/api/sync", `{"filter":{"bbox":"0,49,1,51"},"no_wait":true}`), "handed_over", "true", "settled", "true", "prefetch_error", "")
 
 	want(t, boat.get("/api/conflicts"), "count", "1", "conflicts.0.id", `"r0001"`, "conflicts.0.values.#", "2")
+	want(t, boat.get("/api/conflicts?id=r0001"), "conflicts.0.before", "1", "conflicts.0.values.#(yours==true).value", "9007199254740993")
+	want(t, boat.get("/api/conflicts?id=r0002"), "count", "0")
 	boat.post("/api/resolve", `{"id":"r0001","field":"individualCount","value":9007199254740993}`)
 	want(t, boat.get("/api/conflicts?limit=1"), "count", "0", "conflicts", "[]")
 	want(t, boat.get("/api/history?id=r0001"), "changes.#", "4", `changes.#(message=="recount").edit.op`, `"patch"`)
@@ -77,6 +79,32 @@ func TestAVoyage(t *testing.T) {
 	want(t, boat.get("/api/map?id_to=r0002"), "count", "3", "placed", "2", "extent", "[0,50,0.01,50]", "points.#", "2")
 	want(t, boat.get("/api/checklist?id_to=r0003"), "unnamed", "1",
 		"checklist", `[{"scientificName":"Gadus morhua","records":2},{"scientificName":"Molva molva","records":1}]`)
+	want(t, boat.get("/api/pending?species=Molva+molva"), "count", "1", "pending.0.op", `"patch"`, "pending.0.yours", "true")
+	want(t, boat.get("/api/log?limit=1"), "commits.#", "1", "commits.0.yours", "true", "unseen", "")
+
+	settled := boat.post("/api/sync", "{}").Get("root")
+	boat.post("/api/tag", `{"name":"paper","share":true}`)
+	want(t, shore.get("/api/status"), "shared_tags.paper", settled.Raw)
+	var deletes []string
+	for i := range 10 {
+		deletes = append(deletes, fmt.Sprintf(`{"op":"delete","id":"r005%d"}`, i))
+	}
+	edits := `"edits":[` + strings.Join(deletes, ",") + `]}`
+	refusal, _ := boat.do(409, "POST", "/api/commit", `{"ask":true,`+edits)
+	want(t, refusal, "code", `"confirm"`, "description", `"this deletes 10 records that other members have written"`)
+	deleted := boat.post("/api/commit", `{`+edits).Get("root")
+	want(t, boat.get("/api/diff?from=paper&limit=1"), "count", "10", "changes.#", "1", "changes.0.after", "null")
+	want(t, boat.post("/api/revert", `{"ask":true,"root":`+deleted.Raw+`}`), "edits", "10", "left_alone", "[]")
+	want(t, boat.get("/api/diff?from=paper"), "count", "0")
+
+	const secret = "0123456789abcdef"
+	operator := newSite(t, station, Options{Token: secret})
+	for _, call := range [][2]string{{"/api/invite", `{"role":"boat","name":"Skua"}`}, {"/api/revoke", `{"member":"Skua"}`}} {
+		shore.do(403, "POST", call[0], call[1])
+		operator.do(200, "POST", call[0], call[1], "Authorization", "Bearer "+secret)
+	}
+	want(t, boat.get("/api/members"), "members.#", "2", "members.#(yours==true).role", `"boat"`)
+
 	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
 	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
 	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",
@@ -87,7 +115,7 @@ func TestAVoyage(t *testing.T) {
 	doc, _ := served()
 	for _, item := range doc.Paths.Map() {
 		for _, operation := range item.Operations() {
-			if !boat.succeeded[operation.OperationID] {
+			if !boat.succeeded[operation.OperationID] && !operator.succeeded[operation.OperationID] {
 				t.Errorf("%s was never used", operation.OperationID)
 			}
 		}
@@ -154,7 +182,7 @@ func (db lateFailure) Query(ctx context.Context, q tidewater.Query, w io.Writer)
 	return res, errors.Join(err, tidewater.ErrUnreachable)
 }
 
-func (db lateFailure) Conflicts(_ context.Context, _ string, w io.Writer) error {
+func (db lateFailure) ExplainConflicts(_ context.Context, _ tidewater.ConflictQuery, w io.Writer) error {
 	fmt.Fprintln(w, `{"id":"r0001"}`)
 	return tidewater.ErrUnreachable
 }
@@ -173,6 +201,11 @@ func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
 	boat := newSite(t, newBoat(t, station), Options{})
 	boat.post("/api/keep", `{"bbox":"0,49,1,51"}`)
 	must(t, station.Close())
+	for _, path := range []string{"/api/log", "/api/history?id=r0001", "/api/members"} {
+		if answer := boat.get(path); !strings.HasPrefix(answer.Get("unseen").Str, "No station is in reach") {
+			t.Errorf("at sea, %s gave %s", path, answer.Raw)
+		}
+	}
 	want(t, boat.get("/api/query?bbox=0,49,0.5,51"), "count", "51")
 	want(t, boat.get(collectionPath+"/items?wkt=POLYGON((0+49,1+49,1+51,0+51,0+49))&bbox=-180,-90,180,90"), "numberReturned", "101")
 	boat.do(503, "GET", "/api/query?bbox=0,49,10,51&format=csv&timeout=200ms", "")

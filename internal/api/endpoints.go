@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	_ "embed"
@@ -145,46 +144,6 @@ func (s *server) record(out *reply, r *http.Request) error {
 		return err
 	}
 	return out.result(s.db.Get(r.Context(), id, root))
-}
-
-func (s *server) history(out *reply, r *http.Request) error {
-	id, root, err := idOf(r)
-	if err != nil {
-		return err
-	}
-	h, err := s.db.History(r.Context(), id, root)
-	return out.result(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
-}
-
-func (s *server) conflicts(out *reply, r *http.Request) error {
-	limit, err := limitOf(r.URL.Query(), 1<<62)
-	if err != nil {
-		return err
-	}
-	var held dwc.Spool
-	defer held.Close()
-	if err := s.db.Conflicts(r.Context(), r.URL.Query().Get("root"), &held); err != nil {
-		return err
-	}
-	all, err := held.Reader()
-	if err != nil {
-		return err
-	}
-	out.header.Set("Content-Type", "application/json")
-	fmt.Fprint(out, `{"conflicts":[`) // a spool's failure sticks
-	lines := bufio.NewReader(all)
-	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
-		line, err := lines.ReadBytes('\n')
-		if err == io.EOF {
-			_, err = fmt.Fprintf(out, "],\"count\":%d}\n", count)
-			return err
-		} else if err != nil {
-			return err
-		}
-		if count < limit {
-			fmt.Fprintf(out, "%s%s", separator, line)
-		}
-	}
 }
 
 func (s *server) measure(out *reply, r *http.Request) error {

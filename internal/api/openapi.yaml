@@ -139,12 +139,15 @@ paths:
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
+                  unseen: &unseen {type: string, description: "Present if no station is in reach and the answer may not be whole. It says what is missing."}
         default: *error
   /api/conflicts:
     get:
       operationId: conflicts
       summary: The fields that hold differing concurrent values.
-      parameters: [*timeout, *root, {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}}]
+      parameters:
+        [*timeout, *root, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
       responses:
         "200":
           description: The conflicts.
@@ -156,7 +159,87 @@ paths:
                 required: [conflicts, count]
                 properties:
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
-                  count: {type: integer, description: "How many there are, listed or not."}
+                  count: &count {type: integer, description: "How many there are, listed or not."}
+                  unseen: *unseen
+        default: *error
+  /api/pending:
+    get:
+      operationId: pending
+      summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
+      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      responses:
+        "200":
+          description: The records, in order of id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [pending, count]
+                properties: {pending: {type: array, items: {$ref: "#/components/schemas/PendingRecord"}}, count: *count}
+        default: *error
+  /api/log:
+    get:
+      operationId: log
+      summary: The latest commits, newest first. 50 by default.
+      parameters: [*timeout, *root, *limit]
+      responses:
+        "200":
+          description: The commits.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commits]
+                properties: {commits: {type: array, items: {$ref: "#/components/schemas/Change"}}, unseen: *unseen}
+        default: *error
+  /api/diff:
+    get:
+      operationId: diff
+      summary: The records that differ between two roots.
+      parameters:
+        [*timeout, *limit, {name: from, in: query, required: true, schema: {type: string}},
+         {name: to, in: query, description: The head by default., schema: {type: string}}]
+      responses:
+        "200":
+          description: The records, in order of id. One that isn't there is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, count]
+                properties:
+                  count: *count
+                  unseen: *unseen
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id]
+                      properties:
+                        id: {type: string}
+                        before: {type: object, nullable: true}
+                        after: {type: object, nullable: true}
+                        unseen: {type: string, enum: [before, after], description: "The side that is left out, as it is not aboard."}
+        default: *error
+  /api/members:
+    get:
+      operationId: members
+      summary: Everyone who has joined.
+      parameters: [*timeout]
+      responses:
+        "200":
+          description: The members.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [members]
+                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen}
         default: *error
   /api/measure:
     get:
@@ -191,6 +274,7 @@ paths:
                 edits: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Edit"}}
                 message: {type: string}
                 parent: {type: string, description: The root that the edits were made on. The head by default.}
+                ask: &ask {type: boolean, description: Answer 409 and write nothing if this would delete or replace 10 or more records of other members.}
           application/x-ndjson: {} # one edit a line, on the head, of any length
       responses: &committed
         "200":
@@ -221,6 +305,71 @@ paths:
                 field: {type: string}
                 value: {nullable: true, description: "Null unsets the field. For _deleted, true deletes the record and false keeps it."}
       responses: *committed
+  /api/revert:
+    post:
+      operationId: revert
+      summary: Commit the undoing of the commit or import that returned a root.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask}}
+      responses:
+        "200":
+          description: The commit, or the head if there was nothing to undo.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, edits, left_alone, left_alone_count]
+                properties:
+                  root: *hash
+                  edits: {type: integer}
+                  left_alone_count: *count
+                  left_alone:
+                    type: array
+                    description: The first thousand records with fields that have been written since, and were not touched.
+                    items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
+        default: *error
+  /api/tag:
+    post:
+      operationId: tag
+      summary: Name a root, or the head, on this peer. With share, name a settled root for every member.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}, root: {type: string}, share: {type: boolean}}}
+      responses:
+        "200": {description: The root., content: {application/json: {schema: {type: object, required: [root], properties: {root: *hash}}}}}
+        default: *error
+  /api/invite:
+    post:
+      operationId: invite
+      summary: Make a token for one new member. It needs the atlas key, and an API that has a token.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [role], properties: {role: &role {type: string, enum: [station, boat, reader]}, name: {type: string}}}
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}}
+        default: *error
+  /api/revoke:
+    post:
+      operationId: revoke
+      summary: Shut out a member, by its name or id, for good. It needs what invite needs.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [member], properties: {member: {type: string}}}}}
+      responses:
+        "200": {description: The member., content: {application/json: {schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}}}}
+        default: *error
   /api/sync:
     post:
       operationId: sync
@@ -398,7 +547,7 @@ components:
     Error:
       description: >
         400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
-        404 not_found. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
+        404 not_found. 409 confirm: nothing changed; ask the user. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
         503 unreachable: the data or the peers could not be reached.
       content:
         application/json:
@@ -407,7 +556,7 @@ components:
             additionalProperties: false
             required: [code, description]
             properties:
-              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, too_large, failed, unreachable]}
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, too_large, failed, unreachable]}
               description: *string
   schemas:
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
@@ -441,10 +590,23 @@ components:
     Change:
       type: object
       additionalProperties: false
-      required: [root, peer, writer, seq, time, edits, edit]
+      description: A commit and, in a history, its edit of the record. There is no root if the commit is not aboard.
+      required: [writer, seq, time, edits]
       properties:
-        {root: *hash, peer: *string, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
+        {root: *hash, peer: *string, name: *string, yours: &yours {type: boolean, description: The member is this peer.}, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
          message: *string, edits: *integer, edit: {$ref: "#/components/schemas/Edit"}}
+    PendingRecord:
+      type: object
+      additionalProperties: false
+      required: [id, op, time, edits]
+      properties:
+        {id: *string, op: {type: string, enum: [put, patch, delete]}, time: *time, peer: *string, name: *string, yours: *yours,
+         doc: *record, edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}}
+    Member:
+      type: object
+      additionalProperties: false
+      required: [peer, name, role, revoked]
+      properties: {peer: *string, name: *string, role: *role, revoked: {type: boolean}, yours: *yours, called: *time}
     Conflict:
       type: object
       additionalProperties: false
@@ -452,6 +614,7 @@ components:
       properties:
         id: *string
         field: {type: string, description: _deleted for a delete against an edit.}
+        before: {nullable: true, description: What the field held before these values.}
         values:
           type: array
           minItems: 2
@@ -460,7 +623,7 @@ components:
             type: object
             additionalProperties: false
             required: [value, writer, time]
-            properties: {value: {nullable: true}, writer: *string, time: *time}
+            properties: {value: {nullable: true}, writer: *string, time: *time, peer: *string, name: *string, yours: *yours}
     Sync:
       type: object
       required: [root, settled, fresh, handed_over, carried]
@@ -484,6 +647,7 @@ components:
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]
       properties:
         peer: *string
+        name: *string
         role: {type: string, enum: [station, boat, reader]}
         atlas: *string
         version: {$ref: "#/components/schemas/Version"}
@@ -495,6 +659,7 @@ components:
         carried: *integer
         kept: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         tags: {type: object, additionalProperties: *string}
+        shared_tags: {type: object, additionalProperties: *string}
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}

@@ -93,10 +93,18 @@ func (s *server) routes() []route {
 		{"GET /api/checklist", with("root"), s.checklist},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root"}, s.history},
-		{"GET /api/conflicts", []string{"root", "limit"}, s.conflicts},
+		{"GET /api/conflicts", []string{"root", "limit", "id"}, s.conflicts},
+		{"GET /api/pending", with("limit"), s.pending},
+		{"GET /api/log", []string{"root", "limit"}, s.commits},
+		{"GET /api/diff", []string{"from", "to", "limit"}, s.diff},
+		{"GET /api/members", nil, s.members},
 		{"GET /api/measure", with(), s.measure},
 		{"POST /api/commit", nil, s.commit},
 		{"POST /api/resolve", nil, s.resolve},
+		{"POST /api/revert", nil, s.revert},
+		{"POST /api/tag", nil, s.tag},
+		{"POST /api/invite", nil, s.invite},
+		{"POST /api/revoke", nil, s.revoke},
 		{"POST /api/sync", nil, s.sync},
 		{"POST /api/keep", nil, s.keep},
 		{"POST /api/release", nil, s.release},
@@ -191,6 +199,10 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
 	case errors.Is(err, tidewater.ErrNotFound):
 		refuse(w, http.StatusNotFound, "not_found", err.Error())
+	case errors.Is(err, tidewater.ErrUnconfirmed):
+		refuse(w, http.StatusConflict, "confirm", err.Error())
+	case errors.Is(err, errNeedsToken):
+		refuse(w, http.StatusForbidden, "forbidden", err.Error())
 	case errors.Is(err, tidewater.ErrBadInput):
 		refuse(w, http.StatusBadRequest, "bad_input", err.Error())
 	case errors.Is(err, tidewater.ErrUnreachable):

@@ -48,6 +48,8 @@ type Config struct {
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string
+	// Shared has the tags that all members know, or is nil.
+	Shared SharedTags
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }
@@ -108,6 +110,9 @@ const stateKey = "head"
 func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.Network != nil {
+		cfg.Network = unlessOffline{cfg.Network}
 	}
 	db := &DB{cfg: cfg, store: cfg.Store, continuity: &continuity{dir: cfg.NoteDir}}
 	db.continuity.tidy(cfg.Now())

@@ -31,6 +31,8 @@ func (db *DB) History(ctx context.Context, version history.Version, id string) (
 func (db *DB) history(ctx context.Context, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
 	if changes, whole, err = db.trace(ctx, version, id); whole || err != nil {
 		return changes, whole, err
+	} else if IsOffline(ctx) {
+		return changes, false, ErrPartial
 	}
 	parts, err := db.allParts(ctx, version)
 	if err != nil {
@@ -84,7 +86,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
 		state, err := db.getUnlessCollected(ctx, todo[0], id)
-		if errors.Is(err, ErrCollected) && len(changes) > 0 {
+		if (errors.Is(err, ErrCollected) || notAboard(ctx, err)) && len(changes) > 0 {
 			whole = false
 			continue
 		} else if err != nil {
@@ -110,7 +112,10 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 			if errors.Is(err, errOtherBranch) && !chain.Forked() {
 				change, err = db.changeOnBranch(ctx, todo[0], dot, []byte(id))
 			}
-			if err != nil {
+			if notAboard(ctx, err) {
+				whole, changes = false, withRemains(changes, state, id, dot)
+				continue
+			} else if err != nil {
 				return nil, false, err
 			}
 			if seen[on] = true; !listed[change.Hash] {

@@ -56,7 +56,9 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		f.parent = *parent
 	}
 	w := Written{Lines: f.in.byID.Rows()}
-	err = f.fold(ctx)
+	if err = f.fold(ctx); err == nil {
+		err = askFirst(ctx, db, f.parent, f.in)
+	}
 	switch w.Edits = f.in.edits; {
 	case err != nil:
 	case f.in.bytes <= smallCommitBytes:
@@ -124,8 +126,9 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		return chunk.Hash{}, err
 	}
 	var tip history.Tip
+	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import
 	for _, d := range drafts {
-		run.Commits = []history.Commit{{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: d.edits}}
+		run.Commits = []history.Commit{{Time: now, Message: message, Edits: d.edits}}
 		run.Blocks = nil
 		for _, h := range d.blocks {
 			run.Blocks = append(run.Blocks, *h)

@@ -229,7 +229,10 @@ func TestALargeImportIsAChainThatJoinsTheHeadWhole(t *testing.T) {
 		t.Errorf("the import left the tips %v", tips)
 	}
 	same(t, p.all(p.Head()), want)
-	same(t, p.all(history.Settled(p.settle().Hash)), want)
+	settled := p.settle().Hash
+	same(t, p.all(history.Settled(settled)), want)
+	must(Revert(ctx, p.DB, must(p.Resolve(ctx, settled.String())), "", nil))
+	same(t, p.all(p.Head()), map[string]string{})
 }
 
 func TestAHistoryThatIsCutShortSaysSo(t *testing.T) {

@@ -9,47 +9,45 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
-	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 )
 
 // Diff calls f, in order of id, for each record that shows differently at a
 // and at b. The records are JSON, or nil where there is none, and are valid during the call.
 func (db *DB) Diff(ctx context.Context, a, b history.Version, f func(id, before, after []byte) error) error {
-	var views [2]*view
-	for i, version := range []history.Version{a, b} {
-		v, err := db.view(ctx, version)
-		if err != nil {
-			return err
-		}
-		defer v.close()
-		views[i] = v
+	views, release, err := openViews(ctx, db, a, b)
+	if err != nil {
+		return err
 	}
+	defer release()
 	suspects := db.cfg.Space.NewSet()
 	defer suspects.Close()
 	if err := db.suspects(ctx, views, suspects); err != nil {
 		return err
 	}
-	it := suspects.Read(nil, nil)
-	defer it.Close()
-	groups := settle.NewGroups(it)
-	for {
-		var keys prolly.Keys
-		for key, ok := groups.Peek(); ok && len(keys) < lookupKeys; key, ok = groups.Peek() {
-			keys = append(keys, bytes.Clone(key))
-			groups.Take()
-		}
-		if it.Err() != nil || len(keys) == 0 {
-			return it.Err()
-		}
-		if err := compare(ctx, views, keys, f); err != nil {
-			return err
+	return eachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
+}
+
+// openViews returns a view of each version, and a function that closes them.
+func openViews(ctx context.Context, db *DB, versions ...history.Version) (views []*view, release func(), err error) {
+	release = func() {
+		for _, v := range views {
+			v.close()
 		}
 	}
+	for _, version := range versions {
+		v, err := db.view(ctx, version)
+		if err != nil {
+			release()
+			return nil, nil, err
+		}
+		views = append(views, v)
+	}
+	return views, release, nil
 }
 
 // suspects adds to out the keys of the documents that differ in the bases or have pending edits.
-func (db *DB) suspects(ctx context.Context, views [2]*view, out *sheet.Set) error {
+func (db *DB) suspects(ctx context.Context, views []*view, out *sheet.Set) error {
 	if a, b := views[0].base, views[1].base; a != b {
 		err := db.shop.DiffDocuments(ctx, a, b, out, func(w *sheet.Writer, key, _, _ []byte) error { return w.Add(key, nil) })
 		if err != nil {
@@ -57,18 +55,10 @@ func (db *DB) suspects(ctx context.Context, views [2]*view, out *sheet.Set) erro
 		}
 	}
 	w := out.NewWriter()
-	add := func(batch []edited) error {
-		for _, e := range batch {
-			if err := w.Add(e.key, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return errors.Join(views[0].eachEdited(nil, add), views[1].eachEdited(nil, add), w.Close())
+	return errors.Join(views[0].addEdited(w), views[1].addEdited(w), w.Close())
 }
 
-func compare(ctx context.Context, views [2]*view, keys prolly.Keys, f func(id, before, after []byte) error) error {
+func compare(ctx context.Context, views []*view, keys prolly.Keys, f func(id, before, after []byte) error) error {
 	var states [2][]record.State
 	for side, v := range views {
 		var err error

@@ -77,7 +77,9 @@ func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (I
 	case err != nil || o.DryRun:
 	case m.sum.Edits > 0:
 		m.in.edits = m.sum.Edits
-		m.sum.Root, err = db.commitLarge(ctx, db.state.Head, o.Message, m.in, m)
+		if err = askFirst(ctx, db, db.state.Head, m.in); err == nil {
+			m.sum.Root, err = db.commitLarge(ctx, db.state.Head, o.Message, m.in, m)
+		}
 	case m.entries.Rows() > 0:
 		var b chunk.Batch
 		if err = m.updateLog(ctx, &b, record.Writer{}); err == nil {
@@ -179,12 +181,12 @@ func (m *importer) check(ctx context.Context, rows []importRow) error {
 			r.same = true
 			continue
 		}
-		if r.unchecked = !reached; reached {
+		if r.unchecked = !reached[0]; reached[0] {
 			if err := m.compare(ctx, r, states[0]); err != nil {
 				return err
 			}
-			states = states[1:]
 		}
+		states, reached = states[1:], reached[1:]
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -201,22 +203,26 @@ func (m *importer) known(r importRow) bool {
 	return !m.Replace && !r.surplus && r.before.holds(r.digest)
 }
 
-func (m *importer) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached bool, err error) {
+// states looks up records, and says which it could reach. Once peers have failed it, it makes do with what is aboard.
+func (m *importer) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached []bool, err error) {
+	states, reached = make([]record.State, len(keys)), slices.Repeat([]bool{true}, len(keys))
 	if len(keys) == 0 || m.db.state.Head.Equal(history.Settled(m.db.Empty().Hash)) {
-		return make([]record.State, len(keys)), true, nil
-	}
-	if m.blind.Load() {
-		return nil, false, nil
+		return states, reached, nil
 	}
 	v, err := m.view()
-	if err == nil {
-		states, err = v.states(ctx, keys)
+	if err == nil && !m.blind.Load() {
+		if states, err = v.states(ctx, keys); !errors.Is(err, op.ErrUnreachable) {
+			return states, reached, err
+		}
+		m.blind.Store(true)
+	}
+	if v != nil {
+		states, reached, err = v.heldStates(ctx, keys)
 	}
 	if errors.Is(err, op.ErrUnreachable) {
-		m.blind.Store(true)
-		return nil, false, nil
+		return make([]record.State, len(keys)), make([]bool, len(keys)), nil
 	}
-	return states, true, err
+	return states, reached, err
 }
 
 // compare notes what a row's record shows, and who wrote it.
@@ -261,14 +267,10 @@ func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 	if !ok {
 		answer, _ = m.authors.LoadOrStore(d.Writer, sync.OnceValues(func() (bool, error) {
 			if m.blind.Load() {
-				return false, op.ErrUnreachable
+				ctx = Offline(ctx)
 			}
-			runs, err := db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
-			if err != nil || len(runs) == 0 {
-				return false, cmp.Or(err, op.ErrUnreachable)
-			}
-			run, err := db.loadRun(ctx, runs[0])
-			return err == nil && run.Nonce.Writer(db.cfg.Signer.PublicKey()) == d.Writer, err
+			run, _, err := runOf(ctx, db, d)
+			return err == nil && run.Author == db.cfg.Signer.PublicKey(), err
 		}))
 	}
 	return answer.(func() (bool, error))()

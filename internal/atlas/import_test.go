@@ -241,3 +241,18 @@ func TestARemovedCopyOfARowIsDeletedUnlessItMayHaveBeenCorrected(t *testing.T) {
 		t.Errorf("importing an export wrote %+v", w)
 	}
 }
+
+func TestAtSeaARemovedCopyIsDeletedIfItIsAboardWhateverElseTheFileAdds(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	h.bring(h.a, ImportOptions{}, likeRows("1 1 1")...)
+	h.a.online(func() {
+		_, _, err := h.a.Keep(ctx, index.Filter{IDFrom: "h", IDTo: "i"})
+		check(t, err)
+	})
+	h.atSea = true
+	w, err := h.try(h.a, ImportOptions{}, append(likeRows("1 1"), doc("zz", `"n":1`))...)
+	if err != nil || w.Removed != 1 || w.NotRemoved != 0 || w.Unchecked != 1 {
+		t.Errorf("it reports %+v, %v", w, err)
+	}
+}

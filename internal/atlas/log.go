@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/record"
 )
 
@@ -17,6 +18,7 @@ type Logged struct {
 	history.Commit
 	Hash   chunk.Hash
 	Author [32]byte
+	Invite member.ID // of the author
 	Dot    record.Dot
 	parent history.Version
 }
@@ -33,7 +35,7 @@ func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.D
 	parent, writer := run.Parent, run.Writer()
 	for i, c := range run.Commits {
 		dot := record.Dot{Time: c.Time, Writer: writer, Seq: run.First + uint64(i)}
-		commits[i] = Logged{Commit: c, Hash: hashes[i], Author: run.Author, Dot: dot, parent: parent}
+		commits[i] = Logged{Commit: c, Hash: hashes[i], Author: run.Author, Invite: member.Claimed(run.Credential).Invite, Dot: dot, parent: parent}
 		parent = parent.With(history.Tip{Writer: writer, Seq: dot.Seq, Hash: hashes[i]})
 	}
 	return commits, nil
@@ -43,7 +45,10 @@ func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.D
 // first: all of them, if limit is 0.
 func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Logged, error) {
 	parts, err := db.allParts(ctx, version)
-	if err != nil {
+	var partial error
+	if notAboard(ctx, err) {
+		partial = ErrPartial
+	} else if err != nil {
 		return nil, err
 	}
 	runs, last := history.RunsOf(parts), map[chunk.Hash]uint64{}
@@ -69,7 +74,7 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 			log = log[:min(len(log), limit)]
 		}
 	}
-	return distinct(log), nil
+	return distinct(log), partial
 }
 
 // LogTips returns the commits of a version that no later one of the same writer follows.

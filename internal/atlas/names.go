@@ -154,6 +154,8 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	prefix := strings.ToLower(ref)
 	if isTag {
 		prefix = tagged.Hash.String()
+	} else if root, isShared := sharedTag(ctx, db.cfg.Shared, ref); isShared {
+		prefix = root.String()
 	} else if !isHashPrefix(prefix) {
 		return head, op.BadInput("%q is neither a tag nor %d or more digits of a root", ref, minPrefix)
 	}

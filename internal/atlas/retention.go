@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -92,11 +93,14 @@ func RootsUnder(named history.Named) []chunk.Hash {
 	return slices.Concat(named.Version.Bases, named.MadeOf.Bases)
 }
 
-// tagged returns the settled roots under this peer's tags.
+// tagged returns the settled roots under this peer's tags and, on a station, the shared ones.
 func (db *DB) tagged() (roots []chunk.Hash, err error) {
 	tags, err := db.Tags()
 	for _, named := range tags {
 		roots = append(roots, RootsUnder(named)...)
+	}
+	if db.cfg.Ashore && db.cfg.Shared != nil {
+		roots = slices.AppendSeq(roots, maps.Values(db.cfg.Shared.Tags()))
 	}
 	return roots, err
 }

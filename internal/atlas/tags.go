@@ -1,9 +1,11 @@
 package atlas
 
 import (
+	"context"
 	"crypto/rand"
 	"regexp"
 	"strings"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -22,10 +24,37 @@ type tag struct {
 	ID string
 }
 
-// Tag gives a root a name on this peer.
-func (db *DB) Tag(name string, root history.Named) error {
+// SharedTags name settled roots for every member. A peer's own tag of the same name comes first.
+type SharedTags interface {
+	Tags() map[string]chunk.Hash
+	// Refresh asks a station for news, and waits for one no longer than limit.
+	Refresh(ctx context.Context, limit time.Duration) error
+}
+
+// sharedTag returns the root of a shared tag. Unless ref could be a root itself, it asks ashore for one that it doesn't know.
+func sharedTag(ctx context.Context, shared SharedTags, ref string) (chunk.Hash, bool) {
+	if shared == nil {
+		return chunk.Hash{}, false
+	}
+	if _, known := shared.Tags()[ref]; !known && !isHashPrefix(strings.ToLower(ref)) && !IsOffline(ctx) {
+		_ = shared.Refresh(ctx, op.AtMost(ctx, askPatience))
+	}
+	root, ok := shared.Tags()[ref]
+	return root, ok
+}
+
+// CheckTagName says why a text can't be a tag, or returns nil.
+func CheckTagName(name string) error {
 	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) {
 		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
+	}
+	return nil
+}
+
+// Tag gives a root a name on this peer.
+func (db *DB) Tag(name string, root history.Named) error {
+	if err := CheckTagName(name); err != nil {
+		return err
 	}
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()

@@ -218,6 +218,11 @@ func keysNeedingBase(batch []edited) (keys prolly.Keys) {
 // overlay passes f the state of each document with pending edits, in order. The
 // state is valid during the call. A deleted one may lack its fields.
 func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte, state record.State) error) error {
+	return v.eachState(ctx, only, func(e edited, state record.State) error { return f(e.key, state) })
+}
+
+// eachState is overlay for a caller that wants the edits too.
+func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, record.State) error) error {
 	if len(v.parts) == 0 {
 		return nil
 	}
@@ -234,7 +239,7 @@ func (v *view) overlay(ctx context.Context, only prolly.Keys, f func(key []byte,
 			}
 			state, err := v.apply(ctx, update, e, prior)
 			if err == nil {
-				err = f(e.key, state)
+				err = f(e, state)
 			}
 			if err != nil {
 				return err

@@ -74,6 +74,10 @@ func (c *Client) Resolve(ctx context.Context, r tidewater.Resolution) (tidewater
 	return call[tidewater.CommitResult](ctx, c, "resolve", r)
 }
 
+func (c *Client) Revert(ctx context.Context, o tidewater.RevertOptions) (tidewater.RevertResult, error) {
+	return call[tidewater.RevertResult](ctx, c, "revert", o)
+}
+
 func (c *Client) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
 	return exchange[tidewater.QueryResult](ctx, c, "query", q, nil, w)
 }
@@ -84,6 +88,14 @@ func (c *Client) Get(ctx context.Context, id, root string) (tidewater.Record, er
 
 func (c *Client) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	return errorOf(exchange[none](ctx, c, "conflicts", root, nil, w))
+}
+
+func (c *Client) ExplainConflicts(ctx context.Context, q tidewater.ConflictQuery, w io.Writer) error {
+	return errorOf(exchange[none](ctx, c, "explain-conflicts", q, nil, w))
+}
+
+func (c *Client) Pending(ctx context.Context, f tidewater.Filter, w io.Writer) error {
+	return errorOf(exchange[none](ctx, c, "pending", f, nil, w))
 }
 
 func (c *Client) Diff(ctx context.Context, a, b string, w io.Writer) error {
@@ -118,6 +130,14 @@ func (c *Client) Untag(ctx context.Context, name string) error {
 	return errorOf(call[none](ctx, c, "untag", name))
 }
 
+func (c *Client) ShareTag(ctx context.Context, name, root string) (string, error) {
+	return call[string](ctx, c, "share-tag", pair{name, root})
+}
+
+func (c *Client) UnshareTag(ctx context.Context, name string) error {
+	return errorOf(call[none](ctx, c, "unshare-tag", name))
+}
+
 func (c *Client) Measure(ctx context.Context, f tidewater.Filter) (tidewater.Size, error) {
 	return call[tidewater.Size](ctx, c, "measure", f)
 }
@@ -140,6 +160,14 @@ func (c *Client) Status(ctx context.Context) (tidewater.Status, error) {
 
 func (c *Client) Invite(ctx context.Context, role string) (string, error) {
 	return call[string](ctx, c, "invite", role)
+}
+
+func (c *Client) Name(ctx context.Context, member, name string) error {
+	return errorOf(call[none](ctx, c, "name", pair{member, name}))
+}
+
+func (c *Client) Members(ctx context.Context) ([]tidewater.MemberInfo, error) {
+	return call[[]tidewater.MemberInfo](ctx, c, "members", none{})
 }
 
 func (c *Client) Revoke(ctx context.Context, peer string) error {

@@ -80,7 +80,8 @@ type logArgs struct {
 // errorClasses are the errors that errors.Is still finds after the crossing.
 // Their positions are part of the protocol.
 func errorClasses() []error {
-	return []error{tidewater.ErrBadInput, tidewater.ErrUnreachable, tidewater.ErrNotFound, tidewater.ErrBusy, context.Canceled}
+	return []error{tidewater.ErrBadInput, tidewater.ErrUnreachable, tidewater.ErrNotFound, tidewater.ErrBusy, context.Canceled,
+		tidewater.ErrPartial, tidewater.ErrUnconfirmed}
 }
 
 // remoteError is an error of the serving peer.

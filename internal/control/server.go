@@ -80,11 +80,18 @@ func routes(db tidewater.DB) http.Handler {
 	handleUpload(mux, "commit", db.Commit)
 	handleUpload(mux, "import", db.Import)
 	handle(mux, "resolve", db.Resolve)
+	handle(mux, "revert", db.Revert)
 
 	handleDownload(mux, "query", db.Query)
 	handle(mux, "get", func(ctx context.Context, p pair) (tidewater.Record, error) { return db.Get(ctx, p.First, p.Second) })
 	handleDownload(mux, "conflicts", func(ctx context.Context, root string, w io.Writer) (none, error) {
 		return none{}, db.Conflicts(ctx, root, w)
+	})
+	handleDownload(mux, "explain-conflicts", func(ctx context.Context, q tidewater.ConflictQuery, w io.Writer) (none, error) {
+		return none{}, db.ExplainConflicts(ctx, q, w)
+	})
+	handleDownload(mux, "pending", func(ctx context.Context, f tidewater.Filter, w io.Writer) (none, error) {
+		return none{}, db.Pending(ctx, f, w)
 	})
 	handleDownload(mux, "diff", func(ctx context.Context, p pair, w io.Writer) (none, error) {
 		return none{}, db.Diff(ctx, p.First, p.Second, w)
@@ -103,6 +110,8 @@ func routes(db tidewater.DB) http.Handler {
 	})
 	handle(mux, "tag", func(ctx context.Context, p pair) (string, error) { return db.Tag(ctx, p.First, p.Second) })
 	handle(mux, "untag", noResult(db.Untag))
+	handle(mux, "share-tag", func(ctx context.Context, p pair) (string, error) { return db.ShareTag(ctx, p.First, p.Second) })
+	handle(mux, "unshare-tag", noResult(db.UnshareTag))
 
 	handle(mux, "measure", db.Measure)
 	handle(mux, "keep", db.Keep)
@@ -111,6 +120,8 @@ func routes(db tidewater.DB) http.Handler {
 
 	handle(mux, "status", noArgs(db.Status))
 	handle(mux, "invite", db.Invite)
+	handle(mux, "name", func(ctx context.Context, p pair) (none, error) { return none{}, db.Name(ctx, p.First, p.Second) })
+	handle(mux, "members", noArgs(db.Members))
 	handle(mux, "revoke", noResult(db.Revoke))
 	handle(mux, "retire", noResult(db.Retire))
 	handle(mux, "collect", noArgs(db.Collect))

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -59,6 +60,23 @@ func Compile(f Filter) (*Matcher, error) {
 		m.taxa = append(m.taxa, t)
 	}
 	return m, m.compileDepth(f)
+}
+
+// Doubts lists what may be a slip in a valid filter, for when it has matched nothing.
+func Doubts(f Filter) (doubts []string) {
+	m, err := Compile(f)
+	if err != nil {
+		return nil
+	}
+	if m.from != nil && m.to != nil && m.from.compare(*m.to) == 0 {
+		doubts = append(doubts, "from and to are the same instant, and to is left out; for a whole day or year, give the next one as to")
+	}
+	for _, c := range m.conditions {
+		if !c.ofID && !record.IsTerm(c.field.String()) {
+			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
+		}
+	}
+	return doubts
 }
 
 // compileScope reads only the parts of a filter that select keys. Filters are stored with

@@ -47,6 +47,12 @@ func claim(credential []byte) (Member, bool) {
 	return m, m.Role.valid()
 }
 
+// Claimed returns the member of a credential that has been verified before, or the zero Member.
+func Claimed(credential []byte) Member {
+	m, _ := claim(credential)
+	return m
+}
+
 // Verify checks that a credential descends from the atlas key. Credentials are
 // public: the caller must also see a signature by Member.ID, and ask the
 // roster whether the member is revoked.

@@ -235,5 +235,13 @@ func (i *Identity) HoldsAtlasKey() bool { return i.atlasKey != nil }
 // must start each kind differently.
 func (i *Identity) Sign(msg []byte) []byte { return forMessage.sign(i.key, msg) }
 
+// SignAsAtlas is Sign with the atlas key. verb says what it is for, in case this peer lacks that key.
+func (i *Identity) SignAsAtlas(verb string, msg []byte) ([]byte, error) {
+	if err := i.needAtlasKey(verb); err != nil {
+		return nil, err
+	}
+	return forMessage.sign(i.atlasKey, msg), nil
+}
+
 // TLSKey is the member key, for TLS alone.
 func (i *Identity) TLSKey() crypto.Signer { return i.key }

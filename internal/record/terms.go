@@ -70,6 +70,12 @@ var termCodes = func() map[string]byte {
 	return codes
 }()
 
+// IsTerm reports whether name is one of the common terms.
+func IsTerm(name string) bool {
+	_, ok := termCodes[name]
+	return ok
+}
+
 // TermLike returns the common term that differs from name at most in case, or else name.
 func TermLike(name string) string {
 	for _, term := range terms {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -51,6 +52,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if first != r.Member.ID {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
+	directory.NoteCall(s.store, r.Member)
 	s.awaitCaughtUp(ctx, quorum.VoteWait)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
@@ -99,6 +101,15 @@ func (s *Station) noteRedemptions(news []redemption) error {
 func (s *Station) redemptions() (all []redemption, err error) {
 	err = history.ScanNotes(s.store, redemptionPrefix, func(_ string, r redemption) error {
 		all = append(all, r)
+		return nil
+	})
+	return all, err
+}
+
+// Joined lists the members that a station's store knows to have redeemed a token.
+func Joined(store *chunk.Store) (all []member.Member, err error) {
+	err = history.ScanNotes(store, redemptionPrefix, func(_ string, r redemption) error {
+		all = append(all, r.Member)
 		return nil
 	})
 	return all, err

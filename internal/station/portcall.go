@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -51,6 +52,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
 		return err
 	}
+	directory.NoteCall(s.store, stream.Peer())
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*learnPatience))
 	defer cancel()

@@ -51,7 +51,7 @@ var codes = map[string][]string{
 
 type scanner struct {
 	description
-	aboard   map[*packages.Package]bool // package boat, and all that it imports
+	aboard   map[*packages.Package]bool // packages boat and directory, and all that they import
 	wrappers map[types.Object]string    // generic functions that pass their type parameters to a decoder
 }
 
@@ -62,8 +62,8 @@ func describe(t *testing.T, module string) description {
 		t.Fatal("the source can't be loaded: ", err)
 	}
 	s := scanner{description{}, map[*packages.Package]bool{}, map[types.Object]string{}}
-	boat := slices.IndexFunc(all, func(p *packages.Package) bool { return p.Name == "boat" })
-	packages.Visit(all[boat:boat+1], nil, func(p *packages.Package) { s.aboard[p] = true })
+	boats := slices.DeleteFunc(slices.Clone(all), func(p *packages.Package) bool { return p.Name != "boat" && p.Name != "directory" })
+	packages.Visit(boats, nil, func(p *packages.Package) { s.aboard[p] = true })
 	for known := -1; known != len(s.wrappers); {
 		known = len(s.wrappers)
 		for _, p := range all {

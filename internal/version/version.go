@@ -9,6 +9,8 @@
 //	2027-01-05  protocol 1  The first with a number. Certificates carry versions.
 //	2027-01-05  shore 1     The first with a number.
 //	2027-01-05  socket 2    Unknown and missing fields are refused.
+//	2027-01-05  protocol 2  Stations answer for the directory: names, shared tags and the list of members.
+//	2027-01-05  socket 3    Pending records, revert, names, members and shared tags.
 package version
 
 import (
@@ -20,13 +22,13 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 1
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 1
+	Protocol = 2
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
 	OldestProtocol = 1
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 1
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 2
+	Socket = 3
 )
 
 // build is set by the linker; see the Makefile.

@@ -1,0 +1,94 @@
+package tidewater
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"reflect"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/fetch"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+)
+
+// probeTimeout is how long a read without a timeout tries for a station before it answers from what is aboard.
+const probeTimeout = 2 * time.Second
+
+// offlineIfAtSea returns an atlas.Offline context if this is a boat or reader, and no station answers.
+// A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
+func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context {
+	timeout := op.Timeout(ctx)
+	switch {
+	case p.isStation() || root != "" && timeout > 0:
+		return ctx
+	case timeout == 0 && p.adrift.Load() && !p.online(), p.directory.Refresh(ctx, cmp.Or(timeout, probeTimeout)) != nil:
+		return atlas.Offline(ctx)
+	}
+	return ctx
+}
+
+func (p *Peer) explainIfOffline(ctx context.Context, err error) error {
+	if atlas.IsOffline(ctx) {
+		return p.explain(ctx, err)
+	}
+	return err
+}
+
+// A partial is an ErrPartial that says what is missing.
+type partial string
+
+func (what partial) Error() string { return "No station is in reach, so " + string(what) + "." }
+func (partial) Unwrap() []error    { return []error{ErrPartial, ErrUnreachable} }
+
+// unseen gives ErrPartial its words, and returns any other error as it is.
+func unseen(err error, what partial) error {
+	if errors.Is(err, ErrPartial) {
+		return what
+	}
+	return err
+}
+
+// A PendingRecord is a record that unsettled commits touch. Op, Time and Author are those of its last edit.
+type PendingRecord struct {
+	ID   string    `json:"id"`
+	Op   string    `json:"op"`
+	Time time.Time `json:"time"`
+	Author
+	Doc   json.RawMessage   `json:"doc,omitempty"` // as it now stands, unless it is deleted
+	Edits []json.RawMessage `json:"edits"`         // in order, in the form that Commit takes
+}
+
+// Pending implements DB.
+func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
+	m, err := index.Compile(index.Filter(f))
+	if err != nil {
+		return err
+	}
+	ctx = fetch.ForReading(ctx)
+	out := bufio.NewWriterSize(w, outputBytes)
+	encoder, authors, all := newEncoder(out), atlas.NewAuthors(p.db), reflect.ValueOf(f).IsZero()
+	err = atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error {
+		if !all && !m.Match(r.ID, r.State) {
+			return nil
+		}
+		line := PendingRecord{ID: string(r.ID), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
+		for _, e := range r.Edits {
+			if line.Op, line.Edits = e.Op.String(), append(line.Edits, e.AppendJSON(nil)); e.Op.Whole() {
+				line.Op = "put"
+			}
+		}
+		if r.State.Live() {
+			line.Doc = r.State.AppendJSON(nil, r.ID)
+		}
+		return encoder.Encode(line)
+	})
+	if err != nil {
+		return p.explain(ctx, err)
+	}
+	return out.Flush()
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+func (a *app) revertCommand() *cobra.Command {
+	var o tidewater.RevertOptions
+	cmd := &cobra.Command{
+		Use:   "revert ROOT",
+		Short: "Undo a commit or an import, and print the new root",
+		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
+it; log lists them. Fields that have been written since are left alone, and listed
+on stderr. A record that it added stays whole if any of its fields has been.
+
+After you revert an import of your own, importing the file again adds its rows.`,
+		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
+		Args:    noEmptyArgs(cobra.ExactArgs(1)),
+		RunE: func(_ *cobra.Command, args []string) error {
+			o.Root = args[0]
+			return a.askingFirst("", &o.Ask, func() error { return a.revert(o) })
+		},
+	}
+	addMessageFlag(cmd, &o.Message)
+	return cmd
+}
+
+func (a *app) revert(o tidewater.RevertOptions) error {
+	r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.RevertResult, error) { return db.Revert(ctx, o) })
+	if err != nil {
+		return err
+	}
+	for _, left := range r.LeftAlone {
+		a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
+	}
+	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {
+		a.hint("So were fields of %s more.", count(more, "record"))
+	}
+	a.hint("%s", either(r.Edits == 0, "There was nothing to undo, so no commit was made.", "Reverted "+count(r.Edits, "record")+"."))
+	return a.reportLine(r, "%s", r.Root)
+}
+
+// askingFirst runs a write, which must pass on *ask as its option Ask. If there is a terminal, and the write
+// would delete or replace many records of other members, it asks and runs it again. So its file,
+// if it has one, must be one that can be read twice.
+func (a *app) askingFirst(file string, ask *bool, write func() error) error {
+	info, err := os.Stat(file)
+	*ask = isTerminal(a.stdin) && isTerminal(a.stderr) && (file == "" || err == nil && info.Mode().IsRegular())
+	if err = write(); !errors.Is(err, tidewater.ErrUnconfirmed) {
+		return err
+	}
+	fmt.Fprintf(a.stderr, "Warning: %v. Go on? [y/N] ", err)
+	answer, _ := bufio.NewReader(a.stdin).ReadString('\n')
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return op.BadInput("nothing was written")
+	}
+	*ask = false
+	return write()
+}

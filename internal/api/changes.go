@@ -1,0 +1,156 @@
+package api
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"tidewater"
+	"tidewater/internal/dwc"
+	"tidewater/internal/op"
+)
+
+// The endpoints in this file tell who changed what, and undo it.
+
+// perhapsPartial replies with an answer that may have only what is aboard, and then says so.
+func (r *reply) perhapsPartial(answer map[string]any, err error) error {
+	if errors.Is(err, tidewater.ErrPartial) {
+		answer["unseen"], err = err.Error(), nil
+	}
+	return r.result(answer, err)
+}
+
+// lines replies with the NDJSON that write gives, as a list up to the request's limit, and its count.
+func (r *reply) lines(request *http.Request, name string, write func(io.Writer) error) error {
+	limit, err := limitOf(request.URL.Query(), 1<<62)
+	if err != nil {
+		return err
+	}
+	var held dwc.Spool
+	defer held.Close()
+	var unseen []byte
+	if err := write(&held); errors.Is(err, tidewater.ErrPartial) {
+		unseen, _ = json.Marshal(err.Error())
+		unseen = append([]byte(`,"unseen":`), unseen...)
+	} else if err != nil {
+		return err
+	}
+	all, err := held.Reader()
+	if err != nil {
+		return err
+	}
+	r.header.Set("Content-Type", "application/json")
+	fmt.Fprintf(r, `{%q:[`, name) // a spool's failure sticks
+	lines := bufio.NewReader(all)
+	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
+		line, err := lines.ReadBytes('\n')
+		if err == io.EOF {
+			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, unseen)
+			return err
+		} else if err != nil {
+			return err
+		}
+		if count < limit {
+			fmt.Fprintf(r, "%s%s", separator, line)
+		}
+	}
+}
+
+func (s *server) history(out *reply, r *http.Request) error {
+	id, root, err := idOf(r)
+	if err != nil {
+		return err
+	}
+	h, err := s.db.History(r.Context(), id, root)
+	return out.perhapsPartial(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
+}
+
+func (s *server) conflicts(out *reply, r *http.Request) error {
+	q := tidewater.ConflictQuery{Root: r.URL.Query().Get("root"), ID: r.URL.Query().Get("id")}
+	if q.ID != "" {
+		q.Before = 100
+	}
+	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(r.Context(), q, w) })
+}
+
+func (s *server) pending(out *reply, r *http.Request) error {
+	return out.lines(r, "pending", func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
+}
+
+func (s *server) commits(out *reply, r *http.Request) error {
+	limit, err := limitOf(r.URL.Query(), 50)
+	if err != nil {
+		return err
+	}
+	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
+	return out.perhapsPartial(map[string]any{"commits": list(commits)}, err)
+}
+
+func (s *server) diff(out *reply, r *http.Request) error {
+	p := r.URL.Query()
+	if !p.Has("from") {
+		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
+	}
+	return out.lines(r, "changes", func(w io.Writer) error { return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w) })
+}
+
+func (s *server) revert(out *reply, r *http.Request) error {
+	var o tidewater.RevertOptions
+	if err := readBody(r, &o); err != nil {
+		return err
+	}
+	return out.result(s.db.Revert(r.Context(), o))
+}
+
+func (s *server) tag(out *reply, r *http.Request) error {
+	var body struct {
+		Name, Root string
+		Share      bool
+	}
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	tag := s.db.Tag
+	if body.Share {
+		tag = s.db.ShareTag
+	}
+	root, err := tag(r.Context(), body.Name, body.Root)
+	return out.result(map[string]string{"root": root}, err)
+}
+
+func (s *server) members(out *reply, r *http.Request) error {
+	members, err := s.db.Members(r.Context())
+	return out.perhapsPartial(map[string]any{"members": list(members)}, err)
+}
+
+// Without a token any program on the computer may call the API. That must not lend it the atlas key.
+var errNeedsToken = errors.New("only an API that has a token can invite and revoke; use the command line, or serve with --api-token-file")
+
+func (s *server) invite(out *reply, r *http.Request) error {
+	if s.Token == "" {
+		return errNeedsToken
+	}
+	var body struct{ Role, Name string }
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	token, err := s.db.Invite(r.Context(), body.Role)
+	if err == nil && body.Name != "" {
+		err = s.db.Name(r.Context(), token, body.Name)
+	}
+	return out.result(map[string]string{"token": token}, err)
+}
+
+func (s *server) revoke(out *reply, r *http.Request) error {
+	if s.Token == "" {
+		return errNeedsToken
+	}
+	var body struct{ Member string }
+	if err := readBody(r, &body); err != nil {
+		return err
+	}
+	return out.result(map[string]string{"revoked": body.Member}, s.db.Revoke(r.Context(), body.Member))
+}

@@ -1,0 +1,93 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+// Each station notes only the calls that it took. They are gathered when the list of members is asked for.
+var membersMethod = link.Method{Name: "directory.members", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+
+const callPrefix = "called/"
+
+// A Call is a member, and when it last called.
+type Call struct {
+	Member member.Member
+	Time   int64 // Unix seconds by the station's clock; 0 if it isn't known
+}
+
+type membersQuestion struct {
+	Gather bool // from the other stations too
+	Joined bool // add those who have joined but are not known to have called
+}
+
+// NoteCall notes that a member has joined or synced just now. A crash may lose that.
+func NoteCall(store *chunk.Store, m member.Member) { noteCalls(store, Call{m, time.Now().Unix()}) }
+
+func noteCalls(store *chunk.Store, calls ...Call) {
+	var b chunk.Batch
+	for _, c := range calls {
+		b.Set(callPrefix+c.Member.ID.Hex(), history.Marshal(c))
+	}
+	_ = store.Apply(&b) // it is only shown
+}
+
+// Known returns the members that this peer has heard of, in order of id.
+func (d *Directory) Known(more ...Call) ([]Call, error) {
+	more = append(more, Call{Member: d.x.Self.Member()})
+	roster := d.x.Book.Roster()
+	for _, s := range slices.Concat(roster.Stations(), roster.Former()) {
+		more = append(more, Call{Member: member.Member{ID: s.ID, Role: member.Station, Invite: s.Invite}})
+	}
+	err := history.ScanNotes(d.x.Store, callPrefix, func(_ string, c Call) error { more = append(more, c); return nil })
+	latest := map[member.ID]Call{}
+	for _, c := range more {
+		latest[c.Member.ID] = Call{c.Member, max(c.Time, latest[c.Member.ID].Time)}
+	}
+	return slices.SortedFunc(maps.Values(latest), func(a, b Call) int { return a.Member.ID.Compare(b.Member.ID) }), err
+}
+
+// Members asks the stations for everyone who has joined. A boat or reader keeps the answer for Known.
+func (d *Directory) Members(ctx context.Context) ([]Call, error) {
+	calls, err := ask[membersQuestion, []Call](ctx, d, membersMethod, membersQuestion{Gather: true, Joined: true})
+	if err != nil {
+		return nil, err
+	}
+	if calls, err = d.Known(calls...); err == nil && d.x.Self.Role() != member.Station {
+		noteCalls(d.x.Store, calls...)
+	}
+	return calls, err
+}
+
+func (d *Directory) gather(ctx context.Context, q membersQuestion, joined func() ([]member.Member, error)) (calls []Call, err error) {
+	if q.Gather {
+		var mu sync.Mutex
+		witnesses := d.x.Book.Roster().Witnesses() // every redemption is told to them
+		d.each(ctx, d.stations(), func(ctx context.Context, id member.ID) error {
+			q := membersQuestion{Joined: slices.Contains(witnesses, id)}
+			theirs, err := link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+			mu.Lock()
+			defer mu.Unlock()
+			calls = append(calls, theirs...)
+			return err
+		})
+	}
+	var members []member.Member
+	if q.Joined {
+		members, err = joined()
+	}
+	for _, m := range members {
+		calls = append(calls, Call{Member: m})
+	}
+	calls, knownErr := d.Known(calls...)
+	return calls, cmp.Or(err, knownErr)
+}

@@ -1,0 +1,194 @@
+// Package directory holds what people call things in an atlas: the names of
+// members, and the tags that they share. It also knows when each member last called.
+//
+// Names and tags are a set of signed entries, so they may come from anyone, and
+// merge to the same set in any order. Every member keeps all of them, to have them
+// at sea. They are no part of a root, and nothing that settles depends on them.
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/wire"
+)
+
+const (
+	notePrefix = "directory/"
+	namePrefix = "name/" // and an invite key, so that a name can be given before its member joins
+	tagPrefix  = "tag/"
+
+	maxName = 64
+)
+
+// An Entry gives a key its value. The atlas key signs names, and a station signs tags.
+type Entry struct {
+	Key, Value string    // the value of a deleted tag is empty
+	Owner      member.ID // who shared a tag
+	Version    uint64    // one more than that of the entry which it replaces
+	Time       int64     // Unix milliseconds
+	Credential []byte    // of the station
+	Signature  []byte
+}
+
+func (e Entry) message() []byte {
+	b := wire.AppendBytes(wire.AppendBytes([]byte("tidewater directory\x00"), e.Key), e.Value)
+	return binary.AppendVarint(binary.AppendUvarint(append(b, e.Owner[:]...), e.Version), e.Time)
+}
+
+// beats orders the entries of one key. Of two that were made without knowing of each other, the earlier stands.
+func (e Entry) beats(o Entry) bool {
+	return cmp.Or(cmp.Compare(e.Version, o.Version), cmp.Compare(o.Time, e.Time), bytes.Compare(e.Signature, o.Signature)) > 0
+}
+
+func (e Entry) fingerprint() uint64 {
+	sum := chunk.Sum(e.Signature)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (e Entry) genuine(atlas member.ID) bool {
+	if strings.HasPrefix(e.Key, namePrefix) {
+		return len(e.Credential) == 0 && atlas.Verify(e.message(), e.Signature)
+	}
+	station, err := member.Verify(atlas, e.Credential)
+	return err == nil && station.Role == member.Station && station.ID.Verify(e.message(), e.Signature)
+}
+
+// A Directory is one peer's copy. It is safe for concurrent use.
+type Directory struct {
+	x    *exchange.Exchange
+	load func() error // most commands never need the entries
+
+	mu      sync.Mutex
+	entries map[string]Entry
+}
+
+// New returns the directory in x's store.
+func New(x *exchange.Exchange) *Directory {
+	d := &Directory{x: x, entries: map[string]Entry{}}
+	d.load = sync.OnceValue(func() error {
+		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error { d.entries[e.Key] = e; return nil })
+	})
+	return d
+}
+
+func (d *Directory) get(key string) Entry {
+	_ = d.load() // what can't be read comes again with the next exchange
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.entries[key]
+}
+
+// list returns the entries whose keys start with prefix, in no order.
+func (d *Directory) list(prefix string) (found []Entry) {
+	_ = d.load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for key, e := range d.entries {
+		if strings.HasPrefix(key, prefix) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+// merge saves the entries that are news, and returns them.
+func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
+	for _, e := range entries {
+		if !e.beats(d.get(e.Key)) {
+			continue
+		} else if !e.genuine(d.x.Self.Atlas()) {
+			return nil, op.BadInput("the directory entry %.80q has a false signature", e.Key)
+		}
+		news = append(news, e)
+	}
+	if len(news) == 0 {
+		return nil, nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var b chunk.Batch
+	for _, e := range news {
+		if e.beats(d.entries[e.Key]) {
+			d.entries[e.Key] = e
+			b.Set(notePrefix+e.Key, history.Marshal(e))
+		}
+	}
+	if err := d.x.Store.Apply(&b); err != nil {
+		return nil, err
+	}
+	return news, d.x.Store.Sync()
+}
+
+func (d *Directory) successor(key, value string) Entry {
+	return Entry{Key: key, Value: value, Version: d.get(key).Version + 1, Time: time.Now().UnixMilli()}
+}
+
+// Name returns the name of the member that an invite key admits, or "".
+func (d *Directory) Name(invite member.ID) string { return d.get(namePrefix + invite.Hex()).Value }
+
+// HasNames reports whether any member has one.
+func (d *Directory) HasNames() bool { return len(d.list(namePrefix)) > 0 }
+
+// Find returns the invite key that has a name, whatever its case. A revoked
+// member's name may be given again, and then means the new member.
+func (d *Directory) Find(name string) (invite member.ID, found bool) {
+	for _, e := range d.list(namePrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(e.Key, namePrefix))
+		if err == nil && strings.EqualFold(e.Value, name) && (!found || !d.revoked(id)) {
+			invite, found = id, true
+		}
+	}
+	return invite, found
+}
+
+func (d *Directory) revoked(invite member.ID) bool {
+	return d.x.Book.Roster().Revoked(member.Member{Invite: invite})
+}
+
+// CheckName says why a text can't be a member's name, or returns nil.
+func CheckName(name string) error {
+	_, notID := member.ParseID(name)
+	if notID == nil || name == "" || utf8.RuneCountInString(name) > maxName || name != strings.TrimSpace(name) ||
+		!utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return op.BadInput("%q can't be a name: use 1 to %d printable characters, and nothing that looks like an id", name, maxName)
+	}
+	return nil
+}
+
+// SetName names the member that an invite key admits. It needs the atlas key, and tells no other peer.
+func (d *Directory) SetName(invite member.ID, name string) (e Entry, err error) {
+	if err := CheckName(name); err != nil {
+		return e, err
+	}
+	if other, taken := d.Find(name); taken && other != invite && !d.revoked(other) {
+		return e, op.BadInput("the name %q has been given already; choose another, or revoke it first", name)
+	}
+	e = d.successor(namePrefix+invite.Hex(), name)
+	if e.Signature, err = d.x.Self.SignAsAtlas("name a member", e.message()); err == nil {
+		_, err = d.merge(e)
+	}
+	return e, err
+}
+
+// Tags returns the settled root of each shared tag.
+func (d *Directory) Tags() map[string]chunk.Hash {
+	tags := map[string]chunk.Hash{}
+	for _, e := range d.list(tagPrefix) {
+		if root, err := chunk.ParseHash(e.Value); err == nil {
+			tags[strings.TrimPrefix(e.Key, tagPrefix)] = root
+		}
+	}
+	return tags
+}

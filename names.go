@@ -1,0 +1,127 @@
+package tidewater
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/directory"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// An Author is the member who wrote something. It is empty if that could not be found out.
+type Author struct {
+	Peer  string `json:"peer,omitempty"`
+	Name  string `json:"name,omitempty"`
+	Yours bool   `json:"yours,omitempty"` // it is this peer
+}
+
+func (p *Peer) author(m member.Member) Author {
+	if m.ID.IsZero() {
+		return Author{}
+	}
+	return Author{Peer: m.ID.String(), Name: p.directory.Name(m.Invite), Yours: m.ID == p.self.ID()}
+}
+
+// MemberInfo describes one member.
+type MemberInfo struct {
+	Peer    string    `json:"peer"`
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Revoked bool      `json:"revoked"`
+	Yours   bool      `json:"yours,omitempty"`
+	Called  time.Time `json:"called,omitzero"` // when it last joined or synced at a station that is up
+}
+
+// Members implements DB.
+func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
+	calls, err := p.members(ctx)
+	roster := p.book.Roster()
+	members := make([]MemberInfo, len(calls))
+	for i, c := range calls {
+		a := p.author(c.Member)
+		members[i] = MemberInfo{Peer: a.Peer, Name: a.Name, Role: c.Member.Role.String(), Revoked: roster.Revoked(c.Member), Yours: a.Yours}
+		if c.Time != 0 {
+			members[i].Called = time.Unix(c.Time, 0).UTC()
+		}
+	}
+	slices.SortStableFunc(members, func(a, b MemberInfo) int { return strings.Compare(a.Name, b.Name) })
+	return members, err
+}
+
+func (p *Peer) members(ctx context.Context) ([]directory.Call, error) {
+	if atlas.IsOffline(p.offlineIfAtSea(ctx, "")) {
+		calls, err := p.directory.Known()
+		return calls, cmp.Or[error](err, partial("the members are as they were when last listed in port"))
+	}
+	return p.directory.Members(ctx)
+}
+
+// Name implements DB.
+func (p *Peer) Name(ctx context.Context, who, name string) error {
+	invite, err := p.inviteOf(ctx, who)
+	if err != nil {
+		return err
+	}
+	entry, err := p.directory.SetName(invite, name)
+	if err == nil {
+		p.directory.Publish(ctx, entry)
+	}
+	return err
+}
+
+// inviteOf returns the invite key of a member that is given by its token, name or id.
+func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
+	if invited, err := member.Redeem(who); err == nil {
+		return invited.Member().Invite, nil
+	}
+	if id, err := member.ParseID(who); err == nil {
+		calls, err := p.members(ctx)
+		if i := slices.IndexFunc(calls, func(c directory.Call) bool { return c.Member.ID.String() == id.String() }); i >= 0 {
+			return calls[i].Member.Invite, nil
+		} else if err != nil {
+			return id, op.Unreachable("could not ask a station who %s is; try again in port", who)
+		}
+	} else if p.workingStation() == nil {
+		_ = p.directory.Refresh(ctx, probeTimeout) // the atlas key may have given the name from another folder
+	}
+	if invite, found := p.directory.Find(who); found {
+		return invite, nil
+	}
+	return member.ID{}, op.BadInput("no member has the name or id %q; members lists them", who)
+}
+
+// directoryInterval is how often an automatic sync also asks for new names and shared tags.
+const directoryInterval = 5 * time.Minute
+
+// refreshDirectory fetches names and shared tags beside a call at a station, to have them at sea. After a call that
+// succeeded, finish also finds out whose the head's new writers are. That takes two round trips, so it is
+// done only if members have names, and a serving peer doesn't wait for it.
+func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
+	done := make(chan struct{})
+	last := p.syncer.refreshed.Load()
+	due := p.workingStation() == nil && (!automatic || last == nil || time.Since(*last) > directoryInterval)
+	go func() {
+		defer close(done)
+		if due && p.directory.Refresh(ctx, op.FirstContactTimeout) == nil {
+			p.syncer.refreshed.Store(new(time.Now()))
+		}
+	}()
+	return func() {
+		select {
+		case <-done:
+		case <-time.After(probeTimeout): // it may have gone to a station that has since failed
+		}
+		switch {
+		case p.isStation() || !p.directory.HasNames():
+		case p.isServing():
+			p.background.Go(func() { atlas.NewAuthors(p.db).Learn(p.ctx) })
+		default:
+			atlas.NewAuthors(p.db).Learn(ctx)
+		}
+	}
+}

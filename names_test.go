@@ -1,0 +1,111 @@
+package tidewater
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	founder, away := f.stations[0], f.stations[2]
+	author, rival := f.join("boat"), f.join("boat")
+	cited := author.rewrite(20, 1)
+	want, later := author.all(cited), author.rewrite(20, 2)
+	away.reopen(Options{}, func() {
+		check(t, founder.Name(patient, author.self.ID().String(), "Skua"))
+		must(author.ShareTag(patient, "paper", cited))
+	})
+	eventually(t, "the station heard of both", func() bool {
+		return away.directory.HasNames() && must(away.Status(patient)).SharedTags["paper"] == cited
+	})
+	if members := must(away.Members(patient)); len(members) != 5 || members[4].Name != "Skua" || members[4].Called.IsZero() {
+		t.Errorf("the members are %+v", members)
+	}
+	_, moveErr := rival.ShareTag(patient, "paper", later)
+	_, pendingErr := rival.ShareTag(patient, "draft", rival.commit(put(30)))
+	for _, err := range []error{moveErr, pendingErr, rival.UnshareTag(patient, "paper")} {
+		if !errors.Is(err, ErrBadInput) {
+			t.Errorf("another boat was not refused: %v", err)
+		}
+	}
+	rival.sync()
+
+	// A revoked member's own tags hold nothing.
+	check(t, founder.Revoke(patient, "Skua"))
+	founder.rewrite(20, 3)
+	f.reopen(Options{Retention: brief})
+	for _, s := range f.stations {
+		eventually(t, "old roots were collected", func() bool { s.collect(); return s.isCollected(later) })
+	}
+	rival.shows("paper", want)
+	check(t, away.UnshareTag(patient, "paper"))
+	eventually(t, "the root went with its tag", func() bool { founder.collect(); return founder.isCollected(cited) })
+}
+
+func TestRevertLeavesAloneWhatAnotherMemberHasWritten(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(20)
+	careless, careful, manager := f.join("boat"), f.join("boat"), f.join("boat")
+	base := must(manager.Status(patient)).Root
+	slip := careless.commit(patch(1, `"count":7,"note":"x"`), patch(2, `"count":7`), remove(3), remove(4), remove(5))
+	careful.commit(patch(2, `"count":8`), patch(3, `"count":8`)) // meanwhile
+	careless.sync()
+	if _, err := manager.Revert(patient, RevertOptions{Root: slip}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("reverting what the head lacks: %v", err)
+	}
+	careful.sync()
+	careful.commit(patch(1, `"count":7`)) // the same value is a write too
+	careful.sync()
+	manager.sync()
+
+	result := must(manager.Revert(patient, RevertOptions{Root: slip}))
+	var left []string
+	for _, l := range result.LeftAlone {
+		left = append(left, fmt.Sprint(l.ID, l.Fields))
+	}
+	if want := []string{idOf(1) + "[count]", idOf(2) + "[count]", idOf(3) + "[_deleted]"}; !slices.Equal(left, want) || result.Edits != 3 {
+		t.Errorf("it made %d edits, and left alone %q", result.Edits, left)
+	}
+	var diff bytes.Buffer
+	check(t, f.stations[0].Diff(patient, base, manager.sync().Root, &diff))
+	if strings.Count(diff.String(), "\n") != 3 || strings.Contains(diff.String(), `"note"`) {
+		t.Errorf("what still differs is:\n%s", &diff)
+	}
+}
+
+func TestAtSeaTheConflictsAboardAreListedAndTheRestAreSaidToBeMissing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	f.load(400)
+	station, boat, other := f.stations[0], f.join("boat"), f.join("boat")
+	must(boat.Keep(patient, west))
+	for i, p := range []*testPeer{station, other} {
+		var edits []string
+		for n := range 400 {
+			edits = append(edits, patch(n, fmt.Sprint(`"count":`, -i)))
+		}
+		p.commit(edits...)
+	}
+	station.sync()
+	other.sync()
+	boat.sync()
+	boat.commit(patch(1, `"count":5`))
+	f.cutOff(true)
+
+	var aboard bytes.Buffer
+	if err := boat.Conflicts(t.Context(), "", &aboard); !errors.Is(err, ErrPartial) || !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("it says %v", err)
+	}
+	for n := range 400 {
+		if listed := strings.Contains(aboard.String(), idOf(n)); n%20 < 5 && listed != (n != 1) {
+			t.Errorf("record %d is in the kept area; listed: %v", n, listed)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/op"
+)
+
+// RevertOptions say what to undo.
+type RevertOptions struct {
+	Root    string `json:"root"` // that the commit or import returned
+	Message string `json:"message,omitempty"`
+	Ask     bool   `json:"ask,omitempty"` // as in CommitOptions
+}
+
+// RevertResult describes the commit that undoes another. If there was nothing to undo, it has no edits, and names the head.
+type RevertResult struct {
+	CommitResult
+	LeftAlone      []LeftAlone `json:"left_alone"` // the first thousand
+	LeftAloneCount int64       `json:"left_alone_count"`
+}
+
+// LeftAlone is the fields of a record that were not reverted, as they have been written since.
+type LeftAlone struct {
+	ID     string   `json:"id"`
+	Fields []string `json:"fields"` // "_deleted" if it has been deleted or brought back
+}
+
+const maxLeftAlone = 1000
+
+// Revert implements DB.
+func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error) {
+	if o.Root == "" {
+		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
+	}
+	// Once it has the records it needs no station, so it waits for one only if it is told to.
+	ctx = p.offlineIfAtSea(ctx, o.Root)
+	result := RevertResult{LeftAlone: []LeftAlone{}}
+	var w atlas.Written
+	target, err := p.db.Resolve(ctx, o.Root)
+	if err == nil {
+		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
+			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
+				result.LeftAlone = append(result.LeftAlone, LeftAlone{id, fields})
+			}
+		})
+	}
+	if errors.Is(err, ErrUnreachable) && atlas.IsOffline(ctx) {
+		err = op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
+			"revert it in port, or delete or correct its records, which pending lists", o.Root)
+	}
+	if err != nil {
+		return RevertResult{}, err
+	}
+	if w.Root.IsZero() {
+		head, err := p.db.Resolve(ctx, "")
+		result.Root = head.Hash.String()
+		return result, err
+	}
+	p.noteWrite()
+	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
+	return result, nil
+}
