@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater/internal/chunk"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -35,6 +37,9 @@ func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
 		}
 	}
 	rival.sync()
+	// A member that skips its own checks can neither stop collection nor change what a hash means.
+	check(t, rival.directory.Share(patient, cited, chunk.Sum(nil)))
+	rival.shows(cited, want)
 
 	// A revoked member's own tags hold nothing.
 	check(t, founder.Revoke(patient, "Skua"))

@@ -58,7 +58,7 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 
 // ShareTag implements DB.
 func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
-	if err := atlas.CheckTagName(name); err != nil {
+	if err := atlas.CheckTagName(name, true); err != nil {
 		return "", err
 	}
 	named, err := p.db.Resolve(ctx, root)

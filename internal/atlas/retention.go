@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -100,7 +99,13 @@ func (db *DB) tagged() (roots []chunk.Hash, err error) {
 		roots = append(roots, RootsUnder(named)...)
 	}
 	if db.cfg.Ashore && db.cfg.Shared != nil {
-		roots = slices.AppendSeq(roots, maps.Values(db.cfg.Shared.Tags()))
+		for _, h := range db.cfg.Shared.Tags() {
+			// A member may share any hash at all.
+			named, known, nameErr := db.names.Get(h)
+			if err = errors.Join(err, nameErr); known && named.Version.IsSettled() && !named.Collected {
+				roots = append(roots, h)
+			}
+		}
 	}
 	return roots, err
 }

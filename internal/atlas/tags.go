@@ -31,21 +31,22 @@ type SharedTags interface {
 	Refresh(ctx context.Context, limit time.Duration) error
 }
 
-// sharedTag returns the root of a shared tag. Unless ref could be a root itself, it asks ashore for one that it doesn't know.
+// sharedTag returns the root of a shared tag. It asks ashore for one that it doesn't know.
+// What could be a root itself is never one, or any member could change what a hash means to the others.
 func sharedTag(ctx context.Context, shared SharedTags, ref string) (chunk.Hash, bool) {
-	if shared == nil {
+	if shared == nil || isHashPrefix(strings.ToLower(ref)) {
 		return chunk.Hash{}, false
 	}
-	if _, known := shared.Tags()[ref]; !known && !isHashPrefix(strings.ToLower(ref)) && !IsOffline(ctx) {
+	if _, known := shared.Tags()[ref]; !known && !IsOffline(ctx) {
 		_ = shared.Refresh(ctx, op.AtMost(ctx, askPatience))
 	}
 	root, ok := shared.Tags()[ref]
 	return root, ok
 }
 
-// CheckTagName says why a text can't be a tag, or returns nil.
-func CheckTagName(name string) error {
-	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) {
+// CheckTagName says why a text can't be a tag, or a shared one, or returns nil.
+func CheckTagName(name string, shared bool) error {
+	if ok, _ := regexp.MatchString(`^[\pL\pN][\pL\pN._/-]{0,127}$`, name); !ok || len(name) >= 12 && isHashPrefix(name) || shared && isHashPrefix(strings.ToLower(name)) {
 		return op.BadInput("%q can't be a tag: use letters, digits and . _ / -, and nothing that looks like a root", name)
 	}
 	return nil
@@ -53,7 +54,7 @@ func CheckTagName(name string) error {
 
 // Tag gives a root a name on this peer.
 func (db *DB) Tag(name string, root history.Named) error {
-	if err := CheckTagName(name); err != nil {
+	if err := CheckTagName(name, false); err != nil {
 		return err
 	}
 	db.tagMu.Lock()

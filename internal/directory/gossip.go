@@ -214,7 +214,7 @@ func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) err
 }
 
 // serveShare hears from most witnesses before it signs, to refuse a name that is taken, and
-// afterwards, so that of two members who take one at once, no more than one is told that it has.
+// afterwards, in case another member took it meanwhile. That is no consensus: within one such call, both may be told that they have it.
 func (d *Directory) serveShare(ctx context.Context, from member.Member, q share) (e Entry, err error) {
 	consult := func() error {
 		if witnesses := d.x.Book.Roster().Witnesses(); d.each(ctx, witnesses, d.exchange) <= len(witnesses)/2 {
