@@ -56,7 +56,7 @@ func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
 func (p *Peer) members(ctx context.Context) ([]directory.Call, error) {
 	if atlas.IsOffline(p.offlineIfAtSea(ctx, "")) {
 		calls, err := p.directory.Known()
-		return calls, cmp.Or[error](err, partial("the members are as they were when last listed in port"))
+		return calls, cmp.Or[error](err, partial("only the members known aboard are listed, as they were when last heard of"))
 	}
 	return p.directory.Members(ctx)
 }
@@ -105,12 +105,12 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 	done := make(chan struct{})
 	last := p.syncer.refreshed.Load()
 	due := p.workingStation() == nil && (!automatic || last == nil || time.Since(*last) > directoryInterval)
-	go func() {
+	p.background.Go(func() {
 		defer close(done)
 		if due && p.directory.Refresh(ctx, op.FirstContactTimeout) == nil {
 			p.syncer.refreshed.Store(new(time.Now()))
 		}
-	}()
+	})
 	return func() {
 		select {
 		case <-done:

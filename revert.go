@@ -35,7 +35,6 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}
-	// Once it has the records it needs no station, so it waits for one only if it is told to.
 	ctx = p.offlineIfAtSea(ctx, o.Root)
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Written

@@ -255,4 +255,6 @@ func TestAtSeaARemovedCopyIsDeletedIfItIsAboardWhateverElseTheFileAdds(t *testin
 	if err != nil || w.Removed != 1 || w.NotRemoved != 0 || w.Unchecked != 1 {
 		t.Errorf("it reports %+v, %v", w, err)
 	}
+	h.bring(h.a, ImportOptions{}, likeRows("1 1 1")...) // and it can come back
+	h.shows(numbered("1 1 1"))
 }
