@@ -1,0 +1,125 @@
+// Package combine merges concurrent edits of a list of measurements. The database merges each
+// field as a unit, so those are a conflict. This only proposes the value that would resolve it.
+package combine
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/op"
+)
+
+// Lists returns a list of objects with every side's changes to before, which may be null.
+// It fails with op.ErrBadInput if a value is no such list, or if two changes contradict each other.
+func Lists(before json.RawMessage, sides ...json.RawMessage) (json.RawMessage, error) {
+	lists := make([][]gjson.Result, 1+len(sides))
+	for i, raw := range append([]json.RawMessage{before}, sides...) {
+		value := gjson.ParseBytes(raw)
+		lists[i] = value.Array()
+		if value.Type != gjson.Null && !value.IsArray() || slices.ContainsFunc(lists[i], func(r gjson.Result) bool { return !r.IsObject() }) {
+			return nil, op.BadInput("only lists of objects, such as measurements, can be combined; choose a value")
+		}
+	}
+	base := lists[0]
+	versions := make([][]gjson.Result, len(base)) // of each row of base, on each side
+	var added []string
+	for _, side := range lists[1:] {
+		kept, extra := align(base, side)
+		for i := range base {
+			versions[i] = append(versions[i], kept[i])
+		}
+		earlier := slices.Clone(added)
+		for _, r := range extra { // a row that two sides added is one row
+			if i := slices.Index(earlier, r.Raw); i >= 0 {
+				earlier[i] = ""
+			} else {
+				added = append(added, r.Raw)
+			}
+		}
+	}
+	var rows []string
+	for i, old := range base {
+		merged, ok := mergeRow(old, versions[i])
+		if !ok {
+			return nil, op.BadInput("both edits changed the measurement %s, so they can't be combined; choose a value", label(old))
+		} else if merged != "" {
+			rows = append(rows, merged)
+		}
+	}
+	return json.RawMessage("[" + strings.Join(append(rows, added...), ",") + "]"), nil
+}
+
+func label(r gjson.Result) string {
+	return fmt.Sprintf("%.80q", r.Get("measurementType").String())
+}
+
+// align finds what has become of each row of base, and which rows are new. Rows need have no
+// ids, so it pairs those that are equal first, and then, in order, those that measure the same thing.
+func align(base, side []gjson.Result) (kept, added []gjson.Result) {
+	kept, added = make([]gjson.Result, len(base)), slices.Clone(side)
+	for i := range min(len(base), len(side)) { // of several equal rows, the one that stayed in its place
+		if same(base[i], side[i]) {
+			kept[i], added[i] = side[i], gjson.Result{}
+		}
+	}
+	for _, match := range []func(a, b gjson.Result) bool{same, sameThing} {
+		for i, old := range base {
+			if kept[i].Exists() {
+				continue
+			}
+			if j := slices.IndexFunc(added, func(r gjson.Result) bool { return r.Exists() && match(old, r) }); j >= 0 {
+				kept[i], added[j] = added[j], gjson.Result{}
+			}
+		}
+	}
+	return kept, slices.DeleteFunc(added, func(r gjson.Result) bool { return !r.Exists() })
+}
+
+func same(a, b gjson.Result) bool {
+	const canonical = `@pretty:{"sortKeys":true}`
+	return a.Raw == b.Raw || len(a.Raw) == len(b.Raw) && a.Get(canonical).Raw == b.Get(canonical).Raw
+}
+
+func sameThing(a, b gjson.Result) bool {
+	agree := func(name string) bool { return a.Get(name).Raw == b.Get(name).Raw }
+	return agree("measurementID") && (a.Get("measurementID").Exists() || agree("measurementType") && agree("eventID"))
+}
+
+// mergeRow merges field by field. It returns "" for a row that is deleted.
+func mergeRow(old gjson.Result, versions []gjson.Result) (merged string, ok bool) {
+	changed := slices.DeleteFunc(versions, func(r gjson.Result) bool { return same(old, r) })
+	if slices.ContainsFunc(changed, func(r gjson.Result) bool { return !r.Exists() }) {
+		return "", !slices.ContainsFunc(changed, gjson.Result.Exists)
+	}
+	var names []gjson.Result
+	var values []map[string]gjson.Result
+	for _, r := range append([]gjson.Result{old}, changed...) {
+		values = append(values, r.Map())
+		r.ForEach(func(name, _ gjson.Result) bool {
+			if !slices.ContainsFunc(names, func(n gjson.Result) bool { return n.Str == name.Str }) {
+				names = append(names, name)
+			}
+			return true
+		})
+	}
+	var fields []string
+	for _, name := range names {
+		was := values[0][name.Str].Raw
+		now := was
+		for _, side := range values[1:] {
+			if value := side[name.Str].Raw; value != was && now != was && now != value {
+				return "", false
+			} else if value != was {
+				now = value
+			}
+		}
+		if now != "" {
+			fields = append(fields, name.Raw+":"+now)
+		}
+	}
+	return "{" + strings.Join(fields, ",") + "}", true
+}

@@ -1,0 +1,45 @@
+package combine
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"tidewater/internal/op"
+)
+
+// list spells "length=1 weight=2,g" as measurements.
+func list(short string) json.RawMessage {
+	var rows []string
+	for row := range strings.FieldsSeq(short) {
+		rows = append(rows, `{"measurementType":"`+strings.NewReplacer("=", `","measurementValue":`, ",g", `,"measurementUnit":"g"`).Replace(row)+"}")
+	}
+	return json.RawMessage("[" + strings.Join(rows, ",") + "]")
+}
+
+func TestLists(t *testing.T) {
+	const refused = "-"
+	for _, c := range []struct{ before, a, b, want string }{
+		{"length=1.50 weight=2", "length=9007199254740993 weight=2", "length=1.50 weight=3.0", "length=9007199254740993 weight=3.0"},
+		{"weight=2", "weight=2,g", "weight=3", "weight=3,g"},
+		{"length=1 weight=2", "weight=2", "length=1 weight=3 age=4", "weight=3 age=4"},
+		{"", "age=4 length=1", "age=4 age=4", "age=4 length=1 age=4"},
+		{"length=1 length=2 length=3", "length=2 length=3", "length=1 length=2 length=4", "length=2 length=4"},
+		{"length=1 length=1", "length=2 length=1", "length=1 length=3", "length=2 length=3"},
+		{"length=1 weight=2", "length=5 weight=3", "length=5 weight=2", "length=5 weight=3"},
+		{"length=1", "length=2", "length=3", refused},
+		{"length=1", "", "length=3", refused},
+	} {
+		for _, sides := range [][2]string{{c.a, c.b}, {c.b, c.a}} {
+			got, err := Lists(list(c.before), list(sides[0]), list(sides[1]))
+			if c.want == refused && !errors.Is(err, op.ErrBadInput) || c.want != refused && len(got) != len(list(c.want)) ||
+				c.want != refused && c.before != "" && string(got) != string(list(c.want)) {
+				t.Errorf("%q to %q: got %s, %v, want %s", c.before, sides, got, err, c.want)
+			}
+		}
+	}
+	if _, err := Lists([]byte("1"), []byte("2"), []byte("3")); err == nil {
+		t.Error("numbers were combined")
+	}
+}
