@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/credit"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
@@ -26,6 +27,9 @@ const outputBytes = 256 << 10
 
 // cheapCount is how many entries a query may read to give its Total.
 const cheapCount = 250_000
+
+// creditTimeout is how long an answer waits for its credits before it says that they are incomplete.
+const creditTimeout = 3 * time.Second
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
@@ -48,6 +52,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	}
 	result := QueryResult{Root: root.Hash.String(), Stale: p.stale(q.Root)}
 	var out, last []byte
+	tally := credit.Tally{}
 	reading, err := p.db.Query(ctx, root.Version, query, func(key []byte, state record.State) (err error) {
 		if q.Limit > 0 && result.Records == q.Limit {
 			result.Next = base64.RawURLEncoding.EncodeToString(last)
@@ -55,6 +60,9 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 		if result.Records++; result.Records == q.Limit {
 			last = slices.Clone(key)
+		}
+		if q.Credits {
+			tally.Add(state)
 		}
 		switch {
 		case q.Count:
@@ -78,6 +86,10 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 			query.Range = reading.Range
 			result.Total, err = p.db.CountHeld(ctx, root.Version, query, cheapCount)
 		}
+	}
+	if err == nil && q.Credits {
+		finder := credit.Finder{Reader: p.db.Shop().Reader, FindRuns: p.db.FindRuns}
+		result.Credits, err = finder.Find(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), tally)
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
@@ -234,8 +246,8 @@ const typicalRecordBytes = 130
 
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
-	records, err := p.db.Measure(ctx, index.Filter(f))
-	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Stale: p.stale("")}, err
+	records, aboard, err := p.db.Measure(ctx, index.Filter(f))
+	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.
@@ -244,6 +256,8 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err != nil {
 		return KeepResult{}, err
 	}
+	// This notes the credits for exports at sea. If it fails, those will say that some may be missing.
+	_, _ = p.Query(ctx, Query{Filter: f, Count: true, Credits: true}, io.Discard)
 	named, err := p.db.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }

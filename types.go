@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/credit"
 	"tidewater/internal/op"
 )
 
@@ -68,7 +69,15 @@ type Query struct {
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
 	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
+	// Credits also looks up the data sets that the records were imported with, which can take two round trips.
+	Credits bool `json:"credits,omitempty"`
 }
+
+// A Credit is a data set's title, licence and citation. Pass Credit.Message as the message of an import.
+type Credit = credit.Credit
+
+// Credits lists the data sets of an answer's records.
+type Credits = credit.Credits
 
 // QueryResult describes a complete answer.
 type QueryResult struct {
@@ -77,9 +86,10 @@ type QueryResult struct {
 	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
 	// Total counts the matches as if there were no Limit. It is set if the query asked for it, and
 	// this peer could count them without fetching anything, or reading more than 250,000 entries.
-	Total *int64 `json:"total,omitempty"`
-	Plan  Plan   `json:"plan"`
-	Stale *Stale `json:"stale,omitempty"`
+	Total   *int64   `json:"total,omitempty"`
+	Plan    Plan     `json:"plan"`
+	Credits *Credits `json:"credits,omitempty"` // if the query asked for them
+	Stale   *Stale   `json:"stale,omitempty"`
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
@@ -235,6 +245,7 @@ type VerifyResult struct {
 type Size struct {
 	Records int64  `json:"records"` // at most
 	Bytes   int64  `json:"bytes"`
+	Aboard  bool   `json:"aboard,omitempty"` // this peer holds it all, so a query downloads nothing
 	Stale   *Stale `json:"stale,omitempty"`
 }
 

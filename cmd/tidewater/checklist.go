@@ -13,6 +13,7 @@ import (
 func (a *app) checklistCommand() *cobra.Command {
 	var filter tidewater.Filter
 	var root string
+	var byYear bool
 	cmd := &cobra.Command{
 		Use:   "checklist [FILTERS]",
 		Short: "Count the records that match, by scientific name",
@@ -20,16 +21,19 @@ func (a *app) checklistCommand() *cobra.Command {
 
   {"scientificName", "records"}
 
-Names are listed as they are spelled. On stderr it names the root, and says how
-many records have no name.
+Names are listed as they are spelled. A line also has "absences" if some of its
+records are, and with --by-year "year", unless they have no usable date. On stderr
+it names the root, and says how many records have no name.
 
 ` + filterHelp,
 		Example: "  tidewater checklist --bbox=2,54,6,57 --taxon Mollusca",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			a.warnOfScan(filter)
+			if err := a.checkCost(filter); err != nil {
+				return err
+			}
 			c, err := ask(a, func(ctx context.Context, db tidewater.DB) (dwc.Checklist, error) {
-				return dwc.AskChecklist(ctx, db, filter, root)
+				return dwc.AskChecklist(ctx, db, filter, root, byYear)
 			})
 			if err != nil {
 				return err
@@ -52,5 +56,6 @@ many records have no name.
 	}
 	addFilterFlags(cmd, &filter)
 	addRootFlag(cmd, &root)
+	cmd.Flags().BoolVar(&byYear, "by-year", false, "print a line for each name and year")
 	return cmd
 }

@@ -47,12 +47,14 @@ func addCommitFlags(cmd *cobra.Command, options *tidewater.CommitOptions) {
 }
 
 func (a *app) commit(edits func(context.Context) io.Reader, options tidewater.CommitOptions) error {
+	var start commitStart
 	result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CommitResult, error) {
-		return db.Commit(ctx, edits(ctx), options)
+		return db.Commit(ctx, io.TeeReader(edits(ctx), &start), options)
 	})
 	if err != nil {
 		return err
 	}
+	a.warnOfFlaws(start.text)
 	return a.reportLine(result, "%s", result.Root)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +22,9 @@ func (a *app) exportCommand() *cobra.Command {
 		Short: "Save the records that match, for a GIS or a paper, and print their root",
 		Long: `Export saves the matching records of one root in the format that FILE's name asks
 for: .csv, .geojson, .parquet (GeoParquet), .zip (a Darwin Core Archive) or
-.ndjson. All but the last name the root inside the file, so that it can be cited.
-FILE appears only when it is whole; - is stdout.
+.ndjson. All but the last name the root inside the file, so that it can be cited,
+and the licences and citations of the records' data sets; for NDJSON those go to
+FILE.credits.txt. FILE appears only when it is whole; - is stdout.
 
 ` + filterHelp,
 		Example: `  tidewater export cod.parquet --species "Gadus morhua" --from 2020
@@ -44,7 +46,10 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 			return err
 		}
 	}
-	a.warnOfScan(q.Filter)
+	if err := a.checkCost(q.Filter); err != nil {
+		return err
+	}
+	q.Credits = true
 	layout := dwc.Layout{RootColumn: true}
 	if path == "-" {
 		result, err := a.print(q, format, layout)
@@ -52,6 +57,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 			return err
 		}
 		a.explainNothing(q.Filter, result.Records)
+		a.noteCredits(result.Credits)
 		return a.describeAnswer(result, false)
 	}
 	answer, err := a.answer(q, format)
@@ -59,13 +65,19 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 		return err
 	}
 	defer answer.Close()
+	if lines := answer.Credits.Lines(); format == dwc.NDJSON && len(lines) > 0 && isFile(path) {
+		if err := os.WriteFile(path+".credits.txt", []byte(strings.Join(lines, "\n")+"\n"), 0o666); err != nil {
+			return op.BadInput("%w", err)
+		}
+	}
 	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
 		return err
 	}
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
+	a.noteCredits(answer.Credits)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
-	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format}, "%s", answer.Root)
+	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
 
 // answer holds a query's whole answer, and has let go of the folder.
@@ -90,7 +102,7 @@ func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (ti
 // is written in place, as renaming would replace it.
 func replaceFile(path string, write func(*os.File) error) error {
 	partial := fmt.Sprintf("%s.%d.partial", path, os.Getpid())
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+	if !isFile(path) {
 		partial = path
 	}
 	f, err := os.Create(partial)
@@ -107,4 +119,10 @@ func replaceFile(path string, write func(*os.File) error) error {
 		os.Remove(partial)
 	}
 	return err
+}
+
+// isFile reports whether path is an ordinary file, or nothing yet.
+func isFile(path string) bool {
+	info, err := os.Lstat(path)
+	return err != nil || info.Mode().IsRegular()
 }

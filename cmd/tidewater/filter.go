@@ -37,7 +37,31 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.Var((*once)(&f.MaxDepth), "max-depth", "depth at most `METRES`")
 	flags.Var((*idBound)(&f.IDFrom), "id-from", "id at or after `A`, as UTF-8 bytes")
 	flags.Var((*idBound)(&f.IDTo), "id-to", "id before `B`, as UTF-8 bytes")
-	flags.StringArrayVar(&f.Where, "where", nil, "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+	flags.Var((*conditions)(&f.Where), "where", "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+	flags.Var((*absences)(&f.Where), "absences", "whether to list the records of something that was looked for and not found (default include)")
+}
+
+// conditions is a flag that adds to a list, and unlike a plain one keeps what other flags have put there.
+type conditions []string
+
+func (c *conditions) String() string { return "" }
+func (c *conditions) Type() string   { return "stringArray" }
+
+func (c *conditions) Set(s string) error {
+	*c = append(*c, s)
+	return nil
+}
+
+// absences is a flag that adds a condition.
+type absences []string
+
+func (a *absences) String() string { return "" }
+func (a *absences) Type() string   { return "include|exclude|only" }
+
+func (a *absences) Set(s string) error {
+	more, err := index.Absences(s)
+	*a = append(*a, more...)
+	return err
 }
 
 // once is a text that can't be given twice, as the second would silently replace the first.

@@ -14,7 +14,6 @@ import (
 	"tidewater"
 	"tidewater/internal/dwc"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 )
 
 type importFlags struct {
@@ -28,10 +27,10 @@ func (a *app) importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Add records from a file, and print the new root",
-		Long: `Import adds the records of a Darwin Core Archive, or of a CSV, TSV, Parquet or
-NDJSON file, gzipped or not; - is NDJSON on stdin. It adds all of them or none.
-A summary on stderr says which records lack a usable place or date, and what else
-was odd.
+		Long: `Import adds the records of a Darwin Core Archive, or of a CSV, TSV, Excel (.xlsx),
+Parquet, GeoJSON, JSON or NDJSON file, gzipped or not; - is NDJSON on stdin. It adds
+all of them or none. A summary on stderr says which records lack a usable place or
+date, and what else was odd.
 
 Rows that you have imported before are left out, and corrected ones replace your
 earlier import. If another member has a different record with the same id, the
@@ -56,19 +55,18 @@ conflicts. docs/formats.md has the details.`,
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")
-	addChoiceFlag(cmd, &f.Format, "format", "the file's format, if the guess is wrong", "ndjson", "csv", "tsv", "parquet", "dwca")
+	flags.StringVar(&f.Sheet, "sheet", "", "read the workbook's sheet of this `NAME`, and not the first")
+	flags.StringVar(&f.Credit.Title, "title", "", "the data set's `TITLE`, for exports to credit (default: from an archive's metadata)")
+	flags.StringVar(&f.Credit.Licence, "licence", "", "its `LICENCE`, likewise")
+	flags.StringVar(&f.Credit.Citation, "citation", "", "its `CITATION`, likewise")
+	addChoiceFlag(cmd, &f.Format, "format", "the file's format, if the guess is wrong", "ndjson", "csv", "tsv", "json", "geojson", "xlsx", "parquet", "dwca")
 	addMessageFlag(cmd, &f.how.Message)
 	return cmd
 }
 
-func (a *app) importFile(path string, f importFlags) error {
-	f.Map = map[string]string{}
-	for _, m := range f.mapping {
-		i := strings.LastIndex(m, "=")
-		if i < 0 {
-			return op.BadInput("--map %q is not COLUMN=FIELD", m)
-		}
-		f.Map[m[:i]] = m[i+1:]
+func (a *app) importFile(path string, f importFlags) (err error) {
+	if f.Map, err = dwc.ParseMap(f.mapping); err != nil {
+		return err
 	}
 	f.Stdin = a.stdin
 	if path == "-" {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewater/internal/dwc"
 	"tidewater/internal/op"
 )
 
@@ -74,7 +75,8 @@ type edit struct {
 }
 
 const valueHelp = `A VALUE that is valid JSON is taken as JSON, and any other as a string: depth=12
-is a number, name=cod a string, and 'code="12"' a string of digits.`
+is a number, name=cod a string, and 'code="12"' a string of digits. A position
+such as "decimalLatitude=55°30.2'N" becomes decimal degrees.`
 
 // parseAssignment reads FIELD=VALUE as valueHelp describes.
 func parseAssignment(arg string) (field string, value json.RawMessage, err error) {
@@ -88,6 +90,8 @@ func parseAssignment(arg string) (field string, value json.RawMessage, err error
 	var v any = raw
 	if json.Valid([]byte(raw)) {
 		v = json.RawMessage(raw)
+	} else if degrees := dwc.Degrees(field, raw); degrees != "" {
+		v = json.RawMessage(degrees)
 	}
 	var line bytes.Buffer
 	err = encodeJSON(&line, v)

@@ -34,11 +34,10 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 	synced := false
 	// Measuring costs round trips, which a script shouldn't pay for unasked.
 	if dryRun || isTerminal(a.stderr) {
-		measure := func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, filter) }
-		s, err := ask(a, measure)
+		s, err := a.measure(filter)
 		if err == nil && !dryRun && s.Stale != nil && (s.Records == 0 || time.Since(s.Stale.Synced) > time.Minute) {
 			if synced, err = a.offerSync(s.Stale); synced {
-				s, err = ask(a, measure)
+				s, err = a.measure(filter)
 			}
 		}
 		if err != nil {

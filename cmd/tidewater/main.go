@@ -86,7 +86,7 @@ were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnr
 
 	a.addGroup(root, "Setting up", a.initCommand(), a.inviteCommand(), a.joinCommand(), a.serveCommand())
 	a.addGroup(root, "Writing", a.importCommand(), a.commitCommand(), a.putCommand(), a.patchCommand(), a.deleteCommand(), a.resolveCommand(), a.revertCommand())
-	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
+	a.addGroup(root, "Reading", a.queryCommand(), a.exportCommand(), a.checklistCommand(), a.creditsCommand(), a.flawsCommand(), a.getCommand(), a.historyCommand(), a.conflictsCommand())
 	a.addGroup(root, "Roots", a.logCommand(), a.diffCommand(), a.tagCommand(), a.mergeCommand())
 	a.addGroup(root, "At sea and in port", a.keepCommand(), a.releaseCommand(), a.pendingCommand(), a.syncCommand(), a.statusCommand())
 	a.addGroup(root, "Upkeep", a.verifyCommand(), a.repairCommand(), a.recomputeCommand(), a.gcCommand())

@@ -14,8 +14,8 @@ import (
 
 type queryFlags struct {
 	tidewater.Query
-	format          string
-	stream, explain bool
+	format                  string
+	stream, explain, dryRun bool
 }
 
 func (a *app) queryCommand() *cobra.Command {
@@ -25,7 +25,7 @@ func (a *app) queryCommand() *cobra.Command {
 		Short: "Print the records that match",
 		Long: `Query prints the matching records of one root, as a table on a terminal and as
 NDJSON anywhere else, and names that root on stderr. It prints the whole answer
-or, if it fails, nothing.
+or, if it fails, nothing. On a terminal, it asks before it downloads much.
 
 ` + filterHelp,
 		Example: `  tidewater query --species "Gadus morhua" --from 2020 --to 2021
@@ -46,6 +46,7 @@ or, if it fails, nothing.
 	addChoiceFlag(cmd, &f.format, "format", "how to print the records", "ndjson", "table", "csv", "geojson", "geoparquet", "dwca")
 	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "only say how much the search would read and download")
 	flags.BoolVar(&f.Scan, "scan", false, "read the documents, and no index")
 	flags.BoolVar(&f.explain, "explain", false, "say on stderr which index was used, and what was read")
 	flags.BoolVar(&f.stream, "stream", false, "print records as they come; the answer is whole only if the exit status is 0")
@@ -53,12 +54,26 @@ or, if it fails, nothing.
 }
 
 func (a *app) query(f queryFlags) error {
-	a.warnOfScan(f.Filter)
+	switch {
+	case f.dryRun:
+		s, err := a.measure(f.Filter)
+		if err != nil {
+			return err
+		}
+		return a.reportLine(s, "%s", describeCost(s))
+	case f.Limit > 0: // which may end the search early
+		a.warnOfScan(f.Filter)
+	default:
+		if err := a.checkCost(f.Filter); err != nil {
+			return err
+		}
+	}
 	result, err := a.printRecords(f)
 	if err != nil {
 		return err
 	}
 	a.explainNothing(f.Filter, result.Records)
+	a.noteCredits(result.Credits)
 	if err := a.describeAnswer(result, f.explain); err != nil || !f.Count {
 		return err
 	}

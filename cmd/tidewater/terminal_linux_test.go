@@ -54,6 +54,19 @@ func TestKeepOffersToSyncAtATerminal(t *testing.T) {
 	}
 }
 
+func TestALargeSearchAsksFirstAtATerminal(t *testing.T) {
+	t.Parallel()
+	shore, boat := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	shore.must(records("a", askAbove+1, 0), "import", "-")
+	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", shore.serve().ready[1])
+	boat.must("", "sync")
+	for _, asks := range []bool{true, false} { // the second time, it is all aboard
+		if stdout, screen := boat.atTerminal("y\n", "query", "--count"); stdout != "100001\n" || strings.Contains(screen, "may download 13 MB") != asks {
+			t.Errorf("stdout has %q, and the terminal %q", stdout, screen)
+		}
+	}
+}
+
 func TestASearchWithNoIndexSaysSoAtATerminal(t *testing.T) {
 	t.Parallel()
 	f := newFolder(t, t.TempDir())

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater"
 )
 
@@ -105,6 +107,20 @@ func TestAVoyage(t *testing.T) {
 	}
 	want(t, boat.get("/api/members"), "members.#", "2", "members.#(yours==true).role", `"boat"`)
 
+	importFile := func(status int, params string) gjson.Result {
+		answer, _ := boat.do(status, "POST", "/api/import?name=log.csv&"+params, "species,count\nAbra,-3\n", "Content-Type", fileType)
+		return answer
+	}
+	want(t, importFile(400, "dry_run=true"), "suggested_map", `{"count":"individualCount","species":"scientificName"}`)
+	want(t, importFile(200, "dry_run=true&map=species=scientificName"), "new", "1", "summary.sample.0.scientificName", `"Abra"`)
+	want(t, importFile(200, "map=species=scientificName&map=count=individualCount&licence=CC0"), "new", "1")
+	want(t, boat.get("/api/credits"), "datasets", `[{"licence":"CC0","records":1}]`)
+	want(t, boat.get("/api/flaws"), "count", "1", "flaws.0.kind", `"count"`)
+	want(t, boat.post("/api/check", `{"edits":[{"op":"put","doc":{"eventDate":"2025-02-30"}}]}`), "flaws.#.field", `["eventDate"]`)
+	want(t, boat.get("/api/query?sort=-decimalLongitude&limit=2&absences=exclude"), "records.#.occurrenceID", `["r0099","r0098"]`)
+	want(t, boat.get("/api/query?sort=individualCount&limit=1"), "records.0.individualCount", "-3")
+	want(t, boat.get("/api/query?absences=only"), "count", "0")
+	boat.do(415, "POST", "/api/commit", "{}", "Content-Type", fileType)
 	want(t, boat.post("/api/release", `{"bbox":"0,49,0.1,51"}`), "released", "1")
 	want(t, boat.get(collectionPath+"/items/new%2F1"), "id", `"new/1"`, "geometry", "null")
 	for _, path := range []string{"/api/openapi.json", "/ogc", "/ogc/api", "/ogc/conformance", "/ogc/collections",

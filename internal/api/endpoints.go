@@ -55,6 +55,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if r.URL.Query().Has("sort") {
+		return s.sorted(out, r, q)
+	}
 	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), dwc.NDJSON
 	if name != "json" {
 		if format, err = dwc.ParseFormat(name); err != nil {
@@ -122,7 +125,11 @@ func (r *reply) object(contentType string, head any, name string, write func() e
 
 func (s *server) checklist(out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"))
+	byYear, err := boolOf(p, "by_year")
+	if err != nil {
+		return err
+	}
+	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale

@@ -23,6 +23,7 @@ x-lists: # of parameters that several operations share
     - &id_from {$ref: "#/components/parameters/id_from"}
     - &id_to {$ref: "#/components/parameters/id_to"}
     - &where {$ref: "#/components/parameters/where"}
+    - &absences {$ref: "#/components/parameters/absences"}
     - {$ref: "#/components/parameters/datetime"}
     - {$ref: "#/components/parameters/scientificName"}
     - {$ref: "#/components/parameters/f"}
@@ -49,9 +50,10 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
+         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives no next.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
          {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}}]
       responses:
@@ -75,7 +77,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -104,7 +106,8 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
           description: The names, in order.
@@ -120,7 +123,78 @@ paths:
                   unnamed: {type: integer, description: Matching records with no scientificName.}
                   checklist:
                     type: array
-                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, records: {type: integer}}}
+                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, year: {type: integer}, records: {type: integer}, absences: {type: integer}}}
+        default: *error
+  /api/credits:
+    get:
+      operationId: credits
+      summary: The title, licence and citation of each data set that a matching record was imported with.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      responses:
+        "200":
+          description: The data sets, largest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [datasets]
+                properties:
+                  incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
+                  datasets:
+                    type: array
+                    items: {type: object, required: [records], properties: {title: {type: string}, licence: {type: string}, citation: {type: string}, records: {type: integer}}}
+        default: *error
+  /api/flaws:
+    get:
+      operationId: flaws
+      summary: The values of matching records that can't be right.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}}]
+      responses:
+        "200":
+          description: The flaws, and how many there are, listed or not.
+          content:
+            application/json:
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+        default: *error
+  /api/check:
+    post:
+      operationId: check
+      summary: The first hundred flaws that edits would write. Nothing is changed.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}}}
+      responses:
+        "200": {description: The flaws., content: {application/json: {schema: {type: object, required: [flaws], properties: {flaws: *flaws}}}}}
+        default: *error
+  /api/import:
+    post:
+      operationId: import
+      summary: Add all the records of a file, or none. The parameters are those of the command.
+      parameters:
+        - *timeout
+        - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
+        - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
+        - {name: replace, in: query, schema: {type: boolean}}
+        - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
+        - {name: message, in: query, schema: {type: string}}
+        - {name: sheet, in: query, schema: {type: string}}
+        - {name: dataset, in: query, schema: {type: string}}
+        - {name: id_prefix, in: query, schema: {type: string}}
+        - {name: title, in: query, schema: {type: string}}
+        - {name: licence, in: query, schema: {type: string}}
+        - {name: citation, in: query, schema: {type: string}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: What `tidewater import --json` prints.
+          content:
+            application/json:
+              schema: {type: object, required: [root, records, summary], properties: {root: *hash, records: {type: integer}, summary: {type: object}}}
         default: *error
   /api/history:
     get:
@@ -245,7 +319,7 @@ paths:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: An estimate.
@@ -255,7 +329,8 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [records, bytes]
-                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale}
+                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale,
+                  aboard: {type: boolean, description: "This peer holds it all, so a query downloads nothing."}}
         default: *error
   /api/commit:
     post:
@@ -541,6 +616,7 @@ components:
       style: form
       explode: false
       schema: *string
+    absences: {name: absences, in: query, description: Whether to list the records of something that was not found., schema: {type: string, default: include, enum: [include, exclude, only]}}
     scientificName: {name: scientificName, in: query, description: Exactly this name., schema: *string}
     f: {name: f, in: query, description: "Ignored, as every answer is JSON.", schema: *string}
   responses:
@@ -558,7 +634,15 @@ components:
             properties:
               code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, too_large, failed, unreachable]}
               description: *string
+              suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:
+    Flaws:
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [field, value, kind, problem]
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, count, field_name]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object

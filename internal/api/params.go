@@ -11,6 +11,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/dwc"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
 )
 
@@ -25,7 +26,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 		return nil, op.BadInput("the query string: %w", err)
 	}
 	for name, values := range params {
-		switch isList := name == "species" || name == "taxon" || name == "where" || name == "fields"; {
+		switch isList := name == "species" || name == "taxon" || name == "where" || name == "fields" || name == "map"; {
 		case slices.Contains(values, ""):
 			return nil, errEmpty(name)
 		case isList || len(slices.Compact(slices.Clone(values))) == 1:
@@ -35,7 +36,10 @@ func parseQuery(r *http.Request) (url.Values, error) {
 			return nil, op.BadInput("%s has the values %q, and can have only one", name, values)
 		}
 	}
-	return params, nil
+	if params.Has("absences") {
+		_, err = index.Absences(params.Get("absences"))
+	}
+	return params, err
 }
 
 func errEmpty(name string) error {
@@ -43,14 +47,15 @@ func errEmpty(name string) error {
 }
 
 func filterParams() []string {
-	return []string{"species", "taxon", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where"}
+	return []string{"species", "taxon", "bbox", "wkt", "from", "to", "min_depth", "max_depth", "id_from", "id_to", "where", "absences"}
 }
 
 func filterOf(p url.Values) tidewater.Filter {
+	absences, _ := index.Absences(p.Get("absences")) // parseQuery has checked it
 	return tidewater.Filter{
 		Species: p["species"], BBox: p.Get("bbox"), WKT: p.Get("wkt"), From: p.Get("from"), To: p.Get("to"),
 		MinDepth: p.Get("min_depth"), MaxDepth: p.Get("max_depth"), IDFrom: p.Get("id_from"), IDTo: p.Get("id_to"),
-		Where: p["where"], Taxon: p["taxon"],
+		Where: append(p["where"], absences...), Taxon: p["taxon"],
 	}
 }
 
@@ -80,6 +85,13 @@ func limitOf(p url.Values, otherwise int64) (int64, error) {
 		return 0, op.BadInput("limit must be a whole number from 1, not %q", p.Get("limit"))
 	}
 	return n, nil
+}
+
+func boolOf(p url.Values, name string) (bool, error) {
+	if text := p.Get(name); text != "" && text != "true" && text != "false" {
+		return false, op.BadInput("%s must be true or false, not %q", name, text)
+	}
+	return p.Get(name) == "true", nil
 }
 
 // readBody decodes one JSON value into v. An empty body leaves v as it is.

@@ -88,9 +88,13 @@ func (s *server) routes() []route {
 	return []route{
 		{"GET /api/openapi.json", nil, s.openAPI},
 		{"GET /api/status", nil, s.status},
-		{"GET /api/query", with("root", "fields", "limit", "after", "format"), s.query},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
-		{"GET /api/checklist", with("root"), s.checklist},
+		{"GET /api/checklist", with("root", "by_year"), s.checklist},
+		{"GET /api/credits", with("root"), s.credits},
+		{"GET /api/flaws", with("root", "limit"), s.flaws},
+		{"POST /api/check", nil, s.check},
+		{"POST /api/import", importParams, s.importFile},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root"}, s.history},
 		{"GET /api/conflicts", []string{"root", "limit", "id"}, s.conflicts},
@@ -194,7 +198,10 @@ func checkParams(r *http.Request, known []string) (context.Context, error) {
 
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	var tooLarge *http.MaxBytesError
+	var headings *dwc.HeadingError
 	switch {
+	case errors.As(err, &headings):
+		writeError(w, http.StatusBadRequest, map[string]any{"code": "bad_input", "description": err.Error(), "suggested_map": headings.SuggestedMap})
 	case errors.As(err, &tooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
 	case errors.Is(err, tidewater.ErrNotFound):
@@ -217,7 +224,11 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // refuse sends an error in the form that OGC API prescribes.
 func refuse(w http.ResponseWriter, status int, code, description string) {
+	writeError(w, status, map[string]any{"code": code, "description": description})
+}
+
+func writeError(w http.ResponseWriter, status int, body map[string]any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "description": description}) // the client has gone
+	_ = json.NewEncoder(w).Encode(body) // the client has gone
 }

@@ -31,18 +31,25 @@ func (db *DB) Kept() (kept []index.Selection, err error) {
 	return kept, err
 }
 
-// Measure returns at most how many records keeping a filter would fetch.
-func (db *DB) Measure(ctx context.Context, filter index.Filter) (uint64, error) {
+// Measure returns at most how many records keeping a filter would fetch, and whether the store holds them all.
+func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64, held bool, err error) {
 	m, err := index.Compile(filter)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	base, err := db.base(ctx, db.Head())
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	_, entries, err := db.smallest(ctx, base, filter, worthwhileRanges(filter, m))
-	return entries, err
+	candidates, err := db.candidates(filter, m)
+	if err != nil {
+		return 0, false, err
+	}
+	if r, entries, err := db.smallestHeld(ctx, base, m, candidates); r != 0 || err != nil {
+		return entries, err == nil, err
+	}
+	_, entries, err = db.smallest(ctx, base, filter, worthwhileRanges(filter, m))
+	return entries, false, err
 }
 
 // Keep fetches a filter's data and holds it from now on. It returns the version

@@ -185,28 +185,17 @@ func (v *view) pendingEntries(ctx context.Context, r index.Range, match func([]b
 // the smallest of all.
 func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, m *index.Matcher) (index.Range, error) {
 	worthwhile := worthwhileRanges(filter, m)
-	kept, err := db.Kept()
+	candidates, err := db.candidates(filter, m)
 	if err != nil {
 		return 0, err
 	}
-	candidates := slices.DeleteFunc(slices.Clone(m.Ranges()), func(r index.Range) bool {
-		return !slices.Contains(worthwhile, r) && !slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Range == r })
-	})
 	if len(candidates) == 1 {
 		return candidates[0], nil
 	}
-	var best index.Range
-	least := uint64(math.MaxUint64)
-	for _, r := range candidates {
-		entries, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(r), least)
-		if err != nil {
-			return 0, err
-		}
-		if whole {
-			best, least = r, entries
-		}
-	}
+	best, _, err := db.smallestHeld(ctx, base, m, candidates)
 	switch {
+	case err != nil:
+		return 0, err
 	case best != 0:
 		return best, nil
 	case len(worthwhile) == 1 || db.reader.Alone():
@@ -216,6 +205,30 @@ func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, 
 		return worthwhile[0], nil
 	}
 	return best, err
+}
+
+// candidates returns the ranges that are worth reading for a filter, or in which something is kept.
+func (db *DB) candidates(filter index.Filter, m *index.Matcher) ([]index.Range, error) {
+	worthwhile := worthwhileRanges(filter, m)
+	kept, err := db.Kept()
+	return slices.DeleteFunc(slices.Clone(m.Ranges()), func(r index.Range) bool {
+		return !slices.Contains(worthwhile, r) && !slices.ContainsFunc(kept, func(k index.Selection) bool { return k.Range == r })
+	}), err
+}
+
+// smallestHeld returns the range with the fewest entries of those that the store holds whole, or 0 if there is none.
+func (db *DB) smallestHeld(ctx context.Context, base history.Root, m *index.Matcher, ranges []index.Range) (best index.Range, least uint64, err error) {
+	least = math.MaxUint64
+	for _, r := range ranges {
+		entries, whole, err := fetch.Whole(ctx, db.store, history.Tree(base.Top), m.Selector(r), least)
+		if err != nil {
+			return 0, 0, err
+		}
+		if whole {
+			best, least = r, entries
+		}
+	}
+	return best, least, nil
 }
 
 // worthwhileRanges leaves out the documents where nothing narrows them and an index would do.

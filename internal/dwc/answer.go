@@ -94,6 +94,7 @@ func Ask(ctx context.Context, db tidewater.DB, q tidewater.Query, format Format)
 			}
 		}
 	}
+	q.Credits = q.Credits || format != NDJSON && format != Table
 	a := &Answer{format: format, query: q}
 	var err error
 	if a.QueryResult, err = db.Query(ctx, q, &a.lines); err != nil {
@@ -120,7 +121,7 @@ func (a *Answer) Close() error { return a.lines.Close() }
 // Layout adjusts the formats that have a choice.
 type Layout struct {
 	Width      int  // of the terminal, for a table; 0 for no limit
-	RootColumn bool // name the root in a last column of a CSV file, which has nowhere else for it
+	RootColumn bool // name the root and the credits in the last columns of a CSV file, which has nowhere else for them
 }
 
 // Write writes the answer in its format.

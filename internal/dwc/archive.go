@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
+	"tidewater"
 	"tidewater/internal/op"
 )
 
@@ -58,7 +59,7 @@ func openArchive(name string, files fs.FS, rename *renamer) (dataset, error) {
 		return dataset{}, op.BadInput("%s: meta.xml: %w", name, err)
 	}
 	open := func(t metaTable) table { return archiveTable{t, name, files, dir, rename} }
-	d := dataset{name: packageName(files, path.Join(dir, cmp.Or(m.Metadata, "eml.xml")))}
+	d := readMetadata(files, path.Join(dir, cmp.Or(m.Metadata, "eml.xml")))
 	if localName(m.Core.RowType) == "Occurrence" {
 		d.occurrences, d.occurrenceCore = open(m.Core), true
 	} else {
@@ -93,10 +94,9 @@ func openBareArchive(name string, files fs.FS, rename *renamer) (dataset, error)
 	}
 	file := entries[0].Name()
 	open := func() (io.ReadCloser, error) { return files.Open(file) }
-	return dataset{
-		name:        packageName(files, "eml.xml"),
-		occurrences: textTable{name + ": " + file, open, rename, checkOccurrences},
-	}, nil
+	d := readMetadata(files, "eml.xml")
+	d.occurrences = textTable{name + ": " + file, open, rename, checkOccurrences}
+	return d, nil
 }
 
 // extensionField names the record's list of an extension's rows.
@@ -111,15 +111,55 @@ func extensionField(rowType string) string {
 	return cmp.Or(name, "extension")
 }
 
-// packageName returns what names the data set in all of its versions, or "".
-func packageName(files fs.FS, eml string) string {
+// readMetadata returns the name and the credit in an archive's EML file, if it has one.
+func readMetadata(files fs.FS, eml string) dataset {
 	var doc struct {
-		ID string `xml:"packageId,attr"`
+		ID       string  `xml:"packageId,attr"`
+		Titles   []prose `xml:"dataset>title"`
+		Rights   prose   `xml:"dataset>intellectualRights"`
+		Licensed prose   `xml:"dataset>licensed"`
+		Citation prose   `xml:"additionalMetadata>metadata>gbif>citation"`
 	}
 	if readXML(files, eml, &doc) != nil {
-		return ""
+		return dataset{}
 	}
-	name := regexp.MustCompile(`/v[\d.]+$`).ReplaceAllString(strings.TrimSpace(doc.ID), "")
+	return dataset{name: packageName(doc.ID), credit: tidewater.Credit{
+		Title: string(append(doc.Titles, "")[0]), Licence: string(cmp.Or(doc.Rights, doc.Licensed)), Citation: string(doc.Citation),
+	}}
+}
+
+// prose is all the text within an element of EML, and then the addresses that it links to.
+type prose string
+
+func (p *prose) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
+	var text, links strings.Builder
+	for token := xml.Token(start); ; {
+		switch t := token.(type) {
+		case xml.CharData:
+			text.Write(t)
+		case xml.StartElement:
+			if t.Name.Local != "ulink" && t.Name.Local != "citetitle" {
+				text.WriteByte(' ')
+			}
+			for _, a := range t.Attr {
+				if a.Name.Local == "url" || a.Name.Local == "identifier" {
+					links.WriteString(" (" + a.Value + ")")
+				}
+			}
+		}
+		var err error
+		if token, err = d.Token(); err == io.EOF { // the decoder ends with the element
+			*p = prose(strings.Join(strings.Fields(text.String()+links.String()), " "))
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// packageName returns what names the data set in all of its versions, or "".
+func packageName(id string) string {
+	name := regexp.MustCompile(`/v[\d.]+$`).ReplaceAllString(strings.TrimSpace(id), "")
 	if u, err := url.Parse(name); err == nil && u.Host != "" {
 		if resource := cmp.Or(u.Query().Get("id"), u.Query().Get("r")); resource != "" {
 			return u.Host + "/" + resource // an IPT's address, less what changes when it moves to https

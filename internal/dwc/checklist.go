@@ -1,46 +1,59 @@
 package dwc
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater"
+	"tidewater/internal/index"
 )
 
 // A Checklist counts the records of an answer by their scientific names.
 type Checklist struct {
 	tidewater.QueryResult
-	Names   []NameCount // in the order of their bytes
+	Names   []NameCount // in the order of their bytes, and then of their years
 	Unnamed int64       // records that are in no line
 }
 
 // A NameCount is one line of a checklist.
 type NameCount struct {
-	Name    string `json:"scientificName"`
-	Records int64  `json:"records"`
+	Name     string `json:"scientificName"`
+	Year     int    `json:"year,omitempty"` // in a checklist by year, unless the records have no usable date
+	Records  int64  `json:"records"`
+	Absences int64  `json:"absences,omitempty"` // those of the records that say that it was not found
 }
 
 // AskChecklist lists names as they are spelled, so that each one works as a filter by species.
-func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string) (Checklist, error) {
-	a, err := Ask(ctx, db, tidewater.Query{Filter: f, Root: root, Fields: []string{"scientificName"}}, NDJSON)
+func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root string, byYear bool) (Checklist, error) {
+	fields := []string{"scientificName", "eventDate", "occurrenceStatus", "individualCount"}
+	a, err := Ask(ctx, db, tidewater.Query{Filter: f, Root: root, Fields: fields}, NDJSON)
 	if err != nil {
 		return Checklist{}, err
 	}
 	defer a.Close()
-	c, counts := Checklist{QueryResult: a.QueryResult}, map[string]int64{}
-	err = a.Each(func(record string) error {
-		if name := gjson.Get(record, "scientificName"); name.Type == gjson.String {
-			counts[name.Str]++
-		} else {
+	c, lines := Checklist{QueryResult: a.QueryResult}, map[NameCount]NameCount{}
+	err = a.objects(func(o object) error {
+		name := gjson.Parse(o.get("scientificName"))
+		if name.Type != gjson.String {
 			c.Unnamed++
+			return nil
 		}
+		key := NameCount{Name: name.Str}
+		if byYear && usableDate(o.get("eventDate")) {
+			key.Year, _ = strconv.Atoi(o.text("eventDate")[:4])
+		}
+		line := cmp.Or(lines[key], key)
+		if line.Records++; index.IsAbsence([]byte(o.text("occurrenceStatus")), []byte(o.text("individualCount"))) {
+			line.Absences++
+		}
+		lines[key] = line
 		return nil
 	})
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		c.Names = append(c.Names, NameCount{name, counts[name]})
-	}
+	c.Names = slices.SortedFunc(maps.Values(lines), func(a, b NameCount) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Year-b.Year) })
 	return c, err
 }

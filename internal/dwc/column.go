@@ -64,7 +64,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) []column
 	for i, heading := range headings {
 		heading = strings.TrimSpace(toUTF8(heading))
 		name, mapped := r.lookup(heading)
-		if !mapped && heading != rootColumn {
+		if !mapped && heading != rootColumn && heading != creditsColumn {
 			usual := standardName(heading)
 			name = freeName(usual, i, taken)
 			if name != usual && heading != "" {
@@ -113,7 +113,12 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) {
 			return
 		}
 		// No coordinate reaches a thousand, so a comma in one is never a separator of thousands.
-		if value = number(cell, decimalComma || strings.HasPrefix(c.name, "decimalL")); value == "" {
+		if value = number(cell, decimalComma || strings.HasPrefix(c.name, "decimalL")); value != "" {
+			break
+		}
+		if value = Degrees(c.name, cell); value != "" {
+			sum.noteAt(madeDegrees, r.at, c.name, cell)
+		} else {
 			sum.noteAt(notNumber, r.at, c.name, cell)
 		}
 	case quantity:

@@ -7,20 +7,26 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"tidewater"
 )
 
 // A citation says which snapshot an export is of, and which part of it.
 type citation struct {
-	Root    string           `json:"root"`
-	Filter  tidewater.Filter `json:"filter"`
-	Records int64            `json:"records"`
-	Partial bool             `json:"partial,omitempty"` // a limit left some matches out
+	Root    string             `json:"root"`
+	Filter  tidewater.Filter   `json:"filter"`
+	Records int64              `json:"records"`
+	Partial bool               `json:"partial,omitempty"` // a limit left some matches out
+	Credits *tidewater.Credits `json:"credits,omitempty"`
 }
 
 func (a *Answer) citation() string {
-	text, _ := json.Marshal(citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != ""}) // plain data can't fail
+	c := citation{a.Root, a.query.Filter, a.Records, a.Next != "" || a.query.After != "", nil}
+	if len(a.Credits.Lines()) > 0 && a.format != Archive { // which has better places for them
+		c.Credits = a.Credits
+	}
+	text, _ := json.Marshal(c) // plain data can't fail
 	return string(text)
 }
 
@@ -28,6 +34,10 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	columns, _, err := a.columns()
 	if err != nil {
 		return err
+	}
+	credits := strings.Join(a.Credits.Lines(), " | ")
+	if withRoot && credits != "" {
+		columns = append(columns, creditsColumn)
 	}
 	if withRoot {
 		columns = append(columns, rootColumn)
@@ -37,7 +47,8 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 		return err
 	}
 	err = a.objects(func(o object) error {
-		row := g.text(append(o, field{rootColumn, root}))
+		row := g.text(append(o, field{rootColumn, root}, field{creditsColumn, quoted(credits)}))
+		credits = "" // once is enough
 		if len(row) > 1 || row[0] != "" {
 			return out.Write(row)
 		}

@@ -114,15 +114,22 @@ func addFile(z *zip.Writer, name, document string) error {
 	return err
 }
 
-// eml is the archive's metadata. Whoever publishes it adds the people and the licence.
+// eml is the archive's metadata. Whoever publishes it adds the people, and a licence for the whole.
 func (a *Answer) eml() string {
+	rights := ""
+	for _, line := range a.Credits.Lines() {
+		rights += "\n      <para>" + html.EscapeString(line) + "</para>"
+	}
+	if rights != "" {
+		rights = "\n    <intellectualRights>" + rights + "\n    </intellectualRights>"
+	}
 	return fmt.Sprintf(`<eml:eml xmlns:eml="https://eml.ecoinformatics.org/eml-2.2.0" packageId="tidewater:%[1]s" system="tidewater" xml:lang="eng">
   <dataset>
     <alternateIdentifier>tidewater:%[1]s</alternateIdentifier>
     <title>Occurrences at Tidewater root %[1]s</title>
     <creator><organizationName>Members of the Tidewater atlas</organizationName></creator>
-    <abstract><para>%[2]d records of one exact snapshot. To get them again, query the same root with the same filter: %[3]s</para></abstract>
+    <abstract><para>%[2]d records of one exact snapshot. To get them again, query the same root with the same filter: %[3]s</para></abstract>%[4]s
     <contact><organizationName>Members of the Tidewater atlas</organizationName></contact>
   </dataset>
-</eml:eml>`, html.EscapeString(a.Root), a.Records, html.EscapeString(a.citation()))
+</eml:eml>`, html.EscapeString(a.Root), a.Records, html.EscapeString(a.citation()), rights)
 }

@@ -58,7 +58,7 @@ func TestExportsImportAsTheSameRecordsAndNameTheirRoot(t *testing.T) {
 			if f == Archive {
 				z, err := zip.NewReader(strings.NewReader(content), int64(len(content)))
 				must(t, err)
-				if name := packageName(z, "eml.xml"); name != "tidewater:"+root {
+				if name := readMetadata(z, "eml.xml").name; name != "tidewater:"+root {
 					t.Errorf("the archive calls itself %q", name)
 				}
 			} else if f != NDJSON && !strings.Contains(content, root) {
@@ -141,7 +141,7 @@ func TestImportingAgainChangesOnlyWhatDiffers(t *testing.T) {
 
 func TestSummaryAgreesWithQueries(t *testing.T) {
 	rows := "occurrenceID,eventDate,decimalLatitude,decimalLongitude\n" +
-		"a,2020-01-01T10:00+02,90,-180\nb,2020/03/04,90.1,0\nc,1986-04/05,12°N,0\nd,31.12.2020,,0\ne,2021-02-29,1e1,-0\n"
+		"a,2020-01-01T10:00+02,90,-180\nb,2020/03/04,90.1,0\nc,1986-04/05,12°ish,0\nd,31.12.2020,,0\ne,2021-02-29,1e1,-0\n"
 	p := newPeer(t)
 	res, err := Import(t.Context(), p, writeFile(t, "a.csv", rows), tidewater.ImportOptions{}, Options{})
 	must(t, err)

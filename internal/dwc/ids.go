@@ -97,7 +97,7 @@ func nameFromPath(path string) string {
 	if abs, err := filepath.Abs(path); err == nil {
 		path = abs
 	}
-	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json))?(\.gz)?$`)
+	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json|geojson|xlsx))?(\.gz)?$`)
 	name := suffixes.ReplaceAllString(filepath.Base(path), "")
 	switch strings.ToLower(name) {
 	case "occurrence", "occurrences", "data", "dwca", "":

@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,11 @@ const (
 
 // Options say how to read a file. The zero value suits most.
 type Options struct {
-	Format       string            // "ndjson", "csv", "tsv", "parquet" or "dwca"; guessed if empty
+	Format       string            // "ndjson", "csv", "tsv", "json", "geojson", "xlsx", "parquet" or "dwca"; guessed if empty
 	Stdin        io.Reader         // read for the path "-"
+	Name         string            // of the file that Stdin holds, if it has one
+	Sheet        string            // of a workbook; the first by default
+	Credit       tidewater.Credit  // its parts replace those of an archive's metadata
 	Events       string            // a table to join on eventID
 	Measurements string            // a table to join on occurrenceID or eventID
 	EventRecords bool              // make records of the events that have no occurrence under them
@@ -35,6 +39,7 @@ type Options struct {
 	Memory       int               // bytes that joins may hold before they spill to disk; 0 for 64 MiB
 
 	markRepeats bool // with tidewater.RepeatPrefix
+	sample      bool
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -45,11 +50,9 @@ func (o Options) changesRecords() bool {
 func (o Options) makesIDs() bool { return o.Dataset != "" || len(o.IDColumns) > 0 }
 
 func (o *Options) validate() error {
-	if o.Format == "tsv" {
-		o.Format = formatText
-	}
-	if !slices.Contains([]string{"", formatNDJSON, formatText, formatParquet, formatArchive}, o.Format) {
-		return op.BadInput("no format %q to import: choose ndjson, csv, tsv, parquet or dwca", o.Format)
+	o.Format = cmp.Or(map[string]string{"tsv": formatText, "geojson": formatJSON}[o.Format], o.Format)
+	if !slices.Contains([]string{"", formatNDJSON, formatText, formatJSON, formatWorkbook, formatParquet, formatArchive}, o.Format) {
+		return op.BadInput("no format %q to import: choose ndjson, csv, tsv, json, geojson, xlsx, parquet or dwca", o.Format)
 	}
 	targets := map[string]bool{}
 	for from, to := range o.Map {
@@ -83,11 +86,12 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	defer src.Close()
 	var records io.Reader
 	finish := func() error { return nil }
-	sum := &Summary{Format: src.format}
+	sum := &Summary{Format: src.format, Credit: src.credit}
+	how.Message = src.credit.Message(how.Message)
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
 		records = newPassThrough(decodeBOM(src.in), src.name, sum)
 	} else {
-		o.markRepeats = true
+		o.markRepeats, o.sample = true, how.DryRun
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
@@ -122,32 +126,49 @@ func Convert(ctx context.Context, path string, o Options, w io.Writer) (Summary,
 		return Summary{}, err
 	}
 	defer src.Close()
-	sum := Summary{Format: src.format}
+	sum := Summary{Format: src.format, Credit: src.credit}
 	err = convert(ctx, src, path, o, &sum, w)
 	return sum, err
 }
 
-func open(ctx context.Context, path string, o *Options) (*source, error) {
+// An input is a source whose tables and credit are known, and whose rows are still unread.
+type input struct {
+	*source
+	data   dataset
+	rename *renamer
+	credit tidewater.Credit
+}
+
+func open(ctx context.Context, path string, o *Options) (*input, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	return openSource(ctx, path, o.Format, o.Stdin)
-}
-
-func convert(ctx context.Context, src *source, path string, o Options, sum *Summary, w io.Writer) error {
+	src, err := openSource(ctx, path, o.Name, o.Format, o.Stdin)
+	if err != nil {
+		return nil, err
+	}
+	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
 	data, err := src.dataset(rename)
 	if err != nil {
-		return err
+		return nil, errors.Join(err, src.Close())
 	}
-	if err := addTables(ctx, &data, src, o, rename); err != nil {
+	return &input{src, data, rename, tidewater.Credit{
+		Title: cmp.Or(o.Credit.Title, data.credit.Title), Licence: cmp.Or(o.Credit.Licence, data.credit.Licence),
+		Citation: cmp.Or(o.Credit.Citation, data.credit.Citation),
+	}}, nil
+}
+
+func convert(ctx context.Context, src *input, path string, o Options, sum *Summary, w io.Writer) error {
+	data, rename := src.data, src.rename
+	if err := addTables(ctx, &data, src.source, o, rename); err != nil {
 		return err
 	}
 	memory := newScratch(o.Memory)
 	defer memory.close()
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(path), scratch: memory, sum: sum},
+		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path)), scratch: memory, sum: sum},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error
@@ -172,7 +193,7 @@ func addTables(ctx context.Context, data *dataset, src *source, o Options, renam
 		return op.BadInput("%s is an archive, which brings its own events and measurements", src.name)
 	}
 	side := func(path string) (table, error) {
-		s, err := openSource(ctx, path, "", o.Stdin)
+		s, err := openSource(ctx, path, "", "", o.Stdin)
 		if err != nil {
 			return nil, err
 		}
@@ -197,20 +218,18 @@ type recordWriter struct {
 	w        *bufio.Writer
 	sum      *Summary
 	ids      identifier
-	verbatim bool // the rows are records already: nothing is added unasked
+	verbatim bool // the rows are records already: only a date is added unasked
 	keyed    bool // a row's link is its publisher's key for it
 	line     []byte
 }
 
 func (rw *recordWriter) occurrence(r row) error {
+	if date := dateFromParts(r.fields); date != "" {
+		r.fields = r.fields.set("eventDate", quoted(date))
+		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
+	}
 	if rw.verbatim {
 		return rw.record(r)
-	}
-	if !r.fields.has("eventDate") {
-		if date := dateFromParts(r.fields); date != "" {
-			r.fields = r.fields.set("eventDate", quoted(date))
-			rw.sum.noteAt(madeDate, r.at, "eventDate", date)
-		}
 	}
 	if !rw.keyed {
 		r.link = ""
@@ -262,6 +281,9 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
 	}
+	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
+		rw.sum.Sample = append(rw.sum.Sample, slices.Clone(rw.line))
+	}
 	if rw.sum.check(fields, r.at); rw.sum.Checked%1024 == 0 {
 		if rw.ctx.Err() != nil {
 			return context.Cause(rw.ctx)
@@ -277,15 +299,15 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	return err
 }
 
-// dateFromParts spells year, month and day as a date, as far as they go.
+// dateFromParts spells year, month and day as a date, as far as they go, if there is no eventDate.
 func dateFromParts(o object) string {
-	year, err := strconv.Atoi(o.get("year"))
-	if err != nil || year < 1000 { // "98" is no year of the first century
+	year, err := strconv.Atoi(o.text("year"))
+	if err != nil || year < 1000 || o.has("eventDate") { // "98" is no year of the first century
 		return ""
 	}
 	date := strconv.Itoa(year)
 	for _, name := range []string{"month", "day"} {
-		n, err := strconv.Atoi(o.get(name))
+		n, err := strconv.Atoi(o.text(name))
 		if err != nil || n < 1 {
 			break
 		}

@@ -6,12 +6,14 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater"
 	"tidewater/internal/op"
 )
 
 // A dataset is a table of occurrences with the tables that add to it.
 type dataset struct {
-	name        string // from its metadata, if it has any
+	name        string           // from its metadata, if it has any
+	credit      tidewater.Credit // likewise
 	occurrences table
 	events      table // may be nil
 	extensions  []extension

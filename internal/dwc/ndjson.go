@@ -18,53 +18,75 @@ import (
 // front of it would slow the largest imports.
 const surveyed = 10_000
 
-// A passThrough hands NDJSON on byte for byte, and summarises its start.
+// A passThrough hands NDJSON on byte for byte, except that it gives a date to a
+// record that has only a year, month and day. It summarises the start.
 type passThrough struct {
-	in      io.Reader
-	at      place
-	sum     *Summary
-	seen    map[string]struct{} // ids; nil once the survey is over
-	partial []byte              // the line that the last Read ended in
-	fields  object
+	in     *bufio.Reader
+	at     place
+	sum    *Summary
+	seen   map[string]struct{} // ids; nil once the survey is over
+	line   []byte              // what is left of the current one
+	long   []byte              // holds a line that the reader's buffer can't
+	err    error
+	fields object
 }
 
 func newPassThrough(in io.Reader, file string, sum *Summary) *passThrough {
-	return &passThrough{in: in, at: place{file: file, unit: "line"}, sum: sum, seen: map[string]struct{}{}}
+	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, sum: sum, seen: map[string]struct{}{}}
 }
 
-func (p *passThrough) Read(b []byte) (int, error) {
-	n, err := p.in.Read(b)
-	for rest := b[:n]; p.seen != nil; {
-		line, after, whole := bytes.Cut(rest, []byte("\n"))
-		p.partial, rest = append(p.partial, line...), after
-		if whole || err == io.EOF {
-			p.survey(string(p.partial))
-			p.partial = p.partial[:0]
+func (p *passThrough) Read(b []byte) (n int, _ error) {
+	for n < len(b) && (len(p.line) > 0 || p.err == nil) {
+		if len(p.line) == 0 {
+			p.next()
 		}
-		if p.sum.Checked == surveyed || len(p.partial) > maxRow {
-			p.seen, p.partial = nil, nil
+		copied := copy(b[n:], p.line)
+		n, p.line = n+copied, p.line[copied:]
+	}
+	if n > 0 || p.err == nil {
+		return n, nil
+	} else if p.err == io.EOF {
+		return 0, io.EOF
+	}
+	return 0, op.BadInput("%s: %w", p.at.file, p.err)
+}
+
+func (p *passThrough) next() {
+	p.line, p.err = p.in.ReadSlice('\n')
+	for p.long = p.long[:0]; p.err == bufio.ErrBufferFull && len(p.long) < maxRow; p.line = p.long {
+		if len(p.long) == 0 {
+			p.long = append(p.long, p.line...)
 		}
-		if !whole {
-			break
+		p.line, p.err = p.in.ReadSlice('\n')
+		p.long = append(p.long, p.line...)
+	}
+	if p.err == bufio.ErrBufferFull { // the database will refuse so long a line
+		p.err, p.seen = nil, nil
+		return
+	}
+	p.at.n++
+	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
+		p.fields = parseObject(p.fields, string(p.line))
+		if date := dateFromParts(p.fields); date != "" {
+			p.line = append(p.fields.set("eventDate", quoted(date)).appendJSON(nil), '\n')
+			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}
 	}
-	if err != nil && err != io.EOF {
-		err = op.BadInput("%s: %w", p.at.file, err)
+	if p.seen != nil && len(bytes.TrimSpace(p.line)) > 0 {
+		p.survey(string(p.line))
 	}
-	return n, err
 }
 
 func (p *passThrough) survey(line string) {
-	if p.at.n++; strings.TrimSpace(line) == "" {
-		return
-	}
 	p.fields = parseObject(p.fields, line)
 	p.sum.check(p.fields, p.at)
 	id := p.fields.text(idField)
 	if _, ok := p.seen[id]; ok {
 		p.sum.noteAt(replacedID, p.at, idField, id)
 	}
-	p.seen[strings.Clone(id)] = struct{}{}
+	if p.seen[strings.Clone(id)] = struct{}{}; p.sum.Checked == surveyed {
+		p.seen = nil
+	}
 }
 
 // An ndjsonTable is NDJSON that has to be read: to check it, or to change its

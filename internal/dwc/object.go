@@ -73,9 +73,15 @@ func (o object) appendJSON(dst []byte) []byte {
 
 // position returns the record's coordinates, if a bounding box could match them.
 func (o object) position() (lon, lat float64, ok bool) {
-	lon, errLon := strconv.ParseFloat(number(o.text("decimalLongitude"), false), 64)
-	lat, errLat := strconv.ParseFloat(number(o.text("decimalLatitude"), false), 64)
-	return lon, lat, errLon == nil && errLat == nil && lon >= -180 && lon <= 180 && lat >= -90 && lat <= 90
+	lon, hasLon := o.number("decimalLongitude")
+	lat, hasLat := o.number("decimalLatitude")
+	return lon, lat, hasLon && hasLat && lon >= -180 && lon <= 180 && lat >= -90 && lat <= 90
+}
+
+// number returns a field that is a number, or a string that holds one.
+func (o object) number(name string) (float64, bool) {
+	n, err := strconv.ParseFloat(number(o.text(name), false), 64)
+	return n, err == nil
 }
 
 // usableDate says whether a search by time could match this JSON value. It

@@ -20,10 +20,12 @@ import (
 
 // The formats that can be imported.
 const (
-	formatNDJSON  = "ndjson"
-	formatText    = "csv"
-	formatParquet = "parquet"
-	formatArchive = "dwca"
+	formatNDJSON   = "ndjson"
+	formatText     = "csv"
+	formatParquet  = "parquet"
+	formatArchive  = "dwca"
+	formatWorkbook = "xlsx"
+	formatJSON     = "json" // an array of records, or GeoJSON
 )
 
 // A source is an open input, its gzip layer removed.
@@ -33,15 +35,16 @@ type source struct {
 	file   *os.File // if the content is this file's own bytes, at any offset
 	in     *bufio.Reader
 	close  []func() error
+	sheet  string // of a workbook
 }
 
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
-// format is guessed.
-func openSource(ctx context.Context, path, format string, stdin io.Reader) (*source, error) {
+// format is guessed. A name, if given, is that of the file that stdin holds.
+func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
 	s := &source{name: path}
 	in := &meter{Reader: stdin, ctx: ctx, progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if path == "-" {
-		s.name = "stdin"
+		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
 	} else {
 		f, err := os.Open(path)
 		if err != nil {
@@ -90,17 +93,25 @@ func (s *source) guessFormat(path string) string {
 	head, _ := s.in.Peek(4)
 	ext := filepath.Ext(strings.TrimSuffix(strings.ToLower(path), ".gz"))
 	switch {
+	case ext == ".xlsx" || ext == ".xlsm" || ext == ".xls":
+		return formatWorkbook
 	case string(head) == "PK\x03\x04" || ext == ".zip":
 		return formatArchive
 	case string(head) == "PAR1" || ext == ".parquet":
 		return formatParquet
-	case path == "-" || ext == ".ndjson" || ext == ".jsonl" || ext == ".json":
+	case ext == ".ndjson" || ext == ".jsonl":
 		return formatNDJSON
+	case ext == ".geojson":
+		return formatJSON
 	case ext == ".csv" || ext == ".tsv":
 		return formatText
 	}
 	head, _ = s.in.Peek(512)
-	if head = bytes.TrimLeft(head, "\ufeff \t\r\n"); len(head) == 0 || head[0] == '{' {
+	start := string(bytes.TrimLeft(head, "\ufeff \t\r\n"))
+	switch {
+	case startsJSONTable(start):
+		return formatJSON
+	case start == "" || start[0] == '{' || path == "-" || ext == ".json":
 		return formatNDJSON
 	}
 	return formatText
@@ -142,15 +153,26 @@ func (s *source) dataset(rename *renamer) (dataset, error) {
 	if s.in == nil {
 		return openArchive(s.name, os.DirFS(s.name), rename)
 	}
-	content, err := s.seekable()
+	files, err := s.unzip("was the download cut short?")
 	if err != nil {
 		return dataset{}, err
 	}
-	files, err := zip.NewReader(content, content.Size())
-	if err != nil {
-		return dataset{}, op.BadInput("%s: %w; was the download cut short?", s.name, err)
+	if exists(files, workbookFile) {
+		return dataset{occurrences: workbookTable{s.name, files, s.sheet, rename, checkOccurrences}}, nil
 	}
 	return openArchive(s.name, files, rename)
+}
+
+func (s *source) unzip(advice string) (*zip.Reader, error) {
+	content, err := s.seekable()
+	if err != nil {
+		return nil, err
+	}
+	files, err := zip.NewReader(content, content.Size())
+	if err != nil {
+		return nil, op.BadInput("%s: %w; %s", s.name, err, advice)
+	}
+	return files, nil
 }
 
 // table returns the source as one table. Unless again is set, that may be good
@@ -158,6 +180,10 @@ func (s *source) dataset(rename *renamer) (dataset, error) {
 func (s *source) table(rename *renamer, check func(string, []column) error, again bool) (table, error) {
 	if s.format == formatArchive {
 		return nil, op.BadInput("%s is an archive, where a single table is needed", s.name)
+	}
+	if s.format == formatWorkbook {
+		files, err := s.unzip("save it as .xlsx without a password, or as CSV")
+		return workbookTable{s.name, files, s.sheet, rename, check}, err
 	}
 	open := func() (io.ReadCloser, error) { return io.NopCloser(s.in), nil }
 	if again || s.format == formatParquet {
@@ -172,8 +198,11 @@ func (s *source) table(rename *renamer, check func(string, []column) error, agai
 			return io.NopCloser(io.NewSectionReader(content, 0, content.Size())), nil
 		}
 	}
-	if s.format == formatNDJSON {
+	switch s.format {
+	case formatNDJSON:
 		return ndjsonTable{s.name, open, rename}, nil
+	case formatJSON:
+		return jsonTable{ndjsonTable{s.name, open, rename}}, nil
 	}
 	return textTable{s.name, open, rename, check}, nil
 }

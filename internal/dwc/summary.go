@@ -2,11 +2,14 @@ package dwc
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"tidewater"
 )
 
 // A Summary says what an import found in its file.
@@ -19,6 +22,12 @@ type Summary struct {
 	NoDate  int64  `json:"no_date"`
 	LeftOut int64  `json:"left_out"` // rows of events and extensions that are in no record
 	Notes   []Note `json:"notes,omitempty"`
+	// SuggestedMap is an Options.Map for the columns that look like a term that the records lack.
+	SuggestedMap map[string]string `json:"suggested_map,omitempty"`
+	Credit       tidewater.Credit  `json:"credit,omitzero"`
+	Sample       []json.RawMessage `json:"sample,omitempty"` // the first records of a dry run
+
+	names []string // of the fields of the first records
 }
 
 // A Note counts one kind of oddity.
@@ -37,6 +46,7 @@ type oddity int
 const (
 	noPlace oddity = iota
 	noDate
+	flawed
 	unusedEvent
 	unusedRow
 	repeatedEvent
@@ -47,17 +57,20 @@ const (
 	madeID
 	hashedID
 	madeDate
+	madeDegrees
 	notNumber
 	notUTF8
 	shortRow
 	emptyRow
 	renamedColumn
+	otherSheet
 )
 
 func (o oddity) describe() (kind, meaning string) {
 	text := [...][2]string{
 		noPlace:         {"no_place", "No usable place, so no search by area finds them"},
 		noDate:          {"no_date", "No usable date, so no search by time finds them"},
+		flawed:          {"flaw", "Values that can't be right, imported as they are (`tidewater flaws` lists them)"},
 		unusedEvent:     {"unused_event", "Events left out, as no occurrence is under them (--event-records imports them, with their measurements)"},
 		unusedRow:       {"unused_row", "Measurements or other extension rows left out, as they belong to no record"},
 		repeatedEvent:   {"repeated_event", "Events left out, as an earlier row has the same id"},
@@ -69,16 +82,23 @@ func (o oddity) describe() (kind, meaning string) {
 		hashedID: {"hashed_id", "No occurrenceID, so one was made from the data set's name (--dataset), the species and the event. " +
 			"Correcting those makes a new record, unless --id-columns names a steadier key"},
 		madeDate:      {"made_date", "No eventDate, so one was made from year, month and day"},
+		madeDegrees:   {"made_degrees", "Coordinates in degrees and minutes, converted to decimal degrees"},
 		notNumber:     {"not_a_number", "Values of numeric terms that are not numbers, kept as text"},
 		notUTF8:       {"not_utf8", "Values that are not UTF-8, read as Windows-1252"},
 		shortRow:      {"short_row", "Rows with fewer cells than columns; the rest count as empty"},
 		emptyRow:      {"empty_row", "Rows with nothing in them, skipped"},
 		renamedColumn: {"renamed_column", "Columns renamed, as the name is reserved or taken"},
+		otherSheet:    {"other_sheet", "Sheets after the first, which were not read (--sheet NAME reads one)"},
 	}[o]
 	return text[0], text[1]
 }
 
-const maxExamples = 3
+const (
+	maxExamples = 3
+	sampleSize  = 5
+	// headingRows is how many records are searched for headings to map. An empty cell hides its heading.
+	headingRows = 100
+)
 
 // count counts one oddity, and returns its note if that wants an example.
 func (s *Summary) count(o oddity) *Note {
@@ -130,6 +150,19 @@ func (s *Summary) check(o object, at place) {
 	if !usableDate(o.get("eventDate")) {
 		s.noteAt(noDate, at, "eventDate", o.text("eventDate"))
 	}
+	for _, flaw := range o.flaws() {
+		if n := s.count(flawed); n != nil {
+			n.Examples = append(n.Examples, fmt.Sprintf("%v: %v", at, flaw))
+		}
+	}
+	if s.Checked <= headingRows {
+		for _, f := range o {
+			if !slices.Contains(s.names, f.name) && len(s.names) < maxColumns {
+				s.names = append(s.names, strings.Clone(f.name))
+			}
+		}
+		s.SuggestedMap = suggestMap(s.names)
+	}
 }
 
 // String is the summary as people read it.
@@ -145,6 +178,12 @@ func (s Summary) String() string {
 		for _, example := range n.Examples {
 			fmt.Fprintf(&b, "    %s\n", example)
 		}
+	}
+	if len(s.SuggestedMap) > 0 {
+		fmt.Fprintf(&b, "Some columns look like standard terms under other names. To use them, add: %s\n", mapFlags(s.SuggestedMap))
+	}
+	if s.Credit != (tidewater.Credit{}) {
+		fmt.Fprintf(&b, "Exports will credit: %v\n", s.Credit)
 	}
 	return b.String()
 }

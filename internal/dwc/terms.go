@@ -8,7 +8,8 @@ import (
 const (
 	idField           = "occurrenceID"
 	measurementsField = "measurements"
-	rootColumn        = "_root" // names the snapshot in an exported CSV file
+	rootColumn        = "_root"    // names the snapshot in an exported CSV file
+	creditsColumn     = "_credits" // and credits its data sets
 
 	dwcSpace  = "http://rs.tdwg.org/dwc/terms/"
 	dcSpace   = "http://purl.org/dc/terms/"

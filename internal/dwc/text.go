@@ -54,10 +54,11 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	})
 }
 
+func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
+
 // eachRow calls f with every row that has something in it. If the width is
 // exact, a longer row is refused, as its cells have probably shifted.
 func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]string, place) error) error {
-	filled := func(cell string) bool { return strings.TrimSpace(cell) != "" }
 	for {
 		cells, at, err := split.next()
 		switch {
@@ -119,12 +120,19 @@ func checkOccurrences(file string, cols []column) error {
 	case hasColumn(cols, "eventID"):
 		return op.BadInput("%s holds events, not occurrences: import the occurrences, and add --events %[1]s", file)
 	}
-	var names []string
-	for _, c := range cols[:min(len(cols), 12)] {
-		names = append(names, clip(c.name, 30))
+	var names, shown []string
+	for i, c := range cols {
+		if names = append(names, c.name); i < 12 {
+			shown = append(shown, clip(c.name, 30))
+		}
 	}
-	return op.BadInput("%s, line 1: no column is occurrenceID or scientificName (found %q); "+
-		"say which is with --map COLUMN=scientificName", file, names)
+	mapping, advice := suggestMap(names), "say which is with --map COLUMN=scientificName"
+	if flags := mapFlags(mapping); strings.Contains(flags, "=scientificName") {
+		advice = "try " + flags
+	} else if flags != "" {
+		advice += ", and add " + flags
+	}
+	return &HeadingError{op.BadInput("%s, line 1: no column is occurrenceID or scientificName (found %q); %s", file, shown, advice), mapping}
 }
 
 // checkLinked refuses a table of events or measurements that can't be joined.

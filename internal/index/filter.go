@@ -46,6 +46,10 @@ func Compile(f Filter) (*Matcher, error) {
 		return nil, op.BadInput("the first id, %q, comes after the last, %q, as bytes; swap them", f.IDFrom, f.IDTo)
 	}
 	for _, text := range f.Where {
+		if text == OnlyPresences || text == OnlyAbsences {
+			m.onlyPresences, m.onlyAbsences = m.onlyPresences || text == OnlyPresences, m.onlyAbsences || text == OnlyAbsences
+			continue
+		}
 		c, err := parseCondition(text)
 		if err != nil {
 			return nil, err

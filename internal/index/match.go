@@ -18,6 +18,8 @@ type Matcher struct {
 	conditions         []condition
 	taxa               []taxon
 
+	onlyPresences, onlyAbsences bool
+
 	depthFields [3]record.Name // the minimum, the maximum, and a single depth
 }
 
@@ -28,7 +30,7 @@ func (m *Matcher) Match(id []byte, s record.State) bool {
 	}
 	name, longitude, latitude, date := s.Indexed()
 	return m.matchSpecies(name) && m.matchTime(date) && m.matchArea(longitude, latitude) &&
-		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s)
+		m.matchDepth(s) && m.matchConditions(id, s) && m.matchTaxa(s) && m.matchAbsence(s)
 }
 
 func (m *Matcher) matchSpecies(name record.Text) bool {

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+const (
+	askAbove       = 100_000 // records that a search may download unasked: some 10 MB
+	measureTimeout = 2 * time.Second
+)
+
+func (a *app) measure(f tidewater.Filter) (tidewater.Size, error) {
+	return ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, f) })
+}
+
+func describeCost(s tidewater.Size) string {
+	if s.Aboard {
+		return fmt.Sprintf("This search reads up to %s, all held here, and downloads nothing.", count(s.Records, "record"))
+	}
+	return fmt.Sprintf("This search reads up to %s, and may download %s.", count(s.Records, "record"), size(s.Bytes))
+}
+
+// checkCost asks on a terminal before a search downloads much. Measuring costs round trips, which a script shouldn't pay for unasked.
+func (a *app) checkCost(f tidewater.Filter) error {
+	if a.warnOfScan(f); !isTerminal(a.stderr) {
+		return nil
+	}
+	s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) {
+		return db.Measure(tidewater.WithTimeout(ctx, op.AtMost(ctx, measureTimeout)), f)
+	})
+	if err != nil || s.Aboard || s.Records <= askAbove { // the search itself will say what is wrong
+		return nil
+	}
+	if !a.confirm(describeCost(s) + " Search anyway?") {
+		return op.BadInput("nothing was searched; narrow it with --species, --bbox or --from")
+	}
+	return nil
+}
+
+// confirm asks a question on the terminal. If stdin is none, it only says it, and goes on.
+func (a *app) confirm(question string) bool {
+	if !isTerminal(a.stdin) {
+		a.note("%s", question)
+		return true
+	}
+	fmt.Fprintf(a.stderr, "%s [y/N] ", question)
+	var answer string
+	fmt.Fscanln(a.stdin, &answer)
+	return answer == "y" || answer == "yes"
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater"
+)
+
+func (a *app) creditsCommand() *cobra.Command {
+	q := tidewater.Query{Count: true, Credits: true}
+	cmd := &cobra.Command{
+		Use:   "credits [FILTERS]",
+		Short: "List the data sets of the records that match, with licences and citations",
+		Long: `Credits lists the title, licence and citation of each data set that a matching
+record was imported with. Export puts the same into its files.
+
+` + filterHelp,
+		Example: "  tidewater credits --bbox=2,54,6,57",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if err := a.checkCost(q.Filter); err != nil {
+				return err
+			}
+			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.QueryResult, error) {
+				return db.Query(ctx, q, io.Discard)
+			})
+			if err == nil {
+				err = a.report(r.Credits, func(w io.Writer) {
+					for _, line := range r.Credits.Lines() {
+						fmt.Fprintln(w, line)
+					}
+				})
+			}
+			if err != nil {
+				return err
+			}
+			return a.describeAnswer(r, false)
+		},
+	}
+	addFilterFlags(cmd, &q.Filter)
+	addRootFlag(cmd, &q.Root)
+	return cmd
+}
+
+func (a *app) noteCredits(c *tidewater.Credits) {
+	for _, line := range c.Lines() {
+		a.hint("Credit: %s", line)
+	}
+}

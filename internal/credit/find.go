@@ -1,0 +1,158 @@
+package credit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// Credits are those of the records of an answer.
+type Credits struct {
+	Datasets []Dataset `json:"datasets"`
+	// Incomplete says that some records' commits were out of reach, so that a data set may be missing.
+	Incomplete bool `json:"incomplete,omitempty"`
+}
+
+// A Dataset is a credit, and how many of an answer's records it is for.
+type Dataset struct {
+	Credit
+	Records int64 `json:"records"`
+}
+
+// Lines returns the credits for people to read. c may be nil.
+func (c *Credits) Lines() (lines []string) {
+	if c == nil {
+		return nil
+	}
+	for _, d := range c.Datasets {
+		lines = append(lines, d.String())
+	}
+	if c.Incomplete {
+		lines = append(lines, "Some records may be of data sets whose credits were out of reach. Export again with a station in reach before you pass them on.")
+	}
+	return lines
+}
+
+// A Tally counts records by the commits that wrote them.
+type Tally map[record.Writer]map[uint64]int64
+
+// Add counts one record.
+func (t Tally) Add(s record.State) {
+	s.Dots(func(d record.Dot) {
+		if t[d.Writer] == nil {
+			t[d.Writer] = map[uint64]int64{}
+		}
+		t[d.Writer][d.Seq]++
+	})
+}
+
+// A Finder looks credits up. It notes what it learns in the store, so that it can answer again at sea.
+type Finder struct {
+	Reader   fetch.Reader
+	FindRuns func(context.Context, []history.Stretch) ([]history.Info, error)
+}
+
+const (
+	notePrefix = "credit/"
+	runsAtOnce = 32
+)
+
+// A note says what credit the commits of one run have.
+type note struct {
+	First, Last uint64
+	Credit      Credit
+}
+
+// Find returns the credits of the tallied records, the largest data set first.
+func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
+	records := map[Credit]int64{}
+	take := func(w record.Writer, n note) {
+		for seq := n.First; seq <= n.Last; seq++ {
+			records[n.Credit] += t[w][seq]
+			delete(t[w], seq)
+		}
+	}
+	var want []history.Stretch
+	for w := range t {
+		if err := history.ScanNotes(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil }); err != nil {
+			return nil, err
+		}
+		if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {
+			want = append(want, history.Stretch{Writer: w, From: seqs[0], To: seqs[len(seqs)-1]})
+		}
+	}
+	if len(want) > 0 {
+		if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			return nil, fmt.Errorf("look up the credits: %w", err)
+		}
+	}
+	c := &Credits{Datasets: []Dataset{}}
+	for _, left := range t {
+		c.Incomplete = c.Incomplete || len(left) > 0
+	}
+	for credit, n := range records {
+		if n > 0 && credit != (Credit{}) {
+			c.Datasets = append(c.Datasets, Dataset{credit, n})
+		}
+	}
+	slices.SortFunc(c.Datasets, func(a, b Dataset) int {
+		return cmp.Or(cmp.Compare(b.Records, a.Records), cmp.Compare(a.String(), b.String()))
+	})
+	return c, nil
+}
+
+// learn notes the credits of as many of the stretches' runs as can be reached, and passes each to take.
+func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take func(record.Writer, note)) error {
+	runs, err := f.FindRuns(ctx, want)
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return r.First == r.Last && t[r.Writer][r.First] == 0 })
+	var b chunk.Batch
+	var mu sync.Mutex
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(runsAtOnce)
+	for _, info := range runs {
+		g.Go(func() (err error) {
+			n := note{First: info.First, Last: info.Last}
+			if info.First == info.Last { // an import's commits each have a run to themselves
+				n.Credit, err = f.read(ctx, info)
+			}
+			if mu.Lock(); err == nil {
+				take(info.Writer, n)
+				b.Set(fmt.Sprintf("%s%s/%d", notePrefix, info.Writer, n.First), history.Marshal(n))
+			}
+			mu.Unlock()
+			return err
+		})
+	}
+	if err = cmp.Or(g.Wait(), err); f.Reader.Store.Apply(&b) == nil {
+		_ = f.Reader.Store.Sync() // the notes are only a cache, and a full disk is no reason to fail an export
+	}
+	return err
+}
+
+func (f Finder) read(ctx context.Context, info history.Info) (Credit, error) {
+	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Writer[:]), info.Hash)
+	if err != nil {
+		return Credit{}, err
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return Credit{}, err
+	}
+	if run.Writer() != info.Writer || run.First != info.First {
+		return Credit{}, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
+	}
+	credit, _ := Parse(run.Commits[0].Message)
+	return credit, nil
+}

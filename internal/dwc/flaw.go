@@ -1,0 +1,108 @@
+package dwc
+
+import (
+	"context"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater"
+)
+
+// A Flaw is a value that can't be right. It is stored all the same, as only its writer can correct it.
+type Flaw struct {
+	ID      string `json:"id,omitempty"`
+	Field   string `json:"field"`
+	Value   string `json:"value"`
+	Kind    string `json:"kind"` // "date", "position", "count" or "field_name"
+	Problem string `json:"problem"`
+}
+
+func (f Flaw) String() string {
+	return printable(f.Field) + " " + strconv.Quote(clip(f.Value, 80)) + " " + f.Problem
+}
+
+// EditFlaws returns the flaws in what one line of a commit writes.
+func EditFlaws(edit string) []Flaw {
+	e := gjson.GetMany(edit, "doc", "set", "id")
+	o := parseObject(nil, e[0].Raw+e[1].Raw)
+	if !o.has(idField) {
+		o = o.set(idField, e[2].Raw)
+	}
+	return o.flaws()
+}
+
+// EachFlaw calls f with every flaw of the records that match a filter.
+func EachFlaw(ctx context.Context, db tidewater.DB, filter tidewater.Filter, root string, f func(Flaw) error) (tidewater.QueryResult, error) {
+	a, err := Ask(ctx, db, tidewater.Query{Filter: filter, Root: root}, NDJSON)
+	if err != nil {
+		return tidewater.QueryResult{}, err
+	}
+	defer a.Close()
+	return a.QueryResult, a.objects(func(o object) error {
+		for _, flaw := range o.flaws() {
+			if err := f(flaw); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// flaws doesn't count a missing field as one, so it serves for a patch too.
+func (o object) flaws() (flaws []Flaw) {
+	for _, f := range o {
+		if kind, problem := o.problem(f); problem != "" {
+			flaws = append(flaws, Flaw{o.text(idField), f.name, plain(f.value), kind, problem})
+		}
+	}
+	return flaws
+}
+
+func (o object) problem(f field) (kind, problem string) {
+	within := func(least, most float64, whole bool) bool {
+		n, ok := o.number(f.name)
+		return ok && n >= least && n <= most && (!whole || n == math.Trunc(n))
+	}
+	unless := func(ok bool, kind, problem string) (string, string) {
+		if ok {
+			return "", ""
+		}
+		return kind, problem
+	}
+	switch f.name {
+	case "eventDate":
+		if !usableDate(f.value) {
+			return "date", "is not a date that exists, written year first"
+		}
+		text, tomorrow := plain(f.value), time.Now().UTC().Add(24*time.Hour).Format(time.DateOnly) // as it already is in some zone
+		day := text[:min(len(text), len(tomorrow))]
+		return unless(day[:4] <= tomorrow[:4] && (day <= tomorrow || strings.Count(day, "-") == 0), "date", "is in the future")
+	case "month":
+		return unless(within(1, 12, true), "date", "is not from 1 to 12")
+	case "day":
+		year, known := o.number("year")
+		month, _ := o.number("month")
+		if !known {
+			year = 2000 // a leap year
+		}
+		last := time.Date(int(year), time.Month(month)+1, 0, 0, 0, 0, 0, time.UTC).Day()
+		return unless(within(1, float64(last), true), "date", "is not a day of that month")
+	case "decimalLatitude":
+		if lon, lat, ok := o.position(); ok && lon == 0 && lat == 0 {
+			return "position", "with longitude 0 usually means that the position is missing"
+		}
+		return unless(within(-90, 90, false), "position", "is not a number from -90 to 90")
+	case "decimalLongitude":
+		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
+	case "individualCount":
+		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number from 0")
+	}
+	if t, ok := terms()[strings.ToLower(f.name)]; ok && t.name != f.name {
+		return "field_name", "is under a name that differs from the standard " + t.name + " only in case"
+	}
+	return "", ""
+}

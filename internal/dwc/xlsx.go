@@ -1,0 +1,246 @@
+package dwc
+
+import (
+	"cmp"
+	"encoding/xml"
+	"io"
+	"io/fs"
+	"math"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/op"
+)
+
+const (
+	workbookFile = "xl/workbook.xml"
+	maxColumns   = 16384     // Excel's own limit
+	maxStrings   = 256 << 20 // bytes of a workbook's shared strings, which are held in memory
+)
+
+// A workbookTable is one sheet of an Excel workbook (ECMA-376), whose first row names the columns.
+// journal/entry-and-credit.md says why no library reads it.
+type workbookTable struct {
+	file   string
+	files  fs.FS
+	sheet  string // empty for the first
+	rename *renamer
+	check  func(file string, cols []column) error
+}
+
+// richText is a string that may be in pieces, each with a font of its own.
+type richText struct {
+	Whole  string   `xml:"t"`
+	Pieces []string `xml:"r>t"`
+}
+
+func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
+
+type sheetCell struct {
+	Ref    string   `xml:"r,attr"` // such as "B7"
+	Type   string   `xml:"t,attr"`
+	Style  int      `xml:"s,attr"`
+	Value  string   `xml:"v"`
+	Inline richText `xml:"is"`
+}
+
+type sheetRow struct {
+	Number int64       `xml:"r,attr"`
+	Cells  []sheetCell `xml:"c"`
+}
+
+// A workbook is what the cells of a sheet refer to.
+type workbook struct {
+	sheetFile string
+	strings   []string
+	dates     map[int]bool // the styles that show a number as a date or a time
+	dayZero   time.Time
+}
+
+func (t workbookTable) each(sum *Summary, f func(row) error) error {
+	book, err := t.open(sum)
+	if err != nil {
+		return err
+	}
+	var cols []column
+	r := row{at: place{file: t.file, unit: "row"}}
+	err = eachElement(t, book.sheetFile, "row", func(raw sheetRow) error {
+		r.at.n = cmp.Or(raw.Number, r.at.n+1)
+		cells, ok := book.cells(raw)
+		switch {
+		case !ok:
+			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", r.at)
+		case !slices.ContainsFunc(cells, filled):
+			return nil
+		case cols == nil:
+			cols = t.rename.columns(t.file, cells, sum)
+			return t.check(t.file, cols)
+		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
+			return op.BadInput("%v: a cell is under no heading; the first row must name every column", r.at)
+		}
+		r.fields = r.fields[:0]
+		for i, cell := range cells[:min(len(cols), len(cells))] {
+			cols[i].add(&r, cell, false, sum)
+		}
+		return f(r)
+	})
+	if err == nil && cols == nil {
+		return op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
+	}
+	return err
+}
+
+func (t workbookTable) open(sum *Summary) (workbook, error) {
+	var index struct {
+		Properties struct {
+			From1904 bool `xml:"date1904,attr"`
+		} `xml:"workbookPr"`
+		Sheets []struct {
+			Name string `xml:"name,attr"`
+			Link string `xml:"id,attr"`
+		} `xml:"sheets>sheet"`
+	}
+	var links struct {
+		All []struct {
+			ID     string `xml:"Id,attr"`
+			Target string `xml:"Target,attr"`
+		} `xml:"Relationship"`
+	}
+	book := workbook{dayZero: time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)}
+	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
+		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
+	}
+	if index.Properties.From1904 {
+		book.dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
+	}
+	var names []string
+	for i, sheet := range index.Sheets {
+		if names = append(names, sheet.Name); t.sheet == "" && i > 0 {
+			sum.note(otherSheet, clip(sheet.Name, 80))
+		}
+		for _, link := range links.All {
+			if link.ID == sheet.Link && (sheet.Name == t.sheet || t.sheet == "" && i == 0) {
+				book.sheetFile = path.Join("xl", strings.TrimPrefix(link.Target, "/xl/"))
+			}
+		}
+	}
+	if book.sheetFile == "" {
+		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, names)
+	}
+	var err error
+	if book.dates, err = t.dateStyles(); err != nil || !exists(t.files, "xl/sharedStrings.xml") {
+		return book, err
+	}
+	size := 0
+	err = eachElement(t, "xl/sharedStrings.xml", "si", func(text richText) error {
+		book.strings = append(book.strings, text.String())
+		if size += len(text.String()) + 16; size > maxStrings {
+			return op.BadInput("%s has more than 256 MiB of text; save the sheet as CSV", t.file)
+		}
+		return nil
+	})
+	return book, err
+}
+
+func exists(files fs.FS, name string) bool {
+	_, err := fs.Stat(files, name)
+	return err == nil
+}
+
+func (t workbookTable) dateStyles() (map[int]bool, error) {
+	type format struct {
+		ID   int    `xml:"numFmtId,attr"`
+		Code string `xml:"formatCode,attr"`
+	}
+	var styles struct {
+		Own   []format `xml:"numFmts>numFmt"`
+		Cells []format `xml:"cellXfs>xf"`
+	}
+	if err := readXML(t.files, "xl/styles.xml", &styles); err != nil && exists(t.files, "xl/styles.xml") {
+		return nil, op.BadInput("%s: its styles: %w", t.file, err)
+	}
+	literal, own := regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].`), map[int]bool{}
+	for _, f := range styles.Own {
+		own[f.ID] = strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS")
+	}
+	dates := map[int]bool{}
+	for i, f := range styles.Cells { // the ranges are the standard's own formats for dates and times
+		dates[i] = own[f.ID] || f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58
+	}
+	return dates, nil
+}
+
+// eachElement streams the elements with a name out of one of the workbook's files.
+func eachElement[T any](t workbookTable, file, name string, f func(T) error) error {
+	in, err := t.files.Open(file)
+	if err != nil {
+		return op.BadInput("%s: %w", t.file, err)
+	}
+	defer in.Close()
+	limited := &io.LimitedReader{R: in}
+	for d := xml.NewDecoder(limited); ; {
+		limited.N = maxRow // a longer element ends as bad XML
+		token, err := d.Token()
+		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
+			var element T
+			if err = d.DecodeElement(&element, &start); err == nil {
+				if err := f(element); err != nil {
+					return err
+				}
+			}
+		}
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return op.BadInput("%s: %s: %w", t.file, file, err)
+		}
+	}
+}
+
+// cells returns a row as the text that a CSV file should have had.
+func (b workbook) cells(r sheetRow) (cells []string, ok bool) {
+	for _, c := range r.Cells {
+		column := 0
+		for _, letter := range strings.TrimRight(c.Ref, "0123456789") {
+			column = min(26*column+int(letter-'A')+1, maxColumns+1)
+		}
+		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
+			return nil, false
+		}
+		text := c.Value
+		switch n, err := strconv.ParseFloat(c.Value, 64); {
+		case c.Type == "inlineStr":
+			text = c.Inline.String()
+		case c.Type == "s" && !(err == nil && n >= 0 && n < float64(len(b.strings))):
+			return nil, false
+		case c.Type == "s":
+			text = b.strings[int(n)]
+		case c.Type == "b":
+			text = strconv.FormatBool(n != 0)
+		case err != nil || c.Type != "" && c.Type != "n":
+		case b.dates[c.Style] && n >= 0 && n < 3e6:
+			text = b.date(n)
+		case !allDigits(text): // Excel keeps 15 digits, and writes 55.1 as 55.100000000000001
+			n, _ = strconv.ParseFloat(strconv.FormatFloat(n, 'g', 15, 64), 64)
+			text = strconv.FormatFloat(n, 'f', -1, 64)
+		}
+		cells = append(append(cells, make([]string, column-1-len(cells))...), text)
+	}
+	return cells, true
+}
+
+// date spells a number of days in ISO 8601.
+func (b workbook) date(days float64) string {
+	at := time.Unix(b.dayZero.Unix()+int64(math.Round(days*86400)), 0).UTC()
+	switch {
+	case days < 1:
+		return at.Format(time.TimeOnly)
+	case days == math.Trunc(days):
+		return at.Format(time.DateOnly)
+	}
+	return at.Format("2006-01-02T15:04:05")
+}
