@@ -4,29 +4,34 @@ import { parse, stringify } from './exact.js';
 
 let asking; // the one question for a token, however many requests want it
 
-async function send(path, params, init) {
+export function queryString(params) {
   const query = new URLSearchParams();
   for (const [name, value] of Object.entries(params)) {
     for (const one of [value ?? []].flat()) query.append(name, one);
   }
+  return query.toString();
+}
+
+async function send(path, params, init) {
   const token = localStorage.getItem('token');
   const headers = { ...init.headers, ...token && { Authorization: `Bearer ${token}` } };
-  const response = await fetch(`api/${path}?${query}`, { ...init, headers }).catch(error => {
+  const response = await fetch(`api/${path}?${queryString(params)}`, { ...init, headers }).catch(error => {
     throw error.name === 'AbortError' ? error : new Error('Tidewater is not answering. Is "tidewater serve" still running?');
   });
   if (response.status === 401 && await (asking ??= askForToken(token))) {
     return send(path, params, init);
   }
   if (!response.ok) {
-    const { code, description } = await response.json().catch(() => ({ description: response.statusText }));
-    throw Object.assign(new Error(description), { code });
+    const failure = await response.json().catch(() => ({ description: response.statusText }));
+    // Being out of reach is normal, and the peer's account of what it dialled is for its operator.
+    throw Object.assign(new Error(failure.code === 'unreachable' ? 'That needs records which are not aboard, and no station that has them is in reach.' : failure.description), failure);
   }
   return response;
 }
 
 async function askForToken(refused) {
   const token = await ask(refused ? 'That token was refused. Enter the one that this peer was started with.' : 'This peer needs its access token.',
-    'Continue', { secret: true });
+    'Continue', { input: 'Token', secret: true });
   if (token) {
     localStorage.setItem('token', token);
     asking = undefined;
@@ -39,6 +44,16 @@ export const get = async (path, params = {}, signal) => parse(await (await send(
 export async function post(path, body = {}) {
   const init = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: stringify(body) };
   return parse(await (await send(path, {}, init)).text());
+}
+
+/** Posts a commit, but asks first if the peer says that it replaces much of others' work. Resolves to undefined if the user declines. */
+export const postAsking = (path, body, verb) => post(path, { ...body, ask: true }).catch(async error => {
+  if (error.code !== 'confirm') throw error;
+  return await ask(error.message, verb) ? post(path, body) : undefined;
+});
+
+export async function upload(path, params, body, signal) {
+  return parse(await (await send(path, params, { method: 'POST', headers: { 'Content-Type': 'application/octet-stream' }, body, signal })).text());
 }
 
 /** Fetches an export. It resolves only once every byte has arrived. */

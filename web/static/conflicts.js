@@ -1,7 +1,8 @@
 // Conflicts: their count in the header, and a dialog with the values side by side.
 import * as api from './api.js';
-import { $, busy, count, el, when } from './dom.js';
+import { $, author, busy, count, el, unseen, when } from './dom.js';
 import { plain } from './exact.js';
+import { isMeasurements, measurementTable } from './measurements.js';
 
 const pageSize = 20;
 
@@ -23,7 +24,7 @@ export class Conflicts {
     try {
       const answer = await api.get('conflicts', { limit: pageSize, timeout: '5s' });
       if (request === this.#latest) Object.assign(button, { hidden: !answer.count, textContent: count(answer.count, 'conflict') });
-      if (redraw) this.#list(answer);
+      if (redraw) await this.#list(answer);
     } catch (error) {
       // Not knowing must not look like having none.
       if (request === this.#latest) Object.assign(button, { hidden: false, textContent: 'Conflicts unknown' });
@@ -31,33 +32,41 @@ export class Conflicts {
     }
   }
 
-  #list({ conflicts, count: total }) {
+  async #list(answer) {
+    // Only the conflicts of one record come with the value before them, and with their edits combined.
+    const detailed = conflict => api.get('conflicts', { id: conflict.id, timeout: '2s' })
+      .then(one => one.conflicts.find(({ field }) => field === conflict.field) ?? conflict, () => conflict);
+    const [conflicts, total] = [await Promise.all(answer.conflicts.map(detailed)), answer.count];
     const rest = total - conflicts.length;
     $('#conflicts .error').textContent = '';
-    $('#conflict-list').replaceChildren(...conflicts.map(conflict => this.#card(conflict)),
+    $('#conflict-list').replaceChildren(unseen(answer), ...conflicts.map(conflict => this.#card(conflict)),
       ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : 'No conflicts are left.')] : []);
   }
 
-  #card({ id, field, values }) {
+  #card({ id, field, values, before, combined }) {
     const about = el('p', { className: 'id' }, id);
     api.get('record', { id, timeout: '2s' }).then(
       ({ doc }) => about.prepend([doc.scientificName, doc.eventDate, ''].filter(v => v != null).map(plain).join(' · ')),
       () => {}); // the id alone will do
-    return el('section', { className: 'conflict' },
-      el('h3', {}, field === '_deleted' ? 'Deleted in one place, corrected in another' : field), about,
-      el('div', { className: 'sides' }, ...values.map((side, i) => this.#side(id, field, side, i === 0))));
+    const show = value => field === '_deleted' ? (value === true ? 'Delete the record' : 'Keep the record')
+      : value === null ? '(empty)' : field === 'measurements' && isMeasurements(value) ? measurementTable(value, isMeasurements(before) ? before : value) : plain(value);
+    const choice = (value, verb, ...about) => el('div', { className: 'side' }, el('div', { className: 'value' }, show(value)), el('div', {}, ...about),
+      this.#button(verb, { id, field, value: field === '_deleted' ? value === true : value }));
+    const sides = values.map((side, i) => choice(side.value, 'Choose this', el('strong', {}, side.yours ? 'Yours' : author(side)),
+      el('div', { className: 'id' }, when(side.time), i ? '' : ' · shown now')));
+    const was = before === undefined || field === '_deleted' ? '' : isMeasurements(before)
+      ? el('details', {}, el('summary', {}, 'Before'), show(before)) : el('p', {}, 'Before: ', el('strong', {}, show(before)));
+    return el('section', { className: 'conflict' }, el('h3', {}, field === '_deleted' ? 'Deleted in one place, corrected in another' : field), about, was,
+      combined ? el('div', { className: 'sides' }, choice(combined, 'Keep both edits', el('strong', {}, 'Both edits combined'))) : '', el('div', { className: 'sides' }, ...sides));
   }
 
-  #side(id, field, { value, writer, time }, shownNow) {
-    const deletion = field === '_deleted';
-    const choose = el('button', { className: 'primary' }, 'Choose this');
+  #button(verb, resolution) {
+    const choose = el('button', { className: 'primary' }, verb);
     choose.onclick = busy(choose, async () => {
-      await api.post('resolve', { id, field, value: deletion ? value === true : value });
+      await api.post('resolve', resolution);
       await this.refresh({ redraw: true });
       this.onResolved();
     }, error => { $('#conflicts .error').textContent = error.message; });
-    const text = deletion ? (value === true ? 'Delete the record' : 'Keep the record') : value === null ? '(cleared)' : plain(value);
-    return el('div', { className: 'side' }, el('div', { className: 'value' }, text),
-      el('div', { className: 'id' }, when(time), shownNow ? ' · shown now' : '', el('br', {}), `Writer ${writer}`), choose);
+    return choose;
   }
 }

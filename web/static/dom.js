@@ -40,18 +40,52 @@ export const busy = (button, work, report = error => notify(error.message, true)
   }
 };
 
-/** Asks a question. Resolves to false if it is declined, and otherwise to true or the secret typed. */
-export function ask(text, verb, { secret = false } = {}) {
+/** Asks a question. Resolves to false if it is declined, and otherwise to true or what was typed in the input of that name. */
+export function ask(text, verb, { input: label, secret = false } = {}) {
   const dialog = $('#question');
-  const input = Object.assign($('#question input'), { hidden: !secret, value: '' });
+  const input = Object.assign($('#question input'), { hidden: !label, ariaLabel: label, type: secret ? 'password' : 'text', value: '' });
   $('#question p').textContent = text;
   $('#question .primary').textContent = verb;
   dialog.returnValue = '';
   dialog.showModal();
   return new Promise(resolve => dialog.addEventListener('close',
-    () => resolve(dialog.returnValue === 'yes' && (!secret || input.value.trim())), { once: true }));
+    () => resolve(dialog.returnValue === 'yes' && (!label || input.value.trim())), { once: true }));
 }
 
 /** Says how old an answer's root is, if the peer isn't keeping it new. */
 export const describeStale = stale => !stale ? '' : stale.synced
   ? `last synced ${new Date(stale.synced).toLocaleString('en-GB', { dateStyle: 'medium', timeStyle: 'short' })}` : 'not synced lately';
+
+export const link = (text, onclick) => el('button', { type: 'button', className: 'link', onclick }, text);
+
+export const table = (headings, rows) => el('table', { className: 'plain', hidden: !rows.length },
+  el('thead', {}, el('tr', {}, ...headings.map(text => el('th', {}, text)))),
+  el('tbody', {}, ...rows.map(cells => el('tr', {}, ...cells.map(cell => el('td', {}, cell))))));
+
+export const more = n => n > 0 ? el('p', {}, `And ${n.toLocaleString('en')} more.`) : '';
+
+/** Names the member who wrote a commit, a value or a pending edit. */
+export const author = ({ yours, name, peer }) => yours ? 'You' : name ?? (peer ? `Member ${peer.slice(0, 8)}` : 'Another member');
+
+/** Says what an answer from at sea may lack. */
+export const unseen = answer => answer.unseen ? el('p', { className: 'advice' }, answer.unseen) : '';
+
+/** Opens a dialog, and fills it with the elements that `content` resolves to. */
+export async function panel(title, content) {
+  const body = el('div', { id: 'panel-body' }, 'Loading…');
+  $('#panel-body').replaceWith(body);
+  $('#panel h2').textContent = title;
+  $('#panel .error').textContent = '';
+  if (!$('#panel').open) $('#panel').showModal();
+  try {
+    body.replaceChildren(...await content());
+  } catch (error) {
+    body.replaceChildren(el('p', { className: 'error' }, error.message));
+  }
+}
+
+export function save(name, blob) {
+  const anchor = el('a', { href: URL.createObjectURL(blob), download: name });
+  anchor.click();
+  setTimeout(() => URL.revokeObjectURL(anchor.href), 60_000);
+}

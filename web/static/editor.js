@@ -1,16 +1,18 @@
-// Adding and correcting a record. A correction sends only the fields that were
+// Reading, adding and correcting a record. A correction sends only the fields that were
 // changed, on the root that the record was read at. So what someone else wrote
 // meanwhile merges, or becomes a conflict, and is never overwritten unseen.
 import * as api from './api.js';
-import { $, ask, busy, el, notify, when } from './dom.js';
-import { Exact, parse, plain } from './exact.js';
+import { degrees } from './degrees.js';
+import { $, ask, author, busy, el, notify, unseen, when } from './dom.js';
+import { Exact, isNumeral, parse, plain } from './exact.js';
+import { isMeasurements, MeasurementEditor, measurementTable } from './measurements.js';
 
 const labels = new Map([
   ['scientificName', 'Species'], ['eventDate', 'Date and time (UTC)'], ['decimalLatitude', 'Latitude'],
   ['decimalLongitude', 'Longitude'], ['individualCount', 'Count'], ['occurrenceRemarks', 'Remarks'],
 ]);
 const numericName = /^(decimalL|individualCount$|year$|month$|day$)|InMeters$/;
-const limits = new Map([['decimalLatitude', 90], ['decimalLongitude', 180]]);
+const hemispheres = new Map([['decimalLatitude', 'NS'], ['decimalLongitude', 'EW']]);
 const isNumber = value => typeof value === 'number' || value instanceof Exact;
 
 export class Editor {
@@ -18,26 +20,30 @@ export class Editor {
   #doc;
   #root; // undefined for a new record
   #inputs = new Map();
+  #measurements;
 
   constructor(chart) {
     this.chart = chart;
     const complain = error => { $('#editor-error').textContent = error.message; };
     $('#add').onclick = () => this.#add();
-    $('#cancel').onclick = () => this.#close();
-    $('#editor').onsubmit = busy($('#editor .primary'), () => this.#save(), complain);
+    $('#edit').onclick = () => this.#edit('Correct this record');
+    $('#cancel').onclick = $('#close').onclick = () => this.#close();
+    $('#editor').onsubmit = busy($('#save'), () => this.#save(), complain);
     $('#delete').onclick = busy($('#delete'), () => this.#delete(), complain);
     $('#history').ontoggle = () => $('#history').open && this.#showHistory().catch(complain);
     $('#add-field').onclick = () => {
       const name = $('#new-field').value.trim();
       $('#new-field').value = '';
-      if (name && name !== 'occurrenceID') (this.#inputs.get(name) ?? this.#addInput(name)).focus();
+      if (name && name !== 'occurrenceID' && !(name === 'measurements' && this.#measurements)) (this.#inputs.get(name) ?? this.#addInput(name)).focus();
     };
   }
 
   async open(id) {
     try {
       const { doc, root } = await api.get('record', { id, timeout: '5s' });
-      this.#show('Correct this record', doc, root);
+      $('#panel').close();
+      this.#show(doc, root);
+      this.#read();
     } catch (error) {
       notify(error.message, true);
     }
@@ -45,10 +51,11 @@ export class Editor {
 
   #add() {
     const random = [...crypto.getRandomValues(new Uint8Array(16))].map(b => b.toString(16).padStart(2, '0')).join('');
-    this.#show('Add a record', {
+    this.#show({
       occurrenceID: `tidewater:${random}`, eventDate: `${new Date().toISOString().slice(0, 19)}Z`,
       basisOfRecord: 'HumanObservation', occurrenceStatus: 'present',
     });
+    this.#edit('Add a record');
     this.chart.pickWith((lon, lat) => {
       this.#inputs.get('decimalLongitude').value = lon;
       this.#inputs.get('decimalLatitude').value = lat;
@@ -57,22 +64,44 @@ export class Editor {
     this.#inputs.get('scientificName').focus();
   }
 
-  #show(title, doc, root) {
+  #show(doc, root) {
     [this.#doc, this.#root] = [doc, root];
     this.#inputs.clear();
     this.chart.pickWith(undefined);
-    $('#editor h2').textContent = title;
     $('#editor-id').textContent = doc.occurrenceID;
     $('#editor-error').textContent = '';
-    $('#editor-fields').replaceChildren();
     $('#history').open = false;
     $('#delete').hidden = $('#history').hidden = !root;
-    for (const name of new Set([...labels.keys(), ...Object.keys(doc).sort()])) {
-      if (name !== 'occurrenceID') this.#addInput(name);
-    }
     [$('#editor').hidden, $('#finder').hidden] = [false, true];
     $('#editor-body').scrollTop = 0;
     this.#markPosition();
+  }
+
+  #read() {
+    const names = this.#names().filter(name => this.#old(name) !== undefined);
+    $('#editor').className = 'reading';
+    $('#editor h2').textContent = plain(this.#doc.scientificName) || 'Record';
+    const field = name => name === 'measurements' && isMeasurements(this.#old(name))
+      ? el('div', { className: 'field wide' }, measurementTable(this.#old(name))) : this.#field(name, el('span', {}, plain(this.#old(name))));
+    $('#editor-fields').replaceChildren(...names.filter(name => name !== 'scientificName').map(field));
+  }
+
+  #edit(title) {
+    $('#editor').className = 'editing';
+    $('#editor h2').textContent = title;
+    $('#editor-fields').replaceChildren();
+    this.#measurements = isMeasurements(this.#old('measurements') ?? []) && new MeasurementEditor(this.#old('measurements'));
+    for (const name of this.#names()) {
+      if (name === 'measurements' && this.#measurements) $('#editor-fields').append(this.#measurements.element);
+      else this.#addInput(name);
+    }
+  }
+
+  #names() { return [...new Set([...labels.keys(), 'measurements', ...Object.keys(this.#doc).sort()])].filter(name => name !== 'occurrenceID'); }
+
+  #field(name, content) {
+    const narrow = name.length < 17 && (isNumber(this.#old(name)) || numericName.test(name));
+    return el('label', { className: narrow ? 'field' : 'field wide' }, el('span', { className: 'label', title: name }, labels.get(name) ?? name), content);
   }
 
   #old(name) { return Object.hasOwn(this.#doc, name) ? this.#doc[name] : undefined; }
@@ -84,15 +113,15 @@ export class Editor {
     const input = el(long ? 'textarea' : 'input', { name, value: text, rows: 5, spellcheck: false, oninput: () => this.#markPosition() });
     input.dataset.was = input.value; // as the browser holds it, which may have changed line ends
     if (name === 'scientificName') input.setAttribute('list', 'known-species');
-    const narrow = name.length < 17 && (isNumber(old) || numericName.test(name));
-    $('#editor-fields').append(el('label', { className: narrow ? 'field' : 'field wide' },
-      el('span', { className: 'label', title: name }, labels.get(name) ?? name), input));
+    if (hemispheres.has(name)) input.placeholder = `55.5 or 55°30'${hemispheres.get(name)[0]}`;
+    $('#editor-fields').append(this.#field(name, input));
     this.#inputs.set(name, input);
     return input;
   }
 
   #markPosition() {
-    const position = ['decimalLongitude', 'decimalLatitude'].map(name => parseFloat(this.#inputs.get(name).value));
+    const position = ['decimalLongitude', 'decimalLatitude']
+      .map(name => parseFloat(degrees(this.#inputs.get(name)?.value ?? plain(this.#old(name)), hemispheres.get(name))));
     this.chart.show({ selected: position.every(Number.isFinite) ? position : undefined });
   }
 
@@ -107,13 +136,26 @@ export class Editor {
     const changed = [...this.#inputs].filter(([, input]) => !this.#root || input.value !== input.dataset.was);
     const set = Object.fromEntries(changed.filter(([, input]) => input.value.trim())
       .map(([name, input]) => [name, valueOf(name, input.value.trim(), this.#old(name))]));
-    if (!this.#root) {
-      if (!set.scientificName) throw new Error('Name the species, or the closest group that you are sure of.');
-      return this.#commit({ op: 'put', doc: { occurrenceID: id, ...set } }, 'Added on the map');
-    }
-    if (!changed.length) return this.#close();
     const unset = changed.map(([name]) => name).filter(name => !Object.hasOwn(set, name));
+    const rows = this.#measurements?.value;
+    if (rows && plain(rows) !== plain(this.#old('measurements') ?? [])) {
+      if (rows.length) set.measurements = rows;
+      else unset.push('measurements');
+    }
+    if (!this.#root && !set.scientificName) throw new Error('Name the species, or the closest group that you are sure of.');
+    if (!Object.keys(set).length && !unset.length) return this.#close();
+    if (!await this.#acceptable(set)) return;
+    if (!this.#root) return this.#commit({ op: 'put', doc: { occurrenceID: id, ...set } }, 'Added on the map');
     return this.#commit({ op: 'patch', id, set, unset }, 'Corrected on the map');
+  }
+
+  // The whole record is checked, as a position or a date may be in several fields. Only new flaws are asked about.
+  async #acceptable(set) {
+    const flawsOf = async doc => (await api.post('check', { edits: [{ op: 'put', doc }] })).flaws
+      .map(({ field, value, problem }) => `${labels.get(field) ?? field} “${value}” ${problem}.`);
+    const [before, after] = await Promise.all([this.#doc, { ...this.#doc, ...set }].map(flawsOf));
+    const added = after.filter(flaw => !before.includes(flaw));
+    return !added.length || ask(added.join('\n'), 'Save anyway');
   }
 
   async #delete() {
@@ -131,31 +173,27 @@ export class Editor {
 
   async #showHistory() {
     $('#history ol').replaceChildren();
-    const { changes, truncated } = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
-    $('#history ol').replaceChildren(...changes.map(({ time, peer, message, edit }) =>
-      el('li', {}, el('div', { className: 'id' }, `${when(time)}, peer ${peer}`), describeEdit(edit), message ? ` (${message})` : '')));
-    if (truncated) $('#history ol').append(el('li', {}, 'Older changes may be left out.'));
+    const answer = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
+    $('#history ol').replaceChildren(...answer.changes.map(change => el('li', {}, el('div', { className: 'id' }, `${author(change)}, ${when(change.time)}`),
+      describeEdit(change), change.message ? ` (${change.message.split('\n')[0]})` : '')),
+    el('li', {}, unseen(answer) || (answer.truncated ? 'Older changes may be left out.' : '')));
     $('#history').scrollIntoView({ block: 'nearest' });
   }
 }
 
-function describeEdit({ op, set = {}, unset = [] }) {
+function describeEdit({ root, edit: { op, set = {}, unset = [] } }) {
+  if (!root && Object.keys(set).length > 3) return `Wrote ${Object.keys(set).length} of its fields`;
   if (op !== 'patch') return op === 'put' ? 'Wrote the whole record' : 'Deleted it';
-  return [...Object.entries(set).map(([name, value]) => `Set ${name} to ${plain(value)}`), ...unset.map(name => `Cleared ${name}`)].join('; ');
+  return [...Object.entries(set).map(([name, value]) => isMeasurements(value) ? `Changed ${name}` : `Set ${name} to ${plain(value)}`), ...unset.map(name => `Cleared ${name}`)].join('; ');
 }
 
 // valueOf reads what was typed as the kind of value that the field holds.
 function valueOf(name, text, old) {
   const label = labels.get(name) ?? name;
-  const decimal = limits.has(name) ? text.replace(',', '.') : text;
-  if ((numericName.test(name) || isNumber(old)) && /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(decimal)) {
-    if (Math.abs(decimal) > limits.get(name)) throw new Error(`${label} must be between -${limits.get(name)} and ${limits.get(name)}.`);
-    return new Exact(decimal);
-  }
-  if (numericName.test(name)) throw new Error(`${label} must be a plain number${limits.has(name) ? ' of degrees, such as -3.25' : ''}.`);
-  if (name === 'eventDate' && !/^\d{4}(-(0[1-9]|1[0-2])(-(0[1-9]|[12]\d|3[01])([T ]\d\d.*)?)?)?(\/\d{4}.*)?$/.test(text)) {
-    throw new Error('Write the date year first, such as 2025-06-30 or 2025-06-30T14:05Z.');
-  }
+  const decimal = hemispheres.has(name) ? degrees(text, hemispheres.get(name)) ?? text : text;
+  if ((numericName.test(name) || isNumber(old)) && isNumeral(decimal)) return new Exact(decimal);
+  if (hemispheres.has(name)) throw new Error(`Write the ${label.toLowerCase()} as -3.25, or as 3°15.0'${hemispheres.get(name)[1]}.`);
+  if (numericName.test(name)) throw new Error(`${label} must be a plain number.`);
   if (old === undefined || typeof old === 'string' || isNumber(old)) return text;
   try {
     return parse(text);

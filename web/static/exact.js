@@ -26,3 +26,5 @@ export function stringify(value) {
 
 /** A value as a table's cell or a form's input shows it. */
 export const plain = value => value == null ? '' : typeof value === 'string' ? value : stringify(value);
+
+export const isNumeral = text => /^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(text);

@@ -3,17 +3,27 @@
 import { describeBox } from './box.js';
 import { $, el } from './dom.js';
 
-const formParts = ['species', 'bbox', 'from', 'to', 'where'];
+const formParts = ['species', 'taxon', 'bbox', 'from', 'to', 'where', 'absences'];
+const lists = ['species', 'taxon', 'where'];
+const maxNames = 5000;
 const otherParts = filter => Object.keys(filter).filter(name => !formParts.includes(name));
 const describePart = (name, value) => name === 'wkt' ? 'inside a polygon' : `${name.replace('_', ' ')} ${value}`;
 
 export function describeFilter(f) {
-  const parts = [f.species?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
+  const parts = [f.species?.join(' or '), f.taxon?.join(' or '), f.bbox && describeBox(f.bbox), f.from && `from ${f.from}`, f.to && `before ${f.to}`,
     ...f.where ?? [], ...otherParts(f).map(name => describePart(name, f[name]))];
   return parts.filter(Boolean).join(' · ') || 'Everything';
 }
 
+/** Reads a search from the page's address, which spells it as the API does. */
+export function filterInAddress() {
+  const params = new URLSearchParams(location.hash.slice(1));
+  return params.size ? Object.fromEntries([...params].map(([name, value]) => [name, lists.includes(name) ? params.getAll(name) : value])) : undefined;
+}
+
 export class FilterForm {
+  onReset = () => {};
+  names = []; // that this browser has met, the latest first
   onSearch = () => {};
   #filter = {};
   #drawing;
@@ -24,7 +34,9 @@ export class FilterForm {
       event.preventDefault();
       this.#change({});
     };
-    $('#reset').onclick = () => this.search({});
+    $('#reset').onclick = () => this.onReset();
+    $('#absences').onchange = () => this.#change({});
+    this.suggest(JSON.parse(localStorage.getItem('names')) ?? []);
     $('#clear-area').onclick = () => this.#change({ bbox: '' });
     $('#draw').onclick = () => this.#draw();
     for (const name of ['from', 'to']) $(`#${name}`).onchange = ({ target }) => { this.#filter[name] = target.value; };
@@ -34,24 +46,38 @@ export class FilterForm {
   /** What the form says now, a name or a condition still being typed included. */
   get filter() {
     const withTyped = name => [...new Set([...this.#filter[name] ?? [], ...[$(`#${name}`).value.trim()].filter(Boolean)])];
-    const filter = { ...this.#filter, species: withTyped('species'), where: withTyped('where') };
+    const filter = { ...this.#filter, ...Object.fromEntries(lists.map(name => [name, withTyped(name)])), absences: $('#absences').value };
     return Object.fromEntries(Object.entries(filter).filter(([, value]) => value?.length));
+  }
+
+  /** The filter to keep or to fetch. Absences come aboard with the rest, whichever are shown. */
+  get scope() {
+    const { absences, ...scope } = this.filter;
+    return scope;
   }
 
   /** Points out a date that is half typed or doesn't exist, which would otherwise read as no date. */
   check() { return $('#search').reportValidity(); }
 
-  search(filter) {
-    this.#filter = { ...filter };
-    $('#species').value = $('#where').value = '';
-    this.#render();
-    this.onSearch(this.filter);
+  search(filter, options) {
+    this.show(filter);
+    this.onSearch(this.filter, options);
   }
 
-  /** Offers more names while one is typed. */
+  show(filter) {
+    this.#filter = { ...filter };
+    for (const name of lists) $(`#${name}`).value = '';
+    $('#absences').value = filter.absences ?? 'exclude';
+    this.#render();
+  }
+
+  /** Offers more names while one is typed, from now on. */
   suggest(names) {
-    const known = new Set([...$('#known-species').options].map(option => option.value));
-    $('#known-species').append(...names.filter(name => !known.has(name)).map(value => el('option', { value })));
+    this.names = [...new Set([...names, ...this.names])].slice(0, maxNames);
+    localStorage.setItem('names', JSON.stringify(this.names));
+    const offer = (id, values) => $(id).replaceChildren(...[...new Set(values)].sort().map(value => el('option', { value })));
+    offer('#known-species', this.names);
+    offer('#known-groups', this.names.map(name => name.split(' ')[0]));
   }
 
   #change(parts) { if (this.check()) this.search({ ...this.filter, ...parts }); }
@@ -72,7 +98,8 @@ export class FilterForm {
     $('#area').value = f.bbox ? describeBox(f.bbox) : 'Anywhere';
     $('#clear-area').hidden = !f.bbox;
     $('#chips').replaceChildren(
-      ...(f.species ?? []).map(name => chip(el('i', {}, name), { species: f.species.filter(other => other !== name) })),
+      ...['species', 'taxon'].flatMap(part => (f[part] ?? []).map(name =>
+        chip(el('i', {}, part === 'taxon' ? `all ${name}` : name), { [part]: f[part].filter(other => other !== name) }))),
       ...otherParts(f).map(name => chip(describePart(name, f[name]), { [name]: '' })));
     $('#conditions').replaceChildren(...(f.where ?? []).map(text => chip(text, { where: f.where.filter(other => other !== text) })));
     for (const name of ['from', 'to']) $(`#${name}`).value = f[name] ? `${f[name]}-01-01`.slice(0, 10) : ''; // "2020" is 2020-01-01

@@ -1,38 +1,59 @@
 // Wires the parts of the page together. Each part owns some elements of
 // index.html, and tells the others what happened through its on… properties.
+import { Activity } from './activity.js';
+import { opening } from './advice.js';
+import { queryString } from './api.js';
 import { Chart, NoChart } from './chart.js';
 import { Conflicts } from './conflicts.js';
 import { Editor } from './editor.js';
-import { FilterForm } from './filter.js';
+import { FilterForm, filterInAddress } from './filter.js';
+import { Importer } from './importer.js';
 import { Peer } from './peer.js';
 import { Results } from './results.js';
 
 const chart = window.L && window.topojson ? new Chart() : new NoChart();
 const form = new FilterForm(chart);
-const results = new Results(chart);
+const results = new Results(chart, form);
 const editor = new Editor(chart);
 const conflicts = new Conflicts();
 const peer = new Peer(chart, form);
+const activity = new Activity();
+const importer = new Importer();
 
-form.onSearch = filter => results.search(filter);
-results.onSpecies = names => form.suggest(names);
-results.onRecord = chart.onRecord = id => editor.open(id);
+let choosing = new AbortController(); // of a search to open on
+form.onSearch = (filter, options) => {
+  choosing.abort();
+  const address = `#${queryString(filter)}`;
+  if (address !== location.hash) history[location.hash ? 'pushState' : 'replaceState'](null, '', address);
+  results.search(filter, options);
+};
+form.onReset = async () => {
+  choosing.abort();
+  const { signal } = choosing = new AbortController();
+  form.show({});
+  try {
+    const { filter, note } = await opening(activity.status.kept ?? [], signal);
+    form.search(filter, { note });
+  } catch (error) {
+    if (!signal.aborted) results.clear(error.code === 'unreachable' ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
+  }
+};
+const followAddress = () => filterInAddress() ? form.search(filterInAddress()) : form.onReset();
+addEventListener('popstate', followAddress);
+
+results.onRecord = chart.onRecord = activity.onRecord = id => editor.open(id);
 peer.onShowKept = filter => form.search(filter);
-const refresh = editor.onSaved = conflicts.onResolved = () => {
-  results.refresh();
+const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = importer.onImported = () => {
+  if (!results.refresh()) form.onReset();
   peer.poll();
 };
-peer.onSynced = fetched => fetched ? form.search(fetched) : refresh();
+peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let head;
-peer.onStatus = ({ root, kept }) => {
-  results.kept = kept;
-  // Start with what is sure to be aboard; or else with everything, if that is little.
-  if (!head && !results.filter) {
-    if (kept.length) form.search(kept.at(-1));
-    else results.search({}, { asked: false });
-  }
-  if (root !== head) conflicts.refresh();
-  results.noteHead(head = root);
+peer.onStatus = status => {
+  activity.status = status;
+  if (!head && !results.filter) followAddress();
+  if (status.root !== head) conflicts.refresh();
+  results.noteHead(head = status.root);
 };
 peer.poll();

@@ -14,11 +14,11 @@ export class Peer {
   constructor(chart, form) {
     this.chart = chart;
     const syncs = (button, work) => button.onclick = busy(button, work, error => notify(error.code === 'unreachable'
-      ? `The sync did not finish: ${error.message}. Your edits are safe on this computer.` : error.message, true));
+      ? 'The sync did not finish, as no station could be reached in time. Your edits are safe on this computer.' : error.message, true));
     syncs($('#sync'), () => this.#sync());
-    syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.filter));
+    syncs($('#sync-search'), () => form.check() && this.#syncSearch(form.scope));
     syncs($('#hand-over'), () => this.#handOver());
-    $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.filter));
+    $('#keep').onclick = busy($('#keep'), () => form.check() && this.#keep(form.scope));
   }
 
   /** Reads the status now, and again and again from then on. */
@@ -36,21 +36,21 @@ export class Peer {
   }
 
   #render(status) {
-    $('#role').textContent = `${status.role} ${status.peer.slice(0, 8)}`;
-    $('#add').hidden = status.role === 'reader';
+    $('#role').textContent = `${status.role} ${status.name ?? status.peer.slice(0, 8)}`;
+    $('#add').hidden = $('#import').hidden = $('#edit').disabled = status.role === 'reader';
     state($('#link'), status.online, status.role === 'station' ? (status.online ? 'Online' : 'Offline') : status.online ? 'Station in reach' : 'Offline');
     const carried = status.carried ? `, ${count(status.carried, 'commit')} carried` : '';
     state($('#pending'), !status.pending && !carried, (status.pending ? `${count(status.pending_edits, 'edit')} pending` : 'Nothing pending') + carried);
     $('#hand-over').hidden = !status.pending && !carried;
-    this.#renderProgress(status.syncing);
+    this.#renderProgress(status.online ? status.syncing : undefined, status.online);
     this.#renderKept(status.kept);
   }
 
-  #renderProgress({ stage, unit, done, total } = {}) {
+  #renderProgress({ stage, unit, done, total } = {}, online) {
     const amount = n => unit === 'bytes' ? bytes(n) : n.toLocaleString('en');
     const detail = done ? `, ${amount(done)}${total ? ` of ${amount(total)}` : ''}${unit === 'bytes' ? '' : ` ${unit}`}` : '';
     $('#progress').hidden = !stage && !this.#activity;
-    $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : this.#activity ?? '';
+    $('#progress span').textContent = stage ? `Syncing: ${stage}${detail}` : online ? this.#activity ?? '' : 'Looking for a station…';
     if (total) $('#progress progress').value = done / total;
     else $('#progress progress').removeAttribute('value');
   }
@@ -97,8 +97,9 @@ export class Peer {
 
   async #keep(filter) {
     const size = await api.get('measure', filter);
+    const cost = size.aboard ? `about ${bytes(size.bytes)}, all downloaded already` : `about ${bytes(size.bytes)} to download`;
     const age = size.stale ? ` This computer was ${describeStale(size.stale)}: “Sync now” brings what is newer.` : '';
-    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, about ${bytes(size.bytes)} to download.${age}`, 'Keep')) return;
+    if (!await ask(`${describeFilter(filter)}: up to ${count(size.records, 'record')}, ${cost}.${age}`, 'Keep')) return;
     const { records } = await this.#doing('Downloading for offline use…', () => api.post('keep', filter));
     notify(`${count(records, 'record')} kept for offline use.`);
   }

@@ -2,33 +2,43 @@
 // first names that one's root, so the count, the map, each page and a download
 // are all of one snapshot.
 import * as api from './api.js';
+import { alternatives } from './advice.js';
 import { formatBox, parseBox, within } from './box.js';
-import { $, ask, busy, bytes, count, describeStale, el, notify } from './dom.js';
+import { $, ask, busy, bytes, count, describeStale, el, link, notify, save } from './dom.js';
 import { plain } from './exact.js';
+import { reports } from './reports.js';
 
 const pageSize = 100;
+const maxSorted = 10_000;
 const askAbove = 100_000; // records, some 10 MB, that a search may read unasked
 const timeout = '5s'; // without progress; at sea, waiting longer doesn't help
 const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLongitude,minimumDepthInMeters,maximumDepthInMeters,individualCount';
 
 export class Results {
   onRecord = () => {};
-  onSpecies = () => {};
-  kept = []; // filters whose records are aboard
+  #sort; // a field, with a - before it for the reverse
   #run = new AbortController();
   #zoom = new AbortController();
-  #shown; // { filter, root, overview, next }
+  #shown; // { filter, root, overview, next, limit }
 
-  constructor(chart) {
-    this.chart = chart;
+  constructor(chart, form) {
+    [this.chart, this.form] = [chart, form];
     chart.onMove = () => this.#refine().catch(error => error.name === 'AbortError' || notify(error.message, true));
     $('#more-rows').onclick = busy($('#more-rows'), () => this.#addPage(this.#shown));
     $('#refresh').onclick = () => this.refresh();
     $('#download').onchange = busy($('#download'), () => this.#download());
+    $('#reports').onchange = ({ target }) => {
+      reports[target.value]({ ...this.#shown.filter, root: this.#shown.root }, id => this.onRecord(id));
+      target.value = '';
+    };
+    for (const heading of document.querySelectorAll('[data-sort]')) {
+      const button = heading.appendChild(el('button', {}, ...heading.childNodes));
+      button.onclick = busy(button, () => this.#sortBy(heading));
+    }
   }
 
-  /** Searches. Unless `asked`, a large search is left for the user to narrow. */
-  async search(filter, { asked = true, again = false } = {}) {
+  /** Searches, after asking if that would download much. `note` says why, if the page chose the search. */
+  async search(filter, { again = false, note } = {}) {
     this.#run.abort();
     this.#zoom.abort();
     const { signal } = this.#run = new AbortController();
@@ -36,40 +46,54 @@ export class Results {
     this.#shown = undefined;
     this.#say('Searching…');
     try {
-      if (!again && !await this.#affordable(filter, asked, signal)) return this.#clear('Draw an area or name a species to see records.');
+      if (!again && !await this.#affordable(filter, signal)) return this.clear('Draw an area, name a species or give dates, to download less.');
       if (!again && filter.bbox) this.chart.fit(parseBox(filter.bbox));
       const overview = await api.get('map', { ...filter, cell: this.chart.view.cell, timeout }, signal);
-      const shown = { filter, root: overview.root, overview, signal };
+      const shown = { filter, root: overview.root, overview, signal, note };
       await this.#addPage(shown);
       this.#present(shown, !again && !filter.bbox);
+      if (!overview.count) await this.#explain(shown);
     } catch (error) {
       if (signal.aborted) return;
-      this.#clear(error.code === 'unreachable'
-        ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area.' : error.message);
-      $('#summary').className = 'error';
+      this.clear(error.code === 'unreachable'
+        ? 'Part of this search is not aboard, and no station is in reach. Search within a kept area, or open your pending edits in the top bar.' : error.message);
+      $('#summary').className = error.code === 'unreachable' ? 'advice' : 'error';
     }
   }
 
-  refresh() {
-    if (this.#shown) return this.search(this.filter, { again: true });
-    return this.search(this.filter ?? {}, { asked: false });
-  }
+  /** Repeats the last search, if there was one. One that was declined or failed is asked about again. */
+  refresh() { return this.filter && this.search(this.filter, { again: Boolean(this.#shown) }); }
 
   /** Offers newer data, but doesn't fetch it: the link may be dear, and the user is reading. */
   noteHead(root) {
     $('#refresh').hidden = !this.#shown || this.#shown.root === root;
   }
 
-  async #affordable(filter, asked, signal) {
-    // The usual way to be inside a kept filter: to have started from it, and added to it.
-    const same = (a, b) => JSON.stringify(a) === JSON.stringify(b);
-    if (this.kept.some(kept => Object.keys(kept).every(name => same(kept[name], filter[name])))) return true;
+  async #affordable(filter, signal) {
     // Out of reach there is nothing to download, and the search itself says whether it can be answered.
     const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
       if (error.code !== 'unreachable') throw error;
     });
-    return !(size?.records > askAbove) ||
-      asked && ask(`This search reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Search anyway');
+    return !(size?.records > askAbove) || size.aboard ||
+      ask(`This search reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Search anyway');
+  }
+
+  async #explain({ filter, signal }) {
+    const intro = el('p', {}, 'No record meets every part of this search.');
+    $('#advice').replaceChildren(intro);
+    for await (const [text, other, n] of alternatives(filter, this.form.names, signal)) {
+      $('#advice').append(el('p', {}, link(text, () => this.form.search(other)), `: ${count(n, 'record')}`));
+    }
+    if (filter.species) intro.append(' A species must be spelled exactly, with its author if the records give one.');
+    if (filter.taxon) intro.append(' A family or a higher group finds only the records that name it.');
+  }
+
+  async #sortBy(heading) {
+    const field = heading.dataset.sort;
+    this.#sort = this.#sort === field ? `-${field}` : field;
+    document.querySelector('[aria-sort]')?.removeAttribute('aria-sort');
+    heading.ariaSort = this.#sort === field ? 'ascending' : 'descending';
+    if (this.#shown) await this.#addPage(Object.assign(this.#shown, { next: undefined, limit: 0 }));
   }
 
   #present(shown, fit) {
@@ -77,24 +101,27 @@ export class Results {
     if (fit && overview.extent) this.chart.fit(overview.extent.map(Number));
     this.#shown = shown;
     this.chart.show({ records: overview });
-    this.onSpecies(overview.species);
+    this.form.suggest(overview.species);
     const unplaced = overview.count - overview.placed;
     this.#say(el('strong', {}, count(overview.count, 'record')), el('small', { title: `Root ${overview.root}` },
+      shown.note ? `${shown.note} · ` : '', shown.filter.absences === 'exclude' ? 'absences left out · ' : '',
       unplaced ? `${unplaced.toLocaleString('en')} without a place · ` : '', `root ${overview.root.slice(0, 10)}`,
       overview.stale ? ` · ${describeStale(overview.stale)}` : ''));
-    $('#download').disabled = false;
+    $('#download').disabled = $('#reports').disabled = false;
     this.chart.onMove();
   }
 
   #say(...content) {
     $('#summary').className = '';
     $('#summary').replaceChildren(...content);
-    $('#refresh').hidden = $('#download').disabled = true;
+    $('#refresh').hidden = $('#download').disabled = $('#reports').disabled = true;
+    $('#advice').replaceChildren();
   }
 
-  #clear(reason) {
+  clear(reason) {
+    this.#shown = undefined;
     this.#say(reason);
-    $('tbody').replaceChildren();
+    $('#rows').replaceChildren();
     $('#more-rows').hidden = true;
     this.chart.show({ records: undefined });
   }
@@ -115,12 +142,16 @@ export class Results {
   }
 
   async #addPage(shown) {
+    // A sorted answer has no pages, so a longer one replaces it.
     const { filter, root, next: after, signal } = shown;
-    const page = await api.get('query', { ...filter, root, after, fields, limit: pageSize, timeout }, signal);
-    if (!after) $('#scroller').scrollTop = 0;
-    $('tbody')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
-    shown.next = page.next;
-    $('#more-rows').hidden = !page.next;
+    const sort = this.#sort;
+    const limit = sort ? Math.min(maxSorted, 2 * shown.limit || pageSize) : pageSize;
+    const page = await api.get('query', { ...filter, root, after, fields, limit, sort, timeout }, signal);
+    if (sort !== this.#sort) return this.#addPage(Object.assign(shown, { next: undefined, limit: 0 }));
+    if (!shown.limit) $('#scroller').scrollTop = 0;
+    $('#rows')[after ? 'append' : 'replaceChildren'](...page.records.map(record => this.#row(record)));
+    Object.assign(shown, { next: page.next, limit });
+    $('#more-rows').hidden = !page.next && !(sort && limit < Math.min(maxSorted, shown.overview.count));
   }
 
   #row(r) {
@@ -136,8 +167,6 @@ export class Results {
     const format = $('#download').value;
     $('#download').value = '';
     const { name, blob } = await api.file({ ...this.#shown.filter, root: this.#shown.root, format });
-    const link = el('a', { href: URL.createObjectURL(blob), download: name });
-    link.click();
-    setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
+    save(name, blob);
   }
 }

@@ -40,11 +40,31 @@ export class Peer {
   }
 
   /** Makes a serving boat that has synced with this station. */
-  async boat(dir) {
+  async boat(dir, name) {
     const boat = new Peer(dir);
-    boat.run(['join', this.run(['invite', '--role', 'boat']), '--peer', this.listen]);
+    boat.run(['join', this.run(['invite', '--role', 'boat', '--name', name]), '--peer', this.listen]);
     boat.run(['sync']);
     await boat.serve();
     return boat;
   }
 }
+
+export const laptop = { viewport: { width: 1366, height: 800 } };
+export const tablet = { viewport: { width: 820, height: 1180 }, hasTouch: true, isMobile: true };
+
+export const shows = (page, selector, text) => page.locator(selector).filter({ hasText: text }).first().waitFor();
+export const press = (page, name) => page.getByRole('button', { name, exact: true }).click();
+export const picture = (page, name) => process.env.SCREENSHOTS &&
+  page.waitForTimeout(1000).then(() => page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) }));
+
+/** Returns a function that opens pages, whose errors and requests to other sites are added to `problems`. */
+export const opener = (browser, problems) => async (url, device, prepare) => {
+  const page = await (await browser.newContext(device)).newPage();
+  page.on('pageerror', error => problems.push(error.stack));
+  page.on('console', message => message.text().includes('Content Security Policy') && problems.push(message.text()));
+  page.on('request', request => request.url().includes(new URL(url).origin) || problems.push(`asked the internet for ${request.url()}`));
+  page.setDefaultTimeout(20_000);
+  await prepare?.(page);
+  await page.goto(url);
+  return page;
+};

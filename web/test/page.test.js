@@ -7,16 +7,9 @@ import { createServer } from 'node:http';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { browserPath, inRepository, launch, Peer } from './fleet.js';
+import { browserPath, inRepository, laptop, launch, opener, Peer, picture, press, shows, tablet } from './fleet.js';
 
-const laptop = { viewport: { width: 1366, height: 800 } };
-const tablet = { viewport: { width: 820, height: 1180 }, hasTouch: true, isMobile: true };
 const hostile = '<img src=x onerror=alert(1)>';
-
-const shows = (page, selector, text) => page.locator(selector).filter({ hasText: text }).first().waitFor();
-const press = (page, name) => page.getByRole('button', { name, exact: true }).click();
-const picture = (page, name) => process.env.SCREENSHOTS &&
-  page.waitForTimeout(1000).then(() => page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) }));
 
 async function at(page, x, y) {
   const box = await page.locator('#map').boundingBox();
@@ -38,21 +31,12 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     "eventDate":"1986-05-01","individualCount":1,"tag":9007199254740993,"sex":"male"}}`.replace('\n', ''));
   await station.serve();
   station.run(['sync']);
-  boat = await station.boat(join(dir, 'boat'));
+  boat = await station.boat(join(dir, 'boat'), 'Skua');
 
   const problems = [];
-  async function open(url, device, prepare) {
-    const page = await (await browser.newContext(device)).newPage();
-    page.on('pageerror', error => problems.push(error.stack));
-    page.on('console', message => message.text().includes('Content Security Policy') && problems.push(message.text()));
-    page.on('request', request => request.url().includes(url) || problems.push(`asked the internet for ${request.url()}`));
-    page.setDefaultTimeout(20_000);
-    await prepare?.(page);
-    await page.goto(url);
-    return page;
-  }
+  const open = opener(browser, problems);
   const page = await open(boat.url, laptop);
-  const counted = (...filter) => Number(station.run(['query', '--count', ...filter])).toLocaleString('en');
+  const counted = (...filter) => Number(station.run(['query', '--count', '--absences', 'exclude', ...filter])).toLocaleString('en');
   let area;
 
   await t.test('shows many records as density, over coastlines', async () => {
@@ -62,7 +46,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
       .some(tile => tile.getContext('2d').getImageData(100, 100, 1, 1).data.join() === '242,237,223,255'));
     await shows(page, '#link', 'Station in reach');
     await press(page, 'Show more');
-    await page.locator('tbody tr').nth(199).waitFor();
+    await page.locator('#rows tr').nth(199).waitFor();
     await picture(page, 'density');
   });
 
@@ -128,8 +112,10 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     assert.equal(String(JSON.parse(readFileSync(await (await download).path())).features.length), n);
 
     await press(page, 'Reset');
-    await shows(page, '#summary.error', 'not aboard');
-    assert.equal(await page.locator('tbody tr').count(), 0);
+    await shows(page, '#summary', new RegExp(`^${counted(`--bbox=${area}`)} records`));
+    await press(page, 'Clear');
+    await shows(page, '#summary.advice', 'not aboard');
+    assert.equal(await page.locator('#rows tr').count(), 0);
     await page.locator('#kept .show').click();
   });
 
@@ -139,6 +125,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await shows(page, '#summary', /^1 record/);
     await page.getByRole('cell', { name: hostile }).click();
     await shows(page, '#editor-id', 'odd');
+    await press(page, 'Edit');
     assert.equal(await page.getByLabel('tag').inputValue(), '9007199254740993');
     await page.getByLabel('Count', { exact: true }).fill('several');
     await press(page, 'Save');
@@ -179,7 +166,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
   await t.test('in port, syncs, and resolves a conflict with the values side by side', async () => {
     await page.locator('#kept .show').click();
     await press(page, 'Sync now');
-    await page.locator('#progress').waitFor();
+    await shows(page, '#progress', 'Looking for a station');
     await picture(page, 'syncing');
     await station.serve();
     station.run(['sync']);
@@ -198,7 +185,7 @@ test('the web page', { skip: !browserPath && '*** SKIPPED: no chromium on the PA
     await press(page, 'Close');
     assert.equal(JSON.parse(boat.run(['get', 'odd'])).individualCount, 7);
 
-    await page.locator('tbody tr').first().click();
+    await page.locator('#rows tr').first().click();
     await page.getByText('History', { exact: true }).click();
     await shows(page, '#history li', 'Wrote the whole record');
     await picture(page, 'editor');

@@ -1,0 +1,72 @@
+// Who did what: this boat's pending edits, the atlas's latest commits with their undoing, and the members.
+import * as api from './api.js';
+import { $, ask, author, busy, count, el, link, more, notify, panel, table, unseen, when } from './dom.js';
+import { plain } from './exact.js';
+
+const limit = 200;
+const timeout = '5s';
+
+export class Activity {
+  onRecord = () => {};
+  onChanged = () => {};
+  status = {};
+
+  constructor() {
+    $('#pending').onclick = () => this.#pending();
+    $('#show-log').onclick = () => this.#log();
+    $('#show-members').onclick = () => this.#members();
+  }
+
+  #pending() {
+    return panel('Pending edits', async () => {
+      const { pending, count: total } = await api.get('pending', { limit, timeout });
+      const row = p => [p.doc ? link(plain(p.doc.scientificName) || p.id, () => this.onRecord(p.id)) : p.id, plain(p.doc?.eventDate),
+        { put: 'Written', patch: 'Corrected', delete: 'Deleted' }[p.op], author(p), when(p.time)];
+      return [el('p', {}, total ? 'These are saved here, and not yet settled ashore. You can open and correct them wherever they lie.' : 'All your edits are settled ashore.'),
+        table(['Record', 'Date', 'Edit', 'By', 'When'], pending.map(row)), more(total - pending.length)];
+    });
+  }
+
+  #log() {
+    return panel('Changes', async () => {
+      const answer = await api.get('log', { timeout });
+      const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
+      const action = (text, work) => {
+        const button = el('button', {}, text);
+        button.onclick = busy(button, work, error => { $('#panel .error').textContent = error.message; });
+        return button;
+      };
+      const mayWrite = this.status.role !== 'reader';
+      const row = c => [when(c.time), author(c), count(c.edits, 'edit'), c.message?.split('\n')[0] ?? '', mayWrite && c.edits ? action('Undo', () => this.#revert(c)) : ''];
+      return [unseen(answer), table(['When', 'By', 'Size', 'Message', ''], answer.commits.map(row)),
+        el('p', {}, tags.length ? `Named snapshots: ${tags.map(([name]) => name).join(', ')}. ` : '', mayWrite ? action('Name this snapshot', () => this.#tag()) : '')];
+    });
+  }
+
+  async #revert(commit) {
+    if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the rest of its import if it is part of one? What was written since stays.`, 'Undo')) return;
+    const result = await api.postAsking('revert', { root: commit.root }, 'Undo anyway');
+    if (!result) return;
+    this.onChanged();
+    await panel('Undone', () => [el('p', {}, result.edits ? `That is undone by a new commit, which changes ${count(result.edits, 'record')}. ` : 'Nothing was left to undo. ',
+      result.left_alone_count ? `${count(result.left_alone_count, 'record')} had fields that were written since, and those were left alone:` : ''),
+    table(['Record', 'Fields'], (result.left_alone ?? []).map(({ id, fields }) => [link(id, () => this.onRecord(id)), fields?.join(', ') ?? '']))]);
+  }
+
+  async #tag() {
+    const name = await ask('Name the atlas as it is now, for every member. Sync first, so that it includes your edits.', 'Name it', { input: 'Name' });
+    if (!name) return;
+    await api.post('tag', { name, share: true });
+    $('#panel').close();
+    notify(`This snapshot is now called ${name}.`);
+    this.onChanged();
+  }
+
+  #members() {
+    return panel('Members', async () => {
+      const answer = await api.get('members', { timeout });
+      return [unseen(answer), table(['Name', 'Role', 'Last called', 'Id'], answer.members.map(m =>
+        [`${m.name ?? 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '', m.peer.slice(0, 12)]))];
+    });
+  }
+}

@@ -1,0 +1,60 @@
+// Searches that the page proposes: one to open on, and others in place of one that found nothing.
+import * as api from './api.js';
+
+const unasked = 20_000; // records, some 2 MB, that may be read without the user asking
+const timeout = '2s';
+const day = 86_400_000;
+const without = (filter, ...names) => Object.fromEntries(Object.entries(filter).filter(([name]) => !names.includes(name)));
+
+/** Returns the search to open on: what is sure to be aboard, or else everything if that is little, or else the newest records. */
+export async function opening(kept, signal) {
+  if (kept.length) return { filter: kept.at(-1) };
+  const all = await api.get('measure', { timeout }, signal);
+  if (all.records <= (all.aboard ? 50 : 5) * unasked) return { filter: {} };
+  // Bisect for a day since which there are a few thousand. Measuring downloads no records.
+  let [early, late] = [Date.UTC(1900) / day, Math.ceil(Date.now() / day) + 1];
+  const since = days => ({ from: new Date(days * day).toISOString().slice(0, 10) });
+  while (late - early > 1) {
+    const middle = Math.floor((early + late) / 2);
+    const { records } = await api.get('measure', { ...since(middle), timeout }, signal);
+    if (records > unasked) early = middle;
+    else if (late = middle, records > unasked / 5) break;
+  }
+  return { filter: since(late), note: 'The atlas is large, so these are its newest records.' };
+}
+
+/** Yields [what differs, filter, count] for each search near an empty one that finds something and costs little. */
+export async function* alternatives(filter, knownNames, signal) {
+  const { species = [], taxon = [] } = filter;
+  const typed = [...species, ...taxon].filter(name => !knownNames.includes(name));
+  const alike = knownNames.filter(name => typed.some(other => distance(name.toLowerCase(), other.toLowerCase()) <= 2)).slice(0, 3);
+  const nearby = [
+    ...alike.map(name => [`Spelled “${name}”`, { ...without(filter, 'taxon'), species: [name] }]),
+    species.length && !taxon.length && ['As a group, in any case and with any author', { ...without(filter, 'species'), taxon: species }],
+    filter.absences !== 'include' && [filter.absences === 'only' ? 'With presences' : 'With absences', { ...filter, absences: 'include' }],
+    ...[['At any date', 'from', 'to'], ['Anywhere', 'bbox', 'wkt'], ['Without the conditions', 'where'], ['Of any species', 'species', 'taxon']]
+      .map(([text, ...names]) => names.some(name => filter[name]) && [text, without(filter, ...names)]),
+  ];
+  for (const [text, other] of nearby.filter(Boolean)) {
+    try {
+      const size = await api.get('measure', { ...other, timeout }, signal);
+      if (size.records > (size.aboard ? 50 : 1) * unasked) continue;
+      const { count } = await api.get('map', { ...other, cell: 360, timeout }, signal);
+      if (count) yield [text, other, count];
+    } catch (error) {
+      if (error.code !== 'unreachable') throw error;
+    }
+  }
+}
+
+// distance counts the letters to insert, drop or change.
+function distance(a, b) {
+  if (Math.abs(a.length - b.length) > 2) return Infinity;
+  let row = Array.from({ length: b.length + 1 }, (_, j) => j);
+  for (let i = 0; i < a.length; i++) {
+    const above = row;
+    row = [i + 1];
+    for (let j = 0; j < b.length; j++) row.push(Math.min(above[j] + (a[i] !== b[j]), above[j + 1] + 1, row[j] + 1));
+  }
+  return row.at(-1);
+}

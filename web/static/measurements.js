@@ -1,0 +1,51 @@
+// A record's measurements as a table, to read or to edit. Cells that aren't edited keep their exact values.
+import { el, table } from './dom.js';
+import { Exact, isNumeral, plain } from './exact.js';
+
+const columns = { measurementType: 'Measurement', measurementValue: 'Value', measurementUnit: 'Unit' };
+const others = row => Object.keys(row).filter(name => !Object.hasOwn(columns, name));
+
+export const isMeasurements = value => Array.isArray(value) && value.every(row => row?.constructor === Object);
+
+/** Rows that `before` lacks are marked. */
+export function measurementTable(rows, before = rows) {
+  const old = new Set(before.map(plain));
+  const result = table(Object.values(columns), rows.map(row => Object.keys(columns).map(name => plain(row[name]))));
+  rows.forEach((row, i) => Object.assign(result.tBodies[0].rows[i],
+    { className: old.has(plain(row)) ? '' : 'changed', title: others(row).map(name => `${name}: ${plain(row[name])}`).join('\n') }));
+  return result;
+}
+
+export class MeasurementEditor {
+  #body = el('div', { className: 'measurements' });
+
+  constructor(rows = []) {
+    this.rows = [];
+    rows.forEach(row => this.#add(row));
+    const add = el('button', { type: 'button', onclick: () => this.#add({}).querySelector('input').focus() }, 'Add a measurement');
+    this.element = el('div', { className: 'field wide' }, el('span', { className: 'label' }, 'Measurements'), this.#body, add);
+  }
+
+  get value() { return this.rows.filter(row => Object.values(row).some(value => value !== undefined)); }
+
+  #add(old) {
+    const row = { ...old };
+    const input = name => el('input', {
+      value: plain(old[name]), placeholder: columns[name] ?? '', ariaLabel: `${columns[name] ?? name} of measurement ${this.rows.length + 1}`,
+      oninput: ({ target }) => {
+        const text = target.value.trim();
+        row[name] = text === plain(old[name]) ? old[name] : name === 'measurementValue' && isNumeral(text) ? new Exact(text) : text || undefined;
+      },
+    });
+    const remove = () => {
+      this.rows.splice(this.rows.indexOf(row), 1);
+      line.remove();
+    };
+    const line = el('div', {}, ...Object.keys(columns).map(input), el('button', { type: 'button', ariaLabel: 'Remove this measurement', onclick: remove }, '×'));
+    if (others(old).length) {
+      line.append(el('details', {}, el('summary', { className: 'id' }, 'More fields'), ...others(old).map(name => el('label', { className: 'id' }, name, input(name)))));
+    }
+    this.rows.push(row);
+    return this.#body.appendChild(line);
+  }
+}

@@ -1,0 +1,34 @@
+// What else can be asked of the search that is shown: its checklist, its flaws and its credits.
+import * as api from './api.js';
+import { count, el, link, more, panel, save, table } from './dom.js';
+
+const shownRows = 1000;
+
+export const reports = {
+  checklist: search => checklist(search, false),
+  years: search => checklist(search, true),
+
+  flaws: (search, onRecord) => panel('Flaws', async () => {
+    const { flaws, count: total } = await api.get('flaws', { ...search, limit: shownRows });
+    return [el('p', {}, total ? `${count(total, 'value')} can't be right. ` : 'This search has no flawed values. ',
+      'No search by area or date finds a record whose position or date is impossible.'),
+    table(['Record', 'Field', 'Value', 'Problem'], flaws.map(f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])), more(total - flaws.length)];
+  }),
+
+  credits: search => panel('Data sets and licences', async () => {
+    const { datasets, incomplete } = await api.get('credits', search);
+    return [el('p', {}, datasets.length ? 'Every download of this search carries these.' : 'No record of this search is known to have been imported with a credit.',
+      incomplete ? ' Some may be missing, as no station is in reach.' : ''),
+    ...datasets.map(d => el('section', { className: 'conflict' }, el('h3', {}, d.title ?? 'No title'), el('p', { className: 'id' }, count(d.records, 'record')),
+      el('p', {}, d.licence ?? 'No licence is given.'), el('p', {}, d.citation ? `Cite as: ${d.citation}` : '')))];
+  }),
+};
+
+const checklist = (search, byYear) => panel(byYear ? 'Checklist by year' : 'Checklist', async () => {
+  const { checklist: lines, unnamed } = await api.get('checklist', { ...search, by_year: byYear });
+  const headings = ['Species', ...byYear ? ['Year'] : [], 'Records', 'Of which absences'];
+  const rows = lines.map(line => [line.scientificName, ...byYear ? [line.year ?? 'No date'] : [], line.records, line.absences ?? 0]);
+  const csv = () => [headings, ...rows].map(row => `${row.map(cell => `"${String(cell).replaceAll('"', '""')}"`).join(',')}\n`).join('');
+  return [el('p', {}, count(new Set(lines.map(line => line.scientificName)).size, 'name'), unnamed ? `, and ${count(unnamed, 'record')} with none. ` : '. ',
+    link('Save as CSV', () => save('checklist.csv', new Blob([csv()])))), table(headings, rows.slice(0, 10 * shownRows)), more(rows.length - 10 * shownRows)];
+});

@@ -1,0 +1,199 @@
+// A season's daily work on two boats. For the time at sea the station is frozen, so that the boat's packets get no answer at all.
+import assert from 'node:assert/strict';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { browserPath, inRepository, laptop, launch, opener, Peer, picture, press, shows, tablet } from './fleet.js';
+
+const skip = !browserPath && '*** SKIPPED: no chromium on the PATH, and CHROMIUM is not set';
+const measured = (length, weight) => [{ measurementType: 'length', measurementValue: length, measurementUnit: 'cm', measurementMethod: 'board' },
+  { measurementType: 'weight', measurementValue: weight, measurementUnit: 'g' }];
+const cod = { scientificName: 'Gadus morhua', eventDate: '2020-05-01', decimalLatitude: 55.5, decimalLongitude: 3 };
+
+async function shore(t) {
+  const dir = mkdtempSync(join(tmpdir(), 'tidewater-season-'));
+  const [station, browser, boats, problems] = [new Peer(join(dir, 'station')), await launch(), [], []];
+  t.after(async () => {
+    await Promise.all([browser.close(), ...[station, ...boats].map(peer => peer.stop())]);
+    rmSync(dir, { recursive: true });
+    assert.deepEqual(problems, []);
+  });
+  station.run(['init']);
+  return { station, open: opener(browser, problems), boat: async name => boats[boats.push(await station.boat(join(dir, name), name)) - 1] };
+}
+
+test('a season', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  station.run(['import', inRepository('internal/dwc/testdata/dwca-nsbs-v1.6.zip')]);
+  station.commit({ op: 'put', doc: { occurrenceID: 'cod', ...cod, individualCount: 1, measurements: measured(41.5, 700) } },
+    { op: 'put', doc: { occurrenceID: 'none', ...cod, scientificName: 'Molva molva', occurrenceStatus: 'absent' } });
+  await station.serve();
+  station.run(['sync']);
+  const [skua, tern] = [await boat('Skua'), await boat('Tern')];
+  skua.run(['keep', '--bbox=2,54,6,57']);
+  const page = await open(skua.url, laptop);
+  const search = async (label, text) => {
+    await press(page, 'Reset');
+    await page.locator('#search').getByLabel(label).fill(text);
+    await press(page, 'Search');
+  };
+
+  await t.test('completes names, says why it found nothing, and keeps the search in its address', async () => {
+    await page.locator('#known-species option[value="Gadus morhua"]').waitFor({ state: 'attached' });
+    await search('Species', 'gadus morua');
+    await shows(page, '#advice', 'Spelled “Gadus morhua”: 1 record');
+    await picture(page, 'nothing-found');
+    await search('Group', 'molva');
+    await press(page, 'With absences');
+    await shows(page, '#summary', /^1 record/);
+    await page.reload();
+    await shows(page, '#rows', 'Molva molva');
+    await page.goBack();
+    await shows(page, '#summary', /^0 records/);
+  });
+
+  await t.test('sorts all of an answer, and reports on it', async () => {
+    await press(page, 'Reset');
+    await press(page, 'Latitude');
+    await press(page, 'Latitude');
+    const north = Math.max(...skua.run(['query', '--bbox=2,54,6,57']).split('\n').map(line => JSON.parse(line).decimalLatitude));
+    await shows(page, '#rows tr:first-child', String(north));
+    await press(page, 'Show more');
+    await page.locator('#rows tr').nth(199).waitFor();
+    await page.getByLabel('Reports').selectOption('years');
+    await shows(page, '#panel tr', /Gadus morhua\s*2020\s*1/);
+    await picture(page, 'checklist');
+    await press(page, 'Close');
+  });
+
+  await t.test('at sea, reads a record, and edits a measurement in its table', async () => {
+    tern.commit({ op: 'patch', id: 'cod', set: { measurements: measured(41.5, 750), individualCount: 2 } });
+    tern.run(['sync']);
+    station.process.kill('SIGSTOP');
+    await search('Species', 'Gadus morhua');
+    await shows(page, '#summary', /^1 record/);
+    await page.locator('#rows tr').click();
+    await shows(page, '#editor-fields tr', /length\s*41.5\s*cm/);
+    assert.equal(await page.locator('#editor-fields input').count(), 0);
+    await picture(page, 'record');
+    await press(page, 'Edit');
+    await page.getByLabel('Value of measurement 1').fill('42.50');
+    await page.getByLabel('Count', { exact: true }).fill('3');
+    await picture(page, 'measurements');
+    await press(page, 'Save');
+    await shows(page, '#pending', '1 edit pending');
+  });
+
+  await t.test('at sea, warns of flaws, takes degrees and minutes, and finds a record outside the kept area again', async () => {
+    const pad = await open(skua.url, tablet);
+    await press(pad, 'Add a record');
+    const values = { Species: 'Orcinus orca', 'Date and time (UTC)': '2025-02-30', Latitude: "65°30.2'N", Longitude: '3 15 W', Count: '-3' };
+    for (const [label, text] of Object.entries(values)) await pad.locator('#editor').getByLabel(label, { exact: true }).fill(text);
+    await press(pad, 'Save');
+    await shows(pad, '#question', /“2025-02-30” is not a date.*“-3” is not a whole number/s);
+    await picture(pad, 'tablet-warning');
+    await press(pad, 'Save anyway');
+    await press(pad, '2 edits pending');
+    await shows(pad, '#panel tr', /Orcinus orca.*You/);
+    await picture(pad, 'tablet-pending');
+    await press(pad, 'Orcinus orca');
+    await shows(pad, '#editor-fields', /65.503333.*-3.25/);
+    await picture(pad, 'tablet-record');
+    await press(pad, 'Edit');
+    await pad.getByLabel('Count', { exact: true }).fill('3');
+    await press(pad, 'Save');
+    await press(pad, '3 edits pending');
+    await press(pad, 'Orcinus orca');
+    await pad.getByText('History', { exact: true }).click();
+    await shows(pad, '#history li', /You.*Set individualCount to 3/);
+    await press(pad, 'Changes');
+    await shows(pad, '#panel tr', /You.*Corrected on the map/);
+    await shows(pad, '#panel .advice', 'No station is in reach');
+    await picture(pad, 'tablet-changes');
+    assert.doesNotMatch(await pad.locator('body').innerText(), /Syncing|dial |deadline|127\.0\.0\.1/);
+    assert.ok(await pad.evaluate(() => document.documentElement.scrollWidth <= innerWidth), 'the page is wider than the tablet');
+    await pad.close();
+  });
+
+  await t.test('at sea, imports a file after a preview, lists flaws, and downloads with the credits', async () => {
+    await press(page, 'Reset');
+    await press(page, 'Import');
+    const rows = Array.from({ length: 12 }, (_, i) => `Abra nova,55°${i}'N,3,2024-06-01,${i - 1}\n`).join('');
+    await page.locator('[type=file]').setInputFiles({ name: 'haul.csv', mimeType: 'text/csv', buffer: Buffer.from(`species,lat,lon,date,count\n${rows}`) });
+    await press(page, 'Use these columns');
+    await shows(page, '#preview tr', /Abra nova.*55.016667/);
+    await shows(page, '#preview', "can't be right");
+    assert.equal(JSON.parse(skua.run(['status', '--json'])).pending_edits, 3);
+    await picture(page, 'import');
+    await press(page, 'Import these records');
+    await shows(page, '#pending', '15 edits pending');
+    await page.getByLabel('Reports').selectOption('flaws');
+    await shows(page, '#panel tr', /haul:.*individualCount\s*-1/);
+    await picture(page, 'flaws');
+    await press(page, 'Close');
+    await page.getByLabel('Reports').selectOption('credits');
+    await shows(page, '#panel', /North Sea Benthos Survey.*CC-BY/);
+    await picture(page, 'credits');
+    await press(page, 'Close');
+    const download = page.waitForEvent('download');
+    await page.getByLabel('Download').selectOption('csv');
+    assert.match(readFileSync(await (await download).path(), 'utf8'), /CC-BY/);
+  });
+
+  await t.test('in port, names the sides of a conflict, and combines edits of measurements', async () => {
+    station.process.kill('SIGCONT');
+    await press(page, 'Sync now');
+    await press(page, '2 conflicts');
+    await shows(page, '.conflict', /individualCount.*Before: 1.*3\s*Yours.*2\s*Tern/);
+    await picture(page, 'combined');
+    await press(page, 'Keep both edits');
+    await shows(page, '#show-conflicts', '1 conflict');
+    await press(page, 'Close');
+    assert.deepEqual(JSON.parse(skua.run(['get', 'cod'])).measurements, measured(42.5, 750));
+    assert.match(skua.run(['get', 'cod']), /42\.50/);
+  });
+
+  await t.test('another boat lists the members, and undoes the import after being asked', async () => {
+    tern.run(['sync']);
+    const other = await open(tern.url, laptop);
+    await press(other, 'Members');
+    await shows(other, '#panel', /Skua\s*boat\s*20/);
+    await shows(other, '#panel', 'Tern (you)');
+    await picture(other, 'members');
+    await press(other, 'Close');
+    await press(other, 'Changes');
+    await picture(other, 'changes');
+    await other.locator('#panel tr').filter({ hasText: /Skua.*Import haul.csv/ }).getByRole('button').click();
+    await other.locator('#question .primary').click();
+    await shows(other, '#question', /12 records/);
+    assert.equal(tern.run(['query', '--count', '--species', 'Abra nova']), '12');
+    await press(other, 'Undo anyway');
+    await shows(other, '#panel', 'changes 12 records');
+    assert.equal(tern.run(['query', '--count', '--species', 'Abra nova']), '0');
+    await press(other, 'Close');
+    await press(other, 'Sync now');
+    await shows(other, '#notice', 'Synced');
+    await press(other, 'Changes');
+    await press(other, 'Name this snapshot');
+    await other.getByLabel('Name', { exact: true }).fill('paper');
+    await press(other, 'Name it');
+    await shows(other, '#notice', 'now called paper');
+    assert.equal(station.run(['query', '--root', 'paper', '--count', '--species', 'Gadus morhua']), '1');
+  });
+});
+
+test('a large atlas opens on its newest records, and Reset goes back to them', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  const record = (_, i) => JSON.stringify({ occurrenceID: `r${i}`, ...cod, eventDate: `${1950 + i % 70}`, decimalLatitude: 50 + i % 1000 / 100 });
+  station.run(['import', '-'], Array.from({ length: 105_000 }, record).join('\n'));
+  await station.serve();
+  const page = await open((await boat('Skua')).url, laptop);
+  await shows(page, '#summary', /^1?\d,\d00 records.*newest/);
+  await page.getByLabel('From').fill('');
+  await press(page, 'Search');
+  await shows(page, '#question', 'may download 14 MB');
+  await press(page, 'Cancel');
+  await press(page, 'Reset');
+  await shows(page, '#summary', /^1?\d,\d00 records.*newest/);
+});
