@@ -88,14 +88,18 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Credits {
-		finder := credit.Finder{Reader: p.db.Shop().Reader, FindRuns: p.db.FindRuns}
-		result.Credits, err = finder.Find(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), tally)
+		result.Credits, err = p.credits(ctx, tally)
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
 		PendingEdits: reading.PendingEdits, Fetched: reading.Fetched.Nodes, FetchedBytes: reading.Fetched.Bytes,
 	}
 	return result, p.explain(ctx, err, root.Version)
+}
+
+func (p *Peer) credits(ctx context.Context, t credit.Tally) (*Credits, error) {
+	finder := credit.Finder{Reader: p.db.Shop().Reader, FindRuns: p.db.FindRuns}
+	return finder.Find(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), t)
 }
 
 // explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
@@ -252,12 +256,13 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 
 // Keep implements DB.
 func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
-	version, records, err := p.db.Keep(ctx, index.Filter(f))
+	tally := credit.Tally{}
+	version, records, err := p.db.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {
 		return KeepResult{}, err
 	}
 	// This notes the credits for exports at sea. If it fails, those will say that some may be missing.
-	_, _ = p.Query(ctx, Query{Filter: f, Count: true, Credits: true}, io.Discard)
+	_, _ = p.credits(ctx, tally)
 	named, err := p.db.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }

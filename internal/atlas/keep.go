@@ -53,8 +53,8 @@ func (db *DB) Measure(ctx context.Context, filter index.Filter) (entries uint64,
 }
 
 // Keep fetches a filter's data and holds it from now on. It returns the version
-// that it read, and how many records match there.
-func (db *DB) Keep(ctx context.Context, filter index.Filter) (history.Version, int64, error) {
+// that it read, and how many records match there. It passes each to any observers.
+func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(record.State)) (history.Version, int64, error) {
 	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
 		return history.Version{}, 0, err
@@ -62,7 +62,13 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter) (history.Version, i
 	defer db.keepMu.Unlock()
 	head := db.Head()
 	var records int64
-	reading, err := db.Query(ctx, head, Query{Filter: filter}, func([]byte, record.State) error { records++; return nil })
+	reading, err := db.Query(ctx, head, Query{Filter: filter}, func(_ []byte, s record.State) error {
+		records++
+		for _, observe := range observers {
+			observe(s)
+		}
+		return nil
+	})
 	if err != nil {
 		return head, 0, err
 	}

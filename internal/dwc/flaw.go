@@ -101,7 +101,9 @@ func (o object) problem(f field) (kind, problem string) {
 	case "individualCount":
 		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number from 0")
 	}
-	if t, ok := terms()[strings.ToLower(f.name)]; ok && t.name != f.name {
+	if terms()[f.name].name == f.name {
+		return "", ""
+	} else if t, ok := terms()[strings.ToLower(f.name)]; ok {
 		return "field_name", "is under a name that differs from the standard " + t.name + " only in case"
 	}
 	return "", ""

@@ -51,12 +51,12 @@ measurementMethod measurementRemarks`
 
 type term struct{ name, space string }
 
-// terms finds a term by its name in lower case.
+// terms finds a term by its name, as it is spelled or in lower case.
 var terms = sync.OnceValue(func() map[string]term {
 	m := map[string]term{}
 	for space, names := range map[string]string{dcSpace: dcTerms, obisSpace: obisTerms, dwcSpace: dwcTerms} {
 		for name := range strings.FieldsSeq(names) {
-			m[strings.ToLower(name)] = term{name, space}
+			m[name], m[strings.ToLower(name)] = term{name, space}, term{name, space}
 		}
 	}
 	return m
