@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/combine"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
@@ -67,6 +68,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 			conflict := newConflict(id, c, author)
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = atlas.ValueBefore(ctx, p.db, id, c)
+				conflict.Combined = combined(conflict)
 			}
 			if err := encoder.Encode(conflict); err != nil {
 				return err
@@ -83,6 +85,18 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 		return p.explain(ctx, err, named.Version)
 	}
 	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
+}
+
+// combined returns the value that holds all of a conflict's edits, or nil if there is none.
+func combined(c Conflict) json.RawMessage {
+	if c.Before == nil {
+		return nil
+	}
+	var sides []json.RawMessage
+	for _, v := range c.Values {
+		sides = append(sides, v.Value)
+	}
+	return combine.Lists(c.Before, sides...)
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.

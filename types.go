@@ -173,6 +173,8 @@ type Conflict struct {
 	Values []ConflictValue `json:"values"` // the one that queries show comes first
 	// Before is what the field held before them, if ExplainConflicts was asked for it and could reach it.
 	Before json.RawMessage `json:"before,omitempty"`
+	// Combined comes with Before if the field is a list, such as of measurements, whose edits don't contradict each other. It holds them all.
+	Combined json.RawMessage `json:"combined,omitempty"`
 }
 
 // ConflictValue is one side of a conflict. Unset is null.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/credit"
 	"tidewater/internal/op"
 )
 
@@ -79,6 +81,9 @@ func describeCommit(c tidewater.CommitInfo) string {
 	}
 	if c.Root == "" {
 		return fmt.Sprintf("(not aboard)  %s  %s", when, who)
+	}
+	if dataset, message := credit.Parse(c.Message); dataset != (credit.Credit{}) {
+		c.Message = cmp.Or(message, dataset.Title, dataset.Licence)
 	}
 	return strings.TrimSpace(fmt.Sprintf("%s  %s  %s  %s  %s", short(c.Root), when, who, count(c.Edits, "edit"), printable(c.Message)))
 }

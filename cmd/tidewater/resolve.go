@@ -1,32 +1,46 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"math"
 
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/op"
 )
 
 func (a *app) resolveCommand() *cobra.Command {
-	return &cobra.Command{
+	var combine bool
+	cmd := &cobra.Command{
 		Use:   "resolve ID FIELD=VALUE",
 		Short: "End a conflict by choosing a value",
 		Long: `Resolve commits one value for a field that is in conflict, and prints the
 commit's root. The value null unsets the field. Where a delete met an edit,
 _deleted=true deletes the record and _deleted=false keeps it.
 
+With --combine, name only the field: a list, such as measurements, in which the
+edits changed different things. It commits a list with all of them.
+
 ` + valueHelp,
 		Example: `  tidewater resolve haul-7/1 "scientificName=Gadus morhua"
-  tidewater resolve haul-7/2 _deleted=false`,
+  tidewater resolve haul-7/2 _deleted=false
+  tidewater resolve haul-7/3 measurements --combine`,
 		Args: noEmptyArgs(cobra.ExactArgs(2)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			field, value, err := parseAssignment(args[1])
+			r, err := tidewater.Resolution{ID: args[0], Field: args[1]}, error(nil)
+			if combine {
+				r.Value, err = a.combinedValue(r.ID, r.Field)
+			} else {
+				r.Field, r.Value, err = parseAssignment(args[1])
+			}
 			if err != nil {
 				return err
 			}
 			result, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.CommitResult, error) {
-				return db.Resolve(ctx, tidewater.Resolution{ID: args[0], Field: field, Value: value})
+				return db.Resolve(ctx, r)
 			})
 			if err != nil {
 				return err
@@ -34,4 +48,31 @@ _deleted=true deletes the record and _deleted=false keeps it.
 			return a.reportLine(result, "%s", result.Root)
 		},
 	}
+	cmd.Flags().BoolVar(&combine, "combine", false, "keep every side's edits of a list of measurements")
+	return cmd
+}
+
+func (a *app) combinedValue(id, field string) (json.RawMessage, error) {
+	var lines bytes.Buffer
+	err := a.tell(func(ctx context.Context, db tidewater.DB) error {
+		return db.ExplainConflicts(ctx, tidewater.ConflictQuery{ID: id, Before: math.MaxInt32}, &lines)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for line := range bytes.Lines(lines.Bytes()) {
+		var c tidewater.Conflict
+		switch err := json.Unmarshal(line, &c); {
+		case err != nil:
+			return nil, err
+		case c.Field != field:
+		case c.Before == nil:
+			return nil, op.Unreachable("what %q held before the conflict is out of reach; try again in port, or choose a value", field)
+		case c.Combined == nil:
+			return nil, op.BadInput("%q is no list of measurements, or its edits changed the same one; choose a value", field)
+		default:
+			return c.Combined, nil
+		}
+	}
+	return nil, op.BadInput("record %q has no conflict in field %q", id, field)
 }

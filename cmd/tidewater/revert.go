@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -59,9 +58,7 @@ func (a *app) askingFirst(file string, ask *bool, write func() error) error {
 	if err = write(); !errors.Is(err, tidewater.ErrUnconfirmed) {
 		return err
 	}
-	fmt.Fprintf(a.stderr, "Warning: %v. Go on? [y/N] ", err)
-	answer, _ := bufio.NewReader(a.stdin).ReadString('\n')
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+	if !a.confirm(fmt.Sprintf("Warning: %v. Go on?", err)) {
 		return op.BadInput("nothing was written")
 	}
 	*ask = false

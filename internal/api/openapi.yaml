@@ -180,6 +180,7 @@ paths:
         - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
         - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
         - {name: replace, in: query, schema: {type: boolean}}
+        - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
         - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
         - {name: message, in: query, schema: {type: string}}
         - {name: sheet, in: query, schema: {type: string}}
@@ -240,7 +241,7 @@ paths:
     get:
       operationId: pending
       summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
-      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: The records, in order of id.
@@ -699,6 +700,7 @@ components:
         id: *string
         field: {type: string, description: _deleted for a delete against an edit.}
         before: {nullable: true, description: What the field held before these values.}
+        combined: {type: array, items: {type: object}, description: "For a list whose edits do not contradict each other, the value that holds them all."}
         values:
           type: array
           minItems: 2

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/editblock"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -59,9 +60,10 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	if err = f.fold(ctx); err == nil {
 		err = askFirst(ctx, db, f.parent, f.in)
 	}
+	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
 	case err != nil:
-	case f.in.bytes <= smallCommitBytes:
+	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
 			w.Root, err = db.commitSmall(ctx, f.parent, message, edits)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -27,7 +28,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	}
 	head, release := db.holdHead()
 	defer release()
-	r := reverter{db: db, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet()}
+	r := reverter{db: db, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}}
 	defer r.touched.Close()
 	first, last, err := r.readCommits(ctx, target)
 	if err != nil {
@@ -50,6 +51,12 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err := cmp.Or(err, w.Close(), r.past.Err()); err != nil || lines.Rows() == 0 {
 		return Written{}, err
 	}
+	// Restored records get this commit's dot, so its message takes over their credits.
+	credits, err := credit.Finder{Reader: db.reader, FindRuns: db.FindRuns}.Find(ctx, r.restored)
+	if err != nil {
+		return Written{}, err
+	}
+	message = credits.Joined().Message(cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
 	// The log goes first. If the commit then fails, the next import merely compares those rows with their records.
 	if err := forgetImported(ctx, db, lines, last.Dot.Writer); err != nil {
 		return Written{}, err
@@ -57,7 +64,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	it := lines.Read(nil, nil)
 	defer it.Close()
 	// On the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
-	return db.Commit(ctx, &valueReader{it: it}, &head, cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
+	return db.Commit(ctx, &valueReader{it: it}, &head, message)
 }
 
 func (c Logged) tip() history.Tip {
@@ -69,6 +76,7 @@ type reverter struct {
 	authors   *Authors
 	leftAlone func(id string, fields []string)
 	touched   *sheet.Set    // the keys of the documents that the commits edit
+	restored  credit.Tally  // the records that come back from being deleted
 	past      *history.Past // of the last of them, itself included
 }
 
@@ -147,6 +155,9 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys, ou
 		e, left := inverse(states[0][i], after, now, r.writtenSince(ctx, after, now))
 		if e.ID = id; len(left) > 0 {
 			r.leftAlone(string(id), left)
+		}
+		if e.Op == record.Put {
+			r.restored.Add(states[0][i])
 		}
 		if e.Op != 0 {
 			if err := out.Add(id, append(e.AppendJSON(nil), '\n')); err != nil {

@@ -4,24 +4,21 @@ package combine
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
-
-	"tidewater/internal/op"
 )
 
 // Lists returns a list of objects with every side's changes to before, which may be null.
-// It fails with op.ErrBadInput if a value is no such list, or if two changes contradict each other.
-func Lists(before json.RawMessage, sides ...json.RawMessage) (json.RawMessage, error) {
+// It returns nil if a value is no such list, or if two changes contradict each other.
+func Lists(before json.RawMessage, sides ...json.RawMessage) json.RawMessage {
 	lists := make([][]gjson.Result, 1+len(sides))
 	for i, raw := range append([]json.RawMessage{before}, sides...) {
 		value := gjson.ParseBytes(raw)
 		lists[i] = value.Array()
 		if value.Type != gjson.Null && !value.IsArray() || slices.ContainsFunc(lists[i], func(r gjson.Result) bool { return !r.IsObject() }) {
-			return nil, op.BadInput("only lists of objects, such as measurements, can be combined; choose a value")
+			return nil
 		}
 	}
 	base := lists[0]
@@ -45,16 +42,12 @@ func Lists(before json.RawMessage, sides ...json.RawMessage) (json.RawMessage, e
 	for i, old := range base {
 		merged, ok := mergeRow(old, versions[i])
 		if !ok {
-			return nil, op.BadInput("both edits changed the measurement %s, so they can't be combined; choose a value", label(old))
+			return nil
 		} else if merged != "" {
 			rows = append(rows, merged)
 		}
 	}
-	return json.RawMessage("[" + strings.Join(append(rows, added...), ",") + "]"), nil
-}
-
-func label(r gjson.Result) string {
-	return fmt.Sprintf("%.80q", r.Get("measurementType").String())
+	return json.RawMessage("[" + strings.Join(append(rows, added...), ",") + "]")
 }
 
 // align finds what has become of each row of base, and which rows are new. Rows need have no

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,21 @@ func (c *Credits) Lines() (lines []string) {
 		lines = append(lines, "Some records may be of data sets whose credits were out of reach. Export again with a station in reach before you pass them on.")
 	}
 	return lines
+}
+
+// Joined returns one credit that names all the data sets.
+func (c *Credits) Joined() (all Credit) {
+	join := func(to *string, part string) {
+		if !strings.Contains(*to, part) {
+			*to = strings.TrimPrefix(*to+"; "+part, "; ")
+		}
+	}
+	for _, d := range c.Datasets {
+		join(&all.Title, d.Title)
+		join(&all.Licence, d.Licence)
+		join(&all.Citation, d.Citation)
+	}
+	return all
 }
 
 // A Tally counts records by the commits that wrote them.
@@ -124,7 +140,7 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 	for _, info := range runs {
 		g.Go(func() (err error) {
 			n := note{First: info.First, Last: info.Last}
-			if info.First == info.Last { // an import's commits each have a run to themselves
+			if info.First == info.Last { // a commit with a credit has a run to itself
 				n.Credit, err = f.read(ctx, info)
 			}
 			if mu.Lock(); err == nil {

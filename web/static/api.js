@@ -46,10 +46,13 @@ export async function post(path, body = {}) {
   return parse(await (await send(path, {}, init)).text());
 }
 
-/** Posts a commit, but asks first if the peer says that it replaces much of others' work. Resolves to undefined if the user declines. */
-export const postAsking = (path, body, verb) => post(path, { ...body, ask: true }).catch(async error => {
+/**
+ * Calls write({ ask: true }), and write({}) if the peer says that it would replace much of others' work and the user agrees.
+ * Resolves to undefined if the user declines.
+ */
+export const askingFirst = (verb, write) => write({ ask: true }).catch(async error => {
   if (error.code !== 'confirm') throw error;
-  return await ask(error.message, verb) ? post(path, body) : undefined;
+  return await ask(`Careful: ${error.message}.`, verb) ? write({}) : undefined;
 });
 
 export async function upload(path, params, body, signal) {

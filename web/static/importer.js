@@ -1,6 +1,6 @@
 // Importing a file. Every change to the form runs a dry run, and only what has been previewed can be imported.
 import * as api from './api.js';
-import { $, ask, busy, count, el, link, notify, table } from './dom.js';
+import { $, busy, count, el, link, notify, table } from './dom.js';
 import { plain } from './exact.js';
 
 const previewed = ['occurrenceID', 'scientificName', 'eventDate', 'decimalLatitude', 'decimalLongitude', 'individualCount'];
@@ -64,8 +64,9 @@ export class Importer {
   }
 
   async #import() {
-    if (this.#form.replace.checked && !await ask('This overwrites what other members wrote in these records, with no conflicts.', 'Overwrite')) return;
-    const result = await this.#send({ message: `Import ${this.#form.file.files[0].name}` });
+    const message = `Import ${this.#form.file.files[0].name}`;
+    const result = await api.askingFirst('Import anyway', options => this.#send({ message, ...options }));
+    if (!result) return;
     $('#importer').close();
     notify(`Imported ${describe(result)} “Changes” can undo it.`);
     this.onImported();
