@@ -99,7 +99,7 @@ func (o object) problem(f field) (kind, problem string) {
 	case "decimalLongitude":
 		return unless(within(-180, 180, false), "position", "is not a number from -180 to 180")
 	case "individualCount":
-		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number from 0")
+		return unless(within(0, math.MaxFloat64, true), "count", "is not a whole number of 0 or more")
 	}
 	if terms()[f.name].name == f.name {
 		return "", ""

@@ -1,10 +1,10 @@
 // Who did what: this boat's pending edits, the atlas's latest commits with their undoing, and the members.
+// No request here names a timeout, so that at sea the peer answers at once from what is aboard.
 import * as api from './api.js';
 import { $, ask, author, busy, count, el, link, more, notify, panel, table, unseen, when } from './dom.js';
 import { plain } from './exact.js';
 
 const limit = 200;
-const timeout = '5s';
 
 export class Activity {
   onRecord = () => {};
@@ -19,7 +19,7 @@ export class Activity {
 
   #pending() {
     return panel('Pending edits', async () => {
-      const { pending, count: total } = await api.get('pending', { limit, timeout });
+      const { pending, count: total } = await api.get('pending', { limit });
       const row = p => [p.doc ? link(plain(p.doc.scientificName) || p.id, () => this.onRecord(p.id)) : p.id, plain(p.doc?.eventDate),
         { put: 'Written', patch: 'Corrected', delete: 'Deleted' }[p.op], author(p), when(p.time)];
       return [el('p', {}, total ? 'These are saved here, and not yet settled ashore. You can open and correct them wherever they lie.' : 'All your edits are settled ashore.'),
@@ -29,7 +29,7 @@ export class Activity {
 
   #log() {
     return panel('Changes', async () => {
-      const answer = await api.get('log', { timeout });
+      const answer = await api.get('log');
       const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
       const action = (text, work) => {
         const button = el('button', {}, text);
@@ -64,7 +64,7 @@ export class Activity {
 
   #members() {
     return panel('Members', async () => {
-      const answer = await api.get('members', { timeout });
+      const answer = await api.get('members');
       return [unseen(answer), table(['Name', 'Role', 'Last called', 'Id'], answer.members.map(m =>
         [`${m.name ?? 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '', m.peer.slice(0, 12)]))];
     });

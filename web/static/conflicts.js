@@ -22,7 +22,7 @@ export class Conflicts {
     const request = ++this.#latest;
     const button = $('#show-conflicts');
     try {
-      const answer = await api.get('conflicts', { limit: pageSize, timeout: '5s' });
+      const answer = await api.get('conflicts', { limit: pageSize });
       if (request === this.#latest) Object.assign(button, { hidden: !answer.count, textContent: count(answer.count, 'conflict') });
       if (redraw) await this.#list(answer);
     } catch (error) {
@@ -34,7 +34,7 @@ export class Conflicts {
 
   async #list(answer) {
     // Only the conflicts of one record come with the value before them, and with their edits combined.
-    const detailed = conflict => api.get('conflicts', { id: conflict.id, timeout: '2s' })
+    const detailed = conflict => api.get('conflicts', { id: conflict.id })
       .then(one => one.conflicts.find(({ field }) => field === conflict.field) ?? conflict, () => conflict);
     const [conflicts, total] = [await Promise.all(answer.conflicts.map(detailed)), answer.count];
     const rest = total - conflicts.length;

@@ -16,7 +16,7 @@ export function bytes(n) {
   return `${Number((n / 1000 ** power).toPrecision(2))} ${['bytes', 'kB', 'MB', 'GB', 'TB'][power]}`;
 }
 
-export const when = time => `${new Date(time).toISOString().slice(0, 19).replace('T', ' ')} UTC`;
+export const when = time => `${new Date(time).toISOString().slice(0, 19).replace('T', '\xa0')}\xa0UTC`;
 
 /** Shows a message at the foot of the page. Bad news stays until it is clicked or replaced. */
 export function notify(text, bad = false) {
@@ -48,6 +48,7 @@ export function ask(text, verb, { input: label, secret = false } = {}) {
   $('#question .primary').textContent = verb;
   dialog.returnValue = '';
   dialog.showModal();
+  if (!label) $('#question [value=""]').focus(); // so that a second Enter doesn't agree unread
   return new Promise(resolve => dialog.addEventListener('close',
     () => resolve(dialog.returnValue === 'yes' && (!label || input.value.trim())), { once: true }));
 }

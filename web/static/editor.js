@@ -173,7 +173,7 @@ export class Editor {
 
   async #showHistory() {
     $('#history ol').replaceChildren();
-    const answer = await api.get('history', { id: this.#doc.occurrenceID, timeout: '5s' });
+    const answer = await api.get('history', { id: this.#doc.occurrenceID });
     $('#history ol').replaceChildren(...answer.changes.map(change => el('li', {}, el('div', { className: 'id' }, `${author(change)}, ${when(change.time)}`),
       describeEdit(change), change.message ? ` (${change.message.split('\n')[0]})` : '')),
     el('li', {}, unseen(answer) || (answer.truncated ? 'Older changes may be left out.' : '')));

@@ -41,7 +41,7 @@ export class Importer {
       const { sample = [], notes = [], credit, suggested_map: suggested } = result.summary;
       $('#preview').replaceChildren(el('h3', {}, describe(result)), this.#suggest(suggested),
         el('div', { className: 'wide-table' }, table(['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'], sample.map(r => previewed.map(name => plain(r[name]))))),
-        ...notes.map(note => el('details', {}, el('summary', {}, `${note.meaning}: ${note.count.toLocaleString('en')}`),
+        ...notes.map(note => el('details', { open: note.kind === 'flaw' }, el('summary', {}, `${withoutFlags(note.meaning)}: ${note.count.toLocaleString('en')}`),
           ...note.examples.map(example => el('p', { className: 'id' }, example)))),
         credit ? el('p', { className: 'id' }, `Downloads will credit: ${Object.values(credit).join(' · ')}`) : '');
       this.#go.hidden = !result.records;
@@ -72,6 +72,9 @@ export class Importer {
     this.onImported();
   }
 }
+
+// The summary is also the command's, and says in brackets which of its flags would help.
+const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');
 
 function describe(r) {
   const parts = r.unchecked ? [`${r.unchecked} can't be compared with the atlas until a station is in reach`] : [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`];
