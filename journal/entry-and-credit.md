@@ -47,3 +47,9 @@ alone would take the removal of a first row for an edit of all the rest. If two 
 ## What the page opens on
 With nothing kept and more than 100,000 records, it used to open on an empty map. It now bisects on dates with `measure`, which downloads no
 records, for a day since which there are at most 20,000. That takes up to 16 requests.
+
+## With the link cut
+The browser tests kill the station in one voyage and freeze it in the other. It was also tried by hand, with the station in a network
+namespace whose link was set down, and the boat syncing by itself. Saving took 0.2 s, the bar said *Offline* after 10 s and never *Syncing*, and
+history, changes, members and pending edits each came within 0.2 s. A search beyond the kept area took 7.4 s to fail, as it waited first for its
+measure and then for itself; offline it now stops at the first.

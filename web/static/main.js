@@ -51,7 +51,7 @@ peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
 let head;
 peer.onStatus = status => {
-  activity.status = status;
+  [activity.status, results.online] = [status, status.online];
   if (!head && !results.filter) followAddress();
   if (status.root !== head) conflicts.refresh();
   results.noteHead(head = status.root);

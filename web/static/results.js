@@ -16,6 +16,7 @@ const fields = 'occurrenceID,scientificName,eventDate,decimalLatitude,decimalLon
 
 export class Results {
   onRecord = () => {};
+  online = true;
   #sort; // a field, with a - before it for the reverse
   #run = new AbortController();
   #zoom = new AbortController();
@@ -70,9 +71,9 @@ export class Results {
   }
 
   async #affordable(filter, signal) {
-    // Out of reach there is nothing to download, and the search itself says whether it can be answered.
+    // Only a search that isn't aboard needs a station to be measured. If the link is merely slow, the search itself may do better.
     const size = await api.get('measure', { ...filter, timeout: '2s' }, signal).catch(error => {
-      if (error.code !== 'unreachable') throw error;
+      if (error.code !== 'unreachable' || !this.online) throw error;
     });
     return !(size?.records > askAbove) || size.aboard ||
       ask(`This search reads up to ${count(size.records, 'record')}, and may download ${bytes(size.bytes)}.`, 'Search anyway');
