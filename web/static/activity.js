@@ -45,7 +45,8 @@ export class Activity {
 
   async #revert(commit) {
     if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the rest of its import if it is part of one? What was written since stays.`, 'Undo')) return;
-    const result = await api.askingFirst('Undo anyway', options => api.post('revert', { root: commit.root, ...options }));
+    const result = await api.askingFirst('Undo anyway', options => api.post('revert', { root: commit.root, ...options }))
+      .catch(error => { throw new Error(error.description ?? error.message); }); // which says what else can be done at sea
     if (!result) return;
     this.onChanged();
     await panel('Undone', () => [el('p', {}, result.edits ? `That is undone by a new commit, which changes ${count(result.edits, 'record')}. ` : 'Nothing was left to undo. ',
