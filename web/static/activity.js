@@ -67,7 +67,7 @@ export class Activity {
     return panel('Members', async () => {
       const answer = await api.get('members');
       return [unseen(answer), table(['Name', 'Role', 'Last called', 'Id'], answer.members.map(m =>
-        [`${m.name ?? 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '', m.peer.slice(0, 12)]))];
+        [`${m.name || 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '', m.peer.slice(0, 12)]))];
     });
   }
 }

@@ -9,7 +9,7 @@ export const reports = {
   years: search => checklist(search, true),
 
   flaws: (search, onRecord) => panel('Flaws', async () => {
-    const { flaws, count: total } = await api.get('flaws', { ...search, limit: shownRows });
+    const { flaws, count: total } = await api.get('flaws', { ...search, absences: 'include', limit: shownRows });
     return [el('p', {}, total ? `${count(total, 'value')} can't be right. ` : 'This search has no flawed values. ',
       'No search by area or date finds a record whose position or date is impossible.'),
     table(['Record', 'Field', 'Value', 'Problem'], flaws.map(f => [link(f.id, () => onRecord(f.id)), f.field, f.value, f.problem])), more(total - flaws.length)];
