@@ -78,6 +78,12 @@ var termKeys = func() (keys [256]string) {
 	return keys
 }()
 
+// IsTerm reports whether name is one of the common terms.
+func IsTerm(name string) bool {
+	_, ok := termCodes[name]
+	return ok
+}
+
 // TermLike returns the common term that differs from name at most in case, or else name.
 func TermLike(name string) string {
 	for _, term := range terms {

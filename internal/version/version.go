@@ -10,7 +10,8 @@
 //	2027-01-05  shore 1     The first with a number.
 //	2027-01-05  socket 2    Unknown and missing fields are refused.
 //	2027-01-05  shore 2     Custodians fetch new segments after the vote, in place of being shipped them. Replays.
-//	2027-01-05  socket 3    A query can ask for its answer packed.
+//	2027-01-05  protocol 2  Stations answer for the directory: names, shared tags and the list of members.
+//	2027-01-05  socket 3    Pending records, revert, names, members and shared tags. Packed answers.
 package version
 
 import (
@@ -22,7 +23,7 @@ const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
 	Folder = 1
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 1
+	Protocol = 2
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
 	OldestProtocol = 1
 	// Shore is the version of the calls between stations, who must all have the same.

@@ -25,16 +25,18 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 	case epoch.Closed:
 		delete(p.attached, e.From)
 	}
+	if leading := p.machine.Leading(); leading != p.leads { // a term begins or ends
+		p.leads = leading
+		clear(p.attached)
+		return
+	}
 	var ended []*flight
 	var replayed []epoch.Replayed
 	failed := 0
 	for _, action := range actions {
 		switch a := action.(type) {
 		case epoch.SendDown:
-			if _, opened := event.(epoch.Opened); a.Leading != nil && !opened { // a term begins or ends
-				clear(p.attached)
-				return
-			} else if a.Replayed != nil && a.Replayed.Err == "" {
+			if a.Replayed != nil && a.Replayed.Err == "" {
 				replayed = append(replayed, *a.Replayed)
 			}
 		case epoch.Warn:
