@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/credit"
 	"tidewater/internal/op"
 )
 
@@ -19,6 +20,10 @@ var (
 	ErrNotFound = errors.New("no such record")
 	// ErrCollected matches a read at a root whose trees are no longer kept.
 	ErrCollected = atlas.ErrCollected
+	// ErrPartial comes beside an answer that has only what is aboard, and says what is missing. Such an error matches ErrUnreachable too.
+	ErrPartial = atlas.ErrPartial
+	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
+	ErrUnconfirmed = atlas.ErrUnconfirmed
 	// ErrBusy matches a folder that another process has open.
 	ErrBusy = errors.New("another process has this folder open")
 )
@@ -64,7 +69,18 @@ type Query struct {
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
 	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
+	// Packed writes whole records in a smaller form, for a caller that holds
+	// them before it uses them. [Unpack] makes NDJSON of it. It can't be combined with Fields.
+	Packed bool `json:"packed,omitempty"`
+	// Credits also looks up the data sets that the records were imported with, which can take two round trips.
+	Credits bool `json:"credits,omitempty"`
 }
+
+// A Credit is a data set's title, licence and citation. Pass Credit.Message as the message of an import.
+type Credit = credit.Credit
+
+// Credits lists the data sets of an answer's records.
+type Credits = credit.Credits
 
 // QueryResult describes a complete answer.
 type QueryResult struct {
@@ -73,9 +89,10 @@ type QueryResult struct {
 	Next    string `json:"next,omitempty"` // set if Limit cut the answer short
 	// Total counts the matches as if there were no Limit. It is set if the query asked for it, and
 	// this peer could count them without fetching anything, or reading more than 250,000 entries.
-	Total *int64 `json:"total,omitempty"`
-	Plan  Plan   `json:"plan"`
-	Stale *Stale `json:"stale,omitempty"`
+	Total   *int64   `json:"total,omitempty"`
+	Plan    Plan     `json:"plan"`
+	Credits *Credits `json:"credits,omitempty"` // if the query asked for them
+	Stale   *Stale   `json:"stale,omitempty"`
 }
 
 // Stale comes with an answer from the head of a peer that isn't following the stations,
@@ -106,6 +123,8 @@ type Record struct {
 type CommitOptions struct {
 	Parent  string `json:"parent,omitempty"`
 	Message string `json:"message,omitempty"`
+	// Ask refuses, with ErrUnconfirmed, to delete or replace ten or more records that other members have written to.
+	Ask bool `json:"ask,omitempty"`
 }
 
 // CommitResult names a saved commit.
@@ -121,6 +140,7 @@ type ImportOptions struct {
 	Replace bool `json:"replace,omitempty"`
 	// DryRun returns the counts or the refusal that an import would, and writes nothing.
 	DryRun bool `json:"dry_run,omitempty"`
+	Ask    bool `json:"ask,omitempty"` // as in CommitOptions
 }
 
 // RepeatPrefix, in place of the opening brace of a line to import, says that an id
@@ -154,6 +174,10 @@ type Conflict struct {
 	ID     string          `json:"id"`
 	Field  string          `json:"field"`
 	Values []ConflictValue `json:"values"` // the one that queries show comes first
+	// Before is what the field held before them, if ExplainConflicts was asked for it and could reach it.
+	Before json.RawMessage `json:"before,omitempty"`
+	// Combined comes with Before if the field is a list, such as of measurements, whose edits don't contradict each other. It holds them all.
+	Combined json.RawMessage `json:"combined,omitempty"`
 }
 
 // ConflictValue is one side of a conflict. Unset is null.
@@ -161,6 +185,7 @@ type ConflictValue struct {
 	Value  json.RawMessage `json:"value"`
 	Writer string          `json:"writer"`
 	Time   time.Time       `json:"time"`
+	Author                 // Conflicts gives only members that have names, and never says Yours
 }
 
 // Resolution picks the value that ends a conflict. Null unsets the field. For
@@ -173,8 +198,8 @@ type Resolution struct {
 
 // CommitInfo describes one commit.
 type CommitInfo struct {
-	Root    string    `json:"root"`
-	Peer    string    `json:"peer"`
+	Root string `json:"root,omitempty"` // empty, like Message and Edits, for a change whose commit is not aboard
+	Author
 	Writer  string    `json:"writer"`
 	Seq     uint64    `json:"seq"`
 	Time    time.Time `json:"time"`
@@ -225,6 +250,7 @@ type VerifyResult struct {
 type Size struct {
 	Records int64  `json:"records"` // at most
 	Bytes   int64  `json:"bytes"`
+	Aboard  bool   `json:"aboard,omitempty"` // this peer holds it all, so a query downloads nothing
 	Stale   *Stale `json:"stale,omitempty"`
 }
 
@@ -272,6 +298,7 @@ type SyncResult struct {
 // Status describes a peer.
 type Status struct {
 	Peer         string             `json:"peer"`
+	Name         string             `json:"name,omitempty"`
 	Role         string             `json:"role"`
 	Atlas        string             `json:"atlas"`
 	Version      Version            `json:"version"`
@@ -283,6 +310,7 @@ type Status struct {
 	Carried      int64              `json:"carried"`
 	Kept         []Filter           `json:"kept"`
 	Tags         map[string]string  `json:"tags"`
+	SharedTags   map[string]string  `json:"shared_tags,omitempty"`
 	DiskBytes    int64              `json:"disk_bytes"`
 	Serving      bool               `json:"serving"`
 	Online       bool               `json:"online"`          // in touch with a station
@@ -293,7 +321,8 @@ type Status struct {
 	Waiting      []string           `json:"waiting,omitempty"` // what is waiting on what
 
 	// The rest is known on stations only.
-	Coordinator string `json:"coordinator,omitempty"` // the sequencer that it follows
+	Sequencer   string `json:"sequencer,omitempty"`   // that it follows
+	Coordinator string `json:"coordinator,omitempty"` // the same, under its older name
 	Segments    int64  `json:"segments,omitempty"`    // in this station's custody
 	Replicated  bool   `json:"replicated"`            // this station holds all that it should
 	AllCopies   bool   `json:"all_copies"`            // so does every other, and all are up

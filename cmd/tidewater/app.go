@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -19,7 +20,8 @@ type app struct {
 	json    bool
 	timeout time.Duration
 
-	began bool // the command line was accepted
+	began  bool   // the command line was accepted
+	unseen string // what an answer at sea lacks; it is said last, on stderr
 }
 
 // operation returns the context of one piece of work. Call done before printing
@@ -48,7 +50,10 @@ func ask[R any](a *app, f func(context.Context, tidewater.DB) (R, error)) (resul
 		return result, err
 	}
 	defer a.close(db)
-	return f(ctx, db)
+	if result, err = f(ctx, db); errors.Is(err, tidewater.ErrPartial) {
+		a.unseen, err = err.Error(), nil
+	}
+	return result, err
 }
 
 // tell is ask for a request without a result.
@@ -71,13 +76,24 @@ func (a *app) download(stream bool, f func(context.Context, tidewater.DB, io.Wri
 	if stream {
 		return a.tell(func(ctx context.Context, db tidewater.DB) error { return f(a.besideOutput(ctx), db, a.stdout) })
 	}
+	return a.whenWhole(f, func(held io.Reader) error {
+		_, err := io.Copy(a.stdout, held)
+		return err
+	})
+}
+
+// whenWhole holds what f writes, and passes it to use only if f succeeds.
+func (a *app) whenWhole(f func(context.Context, tidewater.DB, io.Writer) error, use func(io.Reader) error) error {
 	held := &spool{dir: a.dir, memory: spoolMemory}
 	defer held.Close()
 	if err := a.tell(func(ctx context.Context, db tidewater.DB) error { return f(ctx, db, held) }); err != nil {
 		return err
 	}
-	_, err := held.WriteTo(a.stdout)
-	return err
+	r, err := held.Reader()
+	if err != nil {
+		return err
+	}
+	return use(r)
 }
 
 // besideOutput drops progress if it would be drawn among the lines of stdout.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater"
+	"tidewater/internal/index"
 )
 
 const filterHelp = `All filters that are given must hold, and no filter means every record. A record
@@ -36,7 +37,31 @@ func addFilterFlags(cmd *cobra.Command, f *tidewater.Filter) {
 	flags.Var((*once)(&f.MaxDepth), "max-depth", "depth at most `METRES`")
 	flags.Var((*idBound)(&f.IDFrom), "id-from", "id at or after `A`, as UTF-8 bytes")
 	flags.Var((*idBound)(&f.IDTo), "id-to", "id before `B`, as UTF-8 bytes")
-	flags.StringArrayVar(&f.Where, "where", nil, "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+	flags.Var((*conditions)(&f.Where), "where", "this `CONDITION` holds, such as 'individualCount>=10'; may be repeated")
+	flags.Var((*absences)(&f.Where), "absences", "whether to list the records of something that was looked for and not found (default include)")
+}
+
+// conditions is a flag that adds to a list, and unlike a plain one keeps what other flags have put there.
+type conditions []string
+
+func (c *conditions) String() string { return "" }
+func (c *conditions) Type() string   { return "stringArray" }
+
+func (c *conditions) Set(s string) error {
+	*c = append(*c, s)
+	return nil
+}
+
+// absences is a flag that adds a condition.
+type absences []string
+
+func (a *absences) String() string { return "" }
+func (a *absences) Type() string   { return "include|exclude|only" }
+
+func (a *absences) Set(s string) error {
+	more, err := index.Absences(s)
+	*a = append(*a, more...)
+	return err
 }
 
 // once is a text that can't be given twice, as the second would silently replace the first.
@@ -70,6 +95,15 @@ func (a *app) warnOfScan(f tidewater.Filter) {
 	byID := slices.ContainsFunc(f.Where, func(c string) bool { return strings.HasPrefix(c, "occurrenceID=") })
 	if isTerminal(a.stderr) && !noFilter(f) && noFilter(indexed) && !byID {
 		a.hint("No index serves this search, so it reads the whole atlas. Add --species, --bbox or --from to read less.")
+	}
+}
+
+// explainNothing says what may be a slip in a filter that has matched no record.
+func (a *app) explainNothing(f tidewater.Filter, records int64) {
+	if records == 0 {
+		for _, doubt := range index.Doubts(index.Filter(f)) {
+			a.note("tidewater: warning: nothing matches: %s", doubt)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	_ "embed"
@@ -55,6 +54,9 @@ func (s *server) query(out *reply, r *http.Request) error {
 	q, err := queryOf(r.URL.Query(), 0)
 	if err != nil {
 		return err
+	}
+	if r.URL.Query().Has("sort") {
+		return s.sorted(out, r, q)
 	}
 	name, format := cmp.Or(r.URL.Query().Get("format"), "json"), dwc.NDJSON
 	if name != "json" {
@@ -123,7 +125,11 @@ func (r *reply) object(contentType string, head any, name string, write func() e
 
 func (s *server) checklist(out *reply, r *http.Request) error {
 	p := r.URL.Query()
-	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"))
+	byYear, err := boolOf(p, "by_year")
+	if err != nil {
+		return err
+	}
+	c, err := dwc.AskChecklist(r.Context(), s.db, filterOf(p), p.Get("root"), byYear)
 	answer := map[string]any{"root": c.Root, "checklist": list(c.Names), "unnamed": c.Unnamed}
 	if c.Stale != nil {
 		answer["stale"] = c.Stale
@@ -145,46 +151,6 @@ func (s *server) record(out *reply, r *http.Request) error {
 		return err
 	}
 	return out.result(s.db.Get(r.Context(), id, root))
-}
-
-func (s *server) history(out *reply, r *http.Request) error {
-	id, root, err := idOf(r)
-	if err != nil {
-		return err
-	}
-	h, err := s.db.History(r.Context(), id, root)
-	return out.result(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
-}
-
-func (s *server) conflicts(out *reply, r *http.Request) error {
-	limit, err := limitOf(r.URL.Query(), 1<<62)
-	if err != nil {
-		return err
-	}
-	var held dwc.Spool
-	defer held.Close()
-	if err := s.db.Conflicts(r.Context(), r.URL.Query().Get("root"), &held); err != nil {
-		return err
-	}
-	all, err := held.Reader()
-	if err != nil {
-		return err
-	}
-	out.header.Set("Content-Type", "application/json")
-	fmt.Fprint(out, `{"conflicts":[`) // a spool's failure sticks
-	lines := bufio.NewReader(all)
-	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
-		line, err := lines.ReadBytes('\n')
-		if err == io.EOF {
-			_, err = fmt.Fprintf(out, "],\"count\":%d}\n", count)
-			return err
-		} else if err != nil {
-			return err
-		}
-		if count < limit {
-			fmt.Fprintf(out, "%s%s", separator, line)
-		}
-	}
 }
 
 func (s *server) measure(out *reply, r *http.Request) error {

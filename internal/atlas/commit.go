@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/editblock"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -56,10 +57,13 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		f.parent = *parent
 	}
 	w := Written{Lines: f.in.byID.Rows()}
-	err = f.fold(ctx)
+	if err = f.fold(ctx); err == nil {
+		err = askFirst(ctx, db, f.parent, f.in)
+	}
+	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
 	case err != nil:
-	case f.in.bytes <= smallCommitBytes:
+	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
 			w.Root, err = db.commitSmall(ctx, f.parent, message, edits)
@@ -124,8 +128,9 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		return chunk.Hash{}, err
 	}
 	var tip history.Tip
+	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import
 	for _, d := range drafts {
-		run.Commits = []history.Commit{{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: d.edits}}
+		run.Commits = []history.Commit{{Time: now, Message: message, Edits: d.edits}}
 		run.Blocks = nil
 		for _, h := range d.blocks {
 			run.Blocks = append(run.Blocks, *h)

@@ -340,7 +340,11 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
 	pedigree := d.kin.Publish(op.WithTimeout(ctx, learnPatience), a.Root)
-	outcome := d.putToVote(ctx, a.Root, frames, hintsOf(a.Locations), a.Askers)
+	var copies *copyNews
+	if len(a.Locations) > 0 {
+		copies = &copyNews{hintsOf(a.Locations), a.Bases}
+	}
+	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
 	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }
 

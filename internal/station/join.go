@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -42,6 +43,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if first != r.Member.ID {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
+	directory.NoteCall(s.store, r.Member)
 	s.awaitCaughtUp(ctx, quorum.VoteWait)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})

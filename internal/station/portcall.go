@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -43,6 +44,9 @@ type call struct {
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
+	if s.driver.stalled.Load() {
+		return op.Unreachable("this station's disk does not respond; call at another")
+	}
 	defer s.db.Work()()
 	c := &call{s: s, stream: stream}
 	if err := stream.Recv(&c.hello); err != nil {
@@ -51,6 +55,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
 		return err
 	}
+	directory.NoteCall(s.store, stream.Peer())
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*learnPatience))
 	defer cancel()

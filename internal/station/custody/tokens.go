@@ -53,3 +53,12 @@ func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 	})
 	return all, err
 }
+
+// Joined lists the members that a station's store knows to have redeemed a token.
+func Joined(store *chunk.Store) (all []member.Member, err error) {
+	err = history.ScanNotes(store, redemptionPrefix, func(_ string, r Redemption) error {
+		all = append(all, r.Member)
+		return nil
+	})
+	return all, err
+}

@@ -23,7 +23,8 @@ import (
 // Plans, comparisons and top trees take no time. Only the lines in shown appear at first.
 //
 //	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
-//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
+//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3".
+//	                   It may be a request to "recompute", or touch a segment that "needs=bce" as its custodians
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
@@ -31,10 +32,12 @@ import (
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
+//	slow-compare       makes the next comparison last until "compared"
 //	gathered 34        ends the call that gathered its commits
 //	down cd, up cd     end these stations' streams, and open new ones
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
+//	firm               shows whether it would keep the lead
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost"
@@ -53,6 +56,7 @@ type world struct {
 
 	offered map[rune]scenario.Command // that brought each commit
 	heads   []history.Root
+	needs   map[epoch.Name]string
 	labels  map[epoch.Name]string
 	orders  map[string]epoch.SendDown // the latest, by epoch and stage
 	hellos  map[member.ID]*epoch.Hello
@@ -60,11 +64,13 @@ type world struct {
 	endings map[string]epoch.Assembled // that are held back
 	lost    bool                       // as the last request for a replay said
 	ballot  epoch.Vote
+	slow    bool // the next comparison
+	compare epoch.Compared
 }
 
 func newWorld(s *scenario.Script) *world {
 	w := &world{Script: s, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
-		orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
+		needs: map[epoch.Name]string{}, orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
 	for _, id := range fleet.Succession() {
 		w.hellos[id] = &epoch.Hello{Ready: true}
 	}
@@ -114,6 +120,10 @@ func (w *world) Do(c scenario.Command) bool {
 			}
 		}
 		w.learn(scenario.Root(c[1]))
+	case "slow-compare":
+		w.slow = true
+	case "compared":
+		s.Compared(w.Now, w.compare)
 	case "gathered":
 		s.Gathered(w.Now, epoch.Gathered{Root: scenario.Root(c[1])})
 	case "down":
@@ -132,6 +142,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
+	case "firm":
+		w.Say("firm: %v", s.Firm())
 	case "roots":
 		w.Say("roots %s", scenario.Join(slices.Compact(s.Roots()), " ", scenario.Show))
 	default:
@@ -162,8 +174,12 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 		}
 		offer.Runs = scenario.Runs(c[2], w.edits(c[2][:1]))
 	}
+	if c.Has("recompute") {
+		offer.Runs[0].Writer[0], offer.Runs[0].Writer[1] = 0xff, 0xff
+	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
+		w.needs[offer.Rows.Name] = c.Value("needs")
 	}
 	return offer
 }
@@ -222,7 +238,13 @@ func (w *world) carryOut() {
 			w.sequencer.Planned(w.Now, w.plan(a))
 		case epoch.Divide:
 			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
-			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: make([]epoch.Bits, len(a.Inputs))})
+			touches := make([]epoch.Bits, len(a.Inputs))
+			for i, in := range a.Inputs {
+				if group := w.needs[in.Rows.Name]; group != "" {
+					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
+				}
+			}
+			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches})
 		case epoch.Assemble:
 			root := history.Root{Hash: a.Log, Log: a.Log}
 			if a.Check == nil {
@@ -234,7 +256,11 @@ func (w *world) carryOut() {
 				w.sequencer.Assembled(w.Now, e)
 			}
 		case epoch.Compare:
-			w.sequencer.Compared(w.Now, epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))})
+			w.compare = epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))}
+			if !w.slow {
+				w.sequencer.Compared(w.Now, w.compare)
+			}
+			w.slow = false
 		case epoch.Vote:
 			w.ballot = a
 			w.Say("vote on %s", scenario.Show(a.Root))

@@ -12,6 +12,7 @@
 // Each lane is a chain of epochs in flight. The next is cut as soon as the last has
 // its documents, and takes all that is waiting, up to a limit. One epoch's
 // documents are thus built while the indexes of the one before are, and epochs grow with the backlog.
+// The large lane takes each station's calls in turn.
 // A large epoch also waits until half the jobs of the last one's indexes are built, and cores fall idle.
 //
 // The small lane moves the tip, the root that is put to the vote. The large lane
@@ -28,8 +29,8 @@
 //
 // The sequencer keeps nothing that it can't work on. An offer whose past is
 // missing goes back to its station, which offers it again later. If an epoch fails,
-// as when a whole group of custodians is down, it is cut again in halves, until the
-// offers at fault are alone and go back too. The epochs that built on it are cut again.
+// as when a whole group of custodians is down, the offers that can't have needed that group go on together.
+// The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
 // # After the vote
@@ -48,8 +49,8 @@
 //
 // # Cost
 //
-// Each call is touched a fixed number of times, and no step looks through the queues. Only the
-// loss or return of a station looks through the epochs that wait for their copies.
+// Each call is touched a fixed number of times, on average, however long the queues are.
+// Only the loss or return of a station looks through the epochs that wait for their copies.
 // The rest of the work is for each epoch, and goes with the segments that it changes.
 package sequencer
 
@@ -87,6 +88,7 @@ type term struct {
 	recentEdits uint64
 
 	tickets, served uint64 // of large offers
+	dealt           uint64 // tickets, when the stations' calls were last put in turn
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
@@ -117,9 +119,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		}
 		s.term, s.builders = nil, nil
 	}
+	s.attached = 0
 	for _, st := range s.listed() {
 		st.attached, st.up, st.calls, st.copied = false, false, 0, 0
-		s.send(st.id, epoch.Down{Leading: &leading})
 	}
 }
 
@@ -164,9 +166,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	case m.Ready != nil:
 		st.ready = *m.Ready
 	case m.Offer != nil:
-		offer := *m.Offer
-		offer.Station = from
-		s.take(offer)
+		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
 		s.moved = s.moved || m.Report.Moved
 		for a := range assemblersOf(s.atWork()) {

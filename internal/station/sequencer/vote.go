@@ -47,7 +47,7 @@ func (s *Sequencer) vote() {
 		}
 	}
 	for _, c := range s.voters {
-		s.ballot.Askers = append(s.ballot.Askers, c.Station)
+		s.ballot.Askers = append(s.ballot.Askers, c.From())
 	}
 	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
 	s.ballot.Askers = slices.Compact(s.ballot.Askers)
@@ -64,6 +64,9 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	ballot, voters, flights := s.ballot, s.voters, s.inVote
 	s.ballot, s.voters, s.inVote = nil, nil, nil
 	answers := map[member.ID][]epoch.Settled{}
+	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
+	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
 			c.staleAt = now + freshPatience
@@ -72,7 +75,11 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 		case !e.Safe:
 			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
 		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
-			answers[c.Station] = append(answers[c.Station], epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts})
+			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts}); c.Via.IsZero() {
+				answers[c.Station] = append(answers[c.Station], settled)
+			} else {
+				s.send(c.Reply(answer(false, settled))) // its station may get no broadcast, and fetches the root from the relay
+			}
 			s.forget(c)
 		default:
 			s.due, s.rejected, s.revoteAt = append(s.due, c), ballot.Root, now+votePause
@@ -80,7 +87,7 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	for _, id := range ballot.Askers {
 		if len(answers[id]) > 0 {
-			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
+			s.send(id, answer(now < s.spreadBy, answers[id]...))
 		}
 	}
 	adopted, latest := s.numbered > s.numberedAtVote, s.last
