@@ -117,7 +117,10 @@ func (s *Sequencer) moveCheckpoint() {
 	var up, ready []uint64
 	for _, id := range s.succession {
 		if st := s.stations[id]; s.Up(id) {
-			if up = append(up, st.copied); st.ready {
+			// One that has its share of the heads can do no more, even if they are another sequencer's.
+			if up = append(up, st.copied); st.ready && st.hasAll(s.heads) {
+				ready = append(ready, s.numbered)
+			} else if st.ready {
 				ready = append(ready, st.copied)
 			}
 		}
@@ -135,6 +138,10 @@ func (s *Sequencer) moveCheckpoint() {
 	s.moved = s.moved || s.behind
 	s.letGo(up[0])
 	s.tellLag(s.lagAfter(up[0]))
+}
+
+func (st *station) hasAll(roots []history.Root) bool {
+	return !slices.ContainsFunc(roots, func(root history.Root) bool { return !slices.Contains(st.holds, root.Hash) })
 }
 
 // lagAfter returns the age of the first root that was published after some number.
