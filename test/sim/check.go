@@ -115,13 +115,13 @@ func (w *world) calmTimeout() time.Duration {
 }
 
 // awaitCalm waits ten minutes for done. It waits another ten, up to calmTimeout, only if
-// the cores between them have worked for half of that time. A fleet that is idle has no excuse.
+// the cores and the pulls between them have worked for half of that time. A fleet that is idle has no excuse.
 func (w *world) awaitCalm(done func() bool) bool {
 	busy := func() (sum time.Duration) {
 		for _, st := range w.fleet {
 			sum += st.busy
 		}
-		return sum
+		return sum + w.pulling
 	}
 	for end := w.now + w.calmTimeout(); ; {
 		before := busy()

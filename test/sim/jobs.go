@@ -179,7 +179,10 @@ func (j *job) pull(a epoch.Pull) {
 		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
 			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
 			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
-				e.far.send(p.w.costs.bytesPerSecond, moved)
+				e.far.send(p.w.costs.bytesPerSecond, func() {
+					p.w.pulling += time.Second
+					moved()
+				})
 			}
 			e.far.send(bytes%p.w.costs.bytesPerSecond, func() {
 				// The last key may have more rows in the next piece.

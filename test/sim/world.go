@@ -46,6 +46,7 @@ type world struct {
 
 	published []publication // oldest first
 	readers   []*reader
+	pulling   time.Duration // how long streams have spent on long pulls of rows
 	traps     []*trap
 }
 
