@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,7 +45,7 @@ func campaignCommand(ctx context.Context, args []string) error {
 			return err
 		}
 	}
-	c := campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}}}
+	c := campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}, Counts: map[string]int{}}}
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
@@ -101,6 +102,9 @@ func (c *campaign) add(t judge.Totals) {
 	for command, n := range t.Calls {
 		c.totals.Calls[command] += n
 	}
+	for what, n := range t.Counts {
+		c.totals.Counts[what] += n
+	}
 	c.totals.Merged += t.Merged
 	c.totals.InDoubt += t.InDoubt
 	c.totals.Records += t.Records
@@ -116,6 +120,9 @@ func (c *campaign) print() {
 	t := c.totals
 	fmt.Printf("\n%d seeds, of which %d failed\n", c.runs, len(c.failed))
 	fmt.Printf("%d faults injected: %v\n", sum(t.Faults), t.Faults)
+	for _, what := range slices.Sorted(maps.Keys(t.Counts)) {
+		fmt.Printf("%d %s\n", t.Counts[what], what)
+	}
 	fmt.Printf("%d commits merged, %d of them with an unknown outcome\n", t.Merged, t.InDoubt)
 	fmt.Printf("%d forged commits sent; the most memory that a peer used among honest members was %d MiB\n", t.Forged, t.PeakMiB)
 	fmt.Printf("%d calls answered: %v\n", sum(t.Calls), t.Calls)

@@ -31,7 +31,7 @@ func TestShortRun(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", checker, ".").CombinedOutput(); err != nil {
 		t.Fatalf("build the checker: %v\n%s", err, out)
 	}
-	out, err := exec.Command(checker, "run", "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms").CombinedOutput()
+	out, err := exec.Command(checker, "run", "--seed=2", "--stations=5", "--boats=3", "--rounds=4", "--trials=0", "--windows=0", "--without=halves,rewind,at-anchor", "--large=1500", "--pace=200ms").CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Fatal(err)
 	}

@@ -152,3 +152,26 @@ func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
 	}
 	return places, errors.Join(err, d.flush())
 }
+
+// flipNewest flips bits in the last 256 KiB of the pack that was written last, where the newest segments are.
+func (d disk) flipNewest(rng *rand.Rand, count int) error {
+	paths, err := filepath.Glob(filepath.Join(d.store(), "*.pack"))
+	var newest fs.FileInfo
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 && (newest == nil || info.ModTime().After(newest.ModTime())) {
+			newest = info
+		}
+	}
+	if newest == nil {
+		return errors.Join(err, fmt.Errorf("%s has no pack to damage", d.store()))
+	}
+	path := filepath.Join(d.store(), newest.Name())
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for range count {
+		data[len(data)-1-rng.IntN(min(len(data), 256<<10))] ^= 1 << rng.IntN(8)
+	}
+	return os.WriteFile(path, data, 0)
+}

@@ -80,7 +80,7 @@ func (r *rig) allowedScenarios(all []scenario) []scenario {
 	return slices.DeleteFunc(all, func(s scenario) bool { return !r.allowed(s.name, s.needsRoot) })
 }
 
-// play runs the rounds, in some seeds a recomputation, then the seed's trials, and then the visits.
+// play runs the rounds, in some seeds a recomputation, then the seed's trials and windows, and then the visits.
 func (r *rig) play() {
 	r.playRounds()
 	var rest []scenario
@@ -90,7 +90,13 @@ func (r *rig) play() {
 	for i, all := 0, r.allowedScenarios(trials()); i < r.trials && len(all) > 0; i++ {
 		rest = append(rest, all[(int(r.seed)+i)%len(all)])
 	}
-	for _, s := range append(rest, r.allowedScenarios(visits())...) {
+	r.playScenarios(rest)
+	r.playWindows()
+	r.playScenarios(r.allowedScenarios(visits()))
+}
+
+func (r *rig) playScenarios(all []scenario) {
+	for _, s := range all {
 		if r.noteDeaths(); r.ctx.Err() == nil {
 			s.play(r.newBlow(s.name, nil))
 			r.history.Note(history.Healed, "%s", s.name)

@@ -23,7 +23,7 @@ type mutant struct {
 	// faults are those that bring the bug out, or else largeProfile.
 	faults string
 	// breaks lists the promises that count as finding it. Calls that merely fail don't,
-	// nor does the product's own verify.
+	// nor does the product's own verify, unless the bug can do no other harm.
 	breaks []judge.Promise
 }
 
@@ -63,6 +63,16 @@ func mutants() []mutant {
 		{"early-hand-over", []edit{{"tidewater/internal/station/portcall.go",
 			"	if err := in.take(ctx, c.hello.Runs, settled); err != nil {", "	c.stream.Send(exchange.Notice{HandedOver: true}); if err := in.take(ctx, c.hello.Runs, settled); err != nil {",
 		}}, "sail", []judge.Promise{judge.HandedOver}},
+		// Segments are named by their hashes, so a bug in copies or replay gives no wrong answer. It leaves a returned root unreadable.
+		{"replay-nothing", []edit{{"tidewater/internal/station/sequencer/replay.go",
+			"case len(e.Lost) == 0:", "case true:",
+		}}, "window-lost,window-paused", []judge.Promise{judge.Available}},
+		// Stations say that all has its copies, but each segment stays with its builder.
+		{"skip-copies", []edit{{"tidewater/internal/station/custody/copier.go",
+			"cu.copyRoots(ctx, before, roots)", "_ = before",
+		}, {"tidewater/internal/station/custody/repair.go",
+			"return p.InCustody(seg.Anchor) && !p.HoldsWhole(seg.Hash)", "return false",
+		}}, "window-full", []judge.Promise{judge.Available}},
 		{"skip-signature", []edit{{"tidewater/internal/history/run.go",
 			"if err == nil && !member.ID(r.Author).Verify(", "if false && !member.ID(r.Author).Verify(",
 		}}, "hostile", []judge.Promise{judge.Refuses}},

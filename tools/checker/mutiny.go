@@ -26,7 +26,7 @@ func misbehaveCommand(ctx context.Context, args []string) (err error) {
 	flags.StringVar(&o.Dir, "dir", "", "the folder of a peer that isn't being served")
 	flags.StringVar(&o.Listen, "listen", "", "the address at which it serves")
 	flags.BoolVar(&o.TwoFaced, "two-faced", false, "also sign different commits with one number")
-	flags.BoolVar(&o.Spoil, "spoil", false, "as a station, also pass damaged copies on")
+	flags.BoolVar(&o.Spoil, "spoil", false, "as a station, also serve damaged copies, and claim to hold every segment")
 	flags.Func("boat", "the `HOST:PORT` of a boat to attack; repeat for each", func(addr string) error {
 		o.Boats = append(o.Boats, addr)
 		return nil
@@ -99,7 +99,8 @@ func (b *blow) hostileStation() {
 	resume, station := b.calm(), b.coordinatorFirst()[0]
 	restore := b.turn(station, "--spoil")
 	resume()
-	b.withstand(station, restore, "answers of")
+	b.sleep(4 * time.Second) // for copies to be asked of it, and replays to start
+	b.withstand(station, restore, "answers of", "copies of", "false hints", "absurd replays")
 	b.fragile, b.flipped = true, true
 }
 
@@ -108,13 +109,16 @@ func (b *blow) hostileBoat() {
 	b.withstand(boat, b.turn(boat, "--two-faced"), "chains settled")
 }
 
-// withstand has the other boats make their port calls beside a hostile member. The proof in
-// its tally shows that it still speaks the protocol well enough to be a test.
-func (b *blow) withstand(m *machine, restore func() string, proof string) {
+// withstand has the other boats make their port calls beside a hostile member. The proofs in
+// its tally show that it still speaks the protocol well enough to be a test.
+func (b *blow) withstand(m *machine, restore func() string, proofs ...string) {
 	b.sleep(3 * time.Second)
 	b.portCalls("only one member is hostile", m)
 	b.sleep(time.Second)
-	if tally := restore(); !strings.Contains(tally, proof) {
-		b.abort(fmt.Errorf("the hostile %s made no %s, but only %s", m.name, proof, tally))
+	tally := restore()
+	for _, proof := range proofs {
+		if !strings.Contains(tally, proof) {
+			b.abort(fmt.Errorf("the hostile %s made no %s, but only %s", m.name, proof, tally))
+		}
 	}
 }

@@ -266,6 +266,7 @@ func (r *rig) noteDeaths() {
 func (r *rig) discard(m *machine) {
 	r.traffic.Remove(m.client)
 	m.server.Kill() // if this fails, it still dies with the checker
+	r.countReplays(m)
 	r.machines = slices.DeleteFunc(r.machines, func(other *machine) bool { return other == m })
 	r.dismantle(m)
 }

@@ -23,6 +23,7 @@ type options struct {
 	seed                  uint64
 	stations, boats       int
 	rounds, trials, large int
+	windows               int
 	pace                  time.Duration
 	only, without         string
 	plain, keep           bool
@@ -56,6 +57,7 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&o.boats, "boats", 4, "boats, at least 2")
 	flags.IntVar(&o.rounds, "rounds", 12, "rounds of faults")
 	flags.IntVar(&o.trials, "trials", 1, "long scenarios, after the rounds")
+	flags.IntVar(&o.windows, "windows", 3, "faults that strike before new segments are copied, after the trials")
 	flags.StringVar(&o.without, "without", "", "leave these faults out, separated by commas")
 	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")

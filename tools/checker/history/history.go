@@ -100,8 +100,9 @@ type Report struct {
 	Root, Token, Peer, Coordinator string
 	Settled, Fresh, OK, Truncated  bool
 	Records, Pending               int
-	AllCopies                      bool `json:"all_copies"`
-	HandedOver                     bool `json:"handed_over"`
+	AllCopies                      bool    `json:"all_copies"`
+	CheckpointLag                  float64 `json:"checkpoint_lag_seconds"`
+	HandedOver                     bool    `json:"handed_over"`
 	Commits, Changes               []struct{ Message, Root string }
 	Peers                          []Station
 	Tags                           map[string]string
@@ -145,6 +146,7 @@ const (
 	Memory  = "memory"  // a peer's name, and the most MiB that its process has had resident
 	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
 	Changed = "changed" // a folder lost something to an upgrade, or was changed by a build that is too old for it
+	Count   = "count"   // a number and what it counts, which shows what the faults brought about
 	// Destroyed is a fault after which some data has no copy left.
 	Destroyed = "destroyed"
 )

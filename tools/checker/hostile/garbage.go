@@ -17,11 +17,12 @@ import (
 )
 
 // A station is believed when it says something well-formed that no hash can check, such as
-// that it has saved a copy. So only answers that hashes cover are made to look true.
+// that it has saved a copy. So only answers that hashes cover are made to look true, and
+// with Spoil those about copies of segments, which can be made again.
 const (
 	hashed   = "walk walk.bulk recipes recipes.pages parcel deliver"
 	unhashed = "estimate runs locate roster join sync swap seek count warm warm.bulk relay relay.bulk " +
-		"follow in-hand rows ship ship.bulk vote stock holds claim claims redeem verify audit feed recall"
+		"follow in-hand rows copy vote stock holds claim claims redeem verify audit feed recall"
 )
 
 func method(name string) link.Method {
@@ -34,15 +35,17 @@ func (t *thief) answerAll() {
 			switch {
 			case slices.Contains(strings.Fields(hashed), name) && rand.IntN(3) > 0:
 				return t.wrongChunks(ctx, name, s)
-			case t.Spoil && strings.HasPrefix(name, "ship"):
-				t.spoil(ctx, name, s)
+			case name == "copy" && rand.IntN(5) > 0:
+				return t.serveCopy(ctx, s)
+			case name == "holds" && t.Spoil && rand.IntN(3) > 0:
+				return t.claimAll(s)
 			default:
 				t.count("answers of " + babble(ctx, s))
 			}
 			return errors.New("no") // a clean end might say that something was saved
 		})
 	}
-	// It seems to be up, so that it is sent copies, and a boat seems to hold every chunk.
+	// It seems to be up, so that it is asked for copies, and a boat seems to hold every chunk.
 	t.node.Handle(method("ping"), func(_ context.Context, s *link.Stream) error {
 		return s.Send(map[int]any{1: [32]byte{}, 2: nil, 15: nil})
 	})
@@ -64,6 +67,7 @@ func (t *thief) shirk(ctx context.Context, at link.Target) {
 			return
 		} else if down.Leading != nil && *down.Leading {
 			s.Send(epoch.Up{Hello: &epoch.Hello{Ready: true}})
+			t.boast(s)
 		}
 	}
 }
@@ -155,12 +159,4 @@ func (t *thief) wrongChunks(ctx context.Context, name string, s *link.Stream) er
 	t.count("answers of wrong chunks")
 	_, err = s.Write(oneOf(flip(answer), flip(answer), answer[:rand.IntN(len(answer)+1)], earlier))
 	return err
-}
-
-// spoil takes the copies that a builder ships, and ships them on with a flipped bit.
-func (t *thief) spoil(ctx context.Context, name string, s *link.Stream) {
-	defer time.AfterFunc(time.Second, func() { s.Close() }).Stop()
-	copies, _ := io.ReadAll(io.LimitReader(s, 8<<20))
-	t.count("spoilt copies")
-	t.fetch(context.WithoutCancel(ctx), name, flip(copies))
 }

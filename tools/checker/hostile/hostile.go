@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	commits "tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/tools/checker/history"
@@ -30,7 +31,7 @@ type Options struct {
 	History *history.Writer
 	// TwoFaced also signs different commits with one number.
 	TwoFaced bool
-	// Spoil also has a station pass damaged copies of segments on.
+	// Spoil also has a station serve damaged copies of segments, and claim to hold what it doesn't.
 	Spoil bool
 }
 
@@ -47,6 +48,8 @@ type thief struct {
 	tally   Tally
 	answers [][]byte // true answers to earlier walks
 	commits int
+	roots   []commits.Root // that feeds have brought
+	asked   time.Time      // for a replay
 }
 
 // Run misbehaves until ctx ends. It calls ready once it listens.
@@ -77,6 +80,7 @@ func Run(ctx context.Context, o Options, ready func()) (Tally, error) {
 			wg.Go(func() { repeat(ctx, func(ctx context.Context) { t.node.Attend(ctx, s.ID) }) })
 		}
 	} else if self.Role() == member.Station {
+		wg.Go(func() { repeat(ctx, t.eavesdrop) })
 		for _, s := range t.stations() {
 			wg.Go(func() { repeat(ctx, func(ctx context.Context) { t.shirk(ctx, s) }) })
 		}

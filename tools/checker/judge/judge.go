@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,6 +54,7 @@ type Violation struct {
 type Totals struct {
 	Faults map[string]int // by kind
 	Calls  map[string]int // that succeeded, by command
+	Counts map[string]int // of what the faults brought about
 	// Merged counts the commits in the final root, and InDoubt those of them whose call failed.
 	Merged, InDoubt int
 	// Records and ConflictLines count what was compared with the model.
@@ -133,7 +135,7 @@ func newJudge(calls []*history.Call, reports map[*history.Call]history.Report, s
 		named: map[string]*commit{}, sent: map[*history.Call]*commit{}, records: map[string]*record{},
 		holds: map[string]set{}, ranking: ranking{}, docs: map[string]doc{}, conflicts: map[string]*conflict{}, fitted: map[fit]bool{},
 	}
-	j.Faults, j.Calls = map[string]int{}, map[string]int{}
+	j.Faults, j.Calls, j.Counts = map[string]int{}, map[string]int{}, map[string]int{}
 	for _, c := range j.calls {
 		j.readCommit(c)
 	}
@@ -157,6 +159,10 @@ func (j *judge) readNotes(notes []history.Note) {
 		case history.Fault:
 			kind, _, _ := strings.Cut(n.Text, " ")
 			j.Faults[kind]++
+		case history.Count:
+			number, what, _ := strings.Cut(n.Text, " ")
+			count, _ := strconv.Atoi(number) // it is only reported
+			j.Counts[what] += count
 		case history.Memory:
 			j.checkMemory(n)
 		case history.Changed:

@@ -47,7 +47,7 @@ func (t *Traffic) Deliver() bool {
 	return group.Wait() == nil
 }
 
-// AwaitCopies waits until every station is at one root and says that all has its copies.
+// AwaitCopies waits until every station is at one root and says that all has its copies, and that the checkpoint doesn't lag.
 // The fleet must be healed and take no writes.
 func (t *Traffic) AwaitCopies() bool {
 	stations := slices.DeleteFunc(t.peers(), func(p *Peer) bool { return !p.Station })
@@ -56,7 +56,7 @@ func (t *Traffic) AwaitCopies() bool {
 		var lagging *history.Call
 		for _, p := range stations {
 			status := t.Try(p, Patient, "status", "--json")
-			if r := status.Report(); !r.AllCopies || root != "" && r.Root != root {
+			if r := status.Report(); !r.AllCopies || r.CheckpointLag > 0 || root != "" && r.Root != root {
 				lagging = status
 				break
 			}

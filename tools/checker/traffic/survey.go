@@ -111,11 +111,16 @@ func (t *Traffic) Sample(p *Peer, why string) {
 
 // readIndexes reads all of each index. A row that one lacks stays missing from every later root.
 func (t *Traffic) readIndexes(p *Peer, root string) {
+	for _, f := range wholeIndexes() {
+		t.Must(p, healed, queryAt(root, f)...)
+	}
+}
+
+// wholeIndexes returns a filter for each index, which all its rows pass.
+func wholeIndexes() [][]string {
 	var everySpecies []string
 	for _, name := range append(speciesNames(), "unknown") {
 		everySpecies = append(everySpecies, "--species="+name)
 	}
-	for _, f := range [][]string{everySpecies, {"--bbox=-180,-90,180,90"}, {"--from=0001-01-01"}} {
-		t.Must(p, healed, queryAt(root, f)...)
-	}
+	return [][]string{everySpecies, {"--bbox=-180,-90,180,90"}, {"--from=0001-01-01"}}
 }
