@@ -93,6 +93,9 @@ func (r *rig) play() {
 	r.playScenarios(rest)
 	r.playWindows()
 	r.playScenarios(r.allowedScenarios(visits()))
+	if r.only != "" || r.seed%4 == 2 {
+		r.playScenarios(r.allowedScenarios(sequencerFaults()))
+	}
 }
 
 func (r *rig) playScenarios(all []scenario) {

@@ -2,7 +2,6 @@ package custody
 
 import (
 	"testing"
-	"time"
 
 	"tidewater/internal/chunk"
 )

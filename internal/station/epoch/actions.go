@@ -42,6 +42,8 @@ type (
 		Flight Flight
 		Down
 	}
+	// CheckDisk waits until all that the station has written is on its disk. It is answered by [DiskChecked].
+	CheckDisk struct{}
 )
 
 // A Flight numbers an epoch, or a vote, within the sequencer that is working on it.
@@ -92,6 +94,9 @@ type (
 		Askers  []member.ID
 		// Locations go to every station with the root, so that readers find its new segments. Later ones override earlier.
 		Locations []Location
+		// Bases are roots of those flights that will never be published, but that later epochs have started from. Stations
+		// must copy their shares of these before that of Root, or a lost builder would take those epochs with it.
+		Bases []history.Root
 	}
 	// Compare finds out how one of the station's heads differs from the sequencer's tip. It is answered by [Compared].
 	Compare struct {

@@ -16,8 +16,8 @@ package epoch
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -59,8 +59,9 @@ func NameOf(base history.Root, log [32]byte) Name {
 }
 
 // NameOfReplay names one try at a replay. It must find no finished jobs: their segments are what is lost.
-func NameOfReplay(r Replay, try Flight) Name {
-	return nameOf(binary.AppendUvarint(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), uint64(try)))
+// So it goes by the time too, as each sequencer numbers its flights from one.
+func NameOfReplay(r Replay, try Flight, now Time) Name {
+	return nameOf(fmt.Appendf(slices.Concat(r.Base.Hash[:], r.Root.Hash[:]), "%d %d", try, now))
 }
 
 // NameOfRuns names the sorted edits of some runs.
@@ -125,6 +126,33 @@ type Offer struct {
 	Casual bool `cbor:",omitempty"`
 	// WaitsFor lists the stations for want of which the offer was last returned.
 	WaitsFor []member.ID `cbor:",omitempty"`
+	// Via is the station that relayed the offer, if its own can't reach the sequencer.
+	Via member.ID `cbor:",omitzero"`
+}
+
+// Reply addresses a message about the offer, by the way that it came.
+func (o Offer) Reply(m Down) (to member.ID, _ Down) {
+	if o.Via.IsZero() {
+		return o.Station, m
+	}
+	m.For = o.Station
+	return o.Via, m
+}
+
+// From returns the station on whose stream the offer came.
+func (o Offer) From() member.ID {
+	to, _ := o.Reply(Down{})
+	return to
+}
+
+// SentBy returns the offer as it counts if it came on a station's stream, whatever it says of its sender.
+func (o Offer) SentBy(id member.ID) Offer {
+	if o.Via.IsZero() {
+		o.Station = id
+	} else {
+		o.Via = id
+	}
+	return o
 }
 
 // Edits counts the edits of the offer's runs.

@@ -30,6 +30,7 @@ type fleet struct {
 	succession []member.ID
 	stations   map[member.ID]*station
 	inOrder    []*station
+	attached   int
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
 
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
@@ -43,6 +44,7 @@ type station struct {
 	open     bool // it has a stream
 	attached bool // and has said hello on it
 	up       bool // it is attached, or was until a moment ago
+	joined   epoch.Time
 	left     epoch.Time
 	ready    bool
 	calls    int
@@ -74,6 +76,9 @@ func (f *fleet) Remade() epoch.Time { return f.remade }
 
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
+// Attached reports whether a station follows this sequencer.
+func (f *fleet) Attached(id member.ID) bool { return f.stations[id] != nil && f.stations[id].attached }
+
 func (f *fleet) Spared(id member.ID) bool {
 	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet
 }
@@ -104,13 +109,13 @@ func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration)
 		s.stations[id], s.inOrder = st, append(s.inOrder, st)
 	}
 	st.open, st.distance = true, distance
-	s.send(id, epoch.Down{Leading: new(s.term != nil)})
 }
 
 // Closed notes that a station's stream has ended.
 func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 	if st := s.stations[id]; st != nil && st.attached {
 		st.open, st.attached, st.left = false, false, now
+		s.attached--
 	} else if st != nil {
 		st.open = false
 	}
@@ -118,6 +123,9 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
 
 // attach takes a station's hello.
 func (s *Sequencer) attach(st *station, hello epoch.Hello) {
+	if !st.attached {
+		s.attached, st.joined = s.attached+1, s.now
+	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied = 0
 	s.noteHolds(st, hello.Holds)
@@ -125,20 +133,20 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		return
 	}
 	s.sendLive(st.id)
-	for a := range s.assemblers() {
-		a.Attached(s.now, st.id, hello.Jobs)
-	}
+	s.tellAll(func(a *assembler.Assembler) { a.Attached(s.now, st.id, hello.Jobs) })
 	if st.id == s.standby {
 		s.backUp()
 	}
 }
 
 // start reports whether the term's work can begin, as the stations have had time to attach.
+// Those of higher rank are not waited for, as this one leads only because they don't answer.
 func (s *Sequencer) start() bool {
-	if s.down = nil; len(s.Down()) > 0 && s.now-s.began < attachPatience {
+	below := s.succession[max(slices.Index(s.succession, s.self), 0):]
+	if s.now-s.began < attachPatience && slices.ContainsFunc(below, func(id member.ID) bool { return !s.Up(id) }) {
 		return false
 	}
-	s.started, s.tip = true, s.heads[0]
+	s.started, s.tip, s.down = true, s.heads[0], nil
 	s.notePublished(s.tip)
 	s.resume()
 	for _, st := range s.listed() {
@@ -172,9 +180,7 @@ func (s *Sequencer) noteLosses() {
 		st.up, s.down = false, nil
 	}
 	for _, st := range missing {
-		for a := range s.assemblers() {
-			a.Lost(s.now, st.id)
-		}
+		s.tellAll(func(a *assembler.Assembler) { a.Lost(s.now, st.id) })
 		if st.id == s.standby {
 			s.backUp()
 		}

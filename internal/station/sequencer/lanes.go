@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"tidewater/internal/history"
@@ -27,10 +28,13 @@ const (
 	maxCalls = 1024
 )
 
+// An offer that comes again by another way is another call, and is answered by that way.
 type callID struct {
-	station member.ID
-	number  uint64
+	station, via member.ID
+	number       uint64
 }
+
+func idOf(o epoch.Offer) callID { return callID{o.Station, o.Via, o.Call} }
 
 // A call is an offer in hand.
 type call struct {
@@ -68,6 +72,7 @@ type flight struct {
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan
+	published publication
 }
 
 func (f *flight) root() *history.Root {
@@ -89,23 +94,17 @@ func (s *Sequencer) inLanes() []*flight { return slices.Concat(s.small.flights, 
 // inFlight adds the epochs that are in the tip, but not yet published.
 func (s *Sequencer) inFlight() []*flight { return slices.Concat(s.inVote, s.landed, s.inLanes()) }
 
-// allFlights adds those that are published but not yet copied, and the replays.
+// atWork adds the replays, and the published epochs that are making lost segments again.
+func (s *Sequencer) atWork() []*flight { return slices.Concat(s.inFlight(), s.replaying(), s.mending) }
+
+// allFlights has all the published epochs that are not yet copied. They may be hundreds.
 func (s *Sequencer) allFlights() []*flight {
-	flights := s.inFlight()
-	for _, p := range s.published {
-		flights = append(flights, p.flights...)
-	}
-	for _, r := range s.replays {
-		if r.flight != nil {
-			flights = append(flights, r.flight)
-		}
-	}
-	return flights
+	return slices.Concat(s.inFlight(), s.replaying(), s.uncopied)
 }
 
-func (s *Sequencer) assemblers() iter.Seq[*assembler.Assembler] {
+func assemblersOf(flights []*flight) iter.Seq[*assembler.Assembler] {
 	return func(yield func(*assembler.Assembler) bool) {
-		for _, f := range s.allFlights() {
+		for _, f := range flights {
 			if f.assembler != nil && !yield(f.assembler) {
 				return
 			}
@@ -118,7 +117,7 @@ func (s *Sequencer) flight(number epoch.Flight) *flight {
 	if s.term == nil {
 		return nil
 	}
-	flights := s.allFlights()
+	flights := s.atWork()
 	if i := slices.IndexFunc(flights, func(f *flight) bool { return f.number == number }); i >= 0 {
 		return flights[i]
 	}
@@ -127,12 +126,12 @@ func (s *Sequencer) flight(number epoch.Flight) *flight {
 
 // take puts a new offer where it belongs.
 func (s *Sequencer) take(offer epoch.Offer) {
-	c := s.calls[callID{offer.Station, offer.Call}]
+	c := s.calls[idOf(offer)]
 	switch {
 	case c != nil:
 		s.tellTicket(c)
 	case len(offer.WaitsFor) > 0 && s.started && !slices.ContainsFunc(offer.WaitsFor, func(id member.ID) bool { return !slices.Contains(s.Down(), id) }):
-		s.send(offer.Station, epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}})
+		s.send(offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: offer.Call, WaitsFor: offer.WaitsFor}}))
 	case len(offer.Runs) == 0:
 		s.due = append(s.due, s.admit(offer))
 	case offer.Rows.Held() || s.recentEdits > maxRecentEdits:
@@ -144,21 +143,21 @@ func (s *Sequencer) take(offer epoch.Offer) {
 
 func (s *Sequencer) admit(offer epoch.Offer) *call {
 	c := &call{Offer: offer}
-	if s.calls[callID{c.Station, c.Call}] = c; s.stations[c.Station] != nil {
-		s.stations[c.Station].calls++
+	if s.calls[idOf(c.Offer)] = c; s.stations[c.From()] != nil {
+		s.stations[c.From()].calls++
 	}
 	return c
 }
 
 func (s *Sequencer) forget(c *call) {
-	if delete(s.calls, callID{c.Station, c.Call}); s.stations[c.Station] != nil {
-		s.stations[c.Station].calls = max(s.stations[c.Station].calls-1, 0)
+	if delete(s.calls, idOf(c.Offer)); s.stations[c.From()] != nil {
+		s.stations[c.From()].calls = max(s.stations[c.From()].calls-1, 0)
 	}
 }
 
 func (s *Sequencer) giveBack(c *call, f epoch.Failure) {
 	s.forget(c)
-	s.send(c.Station, epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}})
+	s.send(c.Reply(epoch.Down{Returned: &epoch.Returned{Call: c.Call, Why: f.Why, WaitsFor: f.WaitsFor}}))
 }
 
 func (s *Sequencer) queueLarge(c *call) {
@@ -169,7 +168,7 @@ func (s *Sequencer) queueLarge(c *call) {
 
 func (s *Sequencer) tellTicket(c *call) {
 	if c.ticket > 0 {
-		s.send(c.Station, epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}})
+		s.send(c.Reply(epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}}))
 	}
 }
 
@@ -198,6 +197,7 @@ func (s *Sequencer) cut(l *lane) {
 		s.follow(f)
 	} else if l.large {
 		f.carried, f.upTo = slices.Clone(s.recent[f.upTo:]), len(s.recent)
+		s.takeTurns()
 		f.calls = l.batch(max(leastLargeEdits, stationEdits*uint64(len(s.succession))))
 		s.served = max(s.served, f.calls[len(f.calls)-1].ticket)
 		s.tellProgress()
@@ -207,12 +207,17 @@ func (s *Sequencer) cut(l *lane) {
 	s.plan(l, f, lagging)
 }
 
-// batch takes calls from the head of the queue, up to a limit of edits.
+// batch takes calls from the head of the queue, up to a limit of edits. An epoch that recomputes applies all
+// edits ever made, so it has no such limit, and the requests that wait behind it don't each cost as much again.
 func (l *lane) batch(limit uint64) []*call {
-	n, edits := 1, l.queue[0].Edits()
+	n, edits := 0, uint64(0)
 	for most := min(len(l.queue), cmp.Or(l.queue[0].company, maxCalls)); n < most; n++ {
-		if edits += l.queue[n].Edits(); edits > limit || l.queue[n].company != l.queue[0].company {
+		c := l.queue[n]
+		if edits += c.Edits(); n > 0 && edits > limit || c.company != l.queue[0].company {
 			break
+		}
+		if l.large && slices.ContainsFunc(c.Runs, func(r history.Info) bool { return history.Recomputes(r.Writer) }) {
+			limit = math.MaxUint64
 		}
 	}
 	batch := slices.Clone(l.queue[:n])
@@ -392,8 +397,8 @@ func noteConflicts(calls []*call, f *flight) {
 	}
 }
 
-// fail gives up the epoch at place i of a lane, and those that build on it. Any of
-// its calls may be at fault, so they go again in halves. One that was alone goes back to its station.
+// fail gives up the epoch at place i of a lane, and those that build on it. The calls that can't be
+// at fault go again first, together, and the others in halves. One that was alone goes back to its station.
 func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	f := l.flights[i]
 	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
@@ -401,9 +406,25 @@ func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 		s.giveBack(f.calls[0], failure)
 		f.calls = nil
 	}
-	for _, c := range f.calls {
-		c.company = (len(f.calls) + 1) / 2
+	var cleared, suspects []*call
+	var names map[epoch.Name]bool
+	if failure.Kind == epoch.Missing && f.root() == nil {
+		names = f.assembler.Cleared()
 	}
+	for _, c := range f.calls {
+		if names[c.Rows.Name] {
+			c.company, cleared = 0, append(cleared, c)
+		} else {
+			suspects = append(suspects, c)
+		}
+	}
+	if len(suspects) == 0 {
+		cleared, suspects = nil, cleared
+	}
+	for _, c := range suspects {
+		c.company = (len(suspects) + 1) / 2
+	}
+	f.calls = append(cleared, suspects...)
 	if s.abandon(l, i); f.onto != nil {
 		s.fail(&s.large, 0, failure) // its root can't be brought up to date
 	}
@@ -419,6 +440,10 @@ func (s *Sequencer) abandon(l *lane, i int) {
 		s.end(f)
 	}
 	if l.large {
+		// An epoch can fail after it has made its root, if it loses segments. A rebase onto it goes with it.
+		if rebase := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(dropped, f.onto) }); rebase >= 0 {
+			s.abandon(&s.small, rebase)
+		}
 		calls = append(calls, s.dropScript()...)
 		s.trimRecent(0)
 		s.backUp()
@@ -442,9 +467,9 @@ func (s *Sequencer) end(f *flight) {
 
 // release tells the stations that have jobs of epochs that are no longer live.
 func (s *Sequencer) release() {
-	live := s.live()
+	live := s.live(s.atWork())
 	for _, name := range slices.SortedFunc(maps.Keys(s.found), func(a, b epoch.Name) int { return bytes.Compare(a[:], b[:]) }) {
-		if slices.Contains(live, name) {
+		if s.names[name] > 0 || slices.Contains(live, name) {
 			continue
 		}
 		told := map[member.ID]bool{}
@@ -458,10 +483,10 @@ func (s *Sequencer) release() {
 	}
 }
 
-// live lists the epochs whose jobs may still be of use.
-func (s *Sequencer) live() []epoch.Name {
+// live lists the epochs whose jobs may still be of use: some flights, and those that are yet to be cut again.
+func (s *Sequencer) live(flights []*flight) []epoch.Name {
 	names := []epoch.Name{}
-	for _, f := range s.allFlights() {
+	for _, f := range flights {
 		names = append(names, f.name)
 	}
 	for _, b := range s.script {
@@ -470,4 +495,4 @@ func (s *Sequencer) live() []epoch.Name {
 	return names
 }
 
-func (s *Sequencer) sendLive(to member.ID) { s.send(to, epoch.Down{Live: new(s.live())}) }
+func (s *Sequencer) sendLive(to member.ID) { s.send(to, epoch.Down{Live: new(s.live(s.allFlights()))}) }

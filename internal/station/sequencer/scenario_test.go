@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -22,19 +23,24 @@ import (
 // Plans, comparisons and top trees take no time. Only the lines in shown appear at first.
 //
 //	offer b 1          makes a call at b. It may be "large", "casual" or "forked", have "edits=9", build on
-//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3"
+//	                   commit "after=2", have last waited "for=d", or conflict with commit 3 if its base has that, "conflict=3".
+//	                   It may be a request to "recompute", or touch a segment that "needs=bce" as its custodians
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
-//	ending E1          builds its indexes, but doesn't copy them yet
+//	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	moves E1           says that its job has moved
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
+//	slow-compare       makes the next comparison last until "compared"
 //	gathered 34        ends the call that gathered its commits
 //	down cd, up cd     end these stations' streams, and open new ones
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
+//	firm               shows whether it would keep the lead
 //	roots              shows what collections must spare
+//	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
+//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost"
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
 }
@@ -50,15 +56,21 @@ type world struct {
 
 	offered map[rune]scenario.Command // that brought each commit
 	heads   []history.Root
+	needs   map[epoch.Name]string
 	labels  map[epoch.Name]string
 	orders  map[string]epoch.SendDown // the latest, by epoch and stage
 	hellos  map[member.ID]*epoch.Hello
+	ending  string                     // the epoch whose indexes have just been built by that command
+	endings map[string]epoch.Assembled // that are held back
+	lost    bool                       // as the last request for a replay said
 	ballot  epoch.Vote
+	slow    bool // the next comparison
+	compare epoch.Compared
 }
 
 func newWorld(s *scenario.Script) *world {
 	w := &world{Script: s, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
-		orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
+		needs: map[epoch.Name]string{}, orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
 	for _, id := range fleet.Succession() {
 		w.hellos[id] = &epoch.Hello{Ready: true}
 	}
@@ -79,9 +91,19 @@ func (w *world) Do(c scenario.Command) bool {
 	case "offer", "ask":
 		s.Got(w.Now, c.Station(1), epoch.Up{Offer: w.offer(c)})
 	case "documents", "indexes":
-		w.finish(w.orders[c[1]+c[0]], true)
+		if e, ok := w.endings[c[1]]; ok && c[0] == "indexes" {
+			s.Assembled(w.Now, e)
+		} else {
+			w.finish(w.orders[c[1]+c[0]])
+		}
 	case "ending":
-		w.finish(w.orders[c[1]+"indexes"], false)
+		w.ending = c[1]
+		w.finish(w.orders[c[1]+"indexes"])
+	case "copied":
+		w.copied(scenario.IDs(c[1]), scenario.Root(c[2]))
+	case "missed":
+		w.lost = c.Has("lost")
+		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(c[2]), Root: scenario.Root(c[3])}})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -98,6 +120,10 @@ func (w *world) Do(c scenario.Command) bool {
 			}
 		}
 		w.learn(scenario.Root(c[1]))
+	case "slow-compare":
+		w.slow = true
+	case "compared":
+		s.Compared(w.Now, w.compare)
 	case "gathered":
 		s.Gathered(w.Now, epoch.Gathered{Root: scenario.Root(c[1])})
 	case "down":
@@ -112,16 +138,32 @@ func (w *world) Do(c scenario.Command) bool {
 	case "resign":
 		s.Lead(w.Now, false)
 	case "succeed":
-		w.sequencer = sequencer.New(c.Station(1), &w.out)
+		w.sequencer, w.endings = sequencer.New(c.Station(1), &w.out), map[string]epoch.Assembled{}
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
+	case "firm":
+		w.Say("firm: %v", s.Firm())
 	case "roots":
 		w.Say("roots %s", scenario.Join(slices.Compact(s.Roots()), " ", scenario.Show))
 	default:
 		return false
 	}
+	if (c[0] == "voted" || c[0] == "head" || c[0] == "succeed") && !c.Has("uncopied") {
+		w.copied(fleet.Succession(), w.heads...)
+	}
 	return true
+}
+
+func (w *world) copied(stations []member.ID, roots ...history.Root) {
+	var hashes []chunk.Hash
+	for _, root := range roots {
+		hashes = append(hashes, root.Hash)
+	}
+	for _, id := range stations {
+		w.hellos[id].Holds = hashes
+		w.sequencer.Got(w.Now, id, epoch.Up{Holds: hashes})
+	}
 }
 
 func (w *world) offer(c scenario.Command) *epoch.Offer {
@@ -132,8 +174,12 @@ func (w *world) offer(c scenario.Command) *epoch.Offer {
 		}
 		offer.Runs = scenario.Runs(c[2], w.edits(c[2][:1]))
 	}
+	if c.Has("recompute") {
+		offer.Runs[0].Writer[0], offer.Runs[0].Writer[1] = 0xff, 0xff
+	}
 	if c.Has("large") {
 		offer.Rows.Name = epoch.NameOfRuns(offer.Runs)
+		w.needs[offer.Rows.Name] = c.Value("needs")
 	}
 	return offer
 }
@@ -167,7 +213,7 @@ func (w *world) report(sent epoch.SendDown, r epoch.Report) {
 	w.sequencer.Got(w.Now, sent.To, epoch.Up{Report: &r})
 }
 
-func (w *world) finish(sent epoch.SendDown, copied bool) {
+func (w *world) finish(sent epoch.SendDown) {
 	result := &epoch.Result{Rows: epoch.Rows{Name: sent.Order.Name}}
 	for _, t := range sent.Order.Tasks {
 		result.Segments = append(result.Segments, prolly.Subtree{Anchor: t.Span.Lo})
@@ -181,7 +227,7 @@ func (w *world) finish(sent epoch.SendDown, copied bool) {
 			}
 		}
 	}
-	w.report(sent, epoch.Report{Result: result, Copied: copied, Moved: true})
+	w.report(sent, epoch.Report{Result: result, Moved: true})
 }
 
 // carryOut shows the sequencer's actions, and answers those that take no time.
@@ -192,18 +238,35 @@ func (w *world) carryOut() {
 			w.sequencer.Planned(w.Now, w.plan(a))
 		case epoch.Divide:
 			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
-			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: make([]epoch.Bits, len(a.Inputs))})
+			touches := make([]epoch.Bits, len(a.Inputs))
+			for i, in := range a.Inputs {
+				if group := w.needs[in.Rows.Name]; group != "" {
+					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
+				}
+			}
+			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches})
 		case epoch.Assemble:
 			root := history.Root{Hash: a.Log, Log: a.Log}
 			if a.Check == nil {
 				root = scenario.Partial(root)
 			}
-			w.sequencer.Assembled(w.Now, epoch.Assembled{Flight: a.Flight, Root: root})
+			if e := (epoch.Assembled{Flight: a.Flight, Root: root}); w.ending != "" {
+				w.endings[w.ending], w.ending = e, ""
+			} else {
+				w.sequencer.Assembled(w.Now, e)
+			}
 		case epoch.Compare:
-			w.sequencer.Compared(w.Now, epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))})
+			w.compare = epoch.Compared{Tip: a.Tip, Head: a.Head, Ahead: w.edits(beyond(a.Head, a.Tip)), Behind: w.edits(beyond(a.Tip, a.Head))}
+			if !w.slow {
+				w.sequencer.Compared(w.Now, w.compare)
+			}
+			w.slow = false
 		case epoch.Vote:
 			w.ballot = a
 			w.Say("vote on %s", scenario.Show(a.Root))
+			for _, base := range a.Bases {
+				w.Say("copy %s too", scenario.Show(base))
+			}
 		case epoch.Gather:
 			w.Say("gather the commits of %s that %s lacks", scenario.Show(a.Root), scenario.Show(a.Base))
 		case epoch.SendDown:
@@ -212,7 +275,23 @@ func (w *world) carryOut() {
 	}
 }
 
+func (w *world) planReplay(a epoch.Plan) epoch.Planned {
+	p := epoch.Planned{Flight: a.Flight}
+	if w.Say("survey what %s adds to %s", scenario.Show(*a.Replay), scenario.Show(a.Base)); !w.lost {
+		return p
+	}
+	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), 1)
+	for _, run := range p.Unsorted {
+		p.Plan.Parts = append(p.Plan.Parts, run.Whole())
+	}
+	w.labels[epoch.NameOfReplay(epoch.Replay{Base: a.Base, Root: *a.Replay}, a.Flight, w.Now)] = fmt.Sprint("E", len(w.labels)+1)
+	return p
+}
+
 func (w *world) plan(a epoch.Plan) epoch.Planned {
+	if a.Replay != nil {
+		return w.planReplay(a)
+	}
 	p, has := epoch.Planned{Flight: a.Flight}, scenario.Digits(a.Base)
 	take := func(run history.Info) {
 		has, p.Plan.Parts = has+string(run.Hash[:1]), append(p.Plan.Parts, run.Whole())
@@ -262,7 +341,7 @@ func (w *world) deliver(m epoch.SendDown) {
 	}
 	switch {
 	case m.Order != nil && m.Order.Stage == epoch.Sort:
-		w.finish(m, true)
+		w.finish(m)
 	case m.Order != nil:
 		w.orders[w.labels[m.Order.Epoch]+m.Order.Stage.String()] = m
 		had := slices.ContainsFunc(hello.Jobs, func(j epoch.Job) bool { return j.Name == m.Order.Name })
@@ -275,6 +354,10 @@ func (w *world) deliver(m epoch.SendDown) {
 		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
 	case m.Release != nil:
 		keep(func(name epoch.Name) bool { return name != *m.Release })
+	case m.Replayed != nil:
+		w.Say("replayed %s for %s%s", scenario.Show(history.Root{Log: m.Replayed.Root}), m.To, scenario.If(m.Replayed.Err != "", ", in vain"))
+	case m.Lag != nil && m.To == fleet.Succession()[0]:
+		w.Say("lag: %s", scenario.If(*m.Lag > 0, "long")+scenario.If(*m.Lag == 0, "none"))
 	case m.Backup != nil:
 		hello.Backup = m.Backup
 		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)

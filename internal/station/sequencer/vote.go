@@ -22,12 +22,13 @@ type voting struct {
 	due    []*call
 	landed []*flight // in the tip
 
-	ballot   *epoch.Vote // nil between votes
-	voters   []*call
-	inVote   []*flight
-	rejected history.Root // the last root that was not found fresh
-	revoteAt epoch.Time
-	spreadBy epoch.Time // when the last new root should have reached every station
+	ballot         *epoch.Vote // nil between votes
+	voters         []*call
+	inVote         []*flight
+	numberedAtVote uint64       // how many roots had been published when it began
+	rejected       history.Root // the last root that was not found fresh
+	revoteAt       epoch.Time
+	spreadBy       epoch.Time // when the last new root should have reached every station
 }
 
 // vote puts the tip to the witnesses if anything is waiting for that.
@@ -41,12 +42,16 @@ func (s *Sequencer) vote() {
 	for _, f := range s.inVote {
 		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
 		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
+		if root := *f.root(); root != s.tip && slices.ContainsFunc(s.inLanes(), func(later *flight) bool { return later.base == root }) {
+			s.ballot.Bases = append(s.ballot.Bases, root)
+		}
 	}
 	for _, c := range s.voters {
-		s.ballot.Askers = append(s.ballot.Askers, c.Station)
+		s.ballot.Askers = append(s.ballot.Askers, c.From())
 	}
 	slices.SortFunc(s.ballot.Askers, member.ID.Compare)
 	s.ballot.Askers = slices.Compact(s.ballot.Askers)
+	s.numberedAtVote = s.numbered
 	s.noteHeld(s.tip)
 	s.out.Do(*s.ballot)
 }
@@ -59,6 +64,9 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	ballot, voters, flights := s.ballot, s.voters, s.inVote
 	s.ballot, s.voters, s.inVote = nil, nil, nil
 	answers := map[member.ID][]epoch.Settled{}
+	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
+		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
+	}
 	for _, c := range voters {
 		if c.staleAt == 0 || s.merging() {
 			c.staleAt = now + freshPatience
@@ -67,7 +75,11 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 		case !e.Safe:
 			s.giveBack(c, epoch.Failure{Why: "no second station has taken the root"})
 		case e.Fresh || !e.Hopeful || c.Casual || now >= c.staleAt:
-			answers[c.Station] = append(answers[c.Station], epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts})
+			if settled := (epoch.Settled{Call: c.Call, Conflicts: c.conflicts.Conflicts}); c.Via.IsZero() {
+				answers[c.Station] = append(answers[c.Station], settled)
+			} else {
+				s.send(c.Reply(answer(false, settled))) // its station may get no broadcast, and fetches the root from the relay
+			}
 			s.forget(c)
 		default:
 			s.due, s.rejected, s.revoteAt = append(s.due, c), ballot.Root, now+votePause
@@ -75,10 +87,13 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	for _, id := range ballot.Askers {
 		if len(answers[id]) > 0 {
-			s.send(id, epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: now < s.spreadBy, Calls: answers[id]}})
+			s.send(id, answer(now < s.spreadBy, answers[id]...))
 		}
 	}
-	s.notePublished(ballot.Root, flights...)
+	adopted, latest := s.numbered > s.numberedAtVote, s.last
+	if s.notePublished(ballot.Root, flights...); adopted {
+		s.notePublished(latest) // it is the one that stations will say they have
+	}
 	if slices.ContainsFunc(flights, func(f *flight) bool { return f.large }) {
 		s.backUp()
 	}
