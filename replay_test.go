@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/op"
@@ -153,5 +154,19 @@ func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 	}
 	if grown := received() - before; grown > 64<<10 {
 		t.Errorf("one edit took %d bytes on the three stations", grown)
+	}
+}
+
+// A job that lacks a lost segment asks its builder over and over. If that were progress, the job would never be given up.
+func TestASourceThatHasNothingToCopyIsNoProgress(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	wiped, asker := f.stations[0], f.stations[1]
+	lost := prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	asker.x.Builders.Note([]exchange.Built{exchange.NewBuilt(wiped.self.ID(), [][]byte{lost.Anchor})})
+	ctx := op.WithProgress(patient, func(p op.Progress) { t.Errorf("nothing came, but the copy reported %+v", p) })
+	asker.workingStation().Custody().CopyNow(ctx, []prolly.Subtree{lost})
+	if wiped.served("copy") == 0 {
+		t.Error("the builder was not asked")
 	}
 }

@@ -271,7 +271,9 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		if err := got(m); err != nil {
 			return err
 		}
-		op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: int64(len(r.frames))})
+		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
+			op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: int64(len(r.frames))})
+		}
 	}
 }
 
