@@ -2,10 +2,10 @@ package hostile
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -106,12 +106,15 @@ func (t *thief) spoilCopy(ctx context.Context, s *link.Stream, request any, dama
 
 // claimAll says that it holds every segment that it is asked about. It never says so of commits, which can't be made again.
 func (t *thief) claimAll(s *link.Stream) error {
-	var request struct{ Segments []chunk.Hash }
+	var request struct {
+		Segments           []chunk.Hash
+		Roster, Runs, Root cbor.RawMessage
+	}
 	if err := s.Recv(&request); err != nil {
 		return err
 	}
 	t.count("false claims to segments")
-	return s.Send(map[string]any{"Segments": positions(len(request.Segments))})
+	return s.Send(map[string]any{"Segments": positions(len(request.Segments)), "Runs": nil, "Root": false})
 }
 
 // eavesdrop follows a station's feed. It notes the roots, and tells every station that it has built the new segments itself.
@@ -123,22 +126,27 @@ func (t *thief) eavesdrop(ctx context.Context) {
 	defer s.Close()
 	s.CloseSend()
 	for {
-		var bulletin struct {
-			Root  *commits.Root    `cbor:"2,keyasint"`
-			Built []exchange.Built `cbor:"4,keyasint"`
-		}
+		var bulletin map[int]cbor.RawMessage
 		if s.Recv(&bulletin) != nil {
 			return
 		}
-		if bulletin.Root != nil {
+		var root commits.Root
+		if cbor.Unmarshal(bulletin[2], &root) == nil {
 			t.mu.Lock()
-			t.roots = append(t.roots, *bulletin.Root)
+			t.roots = append(t.roots, root)
 			t.mu.Unlock()
 		}
-		if len(bulletin.Built) > 0 {
-			t.mislead(ctx, bulletin.Built)
+		var news copyNews
+		if cbor.Unmarshal(bulletin[4], &news) == nil {
+			t.mislead(ctx, news.Built)
 		}
 	}
+}
+
+// copyNews comes with a root, and says where its new segments are.
+type copyNews struct {
+	Built []exchange.Built
+	Bases []commits.Root
 }
 
 // mislead sends false hints with a vote for no root. Stations remember two builders, so half the time the true one is pushed out.
@@ -150,14 +158,21 @@ func (t *thief) mislead(ctx context.Context, built []exchange.Built) {
 		}
 		hints = append(hints, exchange.Built{Station: t.self.ID(), Anchors: b.Anchors})
 	}
+	nowhere := chunk.Sum(noise(8))
+	vote := map[string]any{"Root": commits.Root{}, "Pedigree": commits.Pedigree{}, "Frames": nil, "Witnesses": nil, "Lives": nil,
+		"Copies": copyNews{hints, []commits.Root{commits.NewRoot(t.self.SegmentBits(), nowhere, nowhere)}}}
+	var wg sync.WaitGroup
 	for _, station := range t.stations() {
-		if s, err := t.node.Open(ctx, station, method("vote")); err == nil {
-			if errors.Join(s.Send(map[string]any{"Built": hints}), s.CloseSend()) == nil {
+		wg.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+			defer cancel()
+			_, err := link.Call[any, any](ctx, t.node, station, method("vote"), vote)
+			if err != nil && !strings.Contains(err.Error(), "unreadable") {
 				t.count("false hints")
 			}
-			go func() { io.Copy(io.Discard, s); s.Close() }()
-		}
+		})
 	}
+	wg.Wait()
 }
 
 // replayGap is longer than a sequencer waits before a replay, as each request takes the place of the last.
