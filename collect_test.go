@@ -203,7 +203,7 @@ func TestCollectionIsSafeBesideRoundsAndQueries(t *testing.T) {
 	}
 	for _, s := range f.stations {
 		s.collect()
-		if s.metric(t, "tidewater_rebuilds_total") > 0 || s.metric(t, "tidewater_store_damaged_total") > 0 {
+		if s.metric(t, "tidewater_rebuilds_total")+s.metric(t, "tidewater_replays_total") > 0 || s.metric(t, "tidewater_store_damaged_total") > 0 {
 			t.Fatal("a collection dropped something that had to be rebuilt")
 		}
 	}

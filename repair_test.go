@@ -33,7 +33,7 @@ func TestStationsThatAreWipedInTurnKeepOldRootsTagsAndCommits(t *testing.T) {
 	}
 	last := f.stations[2]
 	for _, s := range slices.Clone(f.stations[:2]) {
-		if s.metric(t, "tidewater_rebuilds_total") > 0 {
+		if s.metric(t, "tidewater_rebuilds_total")+s.metric(t, "tidewater_replays_total") > 0 {
 			t.Fatal("a root had to be rebuilt")
 		}
 		check(t, s.Close())
