@@ -26,10 +26,23 @@ type copied struct {
 	Whole  []int
 }
 
+// skim reads a message for the fields that v has. The link itself demands that they be all.
+func skim(s *link.Stream, v any) error {
+	var message any
+	if err := s.Recv(&message); err != nil {
+		return err
+	}
+	encoded, err := cbor.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return cbor.Unmarshal(encoded, v)
+}
+
 // serveCopy answers a request for new segments in the right form. Only Spoil lets it say that it has sent them.
 func (t *thief) serveCopy(ctx context.Context, s *link.Stream) error {
 	var request map[int]cbor.RawMessage
-	if err := s.Recv(&request); err != nil {
+	if err := skim(s, &request); err != nil {
 		return err
 	}
 	var wanted []cbor.RawMessage
@@ -106,11 +119,8 @@ func (t *thief) spoilCopy(ctx context.Context, s *link.Stream, request any, dama
 
 // claimAll says that it holds every segment that it is asked about. It never says so of commits, which can't be made again.
 func (t *thief) claimAll(s *link.Stream) error {
-	var request struct {
-		Segments           []chunk.Hash
-		Roster, Runs, Root cbor.RawMessage
-	}
-	if err := s.Recv(&request); err != nil {
+	var request struct{ Segments []chunk.Hash }
+	if err := skim(s, &request); err != nil {
 		return err
 	}
 	t.count("false claims to segments")
@@ -127,7 +137,7 @@ func (t *thief) eavesdrop(ctx context.Context) {
 	s.CloseSend()
 	for {
 		var bulletin map[int]cbor.RawMessage
-		if s.Recv(&bulletin) != nil {
+		if skim(s, &bulletin) != nil {
 			return
 		}
 		var root commits.Root
