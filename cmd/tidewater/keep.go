@@ -34,11 +34,10 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 	synced := false
 	// Measuring costs round trips, which a script shouldn't pay for unasked.
 	if dryRun || isTerminal(a.stderr) {
-		measure := func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) { return db.Measure(ctx, filter) }
-		s, err := ask(a, measure)
+		s, err := a.measure(filter)
 		if err == nil && !dryRun && s.Stale != nil && (s.Records == 0 || time.Since(s.Stale.Synced) > time.Minute) {
 			if synced, err = a.offerSync(s.Stale); synced {
-				s, err = ask(a, measure)
+				s, err = a.measure(filter)
 			}
 		}
 		if err != nil {
@@ -58,5 +57,6 @@ func (a *app) keep(filter tidewater.Filter, dryRun bool) error {
 	if !synced {
 		a.noteStale(kept.Stale)
 	}
+	a.explainNothing(filter, kept.Records)
 	return a.reportLine(kept, "Keeping %s at root %s.", count(kept.Records, "record"), kept.Root)
 }

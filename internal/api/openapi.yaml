@@ -23,6 +23,7 @@ x-lists: # of parameters that several operations share
     - &id_from {$ref: "#/components/parameters/id_from"}
     - &id_to {$ref: "#/components/parameters/id_to"}
     - &where {$ref: "#/components/parameters/where"}
+    - &absences {$ref: "#/components/parameters/absences"}
     - {$ref: "#/components/parameters/datetime"}
     - {$ref: "#/components/parameters/scientificName"}
     - {$ref: "#/components/parameters/f"}
@@ -49,9 +50,10 @@ paths:
       operationId: query
       summary: The records of one root that match every filter given.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {$ref: "#/components/parameters/after"},
          {name: limit, in: query, description: The most records to return. All by default., schema: {type: integer, minimum: 1}},
+         {name: sort, in: query, description: "Order by this field, or with a - before it in reverse. Needs a limit of at most 10,000, and gives no next.", schema: {type: string}},
          {name: fields, in: query, description: Only these fields., explode: false, schema: {type: array, items: {type: string}}},
          {name: format, in: query, schema: {type: string, default: json, enum: [json, ndjson, csv, geojson, geoparquet, dwca, table]}}]
       responses:
@@ -75,7 +77,7 @@ paths:
       operationId: map
       summary: A query's answer reduced for a map, as points if there are at most 2,000 and otherwise as a density grid.
       parameters:
-        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where,
+        [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
          {name: cell, in: query, description: "The width of a cell in degrees. Doubled until there are at most 8,000.",
           schema: {type: number, default: 1, minimum: 0.000001, maximum: 360}}]
       responses:
@@ -104,7 +106,8 @@ paths:
     get:
       operationId: checklist
       summary: How many matching records have each scientific name, as it is spelled.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: by_year, in: query, description: A line for each name and year., schema: {type: boolean}}]
       responses:
         "200":
           description: The names, in order.
@@ -120,7 +123,79 @@ paths:
                   unnamed: {type: integer, description: Matching records with no scientificName.}
                   checklist:
                     type: array
-                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, records: {type: integer}}}
+                    items: {type: object, required: [scientificName, records], properties: {scientificName: {type: string}, year: {type: integer}, records: {type: integer}, absences: {type: integer}}}
+        default: *error
+  /api/credits:
+    get:
+      operationId: credits
+      summary: The title, licence and citation of each data set that a matching record was imported with.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      responses:
+        "200":
+          description: The data sets, largest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [datasets]
+                properties:
+                  incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
+                  datasets:
+                    type: array
+                    items: {type: object, required: [records], properties: {title: {type: string}, licence: {type: string}, citation: {type: string}, records: {type: integer}}}
+        default: *error
+  /api/flaws:
+    get:
+      operationId: flaws
+      summary: The values of matching records that can't be right.
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1, default: 1000}}]
+      responses:
+        "200":
+          description: The flaws, and how many there are, listed or not.
+          content:
+            application/json:
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+        default: *error
+  /api/check:
+    post:
+      operationId: check
+      summary: The first hundred flaws that edits would write. Nothing is changed.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}}}
+      responses:
+        "200": {description: The flaws., content: {application/json: {schema: {type: object, required: [flaws], properties: {flaws: *flaws}}}}}
+        default: *error
+  /api/import:
+    post:
+      operationId: import
+      summary: Add all the records of a file, or none. The parameters are those of the command.
+      parameters:
+        - *timeout
+        - {name: name, in: query, description: "The file's name, for its format, for errors and for any ids that are made.", schema: {type: string}}
+        - {name: dry_run, in: query, description: "Change nothing, and add the first records to the summary.", schema: {type: boolean}}
+        - {name: replace, in: query, schema: {type: boolean}}
+        - {name: ask, in: query, description: As for a commit., schema: {type: boolean}}
+        - {name: map, in: query, description: COLUMN=FIELD., schema: {type: array, items: {type: string}}}
+        - {name: message, in: query, schema: {type: string}}
+        - {name: sheet, in: query, schema: {type: string}}
+        - {name: dataset, in: query, schema: {type: string}}
+        - {name: id_prefix, in: query, schema: {type: string}}
+        - {name: title, in: query, schema: {type: string}}
+        - {name: licence, in: query, schema: {type: string}}
+        - {name: citation, in: query, schema: {type: string}}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: What `tidewater import --json` prints.
+          content:
+            application/json:
+              schema: {type: object, required: [root, records, summary], properties: {root: *hash, records: {type: integer}, summary: {type: object}}}
         default: *error
   /api/history:
     get:
@@ -139,12 +214,15 @@ paths:
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
+                  unseen: &unseen {type: string, description: "Present if no station is in reach and the answer may not be whole. It says what is missing."}
         default: *error
   /api/conflicts:
     get:
       operationId: conflicts
       summary: The fields that hold differing concurrent values.
-      parameters: [*timeout, *root, {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}}]
+      parameters:
+        [*timeout, *root, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
+         {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
       responses:
         "200":
           description: The conflicts.
@@ -156,13 +234,93 @@ paths:
                 required: [conflicts, count]
                 properties:
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
-                  count: {type: integer, description: "How many there are, listed or not."}
+                  count: &count {type: integer, description: "How many there are, listed or not."}
+                  unseen: *unseen
+        default: *error
+  /api/pending:
+    get:
+      operationId: pending
+      summary: The records that unsettled commits touch. A deleted one matches only if there is no filter.
+      parameters: [*timeout, *limit, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      responses:
+        "200":
+          description: The records, in order of id.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [pending, count]
+                properties: {pending: {type: array, items: {$ref: "#/components/schemas/PendingRecord"}}, count: *count}
+        default: *error
+  /api/log:
+    get:
+      operationId: log
+      summary: The latest commits, newest first. 50 by default.
+      parameters: [*timeout, *root, *limit]
+      responses:
+        "200":
+          description: The commits.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [commits]
+                properties: {commits: {type: array, items: {$ref: "#/components/schemas/Change"}}, unseen: *unseen}
+        default: *error
+  /api/diff:
+    get:
+      operationId: diff
+      summary: The records that differ between two roots.
+      parameters:
+        [*timeout, *limit, {name: from, in: query, required: true, schema: {type: string}},
+         {name: to, in: query, description: The head by default., schema: {type: string}}]
+      responses:
+        "200":
+          description: The records, in order of id. One that isn't there is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, count]
+                properties:
+                  count: *count
+                  unseen: *unseen
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id]
+                      properties:
+                        id: {type: string}
+                        before: {type: object, nullable: true}
+                        after: {type: object, nullable: true}
+                        unseen: {type: string, enum: [before, after], description: "The side that is left out, as it is not aboard."}
+        default: *error
+  /api/members:
+    get:
+      operationId: members
+      summary: Everyone who has joined.
+      parameters: [*timeout]
+      responses:
+        "200":
+          description: The members.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [members]
+                properties: {members: {type: array, items: {$ref: "#/components/schemas/Member"}}, unseen: *unseen}
         default: *error
   /api/measure:
     get:
       operationId: measure
       summary: How much keeping a filter would take, without downloading its records.
-      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where]
+      parameters: [*timeout, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
       responses:
         "200":
           description: An estimate.
@@ -172,7 +330,8 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [records, bytes]
-                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale}
+                properties: {records: {type: integer, description: At most this many.}, bytes: {type: integer}, stale: *stale,
+                  aboard: {type: boolean, description: "This peer holds it all, so a query downloads nothing."}}
         default: *error
   /api/commit:
     post:
@@ -191,6 +350,7 @@ paths:
                 edits: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Edit"}}
                 message: {type: string}
                 parent: {type: string, description: The root that the edits were made on. The head by default.}
+                ask: &ask {type: boolean, description: Answer 409 and write nothing if this would delete or replace 10 or more records of other members.}
           application/x-ndjson: {} # one edit a line, on the head, of any length
       responses: &committed
         "200":
@@ -221,6 +381,71 @@ paths:
                 field: {type: string}
                 value: {nullable: true, description: "Null unsets the field. For _deleted, true deletes the record and false keeps it."}
       responses: *committed
+  /api/revert:
+    post:
+      operationId: revert
+      summary: Commit the undoing of the commit or import that returned a root.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask}}
+      responses:
+        "200":
+          description: The commit, or the head if there was nothing to undo.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [root, edits, left_alone, left_alone_count]
+                properties:
+                  root: *hash
+                  edits: {type: integer}
+                  left_alone_count: *count
+                  left_alone:
+                    type: array
+                    description: The first thousand records with fields that have been written since, and were not touched.
+                    items: {type: object, required: [id, fields], properties: {id: {type: string}, fields: {type: array, items: {type: string}}}}
+        default: *error
+  /api/tag:
+    post:
+      operationId: tag
+      summary: Name a root, or the head, on this peer. With share, name a settled root for every member.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [name], properties: {name: {type: string}, root: {type: string}, share: {type: boolean}}}
+      responses:
+        "200": {description: The root., content: {application/json: {schema: {type: object, required: [root], properties: {root: *hash}}}}}
+        default: *error
+  /api/invite:
+    post:
+      operationId: invite
+      summary: Make a token for one new member. It needs the atlas key, and an API that has a token.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [role], properties: {role: &role {type: string, enum: [station, boat, reader]}, name: {type: string}}}
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}}
+        default: *error
+  /api/revoke:
+    post:
+      operationId: revoke
+      summary: Shut out a member, by its name or id, for good. It needs what invite needs.
+      parameters: [*timeout]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [member], properties: {member: {type: string}}}}}
+      responses:
+        "200": {description: The member., content: {application/json: {schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}}}}
+        default: *error
   /api/sync:
     post:
       operationId: sync
@@ -392,13 +617,14 @@ components:
       style: form
       explode: false
       schema: *string
+    absences: {name: absences, in: query, description: Whether to list the records of something that was not found., schema: {type: string, default: include, enum: [include, exclude, only]}}
     scientificName: {name: scientificName, in: query, description: Exactly this name., schema: *string}
     f: {name: f, in: query, description: "Ignored, as every answer is JSON.", schema: *string}
   responses:
     Error:
       description: >
         400 bad_input: nothing changed. 401 unauthorized. 403 forbidden: another web site, or a foreign host name.
-        404 not_found. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
+        404 not_found. 409 confirm: nothing changed; ask the user. 413 too_large. 415 bad_input: not a JSON content type. 500 failed.
         503 unreachable: the data or the peers could not be reached.
       content:
         application/json:
@@ -407,9 +633,17 @@ components:
             additionalProperties: false
             required: [code, description]
             properties:
-              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, too_large, failed, unreachable]}
+              code: {type: string, enum: [bad_input, unauthorized, forbidden, not_found, confirm, too_large, failed, unreachable]}
               description: *string
+              suggested_map: {type: object, description: Columns of a refused file that look like standard terms., additionalProperties: *string}
   schemas:
+    Flaws:
+      type: array
+      items:
+        type: object
+        additionalProperties: false
+        required: [field, value, kind, problem]
+        properties: {id: *string, field: *string, value: *string, kind: {type: string, enum: [date, position, count, field_name]}, problem: *string}
     Root: {type: string, pattern: "^[0-9a-f]{64}$"}
     Record:
       type: object
@@ -441,10 +675,23 @@ components:
     Change:
       type: object
       additionalProperties: false
-      required: [root, peer, writer, seq, time, edits, edit]
+      description: A commit and, in a history, its edit of the record. There is no root if the commit is not aboard.
+      required: [writer, seq, time, edits]
       properties:
-        {root: *hash, peer: *string, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
+        {root: *hash, peer: *string, name: *string, yours: &yours {type: boolean, description: The member is this peer.}, writer: *string, seq: *integer, time: &time {type: string, format: date-time},
          message: *string, edits: *integer, edit: {$ref: "#/components/schemas/Edit"}}
+    PendingRecord:
+      type: object
+      additionalProperties: false
+      required: [id, op, time, edits]
+      properties:
+        {id: *string, op: {type: string, enum: [put, patch, delete]}, time: *time, peer: *string, name: *string, yours: *yours,
+         doc: *record, edits: {type: array, items: {$ref: "#/components/schemas/Edit"}}}
+    Member:
+      type: object
+      additionalProperties: false
+      required: [peer, name, role, revoked]
+      properties: {peer: *string, name: *string, role: *role, revoked: {type: boolean}, yours: *yours, called: *time}
     Conflict:
       type: object
       additionalProperties: false
@@ -452,6 +699,8 @@ components:
       properties:
         id: *string
         field: {type: string, description: _deleted for a delete against an edit.}
+        before: {nullable: true, description: What the field held before these values.}
+        combined: {type: array, items: {type: object}, description: "For a list whose edits do not contradict each other, the value that holds them all."}
         values:
           type: array
           minItems: 2
@@ -460,7 +709,7 @@ components:
             type: object
             additionalProperties: false
             required: [value, writer, time]
-            properties: {value: {nullable: true}, writer: *string, time: *time}
+            properties: {value: {nullable: true}, writer: *string, time: *time, peer: *string, name: *string, yours: *yours}
     Sync:
       type: object
       required: [root, settled, fresh, handed_over, carried]
@@ -484,6 +733,7 @@ components:
       required: [peer, role, root, settled, pending, pending_edits, kept, online, peers]
       properties:
         peer: *string
+        name: *string
         role: {type: string, enum: [station, boat, reader]}
         atlas: *string
         version: {$ref: "#/components/schemas/Version"}
@@ -495,6 +745,7 @@ components:
         carried: *integer
         kept: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         tags: {type: object, additionalProperties: *string}
+        shared_tags: {type: object, additionalProperties: *string}
         disk_bytes: *integer
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}

@@ -88,15 +88,27 @@ func (s *server) routes() []route {
 	return []route{
 		{"GET /api/openapi.json", nil, s.openAPI},
 		{"GET /api/status", nil, s.status},
-		{"GET /api/query", with("root", "fields", "limit", "after", "format"), s.query},
+		{"GET /api/query", with("root", "fields", "limit", "after", "format", "sort"), s.query},
 		{"GET /api/map", with("root", "cell"), s.overview},
-		{"GET /api/checklist", with("root"), s.checklist},
+		{"GET /api/checklist", with("root", "by_year"), s.checklist},
+		{"GET /api/credits", with("root"), s.credits},
+		{"GET /api/flaws", with("root", "limit"), s.flaws},
+		{"POST /api/check", nil, s.check},
+		{"POST /api/import", importParams, s.importFile},
 		{"GET /api/record", []string{"id", "root"}, s.record},
 		{"GET /api/history", []string{"id", "root"}, s.history},
-		{"GET /api/conflicts", []string{"root", "limit"}, s.conflicts},
+		{"GET /api/conflicts", []string{"root", "limit", "id"}, s.conflicts},
+		{"GET /api/pending", with("limit"), s.pending},
+		{"GET /api/log", []string{"root", "limit"}, s.commits},
+		{"GET /api/diff", []string{"from", "to", "limit"}, s.diff},
+		{"GET /api/members", nil, s.members},
 		{"GET /api/measure", with(), s.measure},
 		{"POST /api/commit", nil, s.commit},
 		{"POST /api/resolve", nil, s.resolve},
+		{"POST /api/revert", nil, s.revert},
+		{"POST /api/tag", nil, s.tag},
+		{"POST /api/invite", nil, s.invite},
+		{"POST /api/revoke", nil, s.revoke},
 		{"POST /api/sync", nil, s.sync},
 		{"POST /api/keep", nil, s.keep},
 		{"POST /api/release", nil, s.release},
@@ -186,11 +198,18 @@ func checkParams(r *http.Request, known []string) (context.Context, error) {
 
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	var tooLarge *http.MaxBytesError
+	var headings *dwc.HeadingError
 	switch {
+	case errors.As(err, &headings):
+		writeError(w, http.StatusBadRequest, map[string]any{"code": "bad_input", "description": err.Error(), "suggested_map": headings.SuggestedMap})
 	case errors.As(err, &tooLarge):
 		refuse(w, http.StatusRequestEntityTooLarge, "too_large", "the JSON body is too large; send a large commit as application/x-ndjson")
 	case errors.Is(err, tidewater.ErrNotFound):
 		refuse(w, http.StatusNotFound, "not_found", err.Error())
+	case errors.Is(err, tidewater.ErrUnconfirmed):
+		refuse(w, http.StatusConflict, "confirm", err.Error())
+	case errors.Is(err, errNeedsToken):
+		refuse(w, http.StatusForbidden, "forbidden", err.Error())
 	case errors.Is(err, tidewater.ErrBadInput):
 		refuse(w, http.StatusBadRequest, "bad_input", err.Error())
 	case errors.Is(err, tidewater.ErrUnreachable):
@@ -205,7 +224,11 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // refuse sends an error in the form that OGC API prescribes.
 func refuse(w http.ResponseWriter, status int, code, description string) {
+	writeError(w, status, map[string]any{"code": code, "description": description})
+}
+
+func writeError(w http.ResponseWriter, status int, body map[string]any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "description": description}) // the client has gone
+	_ = json.NewEncoder(w).Encode(body) // the client has gone
 }

@@ -92,11 +92,20 @@ func RootsUnder(named history.Named) []chunk.Hash {
 	return slices.Concat(named.Version.Bases, named.MadeOf.Bases)
 }
 
-// tagged returns the settled roots under this peer's tags.
+// tagged returns the settled roots under this peer's tags and, on a station, the shared ones.
 func (db *DB) tagged() (roots []chunk.Hash, err error) {
 	tags, err := db.Tags()
 	for _, named := range tags {
 		roots = append(roots, RootsUnder(named)...)
+	}
+	if db.cfg.Ashore && db.cfg.Shared != nil {
+		for _, h := range db.cfg.Shared.Tags() {
+			// A member may share any hash at all.
+			named, known, nameErr := db.names.Get(h)
+			if err = errors.Join(err, nameErr); known && named.Version.IsSettled() && !named.Collected {
+				roots = append(roots, h)
+			}
+		}
 	}
 	return roots, err
 }

@@ -57,6 +57,7 @@ type process struct {
 	notFound map[*item]bool // by the last search
 	// mayLose says that as sequencer it has had cause to move its tip to a root that lacks some of it.
 	mayLose bool
+	leads   bool
 	voted   set // the commits of its last root in this term
 
 	witness *quorum.Witness

@@ -66,15 +66,15 @@ func TestShippedDeltasAreSampledUntilAFrameIsWrong(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer store.Close()
-			s := &Station{store: store, log: slog.New(slog.DiscardHandler), metrics: newMetrics()}
+			s := &Custodian{store: store, log: slog.New(slog.DiscardHandler), metrics: newMetrics()}
 			ship := func(f chunk.Frame, wrong func(int) bool, i int) {
 				if wrong != nil && wrong(i) {
 					f.Hash[0]++
 				}
-				if err := store.PutBrief(f); err != nil {
+				if err := store.PutFrame(f); err != nil {
 					t.Fatal(err)
 				}
-				s.arrivals.add([]chunk.Hash{f.Hash}, nil)
+				s.arrived([]chunk.Hash{f.Hash}, nil)
 			}
 			base := chunk.New(make([]byte, 1<<10))
 			ship(chunk.Raw(base), nil, 0)
