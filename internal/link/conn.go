@@ -35,6 +35,7 @@ func (n *Node) newConn(over net.Conn, l *line, p peer, rtt time.Duration) *conn 
 	c.out = frameWriter{to: over, behind: writeBehind, failed: c.broke, buffers: &n.buffers}
 	if l.tcp != nil && c.watch.patience == shorePatience {
 		c.out.to, c.out.behind, c.out.heldCredit = gathered{over, l, &n.buffers}, shoreWriteBehind, shoreCredit
+		l.bursts.Store(newBursts(func() bool { return restartIfDrained(l.tcp) }))
 	}
 	c.out.limit, c.out.room.L = c.out.behind, &c.out.mu
 	return c

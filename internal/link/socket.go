@@ -3,6 +3,7 @@ package link
 import (
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -29,7 +30,8 @@ type line struct {
 	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
 
 	writing sync.Mutex
-	records *[]byte // nil, or where writes go instead: see gathered
+	records *[]byte                // nil, or where writes go instead: see gathered
+	bursts  atomic.Pointer[bursts] // nil unless it joins two stations
 }
 
 func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
@@ -57,6 +59,9 @@ func (l *line) Write(p []byte) (int, error) {
 }
 
 func (l *line) write(p []byte) (int, error) {
+	if b := l.bursts.Load(); b != nil && len(p) >= burstBytes {
+		b.write()
+	}
 	n, err := l.Conn.Write(p)
 	l.sent.Add(int64(n))
 	if l.total != nil {
@@ -201,4 +206,42 @@ func (h *headroomCheck) finds(now cruise, at time.Time) bool {
 // overflowedSince reports more loss than a long link has of itself.
 func (now cruise) overflowedSince(then cruise) bool {
 	return now.resent-then.resent > (now.sent-then.sent)/25
+}
+
+// Stations send to each other in bursts, with pings between. BBR remembers a rate for ten round trips, so
+// after a pause it goes by the first small sample: a connection that had 50 Mbit/s is paced at 0.1, and gains
+// a quarter every eight round trips. One such connection in hundreds holds up a whole stage of an epoch.
+// In its start-up BBR lowers neither rate nor window. So a start-up is begun when a burst has ended, which keeps
+// its window for the next, and again when that begins, which puts off BBR's pause to measure the round trip.
+type bursts struct {
+	restart func() (drained bool)
+	under   atomic.Bool // way
+	ended   *time.Timer
+}
+
+const (
+	burstBytes = 4 << 10
+	burstGap   = 500 * time.Millisecond
+)
+
+func newBursts(restart func() (drained bool)) *bursts {
+	b := &bursts{restart: restart}
+	b.ended = time.AfterFunc(math.MaxInt64, b.end)
+	b.ended.Stop()
+	return b
+}
+
+func (b *bursts) write() {
+	if !b.under.Swap(true) {
+		b.restart()
+	}
+	b.ended.Reset(burstGap)
+}
+
+func (b *bursts) end() {
+	if b.restart() {
+		b.under.Store(false)
+	} else {
+		b.ended.Reset(burstGap)
+	}
 }

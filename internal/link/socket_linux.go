@@ -88,3 +88,24 @@ func restartBBR(c *net.TCPConn) {
 	withFD(c, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
 	useBBR(c)
 }
+
+// restartIfDrained restarts BBR unless data is waiting or under way, or the window is shut to measure the round trip.
+// It reports whether there is no reason to try again.
+func restartIfDrained(c *net.TCPConn) (drained bool) {
+	const probingGain = 1 << 8 // BBR's window gain in PROBE_RTT
+	usesBBR := false
+	drained = true
+	withFD(c, func(fd int) error {
+		bbr, err := unix.GetsockoptTCPCCBBRInfo(fd, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		if usesBBR = err == nil && bbr.Cwnd_gain != 0; !usesBBR {
+			return err
+		}
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		drained = err != nil || info.Notsent_bytes == 0 && info.Unacked <= 2 && bbr.Cwnd_gain != probingGain
+		return err
+	})
+	if usesBBR && drained {
+		restartBBR(c)
+	}
+	return drained
+}

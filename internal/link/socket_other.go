@@ -20,3 +20,5 @@ func betterSendBuffer() int { return 0 }
 func cruising(*net.TCPConn) (now cruise, ok bool) { return cruise{}, false }
 
 func restartBBR(*net.TCPConn) {}
+
+func restartIfDrained(*net.TCPConn) bool { return true }
