@@ -102,6 +102,8 @@ type Epoch struct {
 	Found []Found
 	// Patient says that the epoch should wait for old segments that are being made again. Others fail, as they would hold up small calls.
 	Patient bool
+	// Spare is a station that builds only what no other custodian can. It may be zero.
+	Spare member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
 	Remake []prolly.Subtree
 }

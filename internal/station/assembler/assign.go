@@ -183,7 +183,7 @@ func (a *Assembler) withHolders(able []member.ID, olds oldSegments) []member.ID 
 			holders = []member.ID{old.builder.Station}
 		}
 		for _, id := range holders {
-			if !a.fleet.Suspected(id) && !slices.Contains(able, id) {
+			if id != a.Spare && !a.fleet.Suspected(id) && !slices.Contains(able, id) {
 				able = append(able, id)
 			}
 		}
@@ -216,7 +216,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			return []member.ID{id}
 		case a.fleet.Suspected(id):
 			suspected = append(suspected, id)
-		case a.fleet.Spared(id):
+		case a.fleet.Spared(id) || id == a.Spare:
 			spared = append(spared, id)
 		default:
 			custodians = append(custodians, id)

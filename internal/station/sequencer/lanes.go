@@ -26,6 +26,9 @@ const (
 	leastLargeEdits = 4 << 20
 	// maxCalls bounds an epoch of offers that have hardly any edits.
 	maxCalls = 1024
+	// With sparingFleet stations or more in touch, the sequencer leaves large epochs and their rebases to them, which costs an
+	// eighth at most. Its own segments would be lost with all memory of their epochs, and would need a replay in full.
+	sparingFleet = 8
 )
 
 // An offer that comes again by another way is another call, and is answered by that way.
@@ -297,8 +300,12 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		commits.Base, commits.Partial = *e.From, false
 	}
 	f.name = epoch.NameOf(commits.Base, e.Log)
-	f.assembler = assembler.New(now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}, &s.fleet, s.out)
+	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}
+	if next.Patient && s.attached >= sparingFleet {
+		next.Spare = s.self
+	}
+	f.assembler = assembler.New(now, next, &s.fleet, s.out)
 	if s.moved = true; f.large {
 		s.backUp()
 	}
