@@ -17,6 +17,8 @@ type checker struct {
 	fresh set // the commits of all roots that have been found fresh
 	safe  set // and of all that have been found to be on two stations
 	sums  string
+	// remade says how a segment that was made again differed. Like sums that disagree, that is reported last.
+	remade string
 	// answerer is the sequencer that gave each answer.
 	answerer map[*epoch.Answer]*process
 }
@@ -166,6 +168,8 @@ func (w *world) checkEnd() {
 	}
 	if w.checker.sums != "" {
 		w.violate("sums disagreed: %s", w.checker.sums)
+	} else if w.checker.remade != "" {
+		w.violate("wrong replay: %s", w.checker.remade)
 	}
 }
 

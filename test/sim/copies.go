@@ -41,7 +41,7 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 			}
 		case epoch.Warn:
 			if strings.Contains(a.Why, "did not give segment") || strings.Contains(a.Why, "where another built") {
-				p.w.violate("wrong replay: %s", a.Why)
+				p.w.checker.remade = a.Why
 			} else if strings.HasPrefix(a.Text, "a published epoch") {
 				failed++
 			}

@@ -29,7 +29,7 @@ var mutants = []mutant{
 	{"the checkpoint spares a station while another is down", "sequencer/checkpoint.go",
 		"len(up) == len(s.succession) &&", "bug(true, len(up) == len(s.succession)) &&", "early checkpoint"},
 	{"a replay of an index skips the documents that aren't lost", "assembler/assign.go",
-		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "wrong replay"},
+		"epoch.Documents && a.losesIndexes", "epoch.Documents && bug(false, a.losesIndexes)", "unreadable root"},
 	{"a replay doesn't trouble with one segment", "sequencer/replay.go",
 		"case len(e.Lost) == 0:", "case len(e.Lost) <= bug(1, 0):", "false replay"},
 	{"the next sequencer isn't asked for a replay", "shore/shore.go",
@@ -109,7 +109,8 @@ func (m mutant) run(binary string, flags ...string) string {
 }
 
 // lastCaught has the seeds that last showed the bugs that few seeds show. They only save the search, until the machines change.
-var lastCaught = map[string]int{"a witness votes before it has caught up": 139, "jobs that a hello lists are never released": 44}
+var lastCaught = map[string]int{"a witness votes before it has caught up": 148, "jobs that a hello lists are never released": 47,
+	"a witness's objection is ignored": 126, "a replay of an index skips the documents that aren't lost": 34, "a replay never starts while its root is remembered": 36}
 
 // catch runs the first 300 seeds, from one of them on, until a violation of some kind shows, and returns the seed.
 func (m mutant) catch(t *testing.T, binary, violation string, flags ...string) (seed string) {
