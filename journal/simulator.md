@@ -7,6 +7,7 @@ The promise checker runs real processes in real time, so a seed takes minutes an
 the trees. A seed takes about 90 ms of one core. In the model a document is the sum of its edits' hashes, and its index key moves with every edit.
 A last-writer-wins model was passed over on paper, as it hides an edit that is lost or applied twice whenever another wins.
 Real trees were not tried. A second program runs the machines with costs in place of data, to [predict large fleets](#predicting-large-fleets).
+The figures are of the design that copied segments before it answered, except under [Copies in the background](#copies-in-the-background).
 
 ## Bugs that it found
 
@@ -146,7 +147,7 @@ the later. That was nearer, by luck. The model's shore takes under 100 calls a m
 ### Which design next
 
 The p99 of one burst, as the mean of 8 fleets of 250 stations (48,000 segments) or 24 of 26 (4,900). One fleet differs from the next by about 6 s either
-way, so **gains under 4 s mean little**. Rows marked * changed the machines, in a copy that was not kept.
+way, so **gains under 4 s mean little**. Rows marked * changed the machines, in a copy that was not kept. The flags are those of `a6994b8`.
 
 | Design | 100 calls on 250 | 10 calls on 26 | Flags |
 |---|---|---|---|
@@ -234,3 +235,82 @@ Of seeds 20001 to 24000 at `9506a4f`, with 199,328 faults, two report a violatio
 |---|---|---|
 | 22290 | A sequencer's root lacks commits of its last | It adopted a recomputed root, on a comparison with a tip that had since moved. That vote was not fresh, and its own root was merged in 2.2 s later. The check allows such an adoption only if the comparison showed something to lose |
 | 21863 | A call has not ended after three hours | Three stations had four recomputations of 63 million edits to do, and the limit allows for three. With a longer limit the call ended, fresh, after another 15 minutes |
+
+## Copies in the background
+
+**Problem.** A root is now published while each new segment is on one disk, so the check for two disks at the vote had to go, and the machines for
+replay had never run. The simulator now plays the copier, the repair pass and readers of returned roots. Four new faults strike a station that alone has
+new segments: it is destroyed, wiped or rolled back, or all lose power. Two times in five the sequencer goes too. [The README](../test/sim/README.md#what-is-checked) lists the
+checks. Seven new seeded bugs must be caught, among them a checkpoint that runs ahead and a replay that skips documents.
+
+### What it found
+
+| Found by | Cause | Fix |
+|---|---|---|
+| Three of 1,000 seeds: two panics, and a root that lacked commits of the last | An epoch can now fail after it has made its root. A rebase onto it stayed in the small lane | The rebase is given up with it |
+| One owner lost in a burst: others built 10 to 13% of their segments in vain, and large calls took 61 s | The next large epoch starts from a root that is never published. The segments that the rebase replaced were never copied | A vote lists such roots, and the copiers take them too |
+| The sequencer lost just after a vote: large calls took up to 45 s longer | Its own segments were lost with all memory of their epochs, so one epoch was replayed in full and the next done again | With eight stations or more, it builds nothing of large epochs. In the cost model that adds 2% to a call on 9 stations, and 0.5% on 16 |
+| A lag that never ended | A root was adopted during a vote, and the vote's root was listed after it. No station would ever say that it had that one | The adopted root is listed last |
+| Two of 10,000 seeds: large calls stuck for ever | Stations held another sequencer's later root, so they seemed to lag. The call that gathers that root's commits waited for the lag to end | A station that has its share of the heads is not waited for |
+| A hung disk: at 2 of 25 moments, calls elsewhere missed the test's limit | Its jobs blamed one holder of rows after another, and each lost all that it had built in every epoch | Only a job's own stall does that, and a suspected owner blames nobody |
+| Counting: 13,000 statements for a small call with 20 epochs uncopied, and 99,000 with 320 | Every report and tick looked through them | They no longer do: 8,200 and 8,000 |
+| A replay that built nothing | Two sequencers gave it the same name, so it found the first one's jobs | The name has the time in it |
+
+Seeds 1 to 10,000 then had no violation, in 561,482 faults. 14,898 struck an only holder, 3,785 of them with the sequencer, and 37,385 replays were checked. The sequencer was spared after that, and seeds 10,001 to 16,000 had none either.
+
+### What a loss costs
+
+These are simulated times on nine stations, with costs that are guesses.
+
+- A builder is lost at the vote. It had built 35 of 268 segments, and exactly 35 are built again. The root can be read after 4 s if it restarts empty, and 9 s if it falls silent.
+- The sequencer is lost with it. One replay sorts only the last commit. It builds 39 segments of an atlas of 259, and 44 of one of 3,960, in 11 s either way.
+- If copies are made far dearer than building, they lag by 167 s under 150 calls and 172 s under 450. Without `maxLag` that was 532 and 1,795 s.
+
+The slowest calls at other stations, in the burst of [Results](#results). No other station builds anything in vain.
+
+| Station | Small call | Before | Large call | Before | A reader waits |
+|---|---|---|---|---|---|
+| An owner is killed | 12.0 s | 3.0 s | 43 s | 32 s | 12 s |
+| An owner is stopped | 15.6 s | 7.7 s | 43 s | 37 s | 16 s |
+| The sequencer is killed | 2.9 s | 4.4 s | 33 s | 32 s | 8 s |
+| The sequencer is stopped | 10.0 s | 13.6 s | 35 s | 41 s | 7 s |
+
+**So a lost owner costs more than it did, and the target of 8 s more is missed.** A small call that needs one of its segments waits until its whole share is built again.
+`TestWhatALostSequencerCosts` and `TestWhatASiteThatIsCutOffCosts` have the targets as their limits, and 9 of their 12 cases fail. The slowest small call takes 14.5 s longer. With
+a site cut off, a large call elsewhere takes up to just over twice as long, and 3.9 times if it is the sequencer's site. Three cases failed even when copies gave way to nothing.
+Putting the lost share before other large jobs mended one case, and letting small epochs wait for it none, so neither was kept.
+
+Three things are weaker than they sound.
+
+- The checkpoint is not always one root that is wholly on two disks. Each custodian has its share of that root or of a later one.
+- While two custodians of a segment are down, the checkpoint moves on with that segment on one disk. A station also doesn't say by which roster it has its share, so the check leaves out roots from before a change of roster.
+- A root can't be replayed across a request to recompute. 1,900 were rebuilt from all their commits, so that way must stay.
+
+### The constants
+
+The cost model now knows who has each version of a segment, and has a copier that gives way to jobs. It has not been compared with real runs of this design, and charges nothing for checking copies.
+The columns are five bursts a minute apart (6 fleets of 26 stations, 2 of 250), 200 calls at once, and 100 calls that load an empty atlas (3 fleets of 26 each).
+
+| | Bursts on 26: p99, s | On 250: p99, s | Backlog: calls a minute | Load: calls a minute |
+|---|---|---|---|---|
+| Copies on the path (`a6994b8`) | 54.7 | 111 | 18.0 | 33.1 |
+| **In the background** | **37.4** | **86** | **20.1** | **40.3** |
+| `slack` 1.0; 1.5, in place of 1.15 | 37.3; 37.7 | 83; 90 | 20.2; 20.2 | 40.3; 40.4 |
+| `fetchedPerRow` 1; 8, in place of 2 | 37.3; 37.2 | not run; 93 | 20.2; 20.1 | 40.0; 40.7 |
+| `maxLag` 20 s; 120 s, in place of 60 | 37.4; 37.4 | 86; not run | 20.2; 20.1 | 39.0; 40.3 |
+| Copies give way for 0 s; 10 s, in place of 30 | 47.1; 43.0 | not run | 19.0; 19.3 | 36.8; 37.5 |
+| For 60 s | 37.4 | 78 | 19.9 | 49.1 |
+| The longest lag as it is; with 60 s | 38; 38 s | 57; 103 s | 94; 163 s | 88; 117 s |
+
+- No other value of `slack`, `fetchedPerRow` or `maxLag` gains 10%. Some slack must stay finite: without any relief, a load from empty stayed on a few stations, at 6 calls a minute.
+- Giving way for 60 s gains 9% on 250 stations, and nearly doubles the lag. Its gain in the load is only copies that are left until after the last call.
+- One burst on 250 stations has a p99 of 63 s, against 87. Bursts a minute apart still run into each other. The sequencer takes 5 s to divide each large stage of indexes, while
+  most cores are idle. Ten times as fast would gain 16% over three bursts (67 s against 79, on one fleet). That cost was fitted before `168df6f` made it cheaper.
+- Jobs fetch 2 to 6 MB a call. The copies are about 400 MB, so the bytes in all are as before.
+
+### Wrong guesses
+
+- The first checkpoint check asked for one root on two disks, and for that across changes of roster. The design gives neither.
+- The loss of the sequencer first seemed to be mended by the copied roots alone, as no moment in the test fell between a vote and its copies. A change elsewhere moved the moments.
+- A long pull of rows showed no progress in the simulator, so huge backlogs stalled falsely. Once it did, one seed spent ten minutes pulling with idle cores, and seemed stuck. Such pulls now count as work.
+- In the cost model, copies first starved the jobs, and epochs failed under a backlog. That was the model's doing: it put their packets first, and reported progress only after a whole segment.
