@@ -52,6 +52,7 @@ func eventually(t testing.TB, what string, happened func() bool) {
 type fleet struct {
 	t        testing.TB
 	stations []*testPeer
+	loaded   string // the root that load made
 }
 
 // A testPeer is a peer that can be restarted, behind a gate.
@@ -93,7 +94,7 @@ func (f *fleet) awaitCopies() {
 // load settles the sightings from 0 to n.
 func (f *fleet) load(n int) {
 	must(f.stations[0].Import(patient, sightings(0, n), ImportOptions{}))
-	f.stations[0].sync()
+	f.loaded = f.stations[0].sync().Root
 }
 
 // cutOff shuts or opens every station's gate.

@@ -51,6 +51,7 @@ func uncopiedFleet(t *testing.T, holder int) (f *fleet, roots []string, want [][
 	t.Parallel()
 	f = newFleet(t, 5, 6)
 	f.load(3000)
+	f.stations[0].rewrite(10, 1)
 	f.awaitAllCopies()
 	boat := f.join("boat")
 	must(boat.Keep(patient, Filter{}))
@@ -124,9 +125,9 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 		named, _, err := history.Names{Store: sequencer.store}.Get(must(chunk.ParseHash(root)))
 		return must(named, err).Collected
 	}
-	eventually(t, "a root after the checkpoint expired", func() bool {
+	eventually(t, "the root before the checkpoint expired", func() bool {
 		sequencer.collect()
-		return expired(roots[1])
+		return expired(f.loaded)
 	})
 	if expired(roots[0]) {
 		t.Fatal("the checkpoint has expired")

@@ -11,6 +11,8 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 )
 
 const (
@@ -108,39 +110,87 @@ func (cu *Custodian) CopyLoop(ctx context.Context) {
 		if len(roots) == 0 {
 			continue
 		}
-		cu.copyRoots(ctx, before, roots)
+		if !cu.copyRoots(ctx, before, roots) {
+			signal(c.woken)
+			continue
+		}
 		c.mu.Lock()
 		c.queue, c.done = c.queue[len(roots):], roots[len(roots)-1].Root
 		c.mu.Unlock()
 	}
 }
 
-// copyRoots copies what some roots add to the one before, and has what it can't find replayed.
-func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) {
-	deadline := roots[0].learned.Add(longestGiveWay)
-	_ = cu.afterCalls(ctx, deadline)
+// A share is what this station must copy of one root.
+type share struct {
+	epoch.Replay // that would make it again
+	segments     []prolly.Subtree
+}
+
+// copyRoots copies what some roots add to the one before. It reports false if it left off because a station went down.
+// That may have been the only holder of segments for which calls are waiting, so those are seen to first.
+func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) (done bool) {
 	var all []prolly.Subtree
-	shares, olders := make([][]prolly.Subtree, len(roots)), make([]history.Root, len(roots))
-	for i, root := range roots {
+	var shares, orphans []share
+	up := peers.Up(cu.x, peers.Others(cu.x))
+	builderUp := func(seg prolly.Subtree) bool {
+		return !slices.ContainsFunc(cu.x.Builders.Of(seg.Anchor), cu.x.Health.Down)
+	}
+	for _, root := range roots {
 		for _, base := range root.bases {
 			if cu.store.Has(base.Hash) {
 				all = append(all, cu.newShare(ctx, root.Root, base)...)
 			}
 		}
-		shares[i], olders[i], before = cu.newShare(ctx, before, root.Root), before, root.Root
-		all = append(all, shares[i]...)
+		sh := share{epoch.Replay{Base: before, Root: root.Root}, cu.newShare(ctx, before, root.Root)}
+		all, shares, before = append(all, sh.segments...), append(shares, sh), root.Root
+		orphans = append(orphans, share{sh.Replay, slices.DeleteFunc(slices.Clone(sh.segments), builderUp)})
 	}
-	sources := func(anchor []byte) []member.ID { return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor)) }
-	cu.copySegments(ctx, all, deadline, sources)
-	for i, root := range roots {
-		if !slices.ContainsFunc(shares[i], func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }) {
+	replays := cu.copyOrReplay(ctx, orphans)
+
+	deadline := roots[0].learned.Add(longestGiveWay)
+	copying, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	go func() {
+		for op.Sleep(copying, 10*giveWayStep) == nil && time.Now().Before(deadline) {
+			if slices.ContainsFunc(up, cu.x.Health.Down) {
+				interrupt()
+			}
+		}
+	}()
+	if cu.copySegments(copying, all, deadline, cu.sources); copying.Err() != nil {
+		return false
+	}
+	if interrupt(); replays {
+		cu.copyOrReplay(ctx, shares)
+	}
+	return true
+}
+
+// sources lists the stations that are likely to have the latest segment under an anchor.
+func (cu *Custodian) sources(anchor []byte) []member.ID {
+	return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor))
+}
+
+// copyOrReplay gets some shares at once, oldest first, and has what it can't find replayed. It reports false if a replay failed.
+func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
+	lacks := func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) }
+	copyFrom := func(first int) {
+		var segments []prolly.Subtree
+		for _, sh := range shares[first:] {
+			segments = append(segments, sh.segments...)
+		}
+		cu.copySegments(ctx, segments, time.Time{}, cu.sources)
+	}
+	copyFrom(0)
+	for i, sh := range shares {
+		if !slices.ContainsFunc(sh.segments, lacks) {
 			continue
+		} else if cu.store.Room() != nil || cu.replay(ctx, sh.Base, sh.Root) != nil {
+			return false
 		}
-		if cu.store.Room() != nil || cu.replay(ctx, olders[i], root.Root) != nil {
-			return
-		}
-		cu.copySegments(ctx, slices.Concat(shares[i:]...), time.Time{}, sources)
+		copyFrom(i)
 	}
+	return true
 }
 
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder

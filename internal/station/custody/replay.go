@@ -47,8 +47,7 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]proll
 	}
 	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
 	asked := peers.Others(cu.x)
-	likely := func(anchor []byte) []member.ID { return cu.x.Builders.Before(anchor, cu.roster().Custodians(anchor)) }
-	for _, holders := range []func([]byte) []member.ID{likely, func([]byte) []member.ID { return asked }} {
+	for _, holders := range []func([]byte) []member.ID{cu.sources, func([]byte) []member.ID { return asked }} {
 		if len(lost) == 0 {
 			break
 		}

@@ -185,6 +185,9 @@ func (cu *Custodian) copySegments(ctx context.Context, segments []prolly.Subtree
 func (cu *Custodian) withOld(ctx context.Context, segments []prolly.Subtree) (wanted []wantedSegment) {
 	last := cu.copier.last()
 	for _, seg := range slices.SortedStableFunc(slices.Values(segments), byAnchor) {
+		if cu.HoldsWhole(seg.Hash) {
+			continue
+		}
 		w := wantedSegment{Segment: seg}
 		if n := len(wanted); n > 0 && wanted[n-1].Segment.Span.Covers(seg.Span) && slices.Equal(wanted[n-1].Segment.Anchor, seg.Anchor) {
 			w.Old = wanted[n-1].Old
