@@ -164,10 +164,10 @@ func (b *blow) recompute() {
 	b.note("on %s", station.name)
 	var wg sync.WaitGroup
 	done, delay := false, between(b.dice, 0, 1000)
-	wg.Go(func() { b.sleep(delay); done = b.traffic.Recompute(station.client, "") })
+	wg.Go(func() { b.sleep(delay); done = b.traffic.Recompute(station.client, "", func() {}) != "" })
 	b.meanwhile()
 	if wg.Wait(); !done {
-		b.traffic.Recompute(station.client, "the faults are over")
+		b.traffic.Recompute(station.client, "the faults are over", func() {})
 	}
 	b.portCalls("the root has been recomputed")
 }

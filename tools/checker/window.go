@@ -22,7 +22,7 @@ type window struct {
 	*blow
 	boat, sequencer *machine
 	snapshot        string // of the victim, from before it built anything here
-	root            string // that the boat's sync returned
+	root            string // that was returned just before the fault
 	roots           func() []string
 }
 
@@ -47,6 +47,8 @@ func mishaps() []mishap {
 		{"window-rolled-back", false, (*window).rolledBack},
 		{"window-full", true, (*window).full},
 		{"window-join", false, (*window).join},
+		{"window-recompute", false, (*window).paused},
+		{"window-site", false, (*window).site},
 	}
 }
 
@@ -78,11 +80,8 @@ func (w *window) play(m mishap) {
 	}
 	w.roots = w.traffic.Watch()
 	before := w.logs()
-	w.traffic.Batch(w.boat.client)
-	w.root = w.traffic.Must(w.boat.client, undisturbed, "sync", "--json").Report().Root
-	thaw := w.victim.freeze()
+	thaw := w.open()
 	if w.root == "" {
-		thaw()
 		return
 	}
 	w.note("%s, with %s as the sequencer, after root %.8s", w.victim.name, w.sequencer.name, w.root)
@@ -98,17 +97,34 @@ func (w *window) play(m mishap) {
 	w.count(before, struck)
 }
 
+// open settles a large commit, and pauses the victim the moment that its root is returned.
+func (w *window) open() (thaw func()) {
+	if w.fault == "window-recompute" {
+		station := w.stationsBut(w.victim)[0]
+		w.traffic.Batch(station.client)
+		w.root = w.traffic.Recompute(station.client, undisturbed, func() { thaw = w.victim.freeze() })
+		return thaw
+	}
+	w.traffic.Batch(w.boat.client)
+	if w.root = w.traffic.Must(w.boat.client, undisturbed, "sync", "--json").Report().Root; w.root != "" {
+		thaw = w.victim.freeze()
+	}
+	return thaw
+}
+
 // read reads every root that the shore has returned since just before the fault, and the boat's in every way.
 func (w *window) read(why string) {
-	stations := slices.DeleteFunc(w.draw(fleet.Station), func(s *machine) bool { return s == w.victim })
-	w.traffic.ReadReturned(stations[0].client, w.draw(fleet.Boat)[0].client, why, w.root, w.roots())
+	w.traffic.ReadReturned(w.stationsBut(w.victim)[0].client, w.draw(fleet.Boat)[0].client, why, w.root, w.roots())
 }
 
 // withoutVictim demands that all work goes on while the victim is away. Two times in three the sequencer is first
 // restarted, so that no station remembers the epochs. Commits are on two disks, so nothing is demanded until it is back.
 func (w *window) withoutVictim() {
 	w.restartSequencer()
-	const why = "only one station is down"
+	w.carryOn("only one station is down")
+}
+
+func (w *window) carryOn(why string) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.portCalls(why) })
 	w.traffic.ReadRoot(w.boat.client, why, w.root)
@@ -132,6 +148,17 @@ func (w *window) lost(func()) {
 func (w *window) paused(thaw func()) {
 	defer thaw()
 	w.withoutVictim()
+}
+
+// site pauses the victim's whole site. Commits are promised to be in two sites.
+func (w *window) site(thaw func()) {
+	defer thaw()
+	for _, m := range w.stationsBut(w.victim) {
+		if m.server.Site == w.victim.server.Site {
+			defer m.freeze()()
+		}
+	}
+	w.carryOn("only one site is down")
 }
 
 func (w *window) cutOff(thaw func()) {

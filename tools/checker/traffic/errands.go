@@ -195,15 +195,17 @@ func (t *Traffic) FetchAhead(p *Peer, why string) (query func()) {
 	return func() { t.Must(p, "its sync has fetched the data", append([]string{"query"}, filter...)...) }
 }
 
-// Recompute has a station ask for that, and reports whether it succeeded, as it must unless why is
-// empty. A commit on the new root then lets the judge tell which later roots hold the request.
-func (t *Traffic) Recompute(p *Peer, why string) bool {
+// Recompute has a station ask for that, and returns the new root, or "" if it failed, as it may only if why is
+// empty. It calls settled at once. A commit on the new root then lets the judge tell which later roots hold the request.
+func (t *Traffic) Recompute(p *Peer, why string, settled func()) (root string) {
 	call := t.call(p, &history.Call{Args: []string{"recompute", "--json"}, Must: why}, Patient)
-	if root := call.Report().Root; call.Exit == 0 && root != "" {
-		t.call(p, t.client(p).newCommit(root, nil), Brief)
-		t.Try(p, Brief, queryAt(root, markerFilter())...)
+	if root = call.Report().Root; call.Exit != 0 || root == "" {
+		return ""
 	}
-	return call.Exit == 0
+	settled()
+	t.call(p, t.client(p).newCommit(root, nil), Brief)
+	t.Try(p, Brief, queryAt(root, markerFilter())...)
+	return root
 }
 
 // Collect has every station collect now.
