@@ -103,6 +103,23 @@ func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
 	}
 }
 
+func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 6)
+	f.load(3000)
+	f.awaitAllCopies()
+	holder, writer := f.stations[0], f.stations[2]
+	holder.hoard()
+	writer.commit(puts(3000, 9000)...)
+	want := writer.all("")
+	root := writer.recompute().Root
+	if len(f.holdsAlone(holder, root)) == 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	f.drop(holder)
+	f.showsAll([]string{root}, [][]string{want})
+}
+
 // No station remembers an epoch, or who built what.
 func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
 	f, roots, want := uncopiedFleet(t, 1)

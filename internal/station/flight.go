@@ -188,6 +188,11 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if p.Lost, err = f.custody.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
 		return p, err
 	}
+	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
+		return p, err
+	} else if recomputed { // the base may be the wrong root that it replaced
+		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
+	}
 	parts, err := f.partsBeyond(ctx, a.Base, root)
 	if err != nil {
 		return p, err
@@ -197,7 +202,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	}
 	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
 		return p, err
-	} else if p.Log != root.Log || p.Plan.Recomputes() && !a.Base.Log.IsZero() {
+	} else if p.Log != root.Log {
 		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
 	}
 	p.Unsorted = history.RunsOf(p.Plan.All())
