@@ -104,20 +104,23 @@ func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
 }
 
 func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 5, 6)
-	f.load(3000)
+	f, _ := newWrongFleet(t, 5)
+	// With these, the right version of the stale segment is one that no root has had.
+	f.stations[2].commit(patch(staleSighting-1, `"count":1`), patch(staleSighting+1, `"count":1`))
+	f.stations[2].sync()
 	f.awaitAllCopies()
-	holder, writer := f.stations[0], f.stations[2]
-	holder.hoard()
-	writer.commit(puts(3000, 9000)...)
-	want := writer.all("")
-	root := writer.recompute().Root
-	if len(f.holdsAlone(holder, root)) == 0 {
+	for _, s := range f.stations {
+		s.hoard()
+	}
+	root := f.stations[2].recompute().Root
+	holder := slices.IndexFunc(f.stations, func(s *testPeer) bool { return len(f.holdsAlone(s, root)) > 0 })
+	if holder < 0 {
 		t.Fatal("every segment is on a second station")
 	}
-	f.drop(holder)
-	f.showsAll([]string{root}, [][]string{want})
+	f.drop(f.stations[holder])
+	stop(f.stations...)
+	start(f.stations...)
+	eventually(t, "the root was whole", func() bool { v, _ := f.stations[0].Verify(hasty, root, VerifyOptions{}); return v.OK })
 }
 
 // No station remembers an epoch, or who built what.

@@ -88,7 +88,9 @@ func (w *window) play(m mishap) {
 	struck, returned := w.logs(), w.roots()
 	stop := w.traffic.Pester(w.draw(fleet.Boat)[0].client, returned)
 	m.strike(w, thaw)
-	stop()
+	if stop(); w.ctx.Err() != nil {
+		return
+	}
 	w.portCalls("the fault is over")
 	w.read("the fault is over")
 	resume := w.calm()
@@ -127,7 +129,7 @@ func (w *window) withoutVictim() {
 func (w *window) carryOn(why string) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.portCalls(why) })
-	w.traffic.ReadRoot(w.boat.client, why, w.root)
+	w.must(w.traffic.ReadRoot(w.boat.client, why, w.root)) // the run ends, as each later call would wait as long
 	wg.Wait()
 }
 
@@ -192,7 +194,7 @@ func (w *window) full(thaw func()) {
 	thaw()
 	if w.must(err); err == nil {
 		w.restartSequencer()
-		w.traffic.ReadRoot(w.boat.client, "a query needs no room on the disk", w.root)
+		w.must(w.traffic.ReadRoot(w.boat.client, "a query needs no room on the disk", w.root))
 		w.must(free())
 	}
 }

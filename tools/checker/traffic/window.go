@@ -42,12 +42,18 @@ func (t *Traffic) Pester(p *Peer, roots []string) (stop func()) {
 }
 
 // ReadRoot reads all of a root's documents, indexes and conflicts. That must succeed unless old roots are collected.
-func (t *Traffic) ReadRoot(p *Peer, why, root string) {
-	t.atOld(p, why, queryAt(root, []string{"--scan"})...)
+// If it doesn't, ReadRoot stops there and returns the failure.
+func (t *Traffic) ReadRoot(p *Peer, why, root string) error {
+	reads := [][]string{queryAt(root, []string{"--scan"}), {"conflicts", "--root=" + root}}
 	for _, f := range wholeIndexes() {
-		t.atOld(p, why, queryAt(root, f)...)
+		reads = append(reads, queryAt(root, f))
 	}
-	t.atOld(p, why, "conflicts", "--root="+root)
+	for _, args := range reads {
+		if call := t.atOld(p, why, args...); call.Exit != 0 && call.Must != "" {
+			return call.Err()
+		}
+	}
+	return nil
 }
 
 // ReadReturned has a station read one root whole, and a boat the markers and hot records of some others.
@@ -55,7 +61,7 @@ func (t *Traffic) ReadRoot(p *Peer, why, root string) {
 func (t *Traffic) ReadReturned(station, boat *Peer, why, root string, others []string) {
 	var group errgroup.Group
 	group.SetLimit(3)
-	group.Go(func() error { t.ReadRoot(station, why, root); return nil })
+	group.Go(func() error { return t.ReadRoot(station, why, root) })
 	if t.Forgetful {
 		others = others[max(0, len(others)-4):] // the rest have expired
 	}
@@ -66,7 +72,7 @@ func (t *Traffic) ReadReturned(station, boat *Peer, why, root string, others []s
 			return nil
 		})
 	}
-	group.Wait()
+	group.Wait() // the judge reports the failures
 }
 
 // CheckCopies has the custodians show that they hold some roots. Every station must have just said that all has its copies.
