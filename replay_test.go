@@ -104,6 +104,26 @@ func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
 	}
 }
 
+func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
+	f, _ := newWrongFleet(t, 5)
+	// With these, the right version of the stale segment is one that no root has had.
+	f.stations[2].commit(patch(staleSighting-1, `"count":1`), patch(staleSighting+1, `"count":1`))
+	f.stations[2].sync()
+	f.awaitAllCopies()
+	for _, s := range f.stations {
+		s.hoard()
+	}
+	root := f.stations[2].recompute().Root
+	holder := slices.IndexFunc(f.stations, func(s *testPeer) bool { return len(f.holdsAlone(s, root)) > 0 })
+	if holder < 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	f.drop(f.stations[holder])
+	stop(f.stations...)
+	start(f.stations...)
+	eventually(t, "the root was whole", func() bool { v, _ := f.stations[0].Verify(hasty, root, VerifyOptions{}); return v.OK })
+}
+
 // No station remembers an epoch, or who built what.
 func TestSegmentsAreReplayedAfterAllStationsStopAndTheirBuilderIsWiped(t *testing.T) {
 	f, roots, want := uncopiedFleet(t, 1)
