@@ -91,7 +91,7 @@ Together these took the slowest call to 89 s, and to 97 in a second run with `sy
 | 85 | The vote, and the last queries |
 
 [A model of costs](simulator.md), which runs the same state machines, puts the largest gain in taking copies off the boat's path (83 s to 66), and then in letting a segment that splits stay with its group (to 73).
-Under overload it gains most from taking each station's calls in turn (78% of the peak to 91% or more). None of those is built.
+Under overload it gains most from taking each station's calls in turn (78% of the peak to 91% or more). The last [has since been built](replacing-the-sequencer.md#other-changes-to-the-sequencer).
 
 Two other remedies were passed over. Weighing stations by their past speed would not shorten the tail, as a job's time and the same station's in another epoch correlate by only 0.2 to 0.5.
 Waiting for late uploads would save the third epoch only if none at all were left, and by our estimate would cost the median call 10 s.
@@ -113,9 +113,11 @@ They are now fetched 32 at a time (`996cec4`). That was tested, but not run agai
 [The simulator](simulator.md) and [a rogue station](attacking-the-epochs.md) found the bugs.
 
 ## Not solved
-- A sequencer whose disk hangs still answers on its streams, so nobody takes its place. Calls are told so after 45 s.
-- A station that can reach everyone but the sequencer has no other way to it. Its boats' commits are safe, and are settled from their other holders.
+[Replacing the sequencer](replacing-the-sequencer.md) has dealt with its hung disk, a cut link to it, and its coming back.
+
+- When a split heals, small calls everywhere wait until the other side's large commits are merged.
+- A call that is under way at a station whose disk hangs waits for its own timeout.
+- With a whole group down, large calls that share a job with one that needs the group are still halved with it.
 - An owner whose well-formed results spoil the sums gets the same share again, as nothing shows whose result was wrong.
-- A sequencer that comes back takes the lead again at once, and may build again an epoch that its stand-in had nearly published.
 - Each stage ends with 3 to 10 s in which most stations wait for the slowest.
-- Nothing bounds the size of an order, and a `Hello` or an `Offer` of over 80 MB is dropped without a word.
+- Nothing bounds the size of an order. One of over 80 MB is logged and dropped, and an offer of that size is returned to its call.

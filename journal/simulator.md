@@ -49,7 +49,7 @@ or in vain, and no call of theirs fails. Small epochs are done again, and are no
 
 A silent sequencer is replaced after 10.6 s: 4.5 s of silence, as long again for the second try, and 1.5 s for the stations to attach.
 **Two faults stop calls for as long as they last.** A sequencer whose disk hangs still answers on its streams, so nobody takes its place.
-And a station that can't reach the sequencer, while others can, doesn't look for another way to it.
+And a station that can't reach the sequencer, while others can, doesn't look for another way to it. [Both have since been mended](replacing-the-sequencer.md), and the next table improved.
 
 **A whole group down,** of 15 stations. Every call that needs the group says so, and every other is answered. **But those are delayed,
 which misses the target.** An epoch that fails is cut again in halves, one after the other, until the calls at fault are alone.
@@ -227,8 +227,8 @@ large call is as quick at 730,000 segments as at 48,000, but the p99 of a burst 
 - The witnesses' machines: a vote is a round trip to most of them.
 - The smaller rows and deltas that came after `d110210`.
 
-## Two seeds that still fail
-Of seeds 20001 to 24000 at `9506a4f`, with 199,328 faults, two report a violation. Both were traced, and in both the simulator's check asks for more than the design gives. They have not been changed.
+## Two seeds that failed
+Of seeds 20001 to 24000 at `9506a4f`, with 199,328 faults, two report a violation. Both were traced, and in both the simulator's check asks for more than the design gives. The checks were not changed, and [the sequencer now meets them](replacing-the-sequencer.md#other-changes-to-the-sequencer).
 
 | Seed | Reports | What happened |
 |---|---|---|
