@@ -45,7 +45,8 @@ The target for silence is 8 s. **Large calls miss it at two or three of the six 
 
 So a silent sequencer costs these large calls about 6 s, where it cost 12. The last row counts boats on both sides, as the tool doesn't say where they called; it is about twice the time without a fault for large calls, and far more for small ones.
 The first pair without a fault was made again, as the machine's disk had filled up.
-The checker's `sequencer-hung` freezes the sequencer's file system, and the next sync elsewhere was fresh after 7.8 s. With `sequencer-hidden` it was after 7.8 s too. Before, both ended in errors after two minutes or more.
+The checker's `sequencer-hung` freezes the sequencer's file system, and the next sync elsewhere was fresh after 7.8 and 8.1 s, in two runs. With `sequencer-hidden` it was after 7.8 and 6.2 s. Before, both ended in errors after two minutes or more.
+Simulator seeds 1 to 2,000 and 20001 to 24000 had no violation in 308,727 faults, and the checker passed seeds 9102 to 9105.
 **None of this has run on a large fleet.** There a sequencer that is too busy to get a heartbeat out for 8 s is replaced, where the link's own pings used to keep it.
 
 **A site cut off for 45 s,** simulated, with a second burst after the heal (`TestWhatASiteThatIsCutOffCosts`). Each figure is the worst of six moments.
@@ -93,4 +94,4 @@ would have to wait for word that each of its runs is safe, and one slow copy wou
 
 ## Wrong guesses
 - That heartbeats were slowing small calls in the model of costs, whose test then read 4.7 s on its three fleets. On 24 fleets the means were 4.37 with them and 4.34 before. The model now leaves them out, as it does the pings that they replace.
-- That a station behind a relay would get its root like any other. Its syncs took 5 to 6 s on loopback, and we infer that 3 of them went in waiting for a broadcast from the station that it couldn't reach. It now asks the relay at once.
+- That a station behind a relay would get its root like any other. Its syncs took 5 to 6 s on loopback, and we infer that 3 of them went in waiting for a broadcast from the station that it couldn't reach. It now asks the relay at once, and they take 0.1 s.
