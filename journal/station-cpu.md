@@ -90,3 +90,62 @@ These are single runs on a shared machine, and the burst also gained from an fsy
 
 It still reaches only 8 cores. What waits now is Pebble's block cache, for a store too large for the table in front of it.
 Four times the cache changed nothing (10.6 s against 10.4 and 10.7).
+
+## A second look, with epochs: cheaper checks, and a flat profile
+The aim was a call that costs a fleet 1.5 times one thread's CPU until its root is known, and 3 times in all. Checking shipped
+frames became three to six times cheaper. **The rest gained only 4 to 7%**, and one thread gained as much, so the ratios hardly moved.
+
+    portcall -records 800000 -edits 200000 -stations 4 -boats 2 -procs 1 -station-rtt 0 -results 2000 -earlier 10 -up 50 -down 200 -loss 0 -rtt 20ms
+    GOMAXPROCS=1 corebench -records 800000 -edits 200000 merge       # scattered: -records 700000 -edits 35000, in both
+
+The builds ran side by side, three times, under a load average of 40 on 32 cores. `portcall` was paused before and after the calls until the stations
+were quiet. Copies and checks are what `perf` found in shipping and storing frames, and in `checkArrivals`; the copies' share of TLS and the kernel is not taken out.
+
+| CPU, s | survey, `a6994b8` | after | scattered, `a6994b8` | after |
+|---|---|---|---|---|
+| Two calls, on all stations | 19.3, 21.6, 21.7 | 18.3, 22.4, 19.6 | 12.1, 11.9, 11.5 | 11.5, 10.7, 10.8 |
+| of which copies | 4.9, 5.3, 5.0 | 4.8, 5.8, 5.1 | 2.7, 2.8, 2.6 | 2.7, 2.5, 2.6 |
+| Their checks, afterwards | 1.6, 1.9, 2.0 | 0.8, 0.6, 0.7 | 3.0, 2.9, 2.0 | 0.6, 0.4, 0.4 |
+| One call on one thread, six times | 4.3-5.0 | 3.9-4.5 | 2.9-3.4 | 2.4-3.0 |
+| **Fleet over thread:** without copies; with them; with checks | 1.7; 2.3; 2.5 | 1.7; 2.4; 2.4 | 1.4; 1.8; 2.2 | 1.5; 2.0; 2.1 |
+| The same, over the older build's thread | | 1.6; 2.2; 2.2 | | 1.3; 1.7; 1.8 |
+| Loading those records | 40, 42, 39 | 38, 41, 37 | 22, 24, 23 | 21, 20, 23 |
+| Peak memory in the calls, MiB | 514-544 | 543-550 | 293-339 | 246-327 |
+
+Bytes between stations are the same, and disk writes 3 to 4% fewer. Two published files were each repeated to 200,000 records, and a twelfth of those corrected on one thread.
+That took Argos 1.29-1.44 s before and 1.23-1.27 after. The North Sea benthos, whose leaves are zstd's, gained nothing: 1.54-1.74 and 1.60-1.77. Their folders are the same size.
+
+### Checking what is shipped
+A receiver read every frame: it decoded the whole leaf under a delta of 300 bytes, and hashed the result. Both receivers did, and only when idle, so a busy station checked nothing.
+[storage.md](../docs/storage.md#what-is-checked-when) lists what is now checked when. These are the ways in which a delta can be wrong:
+
+| Cause | Found by |
+|---|---|
+| The search for deltas, or the joining of them, fails on a rare input | Its maker, who now applies it and compares. That takes 0.8% of a call's CPU. Before, the wrong delta could have been on all three disks first |
+| A flipped bit between the builder's bundle and the receiver's | The bundle's new checksum |
+| A fault that recurs, such as a stale base, or a station that sends garbage | The sample of one in 32, after which every delta is read |
+| A single wrong delta among thousands, from a station that lies, or from a bit that flips just before or after the bundle | **Usually only the next read, or the scrub within a day.** Before, the next idle moment. It is never served |
+
+Whole frames are all still read, as trying one costs its maker half as much again as packing it. They are most of what is left for survey calls.
+Reasoned, not built: a faster hash would save only a quarter, as decoding is the larger part. Letting each receiver check half would save half, and needs them to tell each other.
+
+### What else was kept
+| Change | Gain |
+|---|---|
+| The unpacker is one loop with its offsets in registers, and short copies don't call `copy` | A leaf: 10.7 µs to 7.0 (survey), 7.2 to 5.0 (Argos). A first try that only replaced the copies gained a tenth |
+| The packer compares and spells a word at a time | 19.1 µs to 16.0, and 11.9 to 10.4. On 30,000 odd inputs, and damaged copies of their streams, both directions gave just what the old code did |
+| The external sort holds a record once for its three indexes, and keeps a full buffer while there is room | Sorting went from 2.6 s to 2.1 in one pair of runs. It is why peak memory is nearer the collector's limit |
+| The tree editor copies runs of untouched children | With one edit in 4,096 entries, 26-30 µs an edit to 18-22 (`-bench SparseEdits`, without a store) |
+
+### What lost
+- **S2 and then Huffman for links,** in place of zstd, which is the largest single cost (18% of a survey call, copies included). On generated leaves it took
+  68 ms for 132, and left 8.3 MB for 7.4. That is 67 ms a MB on a machine slowed by its load, about [what a MB is worth](station-bytes.md).
+- **A better format for rows.** Of 83 bytes a packed row, 52 are noise that no compressor gains on, so there is little to win. It was not tried.
+- **Profile-guided optimization** gained 0 to 4% in two pairs of runs, and its build took four and a half minutes of CPU.
+- **`GOGC`.** Collecting garbage is 0.4% of a call, but allocating, and touching new pages, is 8%. At 400, 100 and 50 two calls took 21.0, 20.8 and 21.1 s,
+  and stations peaked at 432, 275 and 238 MiB. So 100 would save memory for nothing, but no CPU.
+- **Go's monitor thread** wakes every 20 µs on a busy station, and is 2 to 6% of the profile. A timer slack of 1 ms gained nothing in three pairs.
+- **Giving up sooner on a delta.** Five sixths of the search's time goes on deltas that are kept.
+- We expected the tree editor to be a third of a sparse call. Its own code was under a tenth. The time is in finding, reading, decoding and hashing old nodes.
+
+What bounds the ratio is moving rows. Packing, compressing and unpacking them, which one thread never does, was 15% of a survey call, or a third of that thread's whole time.
