@@ -114,6 +114,7 @@ were quiet. Copies and checks are what `perf` found in shipping and storing fram
 
 Bytes between stations are the same, and disk writes 3 to 4% fewer. Two published files were each repeated to 200,000 records, and a twelfth of those corrected on one thread.
 That took Argos 1.29-1.44 s before and 1.23-1.27 after. The North Sea benthos, whose leaves are zstd's, gained nothing: 1.54-1.74 and 1.60-1.77. Their folders are the same size.
+When 20 boats loaded 1.2 million records into 6 stations with `tools/scale`, the stations used 89 s before and 82 after, in one pair of runs. All the gain was in the checks, 18.5 s against 9.9.
 
 ### Checking what is shipped
 A receiver read every frame: it decoded the whole leaf under a delta of 300 bytes, and hashed the result. Both receivers did, and only when idle, so a busy station checked nothing.
