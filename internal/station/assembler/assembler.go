@@ -102,6 +102,8 @@ type Epoch struct {
 	Found []Found
 	// Patient says that the epoch should wait for old segments that are being made again. Others fail, as they would hold up small calls.
 	Patient bool
+	// Halved says that its calls come from an epoch that has failed. Unless it is patient, it doesn't wait for old segments again.
+	Halved bool
 	// Spare is a station that builds only what no other custodian can. It may be zero.
 	Spare member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
@@ -403,7 +405,7 @@ const hastyPatience = 3 * time.Second
 // awaitOld decides how long a share may lack old segments. That is not its owner's fault. Another custodian
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
-	expired := now-sh.moved > hastyPatience
+	expired := a.Halved || now-sh.moved > hastyPatience
 	if a.Patient || a.root != nil {
 		expired = now-max(sh.moved, a.fleet.Remade()) > stallPatience
 	}

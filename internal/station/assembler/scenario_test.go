@@ -26,7 +26,7 @@ import (
 // between, or as run1 if it sorts commit 1. D-abc@a is the rows of that job that station a holds.
 //
 //	epoch 1@g 2@h             starts an epoch on {0}, from commits that g and h have sorted; "3" alone is unsorted.
-//	                          It may be "large" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
+//	                          It may be "large", "halved" or "patient", or have a "partial" base, a job "found=D-abc@c", or stations
 //	                          "down=gh", or leave alone its "sequencer=a". It is a replay if some segments are "lost=D-abc,I-def"
 //	base                      makes the base whole
 //	uncopied D-abc@h          says that h has built that old segment, and its custodians may not have it yet
@@ -181,7 +181,7 @@ func (w *world) source(text string) (epoch.Source, []prolly.Task) {
 func (w *world) start(c scenario.Command) {
 	w.labels, w.down, w.spared, w.ended = map[epoch.Name]string{}, scenario.IDs(c.Value("down")), nil, ""
 	w.builders = map[chunk.Hash]assembler.Builder{}
-	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
+	e := assembler.Epoch{Large: c.Has("large"), Patient: c.Has("patient"), Halved: c.Has("halved"), Log: scenario.Root("0").Log, Commits: epoch.Commits{Base: scenario.Root("0")}}
 	e.Spare = append(scenario.IDs(c.Value("sequencer")), member.ID{})[0]
 	if e.Partial = c.Has("partial"); e.Partial {
 		e.Base = scenario.Partial(e.Base)

@@ -301,7 +301,8 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	}
 	f.name = epoch.NameOf(commits.Base, e.Log)
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil,
+		Halved: len(f.calls) > 0 && f.calls[0].company > 0}
 	if next.Patient && s.attached >= sparingFleet {
 		next.Spare = s.self
 	}
