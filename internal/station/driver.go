@@ -52,6 +52,7 @@ func (d *driver) start() {
 	d.machine = shore.New(d.self, d.roster(), d.heads.list())
 	d.mu.Unlock()
 	d.x.Node.Handle(followMethod, d.serveFollow)
+	d.holds(d.custody.Checkpoint())
 	d.step(epoch.Tick{})
 	d.spawn(func(ctx context.Context) {
 		ticker := time.NewTicker(epoch.TickInterval)

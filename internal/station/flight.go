@@ -192,6 +192,11 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 		return p, err
 	} else if recomputed { // the base may be the wrong root that it replaced
 		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
+	} else if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
+		a.Base, p.From = whole, &whole
+		if p.Lost, err = f.custody.Lost(ctx, whole, root); err != nil {
+			return p, err
+		}
 	}
 	parts, err := f.partsBeyond(ctx, a.Base, root)
 	if err != nil {

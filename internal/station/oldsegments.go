@@ -74,6 +74,7 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 		j.begin(order)
 	} else if errors.Is(err, op.ErrUnreachable) {
 		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
+			j.custody.Hurry()
 			j.search(old, spans)
 		}
 	}

@@ -100,7 +100,7 @@ type Epoch struct {
 	Unsorted []history.Info // the other runs that it needs
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
-	// Patient says that the epoch should wait for old segments that are being made again. Others fail, as they would hold up small calls.
+	// Patient says that the epoch should wait for old segments that are being made again. Others fail at once, as they would hold up small calls.
 	Patient bool
 	// Spare is a station that builds only what no other custodian can. It may be zero.
 	Spare member.ID
@@ -397,18 +397,11 @@ func (a *Assembler) Tick(now epoch.Time) {
 	a.advance(now)
 }
 
-// hastyPatience is how long an epoch that is not patient waits for an old segment.
-const hastyPatience = 3 * time.Second
-
 // awaitOld decides how long a share may lack old segments. That is not its owner's fault. Another custodian
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
-	expired := now-sh.moved > hastyPatience
-	if a.Patient || a.root != nil {
-		expired = now-max(sh.moved, a.fleet.Remade()) > stallPatience
-	}
 	switch sh.began, sh.sent = now, now; {
-	case !expired:
+	case (a.Patient || a.root != nil) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -27,7 +28,8 @@ const (
 // The copier fetches this station's share of each new root from the stations that built it, when calls leave
 // time for that. It promises nothing. A repair pass follows it, finds what is still missing, and moves the checkpoint.
 type copier struct {
-	woken chan struct{} // of capacity one
+	woken   chan struct{} // of capacity one
+	hurried atomic.Bool   // a job waits for a segment that is not where it should be
 
 	mu      sync.Mutex
 	running bool
@@ -90,6 +92,9 @@ func (c *copier) await(ctx context.Context, root chunk.Hash) {
 	}
 }
 
+// Hurry tells the copier that a call waits for a segment which may be lost. It stops giving way, and so finds out.
+func (cu *Custodian) Hurry() { cu.copier.hurried.Store(true) }
+
 // CopyLoop runs the copier.
 func (cu *Custodian) CopyLoop(ctx context.Context) {
 	c := &cu.copier
@@ -126,8 +131,8 @@ type share struct {
 	segments     []prolly.Subtree
 }
 
-// copyRoots copies what some roots add to the one before. It reports false if it left off because a station went down.
-// That may have been the only holder of segments for which calls are waiting, so those are seen to first.
+// copyRoots copies what some roots add to the one before. It reports false if it left off because it was hurried, or a station went
+// down. That may have been the only holder of segments for which calls are waiting, so those are seen to first.
 func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots []newRoot) (done bool) {
 	var all []prolly.Subtree
 	var shares, orphans []share
@@ -145,6 +150,9 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 		all, shares, before = append(all, sh.segments...), append(shares, sh), root.Root
 		orphans = append(orphans, share{sh.Replay, slices.DeleteFunc(slices.Clone(sh.segments), builderUp)})
 	}
+	if cu.copier.hurried.Swap(false) {
+		orphans = shares
+	}
 	replays := cu.copyOrReplay(ctx, orphans)
 
 	deadline := roots[0].learned.Add(longestGiveWay)
@@ -152,7 +160,7 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	defer interrupt()
 	go func() {
 		for op.Sleep(copying, 10*giveWayStep) == nil && time.Now().Before(deadline) {
-			if slices.ContainsFunc(up, cu.x.Health.Down) {
+			if cu.copier.hurried.Load() || slices.ContainsFunc(up, cu.x.Health.Down) {
 				interrupt()
 			}
 		}
@@ -241,7 +249,8 @@ func (cu *Custodian) noteHeld(heads []history.Root, by time.Time) {
 	cu.host.Holds(hashes)
 }
 
-func (cu *Custodian) checkpoint() []chunk.Hash {
+// Checkpoint returns the last heads of which this station was found to hold its share.
+func (cu *Custodian) Checkpoint() []chunk.Hash {
 	cu.copier.mu.Lock()
 	defer cu.copier.mu.Unlock()
 	return slices.Clone(cu.copier.held)

@@ -271,7 +271,7 @@ func (cu *Custodian) needed(ctx context.Context) ([]chunk.Hash, error) {
 		roots = append(roots, head.Hash)
 	}
 	runs, err := cu.host.Unsettled(ctx)
-	return history.BasesOf(runs, append(roots, cu.checkpoint()...)...), err
+	return history.BasesOf(runs, append(roots, cu.Checkpoint()...)...), err
 }
 
 // wanted returns the roots that this station knows to be needed or claimed.

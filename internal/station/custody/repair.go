@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -292,12 +293,9 @@ func (p *pass) searchAfter(failure error, root chunk.Hash, search func() error) 
 // fetchSegments fetches and marks some segments of a root, and returns those that it could
 // not get. It first takes all that the likely holders have, so that what is lost holds up nothing else.
 func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
-	for batch := range slices.Chunk(segments, repairBatch) {
-		left, err := p.fetchBatch(ctx, p.x.Glancing(), batch)
-		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
-			return lacking, err
-		}
-		failure = cmp.Or(failure, err)
+	lacking, failure = p.fetchFromLikely(ctx, segments)
+	if errors.Is(failure, op.ErrUnreachable) && !errors.Is(failure, exchange.ErrLate) && p.replayHead(ctx, root) {
+		lacking, failure = p.fetchFromLikely(ctx, lacking)
 	}
 	failure = p.searchAfter(failure, root, func() (err error) {
 		// The search ends at the first batch that fails, so the next pass must begin with another.
@@ -311,6 +309,17 @@ func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []pr
 		return err
 	})
 	slices.SortFunc(lacking, byAnchor)
+	return lacking, failure
+}
+
+func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+	for batch := range slices.Chunk(segments, repairBatch) {
+		left, err := p.fetchBatch(ctx, p.x.Glancing(), batch)
+		if lacking = append(lacking, left...); err != nil && !errors.Is(err, op.ErrUnreachable) {
+			return lacking, err
+		}
+		failure = cmp.Or(failure, err)
+	}
 	return lacking, failure
 }
 

@@ -3,7 +3,6 @@ package custody
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -77,6 +76,65 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]proll
 	return lost, context.Cause(ctx)
 }
 
+// WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
+// The station that asks for a replay knows only that its own share of the base is whole.
+func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash) history.Root {
+	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
+	var older []history.Named
+	for _, h := range checkpoints {
+		if n, ok, _ := (history.Names{Store: cu.store}).Get(h); ok && !n.Collected && h != base.Hash && isShort(n, named) {
+			older = append(older, n)
+		}
+	}
+	roots := append(cu.containedIn(ctx, base, older), base)
+	for _, root := range slices.Backward(roots[1:]) {
+		if lost, err := cu.Lost(ctx, roots[0], root); err == nil && len(lost) == 0 {
+			return root
+		}
+	}
+	return roots[0]
+}
+
+func isShort(base, root history.Named) bool {
+	return time.Duration(root.Time-base.Time)*time.Second <= shortReplay
+}
+
+// containedIn returns those of some roots whose commits another has, oldest first.
+func (cu *Custodian) containedIn(ctx context.Context, root history.Root, names []history.Named) (roots []history.Root) {
+	var dated []datedRoot
+	for _, n := range names {
+		dated = append(dated, cu.dated(n))
+	}
+	slices.SortFunc(dated, byAge)
+	for _, d := range dated {
+		if older, err := history.LoadRoot(ctx, cu.store, d.Hash); err == nil {
+			if contained, _ := cu.db.Kin().Contains(ctx, root, older); contained {
+				roots = append(roots, older)
+			}
+		}
+	}
+	return roots
+}
+
+// replayHead has the lost segments of a head made again, if it is not far from this station's checkpoint, and
+// reports whether it did. Calls may be waiting for them, and the sequencer asks all stations first, so no search is needed.
+func (cu *Custodian) replayHead(ctx context.Context, h chunk.Hash) bool {
+	heads, names := cu.host.Heads(), history.Names{Store: cu.store}
+	at := slices.IndexFunc(heads, func(head history.Root) bool { return head.Hash == h })
+	if at < 0 {
+		return false
+	}
+	head, _, _ := names.Get(h)
+	var held []history.Named
+	for _, checkpoint := range cu.Checkpoint() {
+		if n, ok, _ := names.Get(checkpoint); ok && !n.Collected && checkpoint != h && isShort(n, head) {
+			held = append(held, n)
+		}
+	}
+	bases := cu.containedIn(ctx, heads[at], held)
+	return len(bases) > 0 && cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+}
+
 // A datedRoot is a settled root's name, with its place among those of one sequencer.
 type datedRoot struct {
 	history.Named
@@ -114,8 +172,8 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk
 			if err != nil {
 				break
 			}
-			base, span := cu.baseFor(ctx, root, named, made)
-			if span > shortReplay && !worthLong(g) {
+			base, short := cu.baseFor(ctx, root, named, made)
+			if !short && !worthLong(g) {
 				break
 			}
 			if tried[g.root] = true; cu.replay(ctx, base, root) != nil {
@@ -131,8 +189,8 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk
 }
 
 // baseFor returns the newest root that a root contains and of which this station has its
-// share, or will have. That may be the empty root. It also returns the time between the two.
-func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named datedRoot, made map[chunk.Hash]bool) (history.Root, time.Duration) {
+// share, or will have. That may be the empty root. It also reports whether little history lies between the two.
+func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named datedRoot, made map[chunk.Hash]bool) (_ history.Root, short bool) {
 	var held []history.Named
 	_ = cu.eachShoreRoot(func(n history.Named) error { // the empty root will always do
 		if !n.Collected && n.Hash != root.Hash && n.Time <= named.Time+1 && (made[n.Hash] || !cu.state.isQueued(n.Hash)) {
@@ -141,17 +199,10 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 		return nil
 	})
 	slices.SortFunc(held, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
-	var candidates []datedRoot
-	for _, n := range held[:min(len(held), basesTried)] {
-		candidates = append(candidates, cu.dated(n))
+	bases := cu.containedIn(ctx, root, held[:min(len(held), basesTried)])
+	if len(bases) == 0 {
+		return cu.db.Empty(), false
 	}
-	slices.SortFunc(candidates, byAge)
-	for _, c := range slices.Backward(candidates) {
-		if base, err := history.LoadRoot(ctx, cu.store, c.Hash); err == nil {
-			if contained, _ := cu.db.Kin().Contains(ctx, root, base); contained {
-				return base, time.Duration(named.Time-c.Time) * time.Second
-			}
-		}
-	}
-	return cu.db.Empty(), math.MaxInt64
+	base := bases[len(bases)-1]
+	return base, isShort(held[slices.IndexFunc(held, func(n history.Named) bool { return n.Hash == base.Hash })], named.Named)
 }

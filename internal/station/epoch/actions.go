@@ -64,6 +64,8 @@ type (
 		// Replay, if set, is a published root. The plan then has no offers, and takes exactly
 		// the commits that lead from Base to that root, if any of their segments are lost.
 		Replay *history.Root
+		// Checkpoints are the roots of which stations have their shares. If Base has lost segments itself, a replay starts from one of these.
+		Checkpoints []chunk.Hash
 	}
 	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
 	Divide struct {

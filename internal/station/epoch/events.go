@@ -79,7 +79,7 @@ type (
 		Plan   history.Plan
 		Log    chunk.Hash // of the root to come
 		Forked bool       // some writer in it has forked
-		// From is set if the plan starts from another root than the base: the empty one, to recompute everything.
+		// From is set if the plan starts from another root than the base: the empty one, to recompute everything, or a checkpoint.
 		From *history.Root
 		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
 		Unsorted []history.Info

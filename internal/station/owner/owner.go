@@ -167,7 +167,10 @@ func (o *Owner) carryOn(now epoch.Time, attempt epoch.Attempt, failure *epoch.Fa
 // Fetched takes the answer to a Fetch.
 func (o *Owner) Fetched(now epoch.Time, e epoch.Fetched) {
 	if j := o.find(e.Attempt); j != nil && e.Failure != nil && e.Failure.Kind == epoch.Late {
-		j.lacks, j.fetchAt = e.Failure.Why, now+fetchPause
+		news := j.lacks == ""
+		if j.lacks, j.fetchAt = e.Failure.Why, now+fetchPause; news {
+			o.report(now, j, epoch.Report{})
+		}
 	} else if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
 		j.fetched, j.lacks = true, ""
 		o.advance(now, j)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/member"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
@@ -74,9 +75,19 @@ func (s *Sequencer) replay() {
 		default:
 			s.flights++
 			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
-			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root})
+			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root, Checkpoints: s.checkpoints()})
 		}
 	}
+}
+
+// checkpoints lists each root that some station has as its own.
+func (s *Sequencer) checkpoints() (roots []chunk.Hash) {
+	for _, st := range s.listed() {
+		if st.attached && len(st.holds) > 0 && !slices.Contains(roots, st.holds[0]) {
+			roots = append(roots, st.holds[0])
+		}
+	}
+	return roots
 }
 
 func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
