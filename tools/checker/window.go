@@ -94,7 +94,7 @@ func (w *window) play(m mishap) {
 	w.portCalls("the fault is over")
 	w.read("the fault is over")
 	resume := w.calm()
-	w.traffic.CheckCopies(w.draw(fleet.Station)[0].client, returned)
+	w.must(w.traffic.CheckCopies(w.draw(fleet.Station)[0].client, returned))
 	resume()
 	w.count(before, struck)
 }

@@ -76,15 +76,17 @@ func (t *Traffic) ReadReturned(station, boat *Peer, why, root string, others []s
 }
 
 // CheckCopies has the custodians show that they hold some roots. Every station must have just said that all has its copies.
-func (t *Traffic) CheckCopies(p *Peer, roots []string) {
+func (t *Traffic) CheckCopies(p *Peer, roots []string) error {
 	const why = "every station has said that all has its copies"
 	if t.Forgetful {
-		t.Must(p, why, "verify", "--json", "--all-copies")
-		return
+		return t.Must(p, why, "verify", "--json", "--all-copies").Err()
 	}
 	for _, root := range roots[max(0, len(roots)-3):] {
-		t.Must(p, why, "verify", "--json", "--all-copies", "--root="+root)
+		if err := t.Must(p, why, "verify", "--json", "--all-copies", "--root="+root).Err(); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // TagLate tags a root that may just have expired, and brings the tag ashore. It returns a function
