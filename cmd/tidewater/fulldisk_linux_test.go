@@ -9,6 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 )
 
 // smallDisk mounts a tmpfs that only this goroutine and its child processes see.
@@ -124,5 +129,63 @@ func TestAQueryThatMustFetchNeedsNoDisk(t *testing.T) {
 		if _, stderr, status := boat.run("", "keep", "--id-from", "a"); status != exitFailed || !strings.Contains(stderr, "full") {
 			t.Errorf("keep on a full disk: exit status %d: %s", status, stderr)
 		}
+	}
+}
+
+// addRoot gives the store of a stopped station a retained root of one segment. Without whole, it has only the root's own chunk.
+func addRoot(t *testing.T, f folder, like chunk.Hash, whole bool) {
+	store, err := chunk.Open(filepath.Join(f.dir, "store"), chunk.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sink chunk.Sink = new(chunk.Memory)
+	if whole {
+		sink = store
+	}
+	leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{0}})
+	head, loadErr := history.LoadRoot(t.Context(), store, like)
+	top, editErr := prolly.EditTop(t.Context(), store, sink, head.Top, []prolly.Subtree{{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}})
+	root := history.NewRoot(head.Bits, top, head.Log)
+	var b chunk.Batch
+	history.Names{Store: store}.Set(&b, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Time: time.Now().Add(time.Hour).Unix()})
+	if err := errors.Join(loadErr, editErr, sink.Put(leaf, chunk.Chunk{}), store.Put(root.Chunk(), chunk.Chunk{}), store.Apply(&b), store.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	first, second := newFolder(t, filepath.Join(t.TempDir(), "first")), folder{t, filepath.Join(t.TempDir(), "second")}
+	s1 := first.serve()
+	second.must("", "join", first.must("", "invite", "--role", "station"), "--peer", s1.ready[1])
+	s2 := second.serve()
+	var root string
+	for size := range 4 {
+		first.must(puts(records("a", 300, 2000+size)), "commit", "-")
+		root = first.field("root", "sync")
+	}
+	second.must("", "sync")
+	second.must("", "repair")
+	want := first.must("", "query")
+	head, err := chunk.ParseHash(root)
+	if err = errors.Join(err, s1.stop(), s2.stop()); err != nil {
+		t.Fatal(err)
+	}
+	addRoot(t, first, head, true)
+	addRoot(t, second, head, false)
+	full := folder{t, filepath.Join(disk, "second")}
+	if err := os.CopyFS(full.dir, os.DirFS(second.dir)); err != nil {
+		t.Fatal(err)
+	}
+	first.serve("--listen", s1.ready[1])
+
+	fill(t, filepath.Join(disk, "ballast"), 7<<20) // less than the reserve
+	time.Sleep(2 * time.Second) // until the old roots can expire: their times are in whole seconds
+	if report := full.must("", "gc", "--retention", "1ms", "--json"); strings.Contains(report, `"freed_bytes":0`) {
+		t.Errorf("nothing was freed: %s", report)
+	}
+	if full.must("", "query") != want {
+		t.Error("the collection changed the records")
 	}
 }

@@ -111,7 +111,8 @@ func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 
 // findSurplus also returns the roots' segments, apart from those that the store knew nothing of.
 func (cu *Custodian) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
-	if err := cu.fetchTops(ctx, roots); err != nil {
+	ctx = fetch.ForReading(ctx) // a full disk must not stand in the way of the collection that would empty it
+	if err := cu.fetchTops(ctx, roots); err != nil && !fetch.MayCarryOn(ctx, err) {
 		return sur, nil, err
 	}
 	listed = new(hashSet)
