@@ -26,13 +26,22 @@ func (p *testPeer) lastRun() history.Info {
 // leaveWith puts a boat's run on one station alone. So it is when the station
 // that took the run has relayed it to one custodian, and then lost its disk.
 func (f *fleet) leaveWith(holder, boat *testPeer, run history.Info) {
-	stream := must(f.stations[0].node.Open(patient, link.Target{ID: holder.self.ID()}, link.Method{Name: "relay"}))
+	f.relay(holder, boat, run)
+	stop(boat)
+}
+
+// relay puts a boat's run in a station's inbox.
+func (f *fleet) relay(holder, boat *testPeer, run history.Info) {
+	from := f.stations[0]
+	if from == holder {
+		from = f.stations[1]
+	}
+	stream := must(from.node.Open(patient, link.Target{ID: holder.self.ID()}, link.Method{Name: "relay"}))
 	defer stream.Close()
 	check(f.t, boat.db.EachRunChunk(patient, run, func(c chunk.Chunk) error { return stream.Send(map[int]any{1: c.Data}) }))
 	check(f.t, stream.Send(map[int]any{2: run}))
 	check(f.t, stream.CloseSend())
 	must(io.Copy(io.Discard, stream))
-	stop(boat)
 }
 
 func (p *testPeer) holdsRun(run history.Info) bool { return history.Shelf{Store: p.store}.Has(run) }

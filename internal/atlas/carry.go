@@ -217,7 +217,7 @@ func byWriter(tips []history.Tip) map[record.Writer][]history.Tip {
 
 // EachRunChunk passes f a run's chunk, and then its blocks.
 func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.Chunk) error) error {
-	src := db.reader.Source(info.Writer[:])
+	src := db.reader.Source(info.Key())
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return err

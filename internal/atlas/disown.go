@@ -62,7 +62,7 @@ func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
 }
 
 func (db *DB) loadRun(ctx context.Context, info history.Info) (*history.Run, error) {
-	c, err := chunk.GetOne(ctx, db.reader.Source(info.Writer[:]), info.Hash)
+	c, err := chunk.GetOne(ctx, db.reader.Source(info.Key()), info.Hash)
 	if err != nil {
 		return nil, err
 	}

@@ -122,7 +122,7 @@ func (db *DB) fetchLogged(ctx context.Context, runs []history.Info, limit int) e
 		}
 		commits += int(info.Last - info.First + 1)
 		group.Go(func() error {
-			src := db.reader.Source(info.Writer[:])
+			src := db.reader.Source(info.Key())
 			chunks, err := db.runChunks(ctx, src, info)
 			for _, h := range chunks {
 				if err == nil && !db.store.Has(h) {

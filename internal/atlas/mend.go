@@ -27,7 +27,7 @@ func (db *DB) runChunks(ctx context.Context, src chunk.Source, info history.Info
 
 // secureRun makes the store hold all of a run, and saves it from a collection under way.
 func (db *DB) secureRun(ctx context.Context, info history.Info) error {
-	src := db.reader.Source(info.Writer[:])
+	src := db.reader.Source(info.Key())
 	chunks, err := db.runChunks(ctx, src, info)
 	for _, h := range chunks {
 		for held := false; err == nil && !held; {

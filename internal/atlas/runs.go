@@ -163,7 +163,7 @@ func (db *DB) fetchStarts(ctx context.Context, runs []history.Info) error {
 			if ctx.Err() != nil || db.shelf.Has(info) {
 				return context.Cause(ctx)
 			}
-			src := db.reader.Source(info.Writer[:])
+			src := db.reader.Source(info.Key())
 			c, err := chunk.GetOne(ctx, src, info.Hash)
 			if err != nil {
 				return err

@@ -165,7 +165,7 @@ func (c *call) pick(ctx context.Context) (member.ID, error) {
 // relayedTo returns the stations to which most of the upload is passed on as it arrives.
 func (c *call) relayedTo() []member.ID {
 	largest := slices.MaxFunc(c.parts, func(a, b history.Part) int { return cmp.Compare(a.Edits, b.Edits) })
-	return slices.Clone(c.X.Book.Roster().Custodians(largest.Writer[:]))
+	return slices.Clone(c.X.Book.Roster().Custodians(largest.Key()))
 }
 
 // suspectAfter is how long a station may leave a ping unanswered, beyond two round

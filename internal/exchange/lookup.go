@@ -97,7 +97,10 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	return held, nil
 }
 
-// findRuns asks the writers' custodians, and then whoever else is within reach.
+// maxLargeRuns bounds the commits that one search seeks one by one. Everyone is asked for any more.
+const maxLargeRuns = 1024
+
+// findRuns asks the writers' custodians, then those of each commit that may be a large run, and then whoever else is within reach.
 // It also returns the stations that were still to answer when it gave up.
 func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach) (runs []history.Info, late []string) {
 	ctx, found := context.WithCancel(ctx)
@@ -122,18 +125,25 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			return enough
 		})
 	}
-	var custodians, stations sync.WaitGroup
+	var custodians, ofLarge, stations sync.WaitGroup
 	if r == everyone {
-		shares, j := map[member.ID][]history.Stretch{}, job{x: x}
-		for _, stretch := range want {
-			if holders := j.holders(stretch.Writer[:]); len(holders) > 0 {
-				shares[holders[0]] = append(shares[holders[0]], stretch)
+		askCustodians := func(wg *sync.WaitGroup, stretches []history.Stretch, key func(history.Stretch) []byte) {
+			shares, j := map[member.ID][]history.Stretch{}, job{x: x}
+			for _, stretch := range stretches {
+				if holders := j.holders(key(stretch)); len(holders) > 0 {
+					shares[holders[0]] = append(shares[holders[0]], stretch)
+				}
 			}
+			for id, share := range shares {
+				wg.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
+			}
+			awaitFor(custodianStall, wg)
 		}
-		for id, share := range shares {
-			custodians.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
-		}
-		awaitFor(custodianStall, &custodians)
+		askCustodians(&custodians, want, func(s history.Stretch) []byte { return s.Writer[:] })
+		mu.Lock()
+		commits := eachMissing(want, runs)
+		mu.Unlock()
+		askCustodians(&ofLarge, commits, func(s history.Stretch) []byte { return history.LargeRunKey(s.Writer, s.From) })
 		// A station that is slow has as long as the caller allows, while the search goes on.
 		stations.Go(func() {
 			for _, station := range ask(x.others(), want, itself, max(askAllTimeout, op.Timeout(ctx))) {
@@ -146,8 +156,22 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 	}
 	ask(x.Node.Attending(), want, itself, askAllTimeout)
 	custodians.Wait()
+	ofLarge.Wait()
 	stations.Wait()
 	return history.Distinct(runs), late
+}
+
+// eachMissing returns a stretch for each of the wanted commits that none of the runs has.
+func eachMissing(want []history.Stretch, runs []history.Info) (commits []history.Stretch) {
+	byWriter := history.ByWriter(runs)
+	for _, s := range want {
+		for seq := range s.Missing(byWriter[s.Writer]) {
+			if commits = append(commits, history.Stretch{Writer: s.Writer, From: seq, To: seq}); len(commits) == maxLargeRuns {
+				return commits
+			}
+		}
+	}
+	return commits
 }
 
 // awaitFor waits for wg, but no longer than d.

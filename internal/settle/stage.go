@@ -119,7 +119,7 @@ func (s Shop) ReadRun(ctx context.Context, info history.Info, f func(record.Dot,
 
 func (s Shop) readRun(ctx context.Context, info history.Info, decode func(chunk.Chunk) (*history.Run, error),
 	f func(record.Dot, record.Edit) error) (*history.Run, []chunk.Hash, error) {
-	src := s.Reader.Source(info.Writer[:])
+	src := s.Reader.Source(info.Key())
 	c, err := chunk.GetOne(ctx, src, info.Hash)
 	if err != nil {
 		return nil, nil, err

@@ -240,7 +240,7 @@ func (s Shop) editsIn(ctx context.Context, plan history.Plan) (n uint64, err err
 			n += p.Edits
 			continue
 		}
-		c, err := chunk.GetOne(ctx, s.Reader.Source(parts[0].Writer[:]), h)
+		c, err := chunk.GetOne(ctx, s.Reader.Source(parts[0].Key()), h)
 		if err != nil {
 			return 0, err
 		}

@@ -91,13 +91,13 @@ func (s *Station) copyRuns(ctx context.Context, runs []history.Info) (copied map
 	defer cancel()
 	askCtx, stopAsking := context.WithTimeout(ctx, pingTimeout)
 	defer stopAsking()
-	holders, lackers := s.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return s.copyHolders(run.Writer[:], nil, member.Copies) })
+	holders, lackers := s.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return s.copyHolders(run.Key(), nil, member.Copies) })
 	copied = map[string]bool{}
 	cs := s.newCouriers(relayMethod(true))
 	var alone []history.Info
 	var groups [][]member.ID
 	for i, run := range runs {
-		copied[run.Hash.String()] = !slices.ContainsFunc(s.roster().Custodians(run.Writer[:]), func(id member.ID) bool {
+		copied[run.Hash.String()] = !slices.ContainsFunc(s.roster().Custodians(run.Key()), func(id member.ID) bool {
 			return id != s.self && !slices.Contains(holders[i], id)
 		})
 		var err error
@@ -127,5 +127,5 @@ func (s *Station) relayRun(ctx context.Context, c *courier, run history.Info) er
 
 // secureRuns returns once each run is on a second station. cs has carried run i to groups[i].
 func (s *Station) secureRuns(ctx context.Context, cs *couriers, runs []history.Info, groups [][]member.ID) error {
-	return cs.secure(ctx, groups, func(i int) []byte { return runs[i].Writer[:] }, func(c *courier, i int) error { return s.relayRun(ctx, c, runs[i]) })
+	return cs.secure(ctx, groups, func(i int) []byte { return runs[i].Key() }, func(c *courier, i int) error { return s.relayRun(ctx, c, runs[i]) })
 }

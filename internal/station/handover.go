@@ -19,7 +19,7 @@ import (
 	"tidewater/internal/settle"
 )
 
-// An intake takes a boat's runs. Each block is stored, relayed to its writer's
+// An intake takes a boat's runs. Each block is stored, relayed to its run's
 // custodians, checked and sorted while the next is on the wire, so that little
 // is left to do when the last arrives. All checks happen here: applying a
 // commit never refuses.
@@ -31,7 +31,7 @@ type intake struct {
 	*upload
 
 	couriers *couriers
-	holders  map[record.Writer][]member.ID
+	holders  map[string][]member.ID // by the runs' keys
 	runs     []*takenRun
 }
 
@@ -108,7 +108,7 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 	defer close(blocks)
 	if !settled {
 		taken := &takenRun{author: author}
-		in.runs, relay = append(in.runs, taken), in.relayTo(l.Tip.Writer)
+		in.runs, relay = append(in.runs, taken), in.relayTo(run.Key())
 		checkers.Go(func() error { return in.check(ctx, l.Hash, run, blocks, taken) })
 	}
 	relay(c)
@@ -125,16 +125,16 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 	return nil
 }
 
-// relayTo returns a function that passes a chunk on to a writer's custodians.
-func (in *intake) relayTo(w record.Writer) func(chunk.Chunk) {
+// relayTo returns a function that passes a chunk on to the custodians of a key.
+func (in *intake) relayTo(key []byte) func(chunk.Chunk) {
 	if in.couriers == nil {
-		in.couriers, in.holders = in.s.newCouriers(relayMethod(in.bulk)), map[record.Writer][]member.ID{}
+		in.couriers, in.holders = in.s.newCouriers(relayMethod(in.bulk)), map[string][]member.ID{}
 	}
-	if _, ok := in.holders[w]; !ok {
-		in.holders[w] = in.s.copyHolders(w[:], nil, member.Copies)
+	if _, ok := in.holders[string(key)]; !ok {
+		in.holders[string(key)] = in.s.copyHolders(key, nil, member.Copies)
 	}
 	return func(c chunk.Chunk) {
-		for _, id := range in.holders[w] {
+		for _, id := range in.holders[string(key)] {
 			in.couriers.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
 		}
 	}
@@ -227,7 +227,7 @@ func (in *intake) secure(ctx context.Context, runs []history.Info) error {
 	in.couriers = nil
 	groups := make([][]member.ID, len(runs))
 	for i := range runs {
-		groups[i] = in.holders[runs[i].Writer]
+		groups[i] = in.holders[string(runs[i].Key())]
 		for _, id := range groups[i] {
 			cs.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
 		}

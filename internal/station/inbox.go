@@ -166,13 +166,13 @@ func (s *Station) inboxLoop(ctx context.Context) {
 	}
 }
 
-// inboxAge is how long this station leaves a writer's runs to others. The custodians take turns, or each would sort and offer them.
-func (s *Station) inboxAge(w record.Writer) time.Duration {
-	return inboxAge * time.Duration(max(slices.Index(s.x.Health.UpFirst(s.roster().Custodians(w[:])), s.self), 0)+1)
+// inboxAge is how long this station leaves a run to others. The custodians take turns, or each would sort and offer them.
+func (s *Station) inboxAge(run history.Info) time.Duration {
+	return inboxAge * time.Duration(max(slices.Index(s.x.Health.UpFirst(s.roster().Custodians(run.Key())), s.self), 0)+1)
 }
 
 // overdue groups by writer the runs that have waited too long with no request of this station's under way.
-func (in *inbox) overdue(now time.Time, runs []history.Info, age func(record.Writer) time.Duration) (groups [][]history.Info) {
+func (in *inbox) overdue(now time.Time, runs []history.Info, age func(history.Info) time.Duration) (groups [][]history.Info) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	seen, byWriter := map[chunk.Hash]sighting{}, map[record.Writer][]history.Info{}
@@ -185,7 +185,7 @@ func (in *inbox) overdue(now time.Time, runs []history.Info, age func(record.Wri
 	maps.DeleteFunc(in.senders, func(h chunk.Hash, _ member.ID) bool { return seen[h].first.IsZero() })
 	in.seen = seen
 	for w, group := range byWriter { // in random order, so that stuck ones can't keep all the slots
-		if in.settling[w] == 0 && now.Sub(seen[group[0].Hash].since) >= age(w) {
+		if in.settling[w] == 0 && now.Sub(seen[group[0].Hash].since) >= age(group[0]) {
 			groups = append(groups, group)
 		}
 	}
@@ -227,7 +227,7 @@ func (s *Station) notInHand(ctx context.Context, groups [][]history.Info) [][]hi
 	questions := map[member.ID][]record.Writer{}
 	for _, runs := range groups {
 		w := runs[0].Writer
-		for _, id := range append(s.roster().Custodians(w[:]), s.inbox.senderOf(runs)) {
+		for _, id := range append(s.roster().Custodians(runs[0].Key()), s.inbox.senderOf(runs)) {
 			if id != s.self && !id.IsZero() && !s.x.Health.Down(id) {
 				questions[id] = append(questions[id], w)
 			}

@@ -15,7 +15,7 @@ func TestOneHolderOffersARunUnlessItFailsTo(t *testing.T) {
 	runs, start := []history.Info{firstRun(1, "one", history.Version{}), firstRun(2, "other", history.Version{})}, time.Now()
 	// offered returns the writers whose runs a custodian with a turn of ten seconds offers, while another says that it has some in hand.
 	offered := func(at time.Duration, inHand ...byte) (writers []byte) {
-		groups := s.inbox.overdue(start.Add(at), runs, func(record.Writer) time.Duration { return 10 * time.Second })
+		groups := s.inbox.overdue(start.Add(at), runs, func(history.Info) time.Duration { return 10 * time.Second })
 		for _, group := range s.inbox.leave(start.Add(at), groups, func(w record.Writer) bool { return slices.Contains(inHand, w[0]) }) {
 			writers = append(writers, group[0].Writer[0])
 		}

@@ -64,7 +64,7 @@ func (a *Assembler) cutUp(now epoch.Time, st *stage, lost *share) {
 		return
 	}
 	largest := slices.MaxFunc(lost.runs, func(x, y history.Info) int { return cmp.Compare(x.Edits, y.Edits) })
-	if able := a.able(largest.Writer[:], lost.owners()); len(able) > 0 {
+	if able := a.able(largest.Key(), lost.owners()); len(able) > 0 {
 		a.start(now, st, &share{owner: able[0], runs: lost.runs, parent: lost})
 	}
 }

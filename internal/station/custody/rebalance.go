@@ -65,6 +65,10 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		if err != nil {
 			return a, err
 		}
+		if !req.Roster.IsZero() {
+			// The same commits may be in runs with different custodians, who must not each rely on the other's surplus.
+			runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) })
+		}
 		if parts, ok := history.Cover(runs, c.First-1, c.Tip); ok && !slices.ContainsFunc(parts, func(p history.Part) bool { return !cu.HoldsRun(ctx, p.Info) }) {
 			a.Runs = append(a.Runs, i)
 		}
@@ -143,7 +147,7 @@ func (cu *Custodian) findSurplus(ctx context.Context, roots []chunk.Hash, pause 
 	}
 	ledger := history.NewLedger(ctx, cu.reader, base)
 	err = history.Shelf{Store: cu.store}.Each(func(info history.Info) error {
-		if cu.InCustody(info.Writer[:]) {
+		if cu.InCustody(info.Key()) {
 			return nil
 		}
 		chain, err := ledger.Chain(info.Writer)
@@ -171,7 +175,7 @@ func (cu *Custodian) confirm(ctx context.Context, sur surplus) (safe surplus) {
 		}
 	}
 	for batch := range slices.Chunk(sur.runs, holdsBatch/16) {
-		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Writer[:] },
+		counts := cu.countHolders(ctx, roster, len(batch), func(i int) []byte { return batch[i].Key() },
 			func(req *holdsRequest, i int) {
 				req.Runs = append(req.Runs, commits{First: batch[i].First, Tip: batch[i].LastTip()})
 			})

@@ -344,8 +344,16 @@ func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) er
 	var want []history.Stretch
 	err := history.DiffChains(ctx, cu.reader, since, head, func(old, now history.Chain) error {
 		for _, end := range now.Ends() {
-			if held := min(old.Trunk.Seq, now.Trunk.Seq); held < end.Seq && cu.InCustody(end.Writer[:]) {
-				want = append(want, history.StretchTo(held, end))
+			stretch := history.StretchTo(min(old.Trunk.Seq, now.Trunk.Seq), end)
+			var known []history.Info
+			if since == cu.db.Empty() {
+				var err error
+				if known, err = cu.accountedFor(now, end); err != nil {
+					return err
+				}
+			}
+			if stretch, ok := cu.mayBeShare(stretch, known); ok {
+				want = append(want, stretch)
 			}
 		}
 		return nil
@@ -356,7 +364,8 @@ func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) er
 	defer cu.db.Work()()
 	// What is lost must not keep the rest from being copied.
 	runs, failure := cu.db.FindRuns(ctx, want)
-	runs = slices.DeleteFunc(runs, history.Shelf{Store: cu.store}.Has)
+	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
+	runs = slices.DeleteFunc(runs, func(r history.Info) bool { return !cu.InCustody(r.Key()) || history.Shelf{Store: cu.store}.Has(r) })
 	rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
 	for batch := range slices.Chunk(runs, runsAtOnce) {
 		if cu.keepRuns(ctx, batch) == nil {

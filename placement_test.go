@@ -1,0 +1,125 @@
+package tidewater
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+)
+
+// commitLargeAndSmall makes n large runs, each followed by a small one, and returns them all.
+func (p *testPeer) commitLargeAndSmall(n int) (runs []history.Info) {
+	for i := range n {
+		edits := make([]string, 4096)
+		for j := range edits {
+			edits[j] = fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"%d-%04d","remarks":"long enough for a run of its own"}}`, i, j)
+		}
+		p.commit(edits...)
+		runs = append(runs, p.lastRun())
+		p.commit(put(i))
+		runs = append(runs, p.lastRun())
+	}
+	return runs
+}
+
+func (f *fleet) custodiansOf(key []byte) []*testPeer {
+	ids := f.stations[0].book.Roster().Custodians(key)
+	return slices.DeleteFunc(slices.Clone(f.stations), func(s *testPeer) bool { return !slices.Contains(ids, s.self.ID()) })
+}
+
+// awaitPlaced waits until each run is on its custodians, and on no other station.
+func (f *fleet) awaitPlaced(runs []history.Info) {
+	f.t.Helper()
+	f.awaitAllCopies()
+	for _, run := range runs {
+		for _, s := range f.custodiansOf(run.Key()) {
+			if !s.holdsRun(run) {
+				f.t.Fatalf("all is said to have its copies, while a custodian lacks commit %d", run.First)
+			}
+		}
+	}
+	eventually(f.t, "the other stations dropped the runs", func() bool {
+		for _, s := range f.stations {
+			s.collect()
+		}
+		return !slices.ContainsFunc(runs, func(run history.Info) bool { return f.copiesOf(run) != member.Copies })
+	})
+}
+
+func TestAWritersLargeRunsAreSpreadOverTheStations(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7, 10)
+	boat := f.join("boat")
+	runs := boat.commitLargeAndSmall(6)
+	boat.sync()
+	stop(boat)
+	f.awaitPlaced(runs)
+	ofWriter := f.custodiansOf(runs[0].Writer[:])
+	if !slices.ContainsFunc(runs, func(run history.Info) bool { return !slices.Equal(f.custodiansOf(run.Key()), ofWriter) }) {
+		t.Fatal("all the runs are on the same three stations")
+	}
+
+	// An empty disk fills again, though no log says which commits are large.
+	for _, s := range f.custodiansOf(runs[0].Key())[:2] {
+		s.reopen(Options{}, s.wipe)
+	}
+	f.awaitPlaced(runs)
+
+	// Earlier builds kept all of a writer's runs on its own custodians.
+	for _, s := range ofWriter {
+		check(t, s.db.Shelve(patient, runs))
+	}
+	for _, s := range f.stations {
+		if !slices.Contains(ofWriter, s) {
+			s.reopen(Options{}, s.wipe)
+		}
+	}
+	if log := must(f.join("reader").Log(patient, "", 0)); len(log) != len(runs) {
+		t.Fatalf("%d of %d commits are found", len(log), len(runs))
+	}
+	f.awaitPlaced(runs)
+}
+
+func TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7, 10)
+	boat := f.join("boat")
+	runs := boat.commitLargeAndSmall(6)
+	boat.sync()
+	stop(boat)
+	f.awaitPlaced(runs)
+	for _, s := range f.stations {
+		must(s.Repair(patient))
+	}
+	// Most witnesses must stay up, but the run's custodians may be any three stations.
+	ofWriter, witnesses := f.custodiansOf(runs[0].Writer[:]), f.stations[0].book.Roster().Witnesses()
+	for _, run := range runs {
+		down := f.custodiansOf(run.Key())
+		if slices.Equal(down, ofWriter) || !slices.ContainsFunc(down, func(s *testPeer) bool { return !slices.Contains(witnesses, s.self.ID()) }) {
+			continue
+		}
+		stop(down...)
+		s := ofWriter[slices.IndexFunc(ofWriter, func(s *testPeer) bool { return !slices.Contains(down, s) })]
+		s.reopen(Options{})
+		must(s.Repair(patient))
+		return
+	}
+	t.Skip("every large run is on three witnesses")
+}
+
+func TestAChainOfRunsSettlesFromTheInboxesOfDifferentStations(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6, 10)
+	boat := f.join("boat")
+	runs := boat.commitLargeAndSmall(3)
+	for _, run := range runs {
+		for _, s := range f.custodiansOf(run.Key()) {
+			f.relay(s, boat, run)
+		}
+	}
+	stop(boat)
+	eventually(t, "the commits settled", func() bool { return len(must(f.stations[0].Log(patient, "", 0))) == len(runs) })
+	f.awaitPlaced(runs)
+}
