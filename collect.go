@@ -20,6 +20,8 @@ const (
 	maxCollectInterval = 6 * time.Hour
 	// collectRest is how many times as long as a collection took the next one waits, unless the store grows fast.
 	collectRest = 10
+	// surplusInterval is how often a station may collect to drop runs that are other stations' to keep.
+	surplusInterval = 5 * time.Second
 )
 
 // limits say how much a peer keeps.
@@ -117,6 +119,12 @@ func (p *Peer) outgrown(l limits, size int64) bool {
 	return size > last+slack
 }
 
+// holdsSurplus reports whether runs that are other stations' to keep take an eighth of a station's store, as they do after it has taken an import.
+func (p *Peer) holdsSurplus(size int64) bool {
+	station := p.workingStation()
+	return station != nil && station.Custody().Surplus() > max(size/8, allowanceStep)
+}
+
 // A schedule decides when a serving peer collects.
 type schedule struct {
 	limits
@@ -147,7 +155,7 @@ func (s *schedule) allowForCustody(p *Peer) {
 }
 
 // due is true when the cache has grown, half the free space has gone or the disk is full, and twice in a
-// retention period for as long as there may be something to expire.
+// retention period for as long as there may be something to expire: eight times, while the store grows fast.
 func (s *schedule) due(p *Peer) bool {
 	store, idle := p.store.Stats(), time.Since(s.last)
 	if store.ChunksWritten != s.written {
@@ -158,13 +166,16 @@ func (s *schedule) due(p *Peer) bool {
 	if store.Bytes > s.size+s.size/4 {
 		rest = s.took // garbage that piled up during a long rest would make the next one longer still
 	}
+	if store.Bytes > s.size+s.size/16 {
+		interval = min(interval, max(s.Retention/8, upkeepInterval)) // much will soon expire, and should not wait long
+	}
 	switch {
 	case idle < rest, s.failed && idle < min(interval, time.Minute):
 		return false
 	case idle >= interval && (s.failed || s.last.Sub(s.lastWrite) < 2*s.Retention+10*interval):
 		return true
 	}
-	return idle >= maxCollectInterval || p.outgrown(s.limits, store.Bytes) ||
+	return idle >= maxCollectInterval || p.outgrown(s.limits, store.Bytes) || idle >= surplusInterval && p.holdsSurplus(store.Bytes) ||
 		idle >= fullDiskInterval && (p.store.Room() != nil || store.Bytes-s.size > p.store.Free())
 }
 

@@ -10,6 +10,10 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 )
 
 func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
@@ -242,5 +246,106 @@ func TestATagThatComesTooLateIsReported(t *testing.T) {
 	}
 	if check(t, boat.Untag(patient, "at-sea")); len(boat.sync().LateTags) > 0 {
 		t.Error("a tag that was deleted is still late")
+	}
+}
+
+// lastHeadAt says when a root was last a head. A time ahead retains it with no grace for its chunks.
+func (p *testPeer) lastHeadAt(root chunk.Hash, at time.Time) {
+	var b chunk.Batch
+	history.Names{Store: p.store}.Set(&b, history.Named{Hash: root, Version: history.Settled(root), Time: at.Unix()})
+	check(p.t, p.store.Apply(&b))
+}
+
+func (p *testPeer) collectWith(retention time.Duration) chunk.CollectStats {
+	return must(p.workingStation().Custody().Collect(patient, retention, 1))
+}
+
+func TestACollectionDoesNotWalkTheRootsThatAnEarlierOneHas(t *testing.T) {
+	t.Parallel()
+	const n, roots = 300, 20
+	f := newFleet(t, 1, 4)
+	f.load(n)
+	s, want := f.stations[0], map[string][]string{}
+	for generation := range roots {
+		root := s.rewrite(n, generation+1)
+		want[root] = s.all(root)
+	}
+	f.awaitAllCopies()
+	for root := range want {
+		s.lastHeadAt(must(chunk.ParseHash(root)), time.Now().Add(time.Hour))
+	}
+	reads := func() int64 {
+		before := s.store.Stats().ChunksRead
+		s.collectWith(brief)
+		return s.store.Stats().ChunksRead - before
+	}
+	if first, later := reads(), min(reads(), reads()); later > first/3 {
+		t.Errorf("the first collection read %d chunks, and a later one %d", first, later)
+	}
+	for root, records := range want {
+		s.shows(root, records)
+		top := must(history.LoadRoot(patient, s.store, must(chunk.ParseHash(root)))).Top
+		if slices.ContainsFunc(must(prolly.Segments(patient, s.store, top, nil)), func(seg prolly.Subtree) bool {
+			return !s.workingStation().Custody().HoldsWhole(seg.Hash)
+		}) {
+			t.Fatal("a segment of a retained root has lost its mark")
+		}
+	}
+}
+
+func TestWhatACollectionRemembersExpiresWithItsRoots(t *testing.T) {
+	t.Parallel()
+	const n = 200
+	f := newFleet(t, 1, 4)
+	f.load(n)
+	s := f.stations[0]
+	for generation := range 4 {
+		s.rewrite(n, generation+1)
+	}
+	want, all := s.all(""), s.collectWith(time.Hour).Kept
+	eventually(t, "the old roots were dropped", func() bool { return s.collectWith(brief).Kept < all/3 })
+	s.shows("", want)
+}
+
+func TestLaterCollectionsStillKeepWhatTheCustodiansLack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 4)
+	f.load(10)
+	f.awaitAllCopies()
+	s := f.stations[0]
+	custody := s.workingStation().Custody()
+	s.gate.setShut(true) // it can ask the others, but they can't fetch from it
+	// retain names a root of one segment that is not this station's to keep.
+	retain := func(name string) (chunk.Chunk, prolly.Subtree) {
+		leaf := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{[]byte(name)})
+		segment := prolly.Subtree{Anchor: []byte("x"), Hash: leaf.Hash, Count: 1, Kind: prolly.Leaf}
+		for custody.InCustody(segment.Anchor) {
+			segment.Anchor = append(segment.Anchor, 0)
+		}
+		head := s.workingStation().Head()
+		root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, s.store, s.store, chunk.Hash{}, []prolly.Subtree{segment})), head.Log)
+		check(t, s.store.Put(root.Chunk(), chunk.Chunk{}))
+		s.lastHeadAt(root.Hash, time.Now().Add(time.Hour))
+		return leaf, segment
+	}
+	survives := func(leaf chunk.Chunk) bool {
+		for range 3 {
+			time.Sleep(2 * brief)
+			s.collectWith(brief)
+		}
+		return s.store.Has(leaf.Hash)
+	}
+
+	leaf, _ := retain("early")
+	check(t, s.store.Put(leaf, chunk.Chunk{}))
+	if !survives(leaf) {
+		t.Error("the only copy of an unmarked segment was dropped")
+	}
+	leaf, segment := retain("late")
+	s.collectWith(brief)
+	check(t, s.store.Put(leaf, chunk.Chunk{}))
+	check(t, custody.MarkWhole([]prolly.Subtree{segment}))
+	if !survives(leaf) {
+		t.Error("the only copy of a segment that came after its root was dropped")
 	}
 }

@@ -123,3 +123,21 @@ func TestAChainOfRunsSettlesFromTheInboxesOfDifferentStations(t *testing.T) {
 	eventually(t, "the commits settled", func() bool { return len(must(f.stations[0].Log(patient, "", 0))) == len(runs) })
 	f.awaitPlaced(runs)
 }
+
+func TestAStationDropsTheRunsThatItPassedOnWithoutWaitingForTheirGrace(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6, 10)
+	boat := f.join("boat")
+	run := boat.commitLargeAndSmall(1)[0]
+	taker := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !slices.Contains(f.custodiansOf(run.Key()), s) })]
+	boat.syncWith(taker.addr())
+	stop(boat)
+	f.awaitAllCopies()
+	if taker.workingStation().Custody().Surplus() == 0 {
+		t.Error("the run is not counted as a reason to collect")
+	}
+	eventually(t, "the run was unshelved", func() bool { taker.collect(); return !taker.holdsRun(run) })
+	if taker.store.Has(run.Hash) {
+		t.Error("the run is still on the disk")
+	}
+}

@@ -22,6 +22,10 @@ type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
 	Pause      func() // see chunk.Sweep
+	// Unexpired has nodes that are kept without a walk. All that is wanted under them is among them.
+	Unexpired *chunk.Expiries
+	// Unshelved has runs that are safe elsewhere. They get no grace.
+	Unshelved []history.Info
 	// Trees marks what is wanted of the retained roots. It runs before any
 	// other node of theirs is marked. If it is nil, they are cached.
 	Trees func(ctx context.Context, m Marker, retained []history.Root) error
@@ -40,9 +44,16 @@ func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 		}
 	}
 	defer unlock()
+	var spent []chunk.Hash
+	for _, info := range p.Unshelved {
+		chunks, _ := db.runChunks(ctx, db.store, info) // those that can't be listed go when their grace ends
+		spent = append(spent, chunks...)
+	}
 	// Work that ended before now has written its notes, and mark will read them.
+	busySince := db.BusySince()
 	return db.store.Sweep(ctx, chunk.Sweep{
-		Since: db.BusySince().Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
+		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
+		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince,
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			return db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p)
 		},

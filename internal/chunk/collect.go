@@ -28,6 +28,11 @@ func (s *Store) Collect(ctx context.Context, grace time.Duration, mark func(keep
 // A Sweep describes a collection that also bounds a cache.
 type Sweep struct {
 	Since time.Time // chunks put since then stay
+	// Unexpired, if not nil, has chunks that count as having been passed to keep before Mark begins.
+	Unexpired *Expiries
+	// Spent has chunks that nothing will ask for again. For them, SpentSince takes the place of Since.
+	Spent      []Hash
+	SpentSince time.Time
 	// Mark passes keep the chunks that must stay, and cache those that may.
 	// Each of the two reports whether it has had that hash before.
 	Mark func(keep, cache func(Hash) (already bool)) error
@@ -41,7 +46,11 @@ type Sweep struct {
 
 // Sweep is the general form of Collect.
 func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
-	c := &collection{store: s, cutoff: s.opened.UnixMicro() + sweep.Since.Sub(s.opened).Microseconds(), used: map[uint32]int64{}}
+	c := &collection{store: s, unexpired: cmp.Or(sweep.Unexpired, new(Expiries)), spent: map[key]bool{}, used: map[uint32]int64{}}
+	c.cutoff, c.spentCutoff = s.micros(sweep.Since), s.micros(sweep.SpentSince)
+	for _, h := range sweep.Spent {
+		c.spent[keyOf(h)] = true
+	}
 	if c.marks.exact, c.pause = map[Hash]bool{}, sweep.Pause; c.pause == nil {
 		c.pause = func() {}
 	}
@@ -81,14 +90,22 @@ func (s *Store) setPinned(pinned map[key]bool) {
 
 // A collection is one run of Collect.
 type collection struct {
-	store    *Store
-	cutoff   int64    // chunks put before this may be dropped
-	start    position // the lists have every chunk before this
-	rebuilds int      // of the index, before this began
-	marks    marks
-	used     map[uint32]int64 // bytes of the chunks that stay, by pack
-	stats    CollectStats
-	pause    func()
+	store       *Store
+	cutoff      int64        // chunks put before this may be dropped
+	spent       map[key]bool // and these, if they were put before spentCutoff
+	spentCutoff int64
+	unexpired   *Expiries
+	start       position // the lists have every chunk before this
+	rebuilds    int      // of the index, before this began
+	marks       marks
+	used        map[uint32]int64 // bytes of the chunks that stay, by pack
+	stats       CollectStats
+	pause       func()
+}
+
+// isYoung reports whether a chunk stays because of when it was put.
+func (c *collection) isYoung(k key, putAt int64) bool {
+	return putAt >= c.cutoff && (putAt >= c.spentCutoff || !c.spent[k])
 }
 
 func (c *collection) paced(mark func(Hash) bool) func(Hash) bool {
@@ -139,7 +156,7 @@ func (c *collection) list(ctx context.Context) (err error) {
 	}
 	return c.eachPage(ctx, func(rows []row) error {
 		for _, r := range rows {
-			c.marks.add(r.key, r.putAt >= c.cutoff)
+			c.marks.add(r.key, c.isYoung(r.key, r.putAt), c.unexpired.of(r.key) > 0)
 		}
 		return nil
 	})
@@ -151,6 +168,9 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 		putAt int64
 		size  uint32
 		mark  uint32
+	}
+	if !slices.Contains(c.marks.cached, true) {
+		return nil
 	}
 	var cached []candidate
 	err := c.eachPage(ctx, func(rows []row) error {
@@ -229,7 +249,7 @@ func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
 	if err != nil {
 		return err
 	}
-	if s.shelf.get(e.pack) != nil && (e.putAt >= c.cutoff || s.pinned[k] || c.marks.needs(k)) {
+	if s.shelf.get(e.pack) != nil && (c.isYoung(k, e.putAt) || s.pinned[k] || c.marks.needs(k)) {
 		c.marks.need(k)
 		c.count(e)
 		return nil

@@ -85,8 +85,8 @@ func TestRenewedGraceSurvivesACrash(t *testing.T) {
 func TestMarksTellSharedPrefixesApart(t *testing.T) {
 	a, b := Hash{1, 10: 1}, Hash{1, 10: 2}
 	m := marks{exact: map[Hash]bool{}}
-	m.add(keyOf(a), false)
-	m.add(keyOf(b), false)
+	m.add(keyOf(a), false, false)
+	m.add(keyOf(b), false, false)
 	if m.keep(a) || m.keep(b) || !m.keep(b) || !m.needs(keyOf(a)) {
 		t.Error("two chunks with one prefix were confused")
 	}

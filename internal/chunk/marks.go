@@ -22,12 +22,12 @@ type marks struct {
 func prefixOf(k key) uint64 { return binary.BigEndian.Uint64(k[:]) }
 
 // add must be called in key order.
-func (m *marks) add(k key, needed bool) {
+func (m *marks) add(k key, needed, kept bool) {
 	if i := len(m.prefixes) - 1; i >= 0 && m.prefixes[i] == prefixOf(k) {
 		m.needed[i] = true // a prefix that is shared stays listed twice, and is always kept
 		needed = true
 	}
-	m.prefixes, m.needed, m.visited = append(m.prefixes, prefixOf(k)), append(m.needed, needed), append(m.visited, false)
+	m.prefixes, m.needed, m.visited = append(m.prefixes, prefixOf(k)), append(m.needed, needed || kept), append(m.visited, kept)
 	m.cached = append(m.cached, false)
 }
 

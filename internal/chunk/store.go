@@ -164,7 +164,11 @@ func (s *Store) Stats() Stats {
 func (s *Store) Losses() int64 { return s.damaged.Load() + s.metaLost.Load() }
 
 // now is in Unix microseconds, and never goes back while the store is open.
-func (s *Store) now() int64 { return s.opened.UnixMicro() + time.Since(s.opened).Microseconds() }
+func (s *Store) now() int64 { return s.micros(time.Now()) }
+
+func (s *Store) micros(t time.Time) int64 {
+	return s.opened.UnixMicro() + t.Sub(s.opened).Microseconds()
+}
 
 // shared runs f beside other reads and writes. If f finds the index damaged,
 // it is run again after a rebuild.

@@ -123,6 +123,7 @@ func (s *Station) unsettled(ctx context.Context) (runs []history.Info, err error
 	runs = slices.DeleteFunc(runs, func(r history.Info) bool {
 		if !stays[r.LastTip()] {
 			b.Delete(inboxPrefix + r.Hash.String())
+			s.custody.Settled(r)
 		}
 		return !stays[r.LastTip()]
 	})

@@ -27,6 +27,7 @@ type options struct {
 	binary                 string
 	stations, calls, edits int
 	pace, retention, idle  time.Duration
+	gc                     bool
 }
 
 func main() {
@@ -39,6 +40,7 @@ func main() {
 	flag.DurationVar(&o.pace, "pace", 500*time.Millisecond, "time from one call to the next")
 	flag.DurationVar(&o.retention, "retention", 10*time.Second, "the stations' --retention")
 	flag.DurationVar(&o.idle, "idle", 30*time.Second, "each of two waits after the last call")
+	flag.BoolVar(&o.gc, "gc", false, "run gc on every station for each line, and show its CPU seconds")
 	flag.Parse()
 	fleet.Main("steadyload", func(ctx context.Context) error { return run(ctx, o) })
 }
@@ -83,11 +85,15 @@ func run(ctx context.Context, o options) (err error) {
 }
 
 func drive(ctx context.Context, o options, world *survey.World, boat *fleet.Peer, shore fleet.Fleet) error {
-	fmt.Println("calls  seconds  stations' MB  their CPU seconds  uploaded MB")
+	fmt.Println("calls  seconds  stations' MB  their CPU seconds  uploaded MB  CPU seconds for gc")
 	began, sent := time.Now(), int64(0)
 	report := func(calls int) error {
 		disk, cpu, err := usage(ctx, shore)
-		fmt.Printf("%5d  %7.0f  %12.1f  %17.2f  %11.1f\n", calls, time.Since(began).Seconds(), float64(disk)/1e6, cpu, float64(sent)/1e6)
+		after := cpu
+		if err == nil && o.gc {
+			after, err = collect(ctx, shore)
+		}
+		fmt.Printf("%5d  %7.0f  %12.1f  %17.2f  %11.1f  %18.2f\n", calls, time.Since(began).Seconds(), float64(disk)/1e6, cpu, float64(sent)/1e6, after-cpu)
 		return err
 	}
 	random := rand.New(rand.NewPCG(o.Seed, 0))
@@ -118,6 +124,17 @@ func drive(ctx context.Context, o options, world *survey.World, boat *fleet.Peer
 		}
 	}
 	return nil
+}
+
+// collect runs gc on the peers, and returns their CPU seconds afterwards.
+func collect(ctx context.Context, peers fleet.Fleet) (cpu float64, err error) {
+	for _, p := range peers {
+		if _, err := p.Output(ctx, "gc"); err != nil {
+			return 0, err
+		}
+	}
+	_, cpu, err = usage(ctx, peers)
+	return cpu, err
 }
 
 // usage sums the peers' disks, and the CPU seconds of their serving processes.

@@ -23,8 +23,12 @@ import (
 const maxGrace = 10 * time.Minute
 
 type collector struct {
-	running   op.Turn
 	entrusted atomic.Int64
+	surplus   atomic.Int64 // see Surplus
+
+	running op.Turn         // guards what follows
+	times   *chunk.Expiries // see dater
+	roster  chunk.Hash      // under which they were given
 
 	mu      sync.Mutex
 	leaving []unmarked
@@ -47,6 +51,19 @@ const frameOverhead = 100
 func (cu *Custodian) Entrust(f chunk.Frame) {
 	cu.collector.entrusted.Add(int64(len(f.Body) + frameOverhead))
 }
+
+// editBytes is about what an edit takes in a run.
+const editBytes = 64
+
+// Settled tells the station that a run which it holds is in its head.
+func (cu *Custodian) Settled(run history.Info) {
+	if !cu.InCustody(run.Key()) {
+		cu.collector.surplus.Add(int64(run.Edits) * editBytes)
+	}
+}
+
+// Surplus returns about how many bytes of other stations' runs a collection would free.
+func (cu *Custodian) Surplus() int64 { return cu.collector.surplus.Load() }
 
 // Collect lets roots expire, gives up what is not this station's to keep, and
 // frees the disk of both. It needs most witnesses to answer.
@@ -80,69 +97,131 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more
 	}
-	cached, err := cu.release(ctx, inv, grace, pause)
+	c := &cu.collector
+	if roster := cu.roster().Digest(); c.times == nil || c.roster != roster {
+		c.times, c.roster = new(chunk.Expiries), roster
+	}
+	r, err := cu.release(ctx, inv, grace, inv.busySince.Add(-retention).Unix(), pause)
 	if err != nil {
 		return stats, err
 	}
 	return cu.db.Collect(ctx, atlas.Policy{
-		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause,
+		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: c.times, Unshelved: r.runs,
 		Trees: func(ctx context.Context, m atlas.Marker, retained []history.Root) error {
-			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), cached)
+			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},
 	})
 }
 
-// release unmarks the segments that are in no retained root or are safe with their
-// custodians, and unshelves such runs. It returns the segments that are now just a cache.
-func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Duration, pause func()) (cached map[chunk.Hash]bool, err error) {
-	roots, err := cu.shoreRoots()
+// released is what became of a station's surplus.
+type released struct {
+	foreign []prolly.Subtree    // the segments
+	cached  map[chunk.Hash]bool // those of them that are safe with their custodians, and so now just a cache
+	runs    []history.Info      // that are safe too, and unshelved
+}
+
+// release unmarks the segments that are in no retained root or are safe with their custodians,
+// and unshelves such runs. It gives times to the nodes of the roots that have been heads since oldest.
+func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Duration, oldest int64, pause func()) (r released, err error) {
+	cutoff, err := cu.markCutoff(inv, grace)
 	if err != nil {
-		return nil, err
+		return r, err
 	}
+	named, err := cu.shoreRoots()
+	if err != nil {
+		return r, err
+	}
+	roots, times := hashesOf(named), cu.collector.times
 	for root := range inv.unnamed {
 		roots = append(roots, root.Hash)
 	}
-	sur, listed, err := cu.findSurplus(ctx, roots, pause)
+	unexpired := func(h chunk.Hash) bool { return times.Of(h) >= max(oldest, 1) }
+	l, err := cu.list(ctx, roots, unexpired, pause)
+	for segment, at := range l.marked {
+		// One that never had a time may have come, for another custodian, after the nodes above it got theirs.
+		if err == nil && at < cutoff && !l.listed[segment] && times.Of(segment) == 0 {
+			l, err = cu.list(ctx, roots, skipNothing, pause)
+			break
+		}
+	}
 	if err != nil {
-		return nil, err
+		return r, err
+	}
+	sur, err := cu.findSurplus(ctx, l)
+	if err != nil {
+		return r, err
 	}
 	safe := cu.confirm(ctx, sur)
-	cached = map[chunk.Hash]bool{}
+	r = released{foreign: sur.segments, cached: map[chunk.Hash]bool{}, runs: safe.runs}
+	d := dater{Custodian: cu, times: times, marked: l.marked, unconfirmed: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, pause: pause}
 	for _, seg := range safe.segments {
-		cached[seg.Hash] = true
+		r.cached[seg.Hash] = true
 	}
-	// A segment marked since then may belong to a root that is still being built.
-	cutoff := cu.unixMilli(inv.busySince.Add(-grace))
-	if inv.behind { // or to one that is newer than the head
-		head, _, err := history.Names{Store: cu.store}.Get(cu.newest().Hash)
-		if err != nil {
-			return nil, err
-		}
-		cutoff = min(cutoff, time.Unix(head.Time, 0).Add(-maxGrace).UnixMilli())
+	for _, seg := range sur.segments {
+		d.unconfirmed[seg.Hash] = !r.cached[seg.Hash]
 	}
+	d.dateRoots(ctx, named, oldest)
+	times.Forget(oldest)
+	cu.collector.surplus.Store((editsOf(sur.runs) - editsOf(safe.runs)) * editBytes / 2) // it tries again, but not for ever
+
 	var going []chunk.Hash
 	err = cu.eachWhole(func(segment chunk.Hash, at int64) error {
-		if cached[segment] || !listed.has(segment) && at < cutoff {
+		if r.cached[segment] || at < cutoff && !l.listed[segment] && !unexpired(segment) {
 			going = append(going, segment)
 		}
 		return nil
 	})
 	if err != nil || len(going)+len(safe.runs) == 0 {
-		return cached, err
+		return r, err
 	}
-	// Custody may count on some of this: the roster may have changed meanwhile, and a
-	// root that is heard of later may share segments with one that has expired.
-	defer cu.wake()
-	defer cu.state.needs(full)
+	defer cu.recheckAfter(roots)
 	if err := cu.unmark(going); err != nil {
-		return nil, err
+		return r, err
 	}
-	return cached, cu.db.Unshelve(safe.runs)
+	return r, cu.db.Unshelve(safe.runs)
+}
+
+func editsOf(runs []history.Info) (edits int64) {
+	for _, run := range runs {
+		edits += int64(run.Edits)
+	}
+	return edits
+}
+
+// markCutoff returns the time, in Unix milliseconds, from which a mark stays even if no retained root has its segment.
+func (cu *Custodian) markCutoff(inv inventory, grace time.Duration) (int64, error) {
+	// A segment marked since then may belong to a root that is still being built.
+	cutoff := cu.unixMilli(inv.busySince.Add(-grace))
+	if inv.behind { // or to one that is newer than the head
+		head, _, err := history.Names{Store: cu.store}.Get(cu.newest().Hash)
+		if err != nil {
+			return 0, err
+		}
+		cutoff = min(cutoff, time.Unix(head.Time, 0).Add(-maxGrace).UnixMilli())
+	}
+	return cutoff, nil
+}
+
+// recheckAfter has the next pass make sure that nothing was released that it counts on. The roster may have changed
+// meanwhile, and a root that is not among the listed ones may share segments with one that has expired.
+func (cu *Custodian) recheckAfter(listed []chunk.Hash) {
+	defer cu.wake()
+	if cu.roster().Digest() != cu.collector.roster {
+		cu.state.needs(full)
+	}
+	cu.state.mu.Lock()
+	defer cu.state.mu.Unlock()
+	if cu.state.unsure = true; cu.state.listed == nil {
+		cu.state.listed = map[chunk.Hash]bool{}
+		for _, h := range listed {
+			cu.state.listed[h] = true
+		}
+	}
 }
 
 // markTrees keeps the marked segments, and all that the store holds of the
 // roots apart from the cached segments.
-func (cu *Custodian) markTrees(ctx context.Context, m atlas.Marker, roots []history.Root, cached map[chunk.Hash]bool) error {
+func (cu *Custodian) markTrees(ctx context.Context, m atlas.Marker, roots []history.Root, r released) error {
 	// Work that has ended by now has marked what it built, and that is read next.
 	leaving := cu.collector.stillLeaving(cu.db.BusySince())
 	err := cu.eachWhole(func(segment chunk.Hash, _ int64) error { return m.Whole(ctx, prolly.Subtree{Hash: segment}) })
@@ -156,17 +235,23 @@ func (cu *Custodian) markTrees(ctx context.Context, m atlas.Marker, roots []hist
 			err = m.Keep(ctx, prolly.Subtree{Hash: h})
 		}
 	}
+	markSegment := func(segment prolly.Subtree) error {
+		if r.cached[segment.Hash] && !cu.InCustody(segment.Anchor) {
+			return m.Cache(ctx, segment)
+		}
+		return m.Keep(ctx, segment)
+	}
+	for _, segment := range r.foreign { // the nodes above them may be unexpired
+		if err == nil {
+			err = markSegment(segment)
+		}
+	}
 	for _, root := range roots {
 		if err == nil {
 			_, err = m.Root(ctx, root.Hash)
 		}
 		if err == nil {
-			err = m.Top(ctx, history.Tree(root.Top), func(segment prolly.Subtree) error {
-				if cached[segment.Hash] && !cu.InCustody(segment.Anchor) {
-					return m.Cache(ctx, segment)
-				}
-				return m.Keep(ctx, segment)
-			})
+			err = m.Top(ctx, history.Tree(root.Top), markSegment)
 		}
 	}
 	return err

@@ -91,7 +91,7 @@ type surplus struct {
 }
 
 // fetchTops fetches the top trees that the store has nothing of, and stops at the first failure. A station
-// that refills lacks hundreds. The walk in findSurplus would fetch them a node at a time, and rest after each.
+// that refills lacks hundreds. The walk in list would fetch them a node at a time, and rest after each.
 func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(rootsAtOnce)
@@ -113,37 +113,61 @@ func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 	return g.Wait()
 }
 
-// findSurplus also returns the roots' segments, apart from those that the store knew nothing of.
-func (cu *Custodian) findSurplus(ctx context.Context, roots []chunk.Hash, pause func()) (sur surplus, listed *hashSet, err error) {
+// A listing is the segments of the retained roots that the store knows anything of.
+type listing struct {
+	marked  map[chunk.Hash]int64 // all marked segments, and when they were marked
+	listed  map[chunk.Hash]bool  // segments, and the nodes of top trees above them
+	foreign []prolly.Subtree     // those that are not in this station's custody
+}
+
+// list walks the roots' top trees. It doesn't look under the nodes that skip reports, unless they are in a head.
+func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chunk.Hash) bool, pause func()) (l listing, err error) {
 	ctx = fetch.ForReading(ctx) // a full disk must not stand in the way of the collection that would empty it
 	if err := cu.fetchTops(ctx, roots); err != nil && !fetch.MayCarryOn(ctx, err) {
-		return sur, nil, err
+		return l, err
 	}
-	listed = new(hashSet)
-	marked := map[chunk.Hash]bool{} // a damaged one must keep its mark, for the audit to find
-	if err := cu.eachWhole(func(segment chunk.Hash, _ int64) error { marked[segment] = true; return nil }); err != nil {
-		return sur, nil, err
+	l.marked, l.listed = map[chunk.Hash]int64{}, map[chunk.Hash]bool{}
+	if err := cu.eachWhole(func(segment chunk.Hash, at int64) error { l.marked[segment] = at; return nil }); err != nil {
+		return l, err
 	}
-	held := func(seg prolly.Subtree) bool { pause(); return marked[seg.Hash] || cu.store.Has(seg.Hash) }
-	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, cu.reader, h)
-		if err != nil {
-			return sur, nil, err
-		}
-		segments, _, err := cu.segmentsUnder(ctx, cu.reader, history.Tree(root.Top), listed, held)
-		if err != nil {
-			return sur, nil, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
-		}
-		for _, seg := range segments {
-			if !cu.InCustody(seg.Anchor) {
-				sur.segments = append(sur.segments, seg)
+	var heads []chunk.Hash
+	for _, head := range cu.host.Heads() {
+		heads = append(heads, head.Hash)
+	}
+	for i, h := range slices.Concat(heads, roots) {
+		enter := func(sub prolly.Subtree) bool {
+			if pause(); l.listed[sub.Hash] || sub.Anchor == nil && i >= len(heads) && skip(sub.Hash) {
+				return false
 			}
+			// A damaged segment must keep its mark, for the audit to find.
+			if _, marked := l.marked[sub.Hash]; sub.Anchor != nil && !marked && !cu.store.Has(sub.Hash) {
+				return false
+			}
+			if l.listed[sub.Hash] = true; sub.Anchor != nil && !cu.InCustody(sub.Anchor) {
+				l.foreign = append(l.foreign, sub)
+			}
+			return sub.Anchor == nil
+		}
+		root, err := history.LoadRoot(ctx, cu.reader, h)
+		if err == nil {
+			err = prolly.Walk(ctx, cu.reader.Source(nil, cu.topHint()...), history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+		}
+		if err != nil {
+			return l, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
 		}
 	}
+	return l, nil
+}
+
+func skipNothing(chunk.Hash) bool { return false }
+
+// findSurplus adds the runs to the foreign segments of a listing.
+func (cu *Custodian) findSurplus(ctx context.Context, l listing) (sur surplus, err error) {
+	ctx, sur.segments = fetch.ForReading(ctx), l.foreign
 	// Until this peer's own head has moved on, it may need a run that the station's has.
 	base, err := history.LoadRoot(ctx, cu.reader, cu.db.Head().Bases[0])
 	if err != nil {
-		return sur, nil, err
+		return sur, err
 	}
 	ledger := history.NewLedger(ctx, cu.reader, base)
 	err = history.Shelf{Store: cu.store}.Each(func(info history.Info) error {
@@ -156,7 +180,7 @@ func (cu *Custodian) findSurplus(ctx context.Context, roots []chunk.Hash, pause 
 		}
 		return err
 	})
-	return sur, listed, err
+	return sur, err
 }
 
 // confirm returns the part of a surplus that its custodians say that they hold.
@@ -250,14 +274,22 @@ func (cu *Custodian) FindCopies(ctx context.Context, runs []history.Info, candid
 }
 
 // shoreRoots returns the retained roots that stations have settled.
-func (cu *Custodian) shoreRoots() (roots []chunk.Hash, err error) {
+func (cu *Custodian) shoreRoots() (roots []history.Named, err error) {
 	err = cu.eachShoreRoot(func(named history.Named) error {
 		if !named.Collected {
-			roots = append(roots, named.Hash)
+			roots = append(roots, named)
 		}
 		return nil
 	})
 	return roots, err
+}
+
+func hashesOf(roots []history.Named) []chunk.Hash {
+	hashes := make([]chunk.Hash, len(roots))
+	for i, named := range roots {
+		hashes[i] = named.Hash
+	}
+	return hashes
 }
 
 // Retired reports whether this station has left the roster.
@@ -305,7 +337,11 @@ func (cu *Custodian) notHandedOn(ctx context.Context) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	sur, _, err := cu.findSurplus(ctx, roots, cu.pacer(ctx))
+	l, err := cu.list(ctx, hashesOf(roots), skipNothing, cu.pacer(ctx))
+	if err != nil {
+		return 0, err
+	}
+	sur, err := cu.findSurplus(ctx, l)
 	if err != nil {
 		return 0, err
 	}

@@ -82,7 +82,7 @@ func (cu *Custodian) endPass(p *pass, err error) {
 	c := &cu.state
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.head, c.roster, c.problem, c.unsure = p.head, p.rosterWas, err, c.due > quick; err == nil && len(c.queued) == 0 {
+	if c.head, c.roster, c.problem, c.unsure = p.head, p.rosterWas, err, c.due > quick || c.listed != nil; err == nil && len(c.queued) == 0 {
 		c.missed = nil
 	}
 }

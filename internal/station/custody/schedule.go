@@ -52,6 +52,7 @@ type repairState struct {
 	inventoryDue urgency
 	wanted       int                      // how often an inventory has been asked for
 	losses       int64                    // the store's, as of the last thorough pass
+	listed       map[chunk.Hash]bool      // if a collection has released something since the last pass began, the roots that it allowed for
 	queued       map[chunk.Hash]time.Time // roots to see to, and when each was settled, if just now
 }
 
@@ -86,7 +87,7 @@ func (cu *Custodian) Ready() bool {
 func (c *repairState) unfinished() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.queued) > 0 || c.inventoryDue > sometime || c.due > quick
+	return len(c.queued) > 0 || c.listed != nil || c.inventoryDue > sometime || c.due > quick
 }
 
 // InCustody reports whether this station is a custodian of a key.
@@ -211,6 +212,27 @@ func (cu *Custodian) Repair(ctx context.Context) error {
 	return cu.repair(ctx, true)
 }
 
+// queueUnlisted queues the retained roots that the last collection did not allow for.
+func (cu *Custodian) queueUnlisted() {
+	c := &cu.state
+	c.mu.Lock()
+	listed := c.listed
+	c.listed = nil
+	c.mu.Unlock()
+	if listed == nil {
+		return
+	}
+	roots, err := cu.shoreRoots()
+	if c.seen = new(hashSet); err != nil {
+		c.needs(full)
+	}
+	for _, named := range roots {
+		if !listed[named.Hash] {
+			c.enqueue(named.Hash, time.Time{})
+		}
+	}
+}
+
 // repair makes a pass over this station's share, and again whenever it has rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	timeout := op.AtMost(ctx, fetchTimeout)
@@ -221,6 +243,7 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	defer cu.state.running.Unlock()
 	ctx = op.WithTimeout(ctx, timeout)
 	for {
+		cu.queueUnlisted()
 		p := cu.beginPass(urgent)
 		err := p.run(ctx)
 		cu.endPass(p, err)
