@@ -191,23 +191,16 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 	return err
 }
 
-// markBases takes one pass for each link of the longest chain, and one more.
 func (c *collection) markBases(ctx context.Context) error {
-	for more := true; more; {
-		more = false
-		err := c.eachPage(ctx, func(rows []row) error {
-			for _, r := range rows {
-				if r.isDelta() && c.marks.needs(r.key) && c.marks.need(r.base) {
-					more = true
-				}
+	c.marks.bases = make([]uint32, len(c.marks.prefixes))
+	return c.eachPage(ctx, func(rows []row) error {
+		for _, r := range rows {
+			if r.isDelta() {
+				c.marks.link(r.key, r.base)
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (c *collection) drop(ctx context.Context) error {

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// marks is the set of chunks that one Collect will keep. It spends eleven bytes on
+// marks is the set of chunks that one Collect will keep. It spends fifteen bytes on
 // each chunk in the store, by knowing them by the first half of their keys.
 // Chunks that share that half are kept together, which is harmless.
 type marks struct {
@@ -14,6 +14,7 @@ type marks struct {
 	needed   []bool   // not to be dropped
 	visited  []bool   // passed to keep
 	cached   []bool   // passed to cache
+	bases    []uint32 // one more than the place of its base, for a delta that link found not to be needed
 
 	mu    sync.Mutex
 	exact map[Hash]bool // passed to keep, but with no prefix of their own
@@ -63,14 +64,26 @@ func (m *marks) onlyCached(k key) (int, bool) {
 	return i, found && m.cached[i] && !m.needed[i]
 }
 
-// need marks k, and reports whether that is news.
-func (m *marks) need(k key) bool {
-	i, found := slices.BinarySearch(m.prefixes, prefixOf(k))
-	if !found || m.needed[i] {
-		return false
+// need marks k.
+func (m *marks) need(k key) {
+	if i, found := slices.BinarySearch(m.prefixes, prefixOf(k)); found {
+		m.needed[i] = true
 	}
-	m.needed[i] = true
-	return true
+}
+
+// link says that a chunk is a delta. Once it has been told of all, in any order, the bases of those that are needed are too.
+func (m *marks) link(delta, base key) {
+	b, listed := slices.BinarySearch(m.prefixes, prefixOf(base))
+	if !listed {
+		return
+	}
+	if d, found := slices.BinarySearch(m.prefixes, prefixOf(delta)); found && !m.needed[d] {
+		m.bases[d] = uint32(b + 1)
+		return
+	}
+	for ; b >= 0 && !m.needed[b]; b = int(m.bases[b]) - 1 {
+		m.needed[b] = true
+	}
 }
 
 // needs is true also of chunks that arrived after the set was made.
