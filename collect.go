@@ -163,11 +163,9 @@ func (s *schedule) due(p *Peer) bool {
 	}
 	interval := min(max(s.Retention/2, upkeepInterval), maxCollectInterval)
 	rest := collectRest * s.took
-	if store.Bytes > s.size+s.size/4 {
-		rest = s.took // garbage that piled up during a long rest would make the next one longer still
-	}
 	if store.Bytes > s.size+s.size/16 {
-		interval = min(interval, max(s.Retention/8, upkeepInterval)) // much will soon expire, and should not wait long
+		// Much will soon expire. Garbage that piled up during a long rest would make the next one longer still.
+		rest, interval = s.took, min(interval, max(s.Retention/8, upkeepInterval))
 	}
 	switch {
 	case idle < rest, s.failed && idle < min(interval, time.Minute):

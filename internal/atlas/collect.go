@@ -22,6 +22,7 @@ type Policy struct {
 	Grace      time.Duration // chunks put this long before the oldest work under way stay too
 	CacheBytes int64
 	Pause      func() // see chunk.Sweep
+	Tight      bool   // likewise
 	// Unexpired has nodes that are kept without a walk. All that is wanted under them is among them.
 	Unexpired *chunk.Expiries
 	// Unshelved has runs that are safe elsewhere. They get no grace.
@@ -53,7 +54,7 @@ func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 	busySince := db.BusySince()
 	return db.store.Sweep(ctx, chunk.Sweep{
 		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
-		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince,
+		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			return db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p)
 		},

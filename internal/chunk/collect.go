@@ -38,6 +38,8 @@ type Sweep struct {
 	Mark func(keep, cache func(Hash) (already bool)) error
 	// CacheBytes bounds the chunks that only cache had. The last to be put stay.
 	CacheBytes int64
+	// Tight has a pack rewritten once a seventh of it is unused, and not a third. That writes up to three times as much.
+	Tight bool
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
 	// Pause, if not nil, is called often, and holds up no read or write if it waits. Mark then uses one goroutine.
@@ -73,7 +75,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 			}
 			return nil
 		},
-		c.compact,
+		func(ctx context.Context) error { return c.compact(ctx, sweep.Tight) },
 	} {
 		if err := step(ctx); err != nil {
 			return c.stats, err
@@ -270,14 +272,17 @@ func (c *collection) dropped(k key, at location) bool {
 }
 
 // compact rewrites the sparse packs, emptiest first: that needs the least room.
-func (c *collection) compact(ctx context.Context) error {
-	s := c.store
+func (c *collection) compact(ctx context.Context, tight bool) error {
+	s, parts := c.store, int64(3)
+	if tight {
+		parts = 7
+	}
 	sparse := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool {
 		size := p.size.Load()
 		if p.id == c.start.pack {
 			size = c.start.offset
 		}
-		return p.id > c.start.pack || 3*c.used[p.id] >= 2*size
+		return p.id > c.start.pack || parts*c.used[p.id] >= (parts-1)*size
 	})
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {

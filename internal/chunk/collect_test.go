@@ -200,3 +200,31 @@ func TestSweepKeepsTheNewestOfTheCacheThatFit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATightSweepRewritesAPackOfWhichAFifthIsUnused(t *testing.T) {
+	for _, tight := range []bool{false, true} {
+		s, err := Open(t.TempDir(), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		var hashes []Hash
+		for i := range 10 {
+			c := New(bytes.Repeat([]byte{byte(i)}, 10_000))
+			if err := s.PutFrame(Raw(c)); err != nil {
+				t.Fatal(err)
+			}
+			hashes = append(hashes, c.Hash)
+		}
+		var unexpired Expiries
+		for i, h := range hashes {
+			unexpired.Set(h, int64(1+i))
+		}
+		unexpired.Forget(3)
+		keepNothing := func(_, _ func(Hash) bool) error { return nil }
+		stats, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Unexpired: &unexpired, Mark: keepNothing, Tight: tight})
+		if err != nil || stats.Kept != 8 || s.Has(hashes[1]) || !s.Has(hashes[2]) || (stats.PacksRewritten > 0) != tight {
+			t.Errorf("tight is %v: %+v, %v", tight, stats, err)
+		}
+	}
+}

@@ -107,6 +107,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	return cu.db.Collect(ctx, atlas.Policy{
 		Grace: grace + time.Since(inv.busySince), CacheBytes: cacheBytes, Pause: pause, Unexpired: c.times, Unshelved: r.runs,
+		Tight: retention < maxGrace, // whoever asks for so short a retention is short of disk
 		Trees: func(ctx context.Context, m atlas.Marker, retained []history.Root) error {
 			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},
