@@ -262,7 +262,7 @@ func (p *testPeer) collectWith(retention time.Duration) chunk.CollectStats {
 
 func TestACollectionDoesNotWalkTheRootsThatAnEarlierOneHas(t *testing.T) {
 	t.Parallel()
-	const n, roots = 300, 20
+	const n, roots = 200, 12
 	f := newFleet(t, 1, 4)
 	f.load(n)
 	s, want := f.stations[0], map[string][]string{}

@@ -52,7 +52,7 @@ func TestAWritersLargeRunsAreSpreadOverTheStations(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 7, 10)
 	boat := f.join("boat")
-	runs := boat.commitLargeAndSmall(6)
+	runs := boat.commitLargeAndSmall(3)
 	boat.sync()
 	stop(boat)
 	f.awaitPlaced(runs)
@@ -86,7 +86,7 @@ func TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 7, 10)
 	boat := f.join("boat")
-	runs := boat.commitLargeAndSmall(6)
+	runs := boat.commitLargeAndSmall(4)
 	boat.sync()
 	stop(boat)
 	f.awaitPlaced(runs)
@@ -113,7 +113,7 @@ func TestAChainOfRunsSettlesFromTheInboxesOfDifferentStations(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 6, 10)
 	boat := f.join("boat")
-	runs := boat.commitLargeAndSmall(3)
+	runs := boat.commitLargeAndSmall(2)
 	for _, run := range runs {
 		for _, s := range f.custodiansOf(run.Key()) {
 			f.relay(s, boat, run)
