@@ -85,8 +85,8 @@ func TestRenewedGraceSurvivesACrash(t *testing.T) {
 func TestMarksTellSharedPrefixesApart(t *testing.T) {
 	a, b := Hash{1, 10: 1}, Hash{1, 10: 2}
 	m := marks{exact: map[Hash]bool{}}
-	m.add(keyOf(a), false)
-	m.add(keyOf(b), false)
+	m.add(keyOf(a), false, false)
+	m.add(keyOf(b), false, false)
 	if m.keep(a) || m.keep(b) || !m.keep(b) || !m.needs(keyOf(a)) {
 		t.Error("two chunks with one prefix were confused")
 	}
@@ -197,6 +197,34 @@ func TestSweepKeepsTheNewestOfTheCacheThatFit(t *testing.T) {
 	for i, c := range chunks {
 		if _, err := GetOne(t.Context(), s, c.Hash); (err == nil) != (i == 0 || i == 1 || i == 7 || i == 8) {
 			t.Errorf("chunk %d: %v", i, err)
+		}
+	}
+}
+
+func TestOnlyATightSweepRewritesAPackOfWhichAFifthIsUnused(t *testing.T) {
+	for _, tight := range []bool{false, true} {
+		s, err := Open(t.TempDir(), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		var hashes []Hash
+		for i := range 10 {
+			c := New(bytes.Repeat([]byte{byte(i)}, 10_000))
+			if err := s.PutFrame(Raw(c)); err != nil {
+				t.Fatal(err)
+			}
+			hashes = append(hashes, c.Hash)
+		}
+		var unexpired Expiries
+		for i, h := range hashes {
+			unexpired.Set(h, int64(1+i))
+		}
+		unexpired.Forget(3)
+		keepNothing := func(_, _ func(Hash) bool) error { return nil }
+		stats, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Unexpired: &unexpired, Mark: keepNothing, Tight: tight})
+		if err != nil || stats.Kept != 8 || s.Has(hashes[1]) || !s.Has(hashes[2]) || (stats.PacksRewritten > 0) != tight {
+			t.Errorf("tight is %v: %+v, %v", tight, stats, err)
 		}
 	}
 }
