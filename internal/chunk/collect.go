@@ -28,11 +28,18 @@ func (s *Store) Collect(ctx context.Context, grace time.Duration, mark func(keep
 // A Sweep describes a collection that also bounds a cache.
 type Sweep struct {
 	Since time.Time // chunks put since then stay
+	// Unexpired, if not nil, has chunks that count as having been passed to keep before Mark begins.
+	Unexpired *Expiries
+	// Spent has chunks that nothing will ask for again. For them, SpentSince takes the place of Since.
+	Spent      []Hash
+	SpentSince time.Time
 	// Mark passes keep the chunks that must stay, and cache those that may.
 	// Each of the two reports whether it has had that hash before.
 	Mark func(keep, cache func(Hash) (already bool)) error
 	// CacheBytes bounds the chunks that only cache had. The last to be put stay.
 	CacheBytes int64
+	// Tight has a pack rewritten once a seventh of it is unused, and not a third. That writes up to three times as much.
+	Tight bool
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
 	// Pause, if not nil, is called often, and holds up no read or write if it waits. Mark then uses one goroutine.
@@ -41,7 +48,11 @@ type Sweep struct {
 
 // Sweep is the general form of Collect.
 func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
-	c := &collection{store: s, cutoff: s.opened.UnixMicro() + sweep.Since.Sub(s.opened).Microseconds(), used: map[uint32]int64{}}
+	c := &collection{store: s, unexpired: cmp.Or(sweep.Unexpired, new(Expiries)), spent: map[key]bool{}, used: map[uint32]int64{}}
+	c.cutoff, c.spentCutoff = s.micros(sweep.Since), s.micros(sweep.SpentSince)
+	for _, h := range sweep.Spent {
+		c.spent[keyOf(h)] = true
+	}
 	if c.marks.exact, c.pause = map[Hash]bool{}, sweep.Pause; c.pause == nil {
 		c.pause = func() {}
 	}
@@ -64,7 +75,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 			}
 			return nil
 		},
-		c.compact,
+		func(ctx context.Context) error { return c.compact(ctx, sweep.Tight) },
 	} {
 		if err := step(ctx); err != nil {
 			return c.stats, err
@@ -81,14 +92,22 @@ func (s *Store) setPinned(pinned map[key]bool) {
 
 // A collection is one run of Collect.
 type collection struct {
-	store    *Store
-	cutoff   int64    // chunks put before this may be dropped
-	start    position // the lists have every chunk before this
-	rebuilds int      // of the index, before this began
-	marks    marks
-	used     map[uint32]int64 // bytes of the chunks that stay, by pack
-	stats    CollectStats
-	pause    func()
+	store       *Store
+	cutoff      int64        // chunks put before this may be dropped
+	spent       map[key]bool // and these, if they were put before spentCutoff
+	spentCutoff int64
+	unexpired   *Expiries
+	start       position // the lists have every chunk before this
+	rebuilds    int      // of the index, before this began
+	marks       marks
+	used        map[uint32]int64 // bytes of the chunks that stay, by pack
+	stats       CollectStats
+	pause       func()
+}
+
+// isYoung reports whether a chunk stays because of when it was put.
+func (c *collection) isYoung(k key, putAt int64) bool {
+	return putAt >= c.cutoff && (putAt >= c.spentCutoff || !c.spent[k])
 }
 
 func (c *collection) paced(mark func(Hash) bool) func(Hash) bool {
@@ -139,7 +158,7 @@ func (c *collection) list(ctx context.Context) (err error) {
 	}
 	return c.eachPage(ctx, func(rows []row) error {
 		for _, r := range rows {
-			c.marks.add(r.key, r.putAt >= c.cutoff)
+			c.marks.add(r.key, c.isYoung(r.key, r.putAt), c.unexpired.of(r.key) > 0)
 		}
 		return nil
 	})
@@ -151,6 +170,9 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 		putAt int64
 		size  uint32
 		mark  uint32
+	}
+	if !slices.Contains(c.marks.cached, true) {
+		return nil
 	}
 	var cached []candidate
 	err := c.eachPage(ctx, func(rows []row) error {
@@ -171,23 +193,16 @@ func (c *collection) fillCache(ctx context.Context, room int64) error {
 	return err
 }
 
-// markBases takes one pass for each link of the longest chain, and one more.
 func (c *collection) markBases(ctx context.Context) error {
-	for more := true; more; {
-		more = false
-		err := c.eachPage(ctx, func(rows []row) error {
-			for _, r := range rows {
-				if r.isDelta() && c.marks.needs(r.key) && c.marks.need(r.base) {
-					more = true
-				}
+	c.marks.bases = make([]uint32, len(c.marks.prefixes))
+	return c.eachPage(ctx, func(rows []row) error {
+		for _, r := range rows {
+			if r.isDelta() {
+				c.marks.link(r.key, r.base)
 			}
-			return nil
-		})
-		if err != nil {
-			return err
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (c *collection) drop(ctx context.Context) error {
@@ -229,7 +244,7 @@ func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
 	if err != nil {
 		return err
 	}
-	if s.shelf.get(e.pack) != nil && (e.putAt >= c.cutoff || s.pinned[k] || c.marks.needs(k)) {
+	if s.shelf.get(e.pack) != nil && (c.isYoung(k, e.putAt) || s.pinned[k] || c.marks.needs(k)) {
 		c.marks.need(k)
 		c.count(e)
 		return nil
@@ -257,14 +272,17 @@ func (c *collection) dropped(k key, at location) bool {
 }
 
 // compact rewrites the sparse packs, emptiest first: that needs the least room.
-func (c *collection) compact(ctx context.Context) error {
-	s := c.store
+func (c *collection) compact(ctx context.Context, tight bool) error {
+	s, parts := c.store, int64(3)
+	if tight {
+		parts = 7
+	}
 	sparse := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool {
 		size := p.size.Load()
 		if p.id == c.start.pack {
 			size = c.start.offset
 		}
-		return p.id > c.start.pack || 3*c.used[p.id] >= 2*size
+		return p.id > c.start.pack || parts*c.used[p.id] >= (parts-1)*size
 	})
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {
