@@ -69,7 +69,7 @@ func mutants() []mutant {
 		}}, "window-lost,window-paused", []judge.Promise{judge.Available}},
 		// Stations say that all has its copies, but each segment stays with its builder.
 		{"skip-copies", []edit{{"tidewater/internal/station/custody/copier.go",
-			"cu.copyRoots(ctx, before, roots)", "_ = before",
+			"roots []newRoot) (done bool) {", "roots []newRoot) (done bool) { if true { return true };",
 		}, {"tidewater/internal/station/custody/repair.go",
 			"return p.InCustody(seg.Anchor) && !p.HoldsWhole(seg.Hash)", "return false",
 		}}, "window-full", []judge.Promise{judge.Available}},
