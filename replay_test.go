@@ -191,3 +191,23 @@ func TestASourceThatHasNothingToCopyIsNoProgress(t *testing.T) {
 		t.Error("the builder was not asked")
 	}
 }
+
+// A replay begins with two surveys, and replays come one after another. Each survey would wait for a silent station.
+func TestASurveyForLostSegmentsAsksNoStationThatIsDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 4)
+	f.load(500)
+	f.awaitAllCopies()
+	asker, others := f.stations[4], f.stations[:4]
+	var lost []prolly.Subtree
+	eventually(t, "no ping came during a survey", func() bool {
+		for _, s := range others {
+			asker.x.Health.Failed(s.self.ID())
+		}
+		lost = must(asker.workingStation().Custody().Lost(patient, asker.db.Empty(), asker.workingStation().Head()))
+		return !slices.ContainsFunc(others, func(s *testPeer) bool { return !asker.x.Health.Down(s.self.ID()) })
+	})
+	if len(lost) == 0 {
+		t.Error("the stations that are taken to be down were asked for their segments")
+	}
+}
