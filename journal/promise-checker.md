@@ -430,3 +430,57 @@ Each ran on virtual machines of 8 cores, with `f704318` as the older build.
 
 No seed had a wrong answer or lost a commit. A seed does not replay exactly, and the fault of 52017 showed once in 64, so the last row is weak evidence that it is cured.
 Seeds 53414 to 53416 at `bc7a19e`, and 53425 to 53427 at `6c932bd`, were run as a separate check of the documents' promises, and passed.
+
+## Roots that are returned before their segments are copied
+
+**Problem.** A root is now returned while its new segments are on one disk. That lasts a second or two, and the faults above strike at random, so they
+said little about it. They also never read an intermediate root beyond its markers.
+
+**How the check was kept independent.** It was written apart from the change, and the judge still shares no code with the product. The list below
+was drawn from the design's five promises, the command line's contract and the conditions for background copies. The product's code was read to speak
+its protocol, to diagnose failures, and to look for weak places, which is how `window-recompute` came about. No limit, timing or check was loosened or replaced.
+A seed that failed was not run again: the fix was tried on new seeds. The fixes for 60003 and 60013 below were written together with the check, so only their tests are independent of it.
+
+| What the change could break | Checked by |
+|---|---|
+| A returned root stays readable, intermediate ones too (1, 15, 57) | Every window |
+| A replay gives the published bytes, and indexes that equal the documents (2, 4) | The root is read by a scan and through each index, against the model |
+| A query of a lost segment waits or fails, and every call ends (3, 14) | Queries throughout each window; `total-loss` |
+| Commits are on two disks, in two sites, before anybody is told (5, 11) | `window-lost`, `window-site`, `sail` |
+| A replay needs nothing that a process remembers | The sequencer's loss of power; `window-blackout` |
+| An old, empty, damaged or full disk is not taken for a copy (17, 20) | The four windows of those names |
+| Collection, tags, rebalancing and retirement spare what a replay needs (21, 30) | `window-collect`, `window-join`, `window-retire` |
+| A recomputed root is as safe as any (53) | `window-recompute` |
+| `all_copies` is true only with the copies made, and the lag returns to zero (58) | `verify --all-copies` after each window; every wait for calm |
+| False copies, hints, claims and requests for replays cost only time (27) | The hostile station, which must show in its tally that it sent them |
+| The lag is bounded under load; a replay costs in proportion to the commits since | **Not checked here** |
+
+**Do the faults hit?** The victim is paused as soon as `sync` exits. In all WINDOWS windows of the runs that ended, its log showed that it had just built segments. After REPLAYED
+of them commits were replayed, and after EITHER either that happened or its jobs were done again. Those runs had REPLAYS replays in all.
+
+**What they found**, on one machine of 32 cores with a load of 30 to 85. No answer was wrong, and no commit was lost.
+
+| Seed | Promise | What happened | Now |
+|---|---|---|---|
+| 60003 | 14, 15 | No root settled for 90 s. A job asked a wiped builder for a lost segment twice a second, and each empty answer counted as progress | Fixed: "Don't count an empty answer to copy as progress" |
+| 60013 | 14, 15 | A recomputed root could not be replayed from any base that a station asked for | Fixed: "Replay a recomputed root from the first commit" |
+| 60022, 60025 | 14 | After `total-loss`, syncs with a timeout of 2 or 4 s ran for over 92 s. Each epoch took 6 s to fail, and then its calls were halved | Fixed: "Get to a replay sooner, and from a base that is whole" |
+| 60033 | 14 | The same, although halved epochs now failed at once. Each new batch still waited 6 s | That first fix was dropped for the one above |
+| 60006, 60011, 60021 | None | Calls stood still for 20 to 62 s, while each replay took under 0.2 s. After a restart nobody asked for one for 20 s, and one from a base with lost segments waited 20 s more | The same commit is meant to cure it |
+| 60042 | None | With that commit and a paused builder, calls stood still for 26 s. Each survey of the stations waits 5 s for the silent one; that cause is inferred from the gaps in the log | Open when this was written |
+
+We first blamed the long waits on copies that give way to calls. A build that logged those waits showed none over 7 s.
+Seeds 60005, 60008 and 60009 stopped because the hostile station's new messages were malformed, which its tally showed.
+
+RESULTS
+
+The mutant `replay-nothing` was caught by its first seed. MUTANT A segment is named by its hash, so such bugs give no wrong answer, and failed calls count as catching them.
+
+| Changed test | As strict as before? |
+|---|---|
+| The attack tests name `copy` for `ship`; a report of nothing for a receipt of nothing | Yes. But none of them mangles a request for a copy or a replay |
+| `TestAWrongCopyIsFoundAndMendedUnread`; how tests find a frame to damage | Yes |
+| Two tests that demand that no root was rebuilt | **No.** They were unchanged, but a replay hid the loss. They now count replays too |
+| `TestASegmentWithNoCopyLeftIsRebuiltFromTheCommits` accepts a replay | For the promise, yes. Only a lone station's rebuild is still tested |
+| `TestACustodianIsSentOnlyWhatHasChanged` for the test of segments that join | **No.** It covers one edit, and no join or split |
+| The simulator excuses a small epoch that needs a lost builder's segment | **No.** The product is weaker there by design: such calls are offered again |

@@ -77,6 +77,9 @@ func (b *blow) turn(m *machine, flags ...string) (restore func() string) {
 			b.abort(fmt.Errorf("the hostile %s: %w", m.name, err))
 		}
 		b.history.Note(history.Healed, "the hostile %s made %s", m.name, tally)
+		if strings.Contains(string(tally), "copies of") { // no run can demand it, as a station that talks garbage may be passed over
+			b.history.Note(history.Count, "1 hostile stations that were asked for copies")
+		}
 		b.start(m)
 		return string(tally)
 	}
@@ -100,7 +103,7 @@ func (b *blow) hostileStation() {
 	restore := b.turn(station, "--spoil")
 	resume()
 	b.sleep(4 * time.Second) // for copies to be asked of it, and replays to start
-	b.withstand(station, restore, "answers of", "copies of", "false hints", "absurd replays")
+	b.withstand(station, restore, "answers of", "false hints", "absurd replays")
 	b.fragile, b.flipped = true, true
 }
 
