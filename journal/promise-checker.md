@@ -439,7 +439,7 @@ said little about it. They also never read an intermediate root beyond its marke
 **How the check was kept independent.** It was written apart from the change, and the judge still shares no code with the product. The list below
 was drawn from the design's five promises, the command line's contract and the conditions for background copies. The product's code was read to speak
 its protocol, to diagnose failures, and to look for weak places, which is how `window-recompute` came about. No limit, timing or check was loosened or replaced.
-A seed that failed was not run again: the fix was tried on new seeds. The fixes for 60003 and 60013 below were written together with the check, so only their tests are independent of it.
+A seed that failed was not run again: the fix was tried on new seeds. The fixes for 60003, 60013 and 60042 below were written together with the check, and have had no separate review.
 
 | What the change could break | Checked by |
 |---|---|
@@ -452,11 +452,11 @@ A seed that failed was not run again: the fix was tried on new seeds. The fixes 
 | Collection, tags, rebalancing and retirement spare what a replay needs (21, 30) | `window-collect`, `window-join`, `window-retire` |
 | A recomputed root is as safe as any (53) | `window-recompute` |
 | `all_copies` is true only with the copies made, and the lag returns to zero (58) | `verify --all-copies` after each window; every wait for calm |
-| False copies, hints, claims and requests for replays cost only time (27) | The hostile station, which must show in its tally that it sent them |
+| False copies, hints, claims and requests for replays cost only time (27) | The hostile station, whose tally must show the hints and the requests |
 | The lag is bounded under load; a replay costs in proportion to the commits since | **Not checked here** |
 
-**Do the faults hit?** The victim is paused as soon as `sync` exits. In all WINDOWS windows of the runs that ended, its log showed that it had just built segments. After REPLAYED
-of them commits were replayed, and after EITHER either that happened or its jobs were done again. Those runs had REPLAYS replays in all.
+**Do the faults hit?** The victim is paused as soon as `sync` exits. In all 81 windows of the runs that ended, its log showed that it had just built segments. After 63
+of them commits were replayed, and after 72 either that happened or its jobs were done again. Those runs had 321 replays in all.
 
 **What they found**, on one machine of 32 cores with a load of 30 to 85. No answer was wrong, and no commit was lost.
 
@@ -464,17 +464,27 @@ of them commits were replayed, and after EITHER either that happened or its jobs
 |---|---|---|---|
 | 60003 | 14, 15 | No root settled for 90 s. A job asked a wiped builder for a lost segment twice a second, and each empty answer counted as progress | Fixed: "Don't count an empty answer to copy as progress" |
 | 60013 | 14, 15 | A recomputed root could not be replayed from any base that a station asked for | Fixed: "Replay a recomputed root from the first commit" |
-| 60022, 60025 | 14 | After `total-loss`, syncs with a timeout of 2 or 4 s ran for over 92 s. Each epoch took 6 s to fail, and then its calls were halved | Fixed: "Get to a replay sooner, and from a base that is whole" |
+| 60022, 60025 | 14 | After `total-loss`, syncs with a timeout of 2 or 4 s ran for over 92 s. Each epoch took 6 s to fail, and then its calls were halved | Mostly fixed: "Get to a replay sooner, and from a base that is whole" |
 | 60033 | 14 | The same, although halved epochs now failed at once. Each new batch still waited 6 s | That first fix was dropped for the one above |
 | 60006, 60011, 60021 | None | Calls stood still for 20 to 62 s, while each replay took under 0.2 s. After a restart nobody asked for one for 20 s, and one from a base with lost segments waited 20 s more | The same commit is meant to cure it |
-| 60042 | None | With that commit and a paused builder, calls stood still for 26 s. Each survey of the stations waits 5 s for the silent one; that cause is inferred from the gaps in the log | Open when this was written |
+| 60042, 60044 | None | With that commit and a silent builder, calls stood still for 26 and 64 s. Replays came 9 s apart, as each of their two surveys waited for it | Fixed: "Don't ask a station that is down whether it has a lost segment". In seven such windows since, the slowest required `sync` took 14 s |
+| 60044 | 14 | After `total-loss`, one `sync` again ran for over 92 s. Halving 40 calls takes 16 s, and a call that the sequencer keeps for 3 s counts as moving; that cause is inferred | **Open** when this was written |
 
 We first blamed the long waits on copies that give way to calls. A build that logged those waits showed none over 7 s.
 Seeds 60005, 60008 and 60009 stopped because the hostile station's new messages were malformed, which its tally showed.
 
-RESULTS
+Seed 60053 stopped because a new check demanded that the hostile station be asked for a copy. The product may pass over a station that talks garbage, so that is now counted, not demanded.
 
-The mutant `replay-nothing` was caught by its first seed. MUTANT A segment is named by its hash, so such bugs give no wrong answer, and failed calls count as catching them.
+| Whole seeds, with `a6994b8` as the older build | Product | Failed |
+|---|---|---|
+| 60001, 60002, without windows or an upgrade | As first written | None |
+| 60020 to 60023 | With the fix for 60003 | 60022 |
+| 60025, 60026 | And that for 60013 | 60025 |
+| 60040 to 60044 | "Get to a replay sooner, and from a base that is whole" | 60044 |
+
+Five shorter runs and a large one of 300,000 records, which had no replay, passed after that; only two of them had the last fix. **This is no full campaign**, and the large profile has no windows.
+
+The mutant `replay-nothing` was caught by its first seed, and so was `skip-copies`. A segment is named by its hash, so such bugs give no wrong answer, and failed calls count as catching them.
 
 | Changed test | As strict as before? |
 |---|---|
