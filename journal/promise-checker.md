@@ -482,7 +482,7 @@ Seed 60053 stopped because a new check demanded that the hostile station be aske
 | 60025, 60026 | And that for 60013 | 60025 |
 | 60040 to 60044 | "Get to a replay sooner, and from a base that is whole" | 60044 |
 
-Five shorter runs and a large one of 300,000 records, which had no replay, passed after that; only two of them had the last fix. **This is no full campaign**, and the large profile has no windows.
+Six shorter runs and a large one of 300,000 records, which had no replay, passed after that; only two of them had the last fix. **This is no full campaign**, and the large profile has no windows.
 
 The mutant `replay-nothing` was caught by its first seed, and so was `skip-copies`. A segment is named by its hash, so such bugs give no wrong answer, and failed calls count as catching them.
 
