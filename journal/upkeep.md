@@ -63,7 +63,7 @@ those 100 s, against 23 for the load. The list is bounded at twice as many frame
 
 ## Not done
 
-- A collection still walks the changed top nodes of every retained root, about 3 ms each, and asks every station for its oldest work.
+- A collection asks every station for its oldest work. It no longer walks every retained root: see [its cost](cost-of-collection.md).
 - A start lists every root, from each witness too. Millions of roots will need an index by time.
 - The idle coordinator's CPU grows with the fleet, through pings: 3.1 s in 30 s with 90 stations.
 - A third custodian that is still being shipped a segment 10 s after its round fetches it as well.

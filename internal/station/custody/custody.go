@@ -18,7 +18,7 @@
 // rightful custodians fetch for themselves. It only asks them whether they have done so.
 //
 // A collection (collect.go) takes an inventory, lets old roots expire, rebalances, and has the store drop
-// whatever is then neither retained nor this station's to keep.
+// whatever is then neither retained nor this station's to keep. It remembers what it has walked (expiry.go).
 //
 // They are safe together because of three rules:
 //
