@@ -181,7 +181,7 @@ func TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot(t *testing.T
 	first.serve("--listen", s1.ready[1])
 
 	fill(t, filepath.Join(disk, "ballast"), 7<<20) // less than the reserve
-	time.Sleep(2 * time.Second) // until the old roots can expire: their times are in whole seconds
+	time.Sleep(2 * time.Second)                    // until the old roots can expire: their times are in whole seconds
 	if report := full.must("", "gc", "--retention", "1ms", "--json"); strings.Contains(report, `"freed_bytes":0`) {
 		t.Errorf("nothing was freed: %s", report)
 	}
