@@ -75,7 +75,7 @@ func NameOfRuns(runs []history.Info) Name {
 
 // NameOfJob names the building of some segments in an epoch.
 func NameOfJob(epoch Name, tasks []prolly.Task) Name {
-	text := epoch[:]
+	text := append(make([]byte, 0, usualBytes*len(tasks)), epoch[:]...)
 	for _, t := range tasks {
 		text = wire.AppendBytes(wire.AppendBytes(text, t.Span.Lo), t.Span.Hi)
 		for _, old := range t.Old {
@@ -180,10 +180,10 @@ type Order struct {
 
 	Runs []history.Info `cbor:",omitempty"` // to sort
 
-	Tasks  []prolly.Task `cbor:",omitempty"`
-	Inputs []Input       `cbor:",omitempty"` // rows to pull
-	Inline [][]byte      `cbor:",omitempty"` // rows; filled in as the order is sent
-	Down   []member.ID   `cbor:",omitempty"` // stations that aren't waited for
+	Tasks  Tasks       `cbor:",omitzero"`
+	Inputs Inputs      `cbor:",omitzero"`  // rows to pull
+	Inline [][]byte    `cbor:",omitempty"` // rows; filled in as the order is sent
+	Down   []member.ID `cbor:",omitempty"` // stations that aren't waited for
 	// Locations says where those old segments are that other stations have built, and may not have been copied yet.
 	Locations []Location `cbor:",omitempty"`
 
@@ -221,7 +221,7 @@ type Report struct {
 
 // A Result is what a job has made.
 type Result struct {
-	Segments       []prolly.Subtree   `cbor:",omitempty"` // one for each task
+	Segments       Segments           `cbor:",omitzero"` // one for each task
 	Sums           settle.Sums        `cbor:",omitzero"`
 	Rows           Rows               `cbor:",omitzero"`
 	Anchors        []settle.Anchor    `cbor:",omitempty"` // among sorted edits
