@@ -1,10 +1,12 @@
 package assembler
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -95,63 +97,139 @@ const slack = 1.15
 
 // assign gives out tasks, heaviest first, as the first shares of a stage or as the parts of a lost one.
 func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) {
-	assigned, load, tried, total := map[member.ID][]int{}, map[member.ID]int{}, lost.owners(), 0
+	c := candidates{Assembler: a, tried: lost.owners(), byID: map[member.ID]*candidate{}, groups: map[[member.Copies]member.ID]*group{}}
+	total := 0
 	for _, t := range tasks {
 		total += st.weights[t]
 	}
 	fair := int(slack * float64(total) / float64(max(a.fleet.Size(), 1)))
-	for _, t := range slices.SortedStableFunc(slices.Values(tasks), func(x, y int) int { return cmp.Compare(st.weights[y], st.weights[x]) }) {
-		able := a.able(st.tasks[t].Span.Lo, tried)
-		if len(able) == 0 {
+	tasks = slices.Clone(tasks)
+	slices.SortFunc(tasks, func(x, y int) int { return cmp.Or(st.weights[y]-st.weights[x], x-y) })
+	var olds oldSegments
+	var able []*candidate
+	for _, t := range tasks {
+		weight, own := st.weights[t], c.groupOf(st.tasks[t].Span.Lo)
+		custodians := c.ableFor(st.tasks[t].Span.Lo, own)
+		if len(custodians) == 0 {
 			return
 		}
-		old, custodians := a.oldOf(st, t), slices.Clip(able)
+		olds, able = c.appendOld(olds[:0], st, t, own), append(able[:0], custodians...)
 		// What is made again goes to a custodian, since readers are told only of first builders.
 		if lost == nil && a.Remake == nil {
-			able = a.withHolders(able, old)
+			able = olds.withHolders(able)
 		}
-		id := slices.MinFunc(able, func(x, y member.ID) int {
-			if !a.Large {
-				return cmp.Or(cmp.Compare(old.cost(x), old.cost(y)), cmp.Compare(a.fleet.Distance(x), a.fleet.Distance(y)))
-			}
-			// A fetch costs its source as much again. Building elsewhere than on a custodian costs one more copy of the rows, later.
-			excess := func(id member.ID) int {
-				rows := max(load[id]+st.weights[t], fair) + 2*old.cost(id)
-				if !slices.Contains(custodians, id) {
-					rows += st.weights[t] / fetchedPerRow
+		var best *candidate
+		var least, tie int
+		for i, to := range able {
+			cost, second := olds.cost(to), int(to.distance)
+			if a.Large {
+				// A fetch costs its source as much again. Building elsewhere than on a custodian costs one more copy of the rows, later.
+				if cost, second = max(to.load+weight, fair)+2*cost, to.load; i >= len(custodians) {
+					cost += weight / fetchedPerRow
 				}
-				return rows
 			}
-			return cmp.Or(cmp.Compare(excess(x), excess(y)), cmp.Compare(load[x], load[y]))
-		})
-		assigned[id], load[id] = append(assigned[id], t), load[id]+st.weights[t]+old.cost(id)
+			if best == nil || cost < least || cost == least && second < tie {
+				best, least, tie = to, cost, second
+			}
+		}
+		best.tasks, best.load = append(best.tasks, t), best.load+weight+olds.cost(best)
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(assigned), member.ID.Compare) {
-		slices.Sort(assigned[id])
-		a.start(now, st, &share{owner: id, tasks: assigned[id], parent: lost})
+	for _, id := range slices.SortedFunc(maps.Keys(c.byID), member.ID.Compare) {
+		if to := c.byID[id]; len(to.tasks) > 0 {
+			slices.Sort(to.tasks)
+			a.start(now, st, &share{owner: id, tasks: to.tasks, parent: lost})
+		}
 	}
+}
+
+// candidates is the stations during one assignment. There may be a hundred
+// times as many tasks, so the fleet is asked only once about each station and group.
+type candidates struct {
+	*Assembler
+	tried  []member.ID
+	byID   map[member.ID]*candidate
+	groups map[[member.Copies]member.ID]*group
+}
+
+type candidate struct {
+	up, spared bool
+	trusted    bool // it is up, and neither suspected nor the epoch's spare
+	distance   time.Duration
+	tasks      []int
+	load       int
+}
+
+// A group is the custodians of some keys, in their order.
+type group struct {
+	custodians []*candidate
+	able       []*candidate // for those keys; nil until it is known, and if that depends on the key's stand-ins
+}
+
+func (c *candidates) of(id member.ID) *candidate {
+	one := c.byID[id]
+	if one == nil {
+		if one = new(candidate); c.fleet.Up(id) {
+			*one = candidate{up: true, spared: c.fleet.Spared(id), trusted: id != c.Spare && !c.fleet.Suspected(id), distance: c.fleet.Distance(id)}
+		}
+		c.byID[id] = one
+	}
+	return one
+}
+
+func (c *candidates) groupOf(key []byte) *group {
+	var ids [member.Copies]member.ID
+	n := 0
+	c.fleet.Order(key)(func(id member.ID) bool {
+		ids[n], n = id, n+1
+		return n < len(ids)
+	})
+	g := c.groups[ids]
+	if g == nil {
+		g = new(group)
+		for _, id := range ids[:n] {
+			g.custodians = append(g.custodians, c.of(id))
+		}
+		c.groups[ids] = g
+	}
+	return g
+}
+
+// ableFor is [Assembler.able] for a key of the group.
+func (c *candidates) ableFor(key []byte, g *group) (able []*candidate) {
+	if g.able != nil {
+		return g.able
+	}
+	ids := c.able(key, c.tried)
+	for _, id := range ids {
+		able = append(able, c.of(id))
+	}
+	if len(ids) > 0 && slices.Contains(g.custodians, able[0]) && !slices.Contains(c.tried, ids[0]) {
+		g.able = able
+	}
+	return able
 }
 
 // An oldSegment is one that a task starts from.
 type oldSegment struct {
-	custodians []member.ID
-	builder    *Builder // if the custodians may not have it yet
-	entries    int      // about how many of them the task takes over
+	custodians []*candidate
+	builder    *candidate // if the custodians may not have it yet
+	changed    int        // about how many rows its builder applied
+	entries    int        // about how many entries the task takes over
 }
 
 type oldSegments []oldSegment
 
-// oldOf describes the segments that a task starts from. One that splits is taken to do so evenly.
-func (a *Assembler) oldOf(st *stage, t int) (olds oldSegments) {
+// appendOld describes the segments that a task of a group starts from. One that splits is taken to do so evenly.
+func (c *candidates) appendOld(olds oldSegments, st *stage, t int, own *group) oldSegments {
 	for _, seg := range st.tasks[t].Old {
-		old := oldSegment{entries: int(min(seg.Count, math.MaxInt32)) / st.pieces[seg.Hash]}
-		for id := range a.fleet.Order(seg.Anchor) {
-			if old.custodians = append(old.custodians, id); len(old.custodians) == member.Copies {
-				break
-			}
+		old := oldSegment{custodians: own.custodians, entries: int(min(seg.Count, math.MaxInt32)) / (1 + st.pieces[seg.Hash])}
+		if !bytes.Equal(seg.Anchor, st.tasks[t].Span.Lo) {
+			old.custodians = c.groupOf(seg.Anchor).custodians
 		}
-		if b, ok := a.fleet.Builder(seg.Hash); ok && a.fleet.Up(b.Station) {
-			old.builder = &b
+		if b, ok := c.fleet.Builder(seg.Hash); ok {
+			if builder := c.of(b.Station); builder.up {
+				old.builder, old.changed = builder, b.Rows
+			}
 		}
 		olds = append(olds, old)
 	}
@@ -162,12 +240,12 @@ func (a *Assembler) oldOf(st *stage, t int) (olds oldSegments) {
 const fetchedPerRow = 2
 
 // cost is what a station must fetch before it can start, in rows. A custodian that is behind needs only what has changed.
-func (olds oldSegments) cost(id member.ID) (rows int) {
+func (olds oldSegments) cost(to *candidate) (rows int) {
 	for _, old := range olds {
-		switch custodian := slices.Contains(old.custodians, id); {
-		case old.builder != nil && old.builder.Station == id, old.builder == nil && custodian:
+		switch custodian := slices.Contains(old.custodians, to); {
+		case old.builder == to, old.builder == nil && custodian:
 		case custodian:
-			rows += 1 + min(old.builder.Rows, old.entries)/fetchedPerRow
+			rows += 1 + min(old.changed, old.entries)/fetchedPerRow
 		default:
 			rows += 1 + old.entries/fetchedPerRow
 		}
@@ -176,15 +254,15 @@ func (olds oldSegments) cost(id member.ID) (rows int) {
 }
 
 // withHolders adds to a task's candidates the stations that have its old segments, as far as they are fit for work.
-func (a *Assembler) withHolders(able []member.ID, olds oldSegments) []member.ID {
+func (olds oldSegments) withHolders(able []*candidate) []*candidate {
 	for _, old := range olds {
-		holders := slices.DeleteFunc(slices.Clone(old.custodians), func(id member.ID) bool { return !a.fleet.Up(id) || a.fleet.Spared(id) })
+		holders := old.custodians
 		if old.builder != nil {
-			holders = []member.ID{old.builder.Station}
+			holders = []*candidate{old.builder}
 		}
-		for _, id := range holders {
-			if id != a.Spare && !a.fleet.Suspected(id) && !slices.Contains(able, id) {
-				able = append(able, id)
+		for _, holder := range holders {
+			if holder.trusted && (holder == old.builder || !holder.spared) && !slices.Contains(able, holder) {
+				able = append(able, holder)
 			}
 		}
 	}
@@ -274,6 +352,7 @@ func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
 	order.Locations = a.locate(sh.owner, order.Tasks)
+	order.Inputs = slices.Grow(order.Inputs, len(sh.inputs))
 	for _, in := range sh.inputs {
 		order.Inputs = append(order.Inputs, epoch.Input{Name: in.name, Sources: in.sources})
 	}

@@ -21,7 +21,7 @@ type stage struct {
 
 	tasks   []prolly.Task
 	weights []int
-	pieces  map[chunk.Hash]int // how many tasks start from each old segment
+	pieces  map[chunk.Hash]int // how many tasks start from each old segment, after the first
 	built   []prolly.Subtree   // of each task, once anyone has reported it
 	first   []*share           // have each task once
 	all     []*share           // with their parts
@@ -121,9 +121,13 @@ func (st *stage) add(sh *share) {
 func (st *stage) divide(e epoch.Divided) {
 	st.divided, st.tasks, st.weights, st.built = true, e.Tasks, e.Weights, make([]prolly.Subtree, len(e.Tasks))
 	st.pieces = map[chunk.Hash]int{}
+	var last chunk.Hash
 	for _, t := range st.tasks {
 		for _, old := range t.Old {
-			st.pieces[old.Hash]++
+			if old.Hash == last {
+				st.pieces[last]++
+			}
+			last = old.Hash
 		}
 	}
 	for i, in := range st.inputs {
