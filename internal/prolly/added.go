@@ -1,6 +1,7 @@
 package prolly
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -10,7 +11,26 @@ import (
 // Added returns the subtrees at or under from that are not at or under old, parents first. It opens only
 // those for which open is true, and of the old ones only those that differ, so it costs what has changed.
 // An old node that can't be read is passed over, and what lies under it may then be returned too.
-func Added(ctx context.Context, src chunk.Source, from, old []Subtree, open func(Subtree) bool) (added []Subtree, err error) {
+func Added(ctx context.Context, src chunk.Source, from, old []Subtree, open func(Subtree) bool) ([]Subtree, error) {
+	return addedAmong(ctx, src, from, old, open, func(Subtree) bool { return true })
+}
+
+// AddedSegments returns in order the segments under top that are not under old, as far as their anchors are wanted.
+func AddedSegments(ctx context.Context, src chunk.Source, top, old chunk.Hash, wanted func(anchor []byte) bool) ([]Subtree, error) {
+	inTop := func(s Subtree) bool { return s.Anchor == nil }
+	tree := func(h chunk.Hash) []Subtree {
+		if h.IsZero() {
+			return nil
+		}
+		return []Subtree{{Hash: h}}
+	}
+	added, err := addedAmong(ctx, src, tree(top), tree(old), inTop, func(s Subtree) bool { return inTop(s) || wanted(s.Anchor) })
+	added = slices.DeleteFunc(added, inTop)
+	slices.SortFunc(added, func(a, b Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
+	return added, err
+}
+
+func addedAmong(ctx context.Context, src chunk.Source, from, old []Subtree, open, wanted func(Subtree) bool) (added []Subtree, err error) {
 	inOld, inNew := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
 	below := func(s Subtree) ([]Subtree, error) {
 		if s.Kind == Leaf || !open(s) {
@@ -24,7 +44,13 @@ func Added(ctx context.Context, src chunk.Source, from, old []Subtree, open func
 		if err != nil || n.Kind() == Leaf {
 			return nil, err
 		}
-		return n.Children(s), nil
+		var children []Subtree
+		for i := range n.Len() {
+			if child := n.child(&s, i); wanted(child) {
+				children = append(children, child)
+			}
+		}
+		return children, nil
 	}
 	for len(from)+len(old) > 0 {
 		var nextFrom, nextOld []Subtree

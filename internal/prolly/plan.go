@@ -39,6 +39,7 @@ func Plan(ctx context.Context, src chunk.Source, top chunk.Hash, added, removed 
 		if !n.listsSegments() {
 			return nil
 		}
+		p.tasks = withRoom(p.tasks, n.Len())
 		for i := range n.Len() {
 			s := n.child(&self, i)
 			p.piece(s.Span, &s)

@@ -3,6 +3,7 @@ package prolly
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/chunk"
 )
@@ -15,6 +16,7 @@ func Segments(ctx context.Context, src chunk.Source, top chunk.Hash, sel Selecto
 		if !n.listsSegments() {
 			return nil
 		}
+		segments = withRoom(segments, n.Len())
 		for i := range n.Len() {
 			if s := n.child(&self, i); selects(sel, s.Span) {
 				segments = append(segments, s)
@@ -28,11 +30,20 @@ func Segments(ctx context.Context, src chunk.Source, top chunk.Hash, sel Selecto
 	return segments, nil
 }
 
+// withRoom makes room for n more items. It doubles a long list, which append would copy many times over.
+func withRoom[T any](list []T, n int) []T {
+	if len(list) < 256 || len(list)+n <= cap(list) {
+		return list
+	}
+	return slices.Grow(list, max(n, len(list)))
+}
+
 // EditTop lists each of segs under top in place of any segment with the same
 // Anchor, or removes that anchor if the Hash is zero. segs is sorted by Anchor.
 // The hash of a tree without segments is zero.
 func EditTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.Hash, segs []Subtree) (chunk.Hash, error) {
 	changes := make([]Change, len(segs))
+	values := make([]byte, 0, len(segs)*(len(chunk.Hash{})+4))
 	for i, s := range segs {
 		changes[i].Key = s.Anchor
 		if s.Hash.IsZero() {
@@ -41,7 +52,9 @@ func EditTop(ctx context.Context, src chunk.Source, sink chunk.Sink, top chunk.H
 		if s.Count == 0 || s.Kind != Leaf && s.Kind != Inner {
 			return chunk.Hash{}, fmt.Errorf("segment %q lacks the Count or Kind that BuildSegment gave it", s.Anchor)
 		}
-		changes[i].Value = pointer{hash: s.Hash, count: s.Count, kind: s.Kind}.append(nil)
+		start := len(values)
+		values = pointer{hash: s.Hash, count: s.Count, kind: s.Kind}.append(values)
+		changes[i].Value = values[start:]
 	}
 	ed := editor{ctx: ctx, src: src, out: builder{sink: sink, top: true}, edits: Changes(changes)}
 	ref, _, err := ed.run([]Subtree{{Hash: top}})

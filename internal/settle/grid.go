@@ -31,6 +31,15 @@ type Cover struct {
 	Cells []byte `cbor:"2,keyasint,omitempty"`
 }
 
+// Runs returns how many runs of cells a well-formed cover has.
+func (c Cover) Runs() int {
+	continued := 0
+	for _, b := range c.Cells {
+		continued += int(b >> 7)
+	}
+	return (len(c.Cells) - continued) / 2
+}
+
 // Cells is a set of the cells of one grid, to which covers are added without reading the grid.
 type Cells struct{ runs, spare []cellRun }
 
@@ -107,6 +116,7 @@ func (g *Grid) open(ctx context.Context, n *gridNode) error {
 	if len(children) > 1<<stepBits {
 		return wire.ErrMalformed
 	}
+	n.children = make([]gridNode, 0, len(children))
 	for i, child := range children {
 		if child.Span = n.Span; i > 0 {
 			child.Span.Lo = node.Key(i)

@@ -33,6 +33,15 @@ type Shop struct {
 	Reader fetch.Reader
 	Space  *sheet.Space
 	Bits   int // one key in 2^Bits is an anchor
+	// Tops, if set, is where Check and Assemble read top nodes in place of Reader.
+	Tops chunk.Source
+}
+
+func (s Shop) tops() chunk.Source {
+	if s.Tops != nil {
+		return s.Tops
+	}
+	return s.Reader
 }
 
 // Apply returns the settled root of base and a plan. The root's chunks are in the store, but not yet synced.
@@ -222,7 +231,8 @@ func (s Shop) Source(t prolly.Task) chunk.Source {
 }
 
 // OldSegments returns the segments that the tasks start from, each once.
-func OldSegments(tasks []prolly.Task) (old []prolly.Subtree) {
+func OldSegments(tasks []prolly.Task) []prolly.Subtree {
+	old := slices.Grow([]prolly.Subtree(nil), len(tasks))
 	for _, t := range tasks {
 		old = append(old, t.Old...)
 	}
@@ -239,7 +249,7 @@ func (s Shop) Assemble(ctx context.Context, sink chunk.Sink, base history.Root, 
 		}
 	}
 	slices.SortFunc(built, func(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) })
-	top, err := prolly.EditTop(ctx, s.Reader, sink, base.Top, built)
+	top, err := prolly.EditTop(ctx, s.tops(), sink, base.Top, built)
 	if err != nil {
 		return history.Root{}, err
 	}

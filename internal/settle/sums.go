@@ -88,7 +88,8 @@ func (s *Sums) noteAnchor(key, was, is []byte, bits int) {
 }
 
 func (s *Sums) noteTask(span prolly.Span, old []prolly.Subtree) {
-	b := wire.AppendBytes(wire.AppendBytes([]byte{'t'}, span.Lo), span.Hi)
+	var buf [256]byte
+	b := wire.AppendBytes(wire.AppendBytes(append(buf[:0], 't'), span.Lo), span.Hi)
 	for _, seg := range old {
 		b = append(b, seg.Hash[:]...)
 	}
@@ -96,7 +97,8 @@ func (s *Sums) noteTask(span prolly.Span, old []prolly.Subtree) {
 }
 
 func (s *Sums) noteBuilt(seg prolly.Subtree) {
-	b := binary.AppendUvarint(append([]byte{'b', byte(seg.Kind)}, seg.Hash[:]...), seg.Count)
+	var buf [256]byte
+	b := binary.AppendUvarint(append(append(buf[:0], 'b', byte(seg.Kind)), seg.Hash[:]...), seg.Count)
 	s.Segments.add(digestOf(append(b, seg.Anchor...)))
 }
 
@@ -145,21 +147,35 @@ var ErrSums = errors.New("the sums do not agree")
 // any order, and takes nothing from a task's Old on trust. It reads the top nodes
 // above the tasks, and the first chunk of any run that the plan has only a part of.
 func (s Shop) Check(ctx context.Context, base history.Root, plan history.Plan, tasks []prolly.Task, built []prolly.Subtree, total Sums) error {
+	want, err := s.SumTasks(ctx, base, tasks)
+	if err != nil {
+		return err
+	}
+	return s.CheckAgainst(ctx, base, plan, want, built, total)
+}
+
+// CheckAgainst is the rest of Check, given what [Shop.SumTasks] has returned.
+func (s Shop) CheckAgainst(ctx context.Context, base history.Root, plan history.Plan, want Sums, built []prolly.Subtree, total Sums) error {
 	edits, err := s.editsIn(ctx, plan)
 	if err != nil {
 		return err
 	}
-	return s.check(ctx, base, edits, tasks, built, total)
+	return compareSums(base, edits, want, built, total)
 }
 
 func (s Shop) check(ctx context.Context, base history.Root, edits uint64, tasks []prolly.Task, built []prolly.Subtree, total Sums) error {
-	want, err := s.sumTasks(ctx, base, tasks)
+	want, err := s.SumTasks(ctx, base, tasks)
+	if err != nil {
+		return err
+	}
+	return compareSums(base, edits, want, built, total)
+}
+
+func compareSums(base history.Root, edits uint64, want Sums, built []prolly.Subtree, total Sums) error {
 	for _, seg := range built {
 		want.noteBuilt(seg)
 	}
 	switch {
-	case err != nil:
-		return err
 	case total.Segments != want.Segments:
 		return fmt.Errorf("%w: the new segments were not each built once, from those of root %s", ErrSums, base.Hash.Short())
 	case total.Edits != edits:
@@ -172,10 +188,11 @@ func (s Shop) check(ctx context.Context, base history.Root, edits uint64, tasks 
 	return nil
 }
 
-// sumTasks returns the sums that follow from the tasks' spans alone. It fails
+// SumTasks is the part of Check that needn't wait for the segments. It returns the sums that follow from the tasks' spans alone, and fails
 // unless the tasks replace whole segments of base, each key in one task.
-func (s Shop) sumTasks(ctx context.Context, base history.Root, tasks []prolly.Task) (want Sums, err error) {
-	tasks = slices.SortedFunc(slices.Values(tasks), func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) })
+func (s Shop) SumTasks(ctx context.Context, base history.Root, tasks []prolly.Task) (want Sums, err error) {
+	tasks = slices.Clone(tasks)
+	slices.SortStableFunc(tasks, func(a, b prolly.Task) int { return bytes.Compare(a.Span.Lo, b.Span.Lo) }) // quick for a few sorted lists
 	spans := prolly.Spans{}
 	for i, t := range tasks {
 		if i > 0 && t.Span.Overlaps(tasks[i-1].Span) {
@@ -183,19 +200,20 @@ func (s Shop) sumTasks(ctx context.Context, base history.Root, tasks []prolly.Ta
 		}
 		spans = spans.Append(t.Span)
 	}
-	segments, err := prolly.Segments(ctx, s.Reader, base.Top, spans)
+	segments, err := prolly.Segments(ctx, s.tops(), base.Top, spans)
 	if err != nil {
 		return want, err
 	}
+	rest := segments
 	for _, span := range spans {
-		for _, old := range overlapping(segments, span) {
+		for _, old := range overlapping(&rest, span) {
 			if !span.Covers(old.Span) {
 				return want, fmt.Errorf("%w: only a part of segment %s was built again", ErrSums, old.Hash.Short())
 			}
 		}
 	}
 	for _, t := range tasks {
-		old := overlapping(segments, t.Span)
+		old := overlapping(&segments, t.Span)
 		want.noteTask(t.Span, old)
 		if len(t.Span.Lo) > 1 { // else it is the start of a range, which is no key
 			want.Anchors.add(digestOf(t.Span.Lo))
@@ -216,17 +234,17 @@ func (s Shop) sumTasks(ctx context.Context, base history.Root, tasks []prolly.Ta
 	return want, nil
 }
 
-// overlapping returns those of the sorted segments that reach into span.
-func overlapping(segments []prolly.Subtree, span prolly.Span) []prolly.Subtree {
-	start, found := slices.BinarySearchFunc(segments, span.Lo, func(s prolly.Subtree, key []byte) int { return bytes.Compare(s.Anchor, key) })
-	if !found && start > 0 && segments[start-1].Span.Overlaps(span) {
-		start--
+// overlapping returns those of the sorted segments that reach into span, and drops those that end before it.
+func overlapping(segments *[]prolly.Subtree, span prolly.Span) []prolly.Subtree {
+	rest, end := *segments, 0
+	for len(rest) > 0 && !rest[0].Span.Overlaps(prolly.Span{Lo: span.Lo}) {
+		rest = rest[1:]
 	}
-	end := start
-	for end < len(segments) && segments[end].Span.Overlaps(span) {
+	for end < len(rest) && rest[end].Span.Overlaps(span) {
 		end++
 	}
-	return segments[start:end]
+	*segments = rest
+	return rest[:end]
 }
 
 // editsIn counts the edits of a plan, with those that its repair goes over. A commit in two parts of one run counts once.

@@ -62,15 +62,12 @@ func (c covers) touches(ctx context.Context, rows epoch.Rows, tasks []prolly.Tas
 	if !rows.Held() {
 		return nil
 	}
-	var cells settle.Cells
-	if runs, _ := cells.Add(rows.Cover); runs <= most {
+	if rows.Cover.Runs() <= most {
+		var cells settle.Cells
+		_, _ = cells.Add(rows.Cover) // add has noted any error
 		return tasksIn(tasks, c.byTop[rows.Cover.Top].spans(ctx, cells))
 	}
-	bits := epoch.NewBits(len(tasks))
-	for t := range tasks {
-		bits.Set(t)
-	}
-	return bits
+	return epoch.AllBits(len(tasks))
 }
 
 // tasksIn returns the tasks that reach into the spans.

@@ -27,6 +27,7 @@ type driver struct {
 	stalled   atomic.Bool
 	busy      atomic.Int32 // steps of flights and jobs that are running
 	missing   missingSegments
+	tops      topCache
 
 	mu       sync.Mutex
 	machine  *shore.Machine // nil unless the station has been started

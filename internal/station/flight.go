@@ -26,6 +26,9 @@ type flight struct {
 	scope
 	inline [3]*sheet.Set // by stage, the rows that travel with its orders
 
+	documents []prolly.Task
+	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
+
 	framesMu sync.Mutex
 	frames   []chunk.Frame // written for its log and top tree
 	began    time.Time
@@ -257,15 +260,46 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 		f.divided = time.Now()
 	}
 	e, err := f.findTasks(ctx, a)
-	e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err)
+	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
+		if work := f.prepare(ctx, a, e.Tasks); len(e.Tasks) >= manyTasks {
+			f.spawn(func(context.Context) { work() })
+		}
+	}
 	return e
+}
+
+// From manyTasks on, a stage leaves the sequencer's station idle for long enough to prepare the next step.
+const manyTasks = 512
+
+// prepare returns what can be done while a stage is being built, and would otherwise hold up the fleet after it.
+func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks []prolly.Task) (work func()) {
+	if a.Stage == epoch.Documents {
+		f.documents = tasks
+		return func() { f.readAhead(ctx, a.Base.Top) }
+	}
+	f.expected = sync.OnceValues(func() (settle.Sums, error) {
+		return f.cachingShop().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
+	})
+	return func() {
+		f.readAhead(ctx, a.Base.Top) // which takes until the orders have left, as it gives way to them
+		_, _ = f.expected()
+	}
+}
+
+func (f *flight) check(ctx context.Context, c *epoch.Check) error {
+	expected, err := f.expected()
+	if err != nil {
+		return err
+	}
+	return f.shop.CheckAgainst(ctx, c.Base, c.Plan, expected, c.Segments, c.Sums)
 }
 
 // findTasks works out the segments that a stage's rows touch, and which rows each needs.
 func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
 	var anchors []settle.Anchor
 	var added, removed, blocks, sample [][]byte
-	covers := covers{src: f.shop.Reader, byTop: map[chunk.Hash]*covered{}}
+	tops := f.cachingShop().Tops
+	covers := covers{src: tops, byTop: map[chunk.Hash]*covered{}}
 	for _, in := range a.Inputs {
 		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
 		blocks, sample = append(blocks, in.Rows.Inline...), append(sample, in.Rows.Sample...)
@@ -282,7 +316,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if err != nil {
 		return e, err
 	}
-	if e.Tasks, err = prolly.Plan(ctx, f.shop.Reader, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
+	if e.Tasks, err = prolly.Plan(ctx, tops, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
@@ -304,8 +338,12 @@ const taskRows = 100
 // weigh estimates the work of each task from a sample of the rows' keys.
 func weigh(tasks []prolly.Task, sample [][]byte) []int {
 	weights := slices.Repeat([]int{taskRows}, len(tasks))
+	anchors := make([][]byte, len(tasks)) // which take far less of the processor's cache than the tasks do
+	for t := range tasks {
+		anchors[t] = tasks[t].Span.Lo
+	}
 	for _, key := range sample {
-		t, starts := slices.BinarySearchFunc(tasks, key, func(t prolly.Task, key []byte) int { return bytes.Compare(t.Span.Lo, key) })
+		t, starts := slices.BinarySearchFunc(anchors, key, bytes.Compare)
 		if !starts {
 			t--
 		}
@@ -320,11 +358,11 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	defer f.rota.hurry()()
 	e := epoch.Assembled{Flight: a.Flight}
 	var err error
-	if c := a.Check; c != nil {
-		err = f.shop.Check(ctx, c.Base, c.Plan, c.Tasks, c.Segments, c.Sums)
+	if a.Check != nil {
+		err = f.check(ctx, a.Check)
 	}
 	if err == nil {
-		e.Root, err = f.shop.Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+		e.Root, err = f.cachingShop().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
 	}
 	if e.Err = textOf(err); err != nil {
 		return e
@@ -335,6 +373,9 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		defer f.framesMu.Unlock()
 		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
 		return e
+	}
+	if len(a.Tasks) >= manyTasks {
+		f.spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
 	}
 	var edits uint64
 	for _, p := range a.Check.Plan.All() {

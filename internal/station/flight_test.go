@@ -75,6 +75,7 @@ func newLargeFleet(b *testing.B) *largeFleet {
 	b.Cleanup(func() { store.Close(); l.follower.Close() })
 	l.Station = &Station{self: roster.Succession()[0], x: &exchange.Exchange{Book: book}, custody: new(custody.Custodian), store: store,
 		shop: settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
+	l.driver, l.rota = newDriver(l.Station), newRota()
 	for i := range fleetSegments {
 		anchor := fmt.Appendf(nil, "%c%016x:urn:catalog:%012d", "cdst"[i%4], l.dice.Uint64(), l.dice.IntN(1e12))
 		if i < 4 {
@@ -127,8 +128,7 @@ func (l *largeFleet) rows(name epoch.Name, top chunk.Hash, documents bool, keys,
 func (l *largeFleet) time(step string, f func()) {
 	began := time.Now()
 	f()
-	spent := time.Since(began).Seconds() * 1000
-	l.costs[step+"-ms"] += spent
+	l.costs[step+"-ms"] += time.Since(began).Seconds() * 1000
 }
 
 var benchDecoder = sure(cbor.DecOptions{MaxArrayElements: 1 << 22}.DecMode())
@@ -144,7 +144,7 @@ func carry[T any](l *largeFleet, what string, message T) (got T) {
 
 func (l *largeFleet) settle() {
 	base, ctx := l.machine.Roots()[0], l.Context()
-	l.flight = &flight{scope: scope{driver: &driver{Station: l.Station}}}
+	l.flight = &flight{scope: scope{driver: l.driver}}
 	for i := range l.flight.inline {
 		l.flight.inline[i] = l.shop.Space.NewSet()
 	}
@@ -171,6 +171,7 @@ func (l *largeFleet) settle() {
 			e.Flight, e.Stage = a.Flight, a.Stage
 			l.costs["tasks"] += float64(len(e.Tasks))
 			l.time("assign-"+a.Stage.String(), func() { l.machine.Divided(0, e) })
+			l.time("meanwhile", l.flight.prepare(ctx, a, e.Tasks))
 		case epoch.SendDown:
 			if a.Order != nil {
 				l.build(a.To, carry(l, "orders", a.Down).Order, base)
@@ -179,14 +180,17 @@ func (l *largeFleet) settle() {
 			e := epoch.Assembled{Flight: a.Flight}
 			if c := a.Check; c != nil {
 				l.time("check", func() {
-					if err := l.shop.Check(ctx, c.Base, c.Plan, c.Tasks, c.Segments, c.Sums); !errors.Is(err, settle.ErrSums) {
+					if err := l.flight.check(ctx, c); !errors.Is(err, settle.ErrSums) {
 						l.Fatalf("made-up sums gave %v", err)
 					}
 				})
 			}
-			l.time("assemble", func() { e.Root = sure(l.shop.Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log)) })
-			l.time("assembled", func() { l.machine.Assembled(0, e) })
+			l.time("assemble", func() {
+				e.Root = sure(l.flight.cachingShop().Assemble(ctx, l.flight.sink(), a.From, a.Tasks, a.Segments, a.Log))
+			})
+			l.machine.Assembled(0, e)
 		case epoch.Vote:
+			l.time("meanwhile", func() { l.driver.readAhead(ctx, a.Root.Top) })
 			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &copyNews{Built: hintsOf(a.Locations)}}), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
@@ -221,6 +225,7 @@ func (l *largeFleet) learn(vote voteRequest, base history.Root) {
 		sure(0, fetch.Reader{Store: l.follower}.RefreshBeside(l.Context(), history.Tree(base.Top), history.Tree(vote.Root.Top), fetch.Top))
 	})
 	l.time("learn-share", func() {
-		sure(prolly.Added(l.Context(), l.follower, history.Tree(vote.Root.Top), history.Tree(base.Top), func(s prolly.Subtree) bool { return s.Anchor == nil }))
+		ours := func(anchor []byte) bool { return slices.Contains(l.roster().Custodians(anchor), l.self) }
+		sure(prolly.AddedSegments(l.Context(), l.follower, vote.Root.Top, base.Top, ours))
 	})
 }

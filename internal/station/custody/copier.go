@@ -204,19 +204,10 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
 func (cu *Custodian) newShare(ctx context.Context, other, root history.Root) []prolly.Subtree {
-	segments, _ := cu.addedSegments(ctx, other, root) // the repair pass reports a top tree that can't be read
+	segments, _ := prolly.AddedSegments(ctx, cu.reader, root.Top, other.Top, cu.InCustody) // the repair pass reports a top tree that can't be read
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
-		return cu.x.Builders.Of(seg.Anchor) == nil || !cu.InCustody(seg.Anchor) || cu.HoldsWhole(seg.Hash)
+		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	})
-}
-
-// addedSegments lists the segments of a root that another lacks.
-func (cu *Custodian) addedSegments(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
-	inTop := func(sub prolly.Subtree) bool { return sub.Anchor == nil }
-	added, err := prolly.Added(ctx, cu.reader, history.Tree(root.Top), history.Tree(base.Top), inTop)
-	added = slices.DeleteFunc(added, inTop)
-	slices.SortFunc(added, byAnchor)
-	return added, err
 }
 
 // afterCalls waits until the station has no work for calls in hand, or until a deadline.

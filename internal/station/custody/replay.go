@@ -40,7 +40,7 @@ func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error 
 
 // Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
 func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
-	lost, err := cu.addedSegments(ctx, base, root)
+	lost, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
 	if err != nil {
 		return nil, err
 	}

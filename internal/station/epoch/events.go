@@ -137,6 +137,15 @@ type Bits []uint64
 // NewBits returns an empty set with room for the numbers below n.
 func NewBits(n int) Bits { return make(Bits, (n+63)/64) }
 
+// AllBits returns the set of all numbers below n.
+func AllBits(n int) Bits {
+	b := NewBits(n)
+	for i := range b {
+		b[i] = 1<<min(n-64*i, 64) - 1
+	}
+	return b
+}
+
 // Set adds i.
 func (b Bits) Set(i int) { b[i/64] |= 1 << (i % 64) }
 

@@ -1,0 +1,92 @@
+package station
+
+import (
+	"context"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+)
+
+// topCacheBytes is one generation of a topCache. A top tree of 100,000 segments fits in it.
+const topCacheBytes = 8 << 20
+
+// A topCache keeps the nodes of top trees that the sequencer has read lately. Listing an epoch's tasks, checking
+// them and making its root all read the same ones, and decompressing and hashing them would be half of that work.
+type topCache struct {
+	mu         sync.Mutex
+	young, old map[chunk.Hash]chunk.Chunk
+	bytes      int // in young
+}
+
+func (c *topCache) get(h chunk.Hash) (chunk.Chunk, bool) {
+	c.mu.Lock()
+	node, young := c.young[h]
+	old, found := c.old[h]
+	if c.mu.Unlock(); young || !found {
+		return node, young
+	}
+	c.put(old)
+	return old, true
+}
+
+func (c *topCache) put(node chunk.Chunk) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.young == nil || c.bytes > topCacheBytes {
+		c.young, c.old, c.bytes = map[chunk.Hash]chunk.Chunk{}, c.young, 0
+	}
+	c.young[node.Hash], c.bytes = node, c.bytes+len(node.Data)
+}
+
+// cachedSource reads through a topCache.
+type cachedSource struct {
+	cache *topCache
+	src   chunk.Source
+}
+
+func (c cachedSource) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, error) {
+	chunks := make([]chunk.Chunk, len(hashes))
+	var lacking []chunk.Hash
+	var places []int
+	for i, h := range hashes {
+		if node, ok := c.cache.get(h); ok {
+			chunks[i] = node
+		} else {
+			lacking, places = append(lacking, h), append(places, i)
+		}
+	}
+	if len(lacking) == 0 {
+		return chunks, nil
+	}
+	read, err := c.src.Get(ctx, lacking)
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range read {
+		chunks[places[i]] = node
+		c.cache.put(node)
+	}
+	return chunks, nil
+}
+
+// cachingShop returns the station's shop, which reads top trees through the cache.
+func (d *driver) cachingShop() settle.Shop {
+	shop := d.shop
+	shop.Tops = cachedSource{&d.tops, shop.Reader}
+	return shop
+}
+
+// readAhead brings a top tree into the cache, and gives way to all other work.
+func (d *driver) readAhead(ctx context.Context, top chunk.Hash) {
+	inTop := func(s prolly.Subtree) bool { return s.Anchor == nil }
+	// Whoever needs a node that can't be read will meet the error.
+	_ = prolly.Walk(ctx, cachedSource{&d.tops, d.store}, history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
+		if d.rota.pause(ctx); s.Level == 1 {
+			return prolly.SkipChildren
+		}
+		return nil
+	})
+}
