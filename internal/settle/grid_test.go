@@ -133,3 +133,32 @@ func TestACoverThatDoesNotFitItsGridIsHarmless(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRunsOfCoversAreCountedAndJoined(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var cells Cells
+		var want, got [1024]bool
+		for range 3 {
+			var cover Cover
+			end, runs := 0, rapid.IntRange(0, 4).Draw(t, "runs")
+			for range runs {
+				gap, length := rapid.IntRange(0, 128).Draw(t, "gap"), rapid.IntRange(1, 128).Draw(t, "length")
+				cover.Cells, end = binary.AppendUvarint(binary.AppendUvarint(cover.Cells, uint64(gap)), uint64(length)), end+gap+length
+				for cell := end - length; cell < end; cell++ {
+					want[cell] = true
+				}
+			}
+			if must(cells.Add(cover)); cover.Runs() != runs {
+				t.Fatalf("a cover of %d runs is said to have %d", runs, cover.Runs())
+			}
+		}
+		for _, r := range cells.runs {
+			for cell := r.start; cell < r.end; cell++ {
+				got[cell] = true
+			}
+		}
+		if got != want {
+			t.Fatalf("the runs are %v", cells.runs)
+		}
+	})
+}
