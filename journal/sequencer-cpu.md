@@ -18,7 +18,7 @@ shared machine under load. They leave out TLS, the network and the plan.
 | Take the reports in | 42–48 | 43–52 | Nothing |
 | Check | 137–200 | 5–7 | The tasks are summed while the indexes are built |
 | Make both roots | 92–109 | 69–74 | The cache |
-| **All of these** | **831–987** | **392–450** | |
+| **All of these** | **834–989** | **393–450** | |
 | While the stations build | 0 | 80–90 | Reading ahead, and summing the tasks |
 | On every station: list its share of the root | 145–183 | 95–109 | Other custodians' segments are dropped as they are read |
 | On every station: store the frames, hold the top, note the builders | 12–15 | 12–15 | Nothing |
