@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -250,5 +253,79 @@ func TestNearestWidensUntilAllHaveFailed(t *testing.T) {
 		if got := must(boat.Nearest(t.Context(), func(id member.ID) bool { return id == avoided })); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+}
+
+// A lateSocket holds back what it has read until it is closed.
+type lateSocket struct {
+	net.Conn
+	late    atomic.Bool
+	holding chan struct{}
+	closed  chan struct{}
+	once    sync.Once
+}
+
+func (s *lateSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if s.late.Swap(false) {
+		close(s.holding)
+		<-s.closed
+	}
+	return n, err
+}
+
+func (s *lateSocket) Close() error {
+	s.once.Do(func() { close(s.closed) })
+	return s.Conn.Close()
+}
+
+// After a pause of either process, the old connection's answer and the new one's handshake come together.
+func TestARequestIsSentAgainIfItsConnectionIsHeardFromAsItIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	boat, station := f.node(member.Boat), f.station()
+	addr := must(boat.addresses(at(station)))[0]
+	socket := &lateSocket{Conn: must(net.Dial("tcp", addr)), holding: make(chan struct{}), closed: make(chan struct{})}
+	l := newLine(socket)
+	secure, p, err := boat.handshake(t.Context(), l, tls.Client, station.self.ID())
+	check(t, err)
+	old := must(boat.adopt(boat.newConn(secure, l, p, 0), false))
+	check(t, callEcho(t.Context(), boat, at(station)))
+
+	var calls atomic.Int32
+	slow := Method{Name: "slow", Least: member.Reader}
+	HandleCall(station, slow, func(ctx context.Context, _ member.Member, _ bool) (bool, error) {
+		if calls.Add(1) == 1 {
+			<-ctx.Done()
+		}
+		return true, nil
+	})
+	eventually(t, "the connection was quiet", func() bool { return l.quiet() > tick })
+	socket.late.Store(true)
+	called := make(chan error)
+	go func() {
+		_, err := Call[bool, bool](t.Context(), boat, at(station), slow, true)
+		called <- err
+	}()
+	eventually(t, "the request arrived", func() bool { return calls.Load() == 1 })
+	old.watch.probe()
+	<-socket.holding
+	l.heard.Add(-int64(staleAfter))
+	must(boat.dial(t.Context(), at(station), false))
+	check(t, <-called)
+}
+
+// A sync dials the address that was typed, while the directory dials the same station by its id.
+func TestTwoDialsOfOnePeerBreakNoCall(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	station := f.station()
+	for range 30 {
+		boat := f.node(member.Boat)
+		errs := make(chan error)
+		for _, to := range []Target{at(station), {Addr: must(boat.addresses(at(station)))[0]}} {
+			go func() { errs <- errors.Join(callEcho(t.Context(), boat, to), callEcho(t.Context(), boat, to)) }()
+		}
+		check(t, errors.Join(<-errs, <-errs))
 	}
 }

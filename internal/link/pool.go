@@ -96,7 +96,7 @@ func (n *Node) adopt(c *conn, bulk bool) (*conn, error) {
 	r := route{c.peer.ID, bulk}
 	n.mu.Lock()
 	winner, loser := c, n.routes[r]
-	if loser != nil && !c.attended && (loser.line.quiet() < staleAfter || r.to == n.self.ID()) {
+	if loser != nil && !c.attended && (r.to == n.self.ID() || !loser.line.abandonIfStale()) {
 		winner, loser = loser, c
 	} else if c.ctx.Err() == nil {
 		n.routes[r] = c

@@ -39,7 +39,9 @@ func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
 func (l *line) Read(p []byte) (int, error) {
 	n, err := l.Conn.Read(p)
 	if n > 0 {
-		l.heard.Store(int64(time.Since(l.born)))
+		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {
+			return 0, errReplaced
+		}
 		l.received.Add(int64(n))
 		if l.total != nil {
 			l.total.received.Add(int64(n))
@@ -96,6 +98,16 @@ func (g gathered) Write(p []byte) (int, error) {
 
 // quiet is how long nothing has been received.
 func (l *line) quiet() time.Duration { return time.Since(l.born) - time.Duration(l.heard.Load()) }
+
+// abandoned is what a line has for heard once it takes no more bytes.
+const abandoned = math.MinInt64 / 2
+
+// abandonIfStale gives up a line that has been quiet for staleAfter, and reports whether it did. No byte is received
+// after that, however soon it comes: it would keep the unanswered requests from being sent again on another line.
+func (l *line) abandonIfStale() bool {
+	last := l.heard.Load()
+	return l.quiet() >= staleAfter && l.heard.CompareAndSwap(last, abandoned)
+}
 
 // A tuner sets a node's socket options.
 type tuner struct {
