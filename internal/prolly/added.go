@@ -31,7 +31,7 @@ func AddedSegments(ctx context.Context, src chunk.Source, top, old chunk.Hash, w
 }
 
 func addedAmong(ctx context.Context, src chunk.Source, from, old []Subtree, open, wanted func(Subtree) bool) (added []Subtree, err error) {
-	inOld, inNew := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
+	inOld, skipped := map[chunk.Hash]bool{}, map[chunk.Hash]bool{}
 	below := func(s Subtree) ([]Subtree, error) {
 		if s.Kind == Leaf || !open(s) {
 			return nil, nil
@@ -58,7 +58,7 @@ func addedAmong(ctx context.Context, src chunk.Source, from, old []Subtree, open
 			inOld[s.Hash] = true
 		}
 		for _, s := range from {
-			if inNew[s.Hash] = true; !inOld[s.Hash] {
+			if skipped[s.Hash] = inOld[s.Hash]; !inOld[s.Hash] {
 				children, err := below(s)
 				if err != nil {
 					return nil, err
@@ -67,7 +67,8 @@ func addedAmong(ctx context.Context, src chunk.Source, from, old []Subtree, open
 			}
 		}
 		for _, s := range old {
-			if !inNew[s.Hash] {
+			if !skipped[s.Hash] {
+				skipped[s.Hash] = true // it may be named again
 				children, _ := below(s)
 				nextOld = append(nextOld, children...)
 			}
