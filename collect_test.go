@@ -349,3 +349,84 @@ func TestLaterCollectionsStillKeepWhatTheCustodiansLack(t *testing.T) {
 		t.Error("the only copy of a segment that came after its root was dropped")
 	}
 }
+
+// retainSegment names a root that has only one segment, and was last a head at some time.
+func (p *testPeer) retainSegment(segment prolly.Subtree, at time.Time) {
+	head := p.workingStation().Head()
+	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, p.store, p.store, chunk.Hash{}, []prolly.Subtree{segment})), head.Log)
+	check(p.t, p.store.Put(root.Chunk(), chunk.Chunk{}))
+	p.lastHeadAt(root.Hash, at)
+}
+
+// Once the keys before it are deleted, a leaf of one station's segment can be the first segment of its range, which is another's.
+func TestASegmentThatWasPartOfAnExpiredOneIsKeptForItsCustodians(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4, 4)
+	f.load(10)
+	f.awaitAllCopies()
+	s := f.stations[0]
+	custody := s.workingStation().Custody()
+	s.gate.setShut(true) // it can ask the others, but they can't fetch from it
+	anchor := func(own bool) []byte {
+		key := []byte("x")
+		for custody.InCustody(key) != own {
+			key = append(key, 0)
+		}
+		return key
+	}
+	first, second := prolly.EncodeLeaf([][]byte{[]byte("x1")}, [][]byte{{1}}), prolly.EncodeLeaf([][]byte{[]byte("x2")}, [][]byte{{2}})
+	inner := prolly.EncodeInner(1, []prolly.Ref{{Key: []byte("x1"), Hash: first.Hash, Count: 1}, {Key: []byte("x2"), Hash: second.Hash, Count: 1}})
+	own := prolly.Subtree{Anchor: anchor(true), Hash: inner.Hash, Count: 2, Kind: prolly.Inner}
+	foreign := prolly.Subtree{Anchor: anchor(false), Hash: second.Hash, Count: 1, Kind: prolly.Leaf}
+
+	s.retainSegment(foreign, time.Now().Add(time.Hour))
+	s.collectWith(time.Hour)
+	for _, c := range []chunk.Chunk{first, second, inner} {
+		check(t, s.store.Put(c, chunk.Chunk{}))
+	}
+	check(t, custody.MarkWhole([]prolly.Subtree{own}))
+	s.retainSegment(own, time.Now().Add(-time.Minute))
+	s.collectWith(time.Hour)
+	check(t, custody.MarkWhole([]prolly.Subtree{foreign})) // as a replay would
+	marked := time.Now()
+	eventually(t, "the mark was old", func() bool { return s.db.BusySince().After(marked.Add(100 * brief)) })
+	eventually(t, "the expired segment was dropped", func() bool { s.collectWith(brief); return !s.store.Has(first.Hash) })
+	if !s.store.Has(second.Hash) || !custody.HoldsWhole(second.Hash) {
+		t.Error("the only copy of a segment of a retained root was dropped")
+	}
+}
+
+func TestASegmentThatIsDamagedAfterItsRootGotATimeIsMendedAndKept(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 6)
+	f.load(300)
+	other, s := f.stations[0], f.stations[1]
+	old := must(chunk.ParseHash(other.rewrite(300, 1)))
+	want := other.all(old.String())
+	other.rewrite(300, 2)
+	f.awaitAllCopies()
+	s.lastHeadAt(old, time.Now().Add(time.Hour))
+	s.collectWith(brief)
+
+	doomed := map[chunk.Hash]bool{}
+	for _, seg := range must(prolly.Segments(patient, s.store, must(history.LoadRoot(patient, s.store, old)).Top, nil)) {
+		doomed[seg.Hash] = true
+	}
+	s.corrupt(doomed)
+	for h := range doomed {
+		_, _ = chunk.GetOne(patient, s.store, h)
+	}
+	if s.store.Losses() == 0 {
+		t.Fatal("nothing is damaged")
+	}
+	eventually(t, "it was mended between collections", func() bool {
+		_, err := s.workingStation().Custody().Collect(patient, brief, 1)
+		return err == nil && s.workingStation().Custody().Whole()
+	})
+	s.collectWith(brief)
+	f.drop(other)
+	s.shows(old.String(), want)
+	if s.metric(t, "tidewater_rebuilds_total")+s.metric(t, "tidewater_replays_total") > 0 {
+		t.Error("part of the root had to be made again")
+	}
+}

@@ -228,3 +228,37 @@ func TestOnlyATightSweepRewritesAPackOfWhichAFifthIsUnused(t *testing.T) {
 		}
 	}
 }
+
+// A copied segment is mostly deltas, and their bases may be in no segment that the station has to keep.
+func TestBasesThatAreOnlyCachedStayForDeltasThatAreUnexpiredOrStillComing(t *testing.T) {
+	r, source, s := seeded(1), mustOpen(t, vfs.NewMem(), tiny), mustOpen(t, vfs.NewMem(), tiny)
+	var bases, deltas []Chunk
+	for range 3 {
+		base := New(noise(r, 1000))
+		delta := edited(r, base)
+		check(t, errors.Join(s.Put(base, Chunk{}), source.Put(base, Chunk{}), source.Put(delta, base)))
+		bases, deltas = append(bases, base), append(deltas, delta)
+	}
+	copyDelta := func(i int) error {
+		frames, err := source.StoredAlone(deltas[i].Hash)
+		if check(t, err); frames[0].Base.IsZero() {
+			t.Fatal("it is no delta")
+		}
+		return s.PutFrame(frames[0])
+	}
+	check(t, copyDelta(0))
+	var times Expiries
+	times.Set(deltas[0].Hash, 1)
+	_, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Unexpired: &times, Mark: func(_, cache func(Hash) bool) error {
+		for _, base := range bases {
+			cache(base.Hash)
+		}
+		return copyDelta(1)
+	}})
+	check(t, err)
+	mustGet(t, s, deltas[0])
+	mustGet(t, s, deltas[1])
+	if _, missing := errors.AsType[*MissingError](copyDelta(2)); !missing {
+		t.Error("a delta was taken although its base has been dropped")
+	}
+}

@@ -139,8 +139,8 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	unexpired := func(h chunk.Hash) bool { return times.Of(h) >= max(oldest, 1) }
 	l, err := cu.list(ctx, roots, unexpired, pause)
 	for segment, at := range l.marked {
-		// One that never had a time may have come, for another custodian, after the nodes above it got theirs.
-		if err == nil && at < cutoff && !l.listed[segment] && times.Of(segment) == 0 {
+		// One that never had a time as a segment may have come, for another custodian, after the nodes above it got theirs.
+		if err == nil && at < cutoff && !l.listed[segment] && !unexpired(segment) && times.Of(asSegment(segment)) == 0 {
 			l, err = cu.list(ctx, roots, skipNothing, pause)
 			break
 		}

@@ -30,6 +30,13 @@ type dater struct {
 	pause       func()
 }
 
+// asSegment returns the name under which a node also gets a time where it is one of this station's own segments. Its plain
+// time doesn't show that: once the keys before it are deleted, a node of such a segment can be another station's segment.
+func asSegment(h chunk.Hash) chunk.Hash {
+	h[0] = ^h[0]
+	return h
+}
+
 // dateRoots gives times to the nodes of the roots that have been heads since oldest.
 func (d *dater) dateRoots(ctx context.Context, roots []history.Named, oldest int64) {
 	// Newest first, so that each node is visited once.
@@ -73,6 +80,8 @@ func (d *dater) dateChildren(ctx context.Context, sub prolly.Subtree, time int64
 			all = all && !d.unconfirmed[child.Hash]
 		case isSegment && !marked:
 			all = false
+		case isSegment:
+			all = d.date(ctx, child, time) && (d.times.Of(asSegment(child.Hash)) >= time || d.times.Set(asSegment(child.Hash), time)) && all
 		default:
 			all = d.date(ctx, child, time) && all
 		}
