@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -145,6 +146,18 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 		named, _, err := history.Names{Store: sequencer.store}.Get(must(chunk.ParseHash(root)))
 		return must(named, err).Collected
 	}
+	alone := f.holdsAlone(f.stations[1], roots[len(roots)-1])
+	for _, retention := range []time.Duration{time.Hour, brief, brief} { // the nodes get times, which then run out
+		for _, s := range f.stations[:2] {
+			eventually(t, "a collection ran", func() bool {
+				_, err := s.workingStation().Custody().Collect(patient, retention, 1)
+				return err == nil
+			})
+		}
+	}
+	for _, seg := range alone {
+		check(t, prolly.Walk(patient, f.stations[1].store, []prolly.Subtree{seg}, nil, nil, func(prolly.Subtree, *prolly.Node) error { return nil }))
+	}
 	eventually(t, "the root before the checkpoint expired", func() bool {
 		sequencer.collect()
 		return expired(f.loaded)
@@ -209,5 +222,73 @@ func TestASurveyForLostSegmentsAsksNoStationThatIsDown(t *testing.T) {
 	})
 	if len(lost) == 0 {
 		t.Error("the stations that are taken to be down were asked for their segments")
+	}
+}
+
+func TestACustodianIsSentOnlyWhatItLacksOfSegmentsThatJoinOrSplit(t *testing.T) {
+	t.Parallel()
+	const n = 8000
+	f := newFleet(t, 3, 10)
+	f.load(n)
+	f.awaitAllCopies()
+	s := f.stations[0]
+	segments := func() []prolly.Subtree {
+		return must(prolly.Segments(patient, s.store, s.workingStation().Head().Top, nil))
+	}
+	// Of the records whose index entries are anchors, this one parts the two largest segments. A document's own key would stay.
+	before, record, smaller := segments(), -1, uint64(0)
+	for i, seg := range before[1:] {
+		for r := range n {
+			if size := min(before[i].Count, seg.Count); size > smaller && seg.Anchor[0] != 'd' && bytes.HasSuffix(seg.Anchor, []byte(idOf(r))) {
+				record, smaller = r, size
+			}
+		}
+	}
+	entrusted := func() (sum int64) {
+		for _, s := range f.stations {
+			sum += s.workingStation().Custody().Entrusted()
+		}
+		return sum
+	}
+	for i, edit := range []string{remove(record), put(record)} {
+		was, fetched := entrusted(), f.total("tidewater_custody_fetched_segments_total")
+		s.commit(edit)
+		s.sync()
+		f.awaitAllCopies()
+		if got, want := len(segments()), len(before)-1+i; got != want {
+			t.Fatalf("there are %d segments, not %d", got, want)
+		}
+		if sent := entrusted() - was; sent > 32<<10 || f.total("tidewater_custody_fetched_segments_total") != fetched {
+			t.Errorf("edit %d had %d bytes built and copied, or left segments to a repair pass", i, sent)
+		}
+	}
+}
+
+func TestAFleetRebuildsWhatAReplayCannotMake(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 6)
+	f.load(200)
+	loaded := f.stations[0].workingStation().Head()
+	f.stations[0].rewrite(200, 1)
+	f.awaitAllCopies()
+	want := f.stations[0].all("")
+	// The only base that is left is wrong: it has the first commit, but none of its records.
+	wrong := history.NewRoot(loaded.Bits, chunk.Hash{}, loaded.Log)
+	for _, s := range f.stations {
+		names := history.Names{Store: s.store}
+		named, _, err := names.Get(loaded.Hash)
+		must(s.db.GiveUp(must(named, err)))
+		check(t, s.store.Put(wrong.Chunk(), chunk.Chunk{}))
+		s.lastHeadAt(wrong.Hash, time.Unix(named.Time, 0))
+	}
+	for _, s := range f.stations {
+		s.lose()
+	}
+	start(f.stations...)
+	eventually(t, "it was rebuilt", func() bool { v, _ := f.stations[0].Verify(hasty, "", VerifyOptions{}); return v.OK })
+	f.awaitAllCopies()
+	f.stations[1].shows("", want)
+	if replays, rebuilds := f.total("tidewater_replays_total"), f.total("tidewater_rebuilds_total"); replays == 0 || rebuilds == 0 {
+		t.Errorf("there were %v replays and %v rebuilds", replays, rebuilds)
 	}
 }

@@ -143,10 +143,10 @@ func (cu *Custodian) copyRoots(ctx context.Context, before history.Root, roots [
 	for _, root := range roots {
 		for _, base := range root.bases {
 			if cu.store.Has(base.Hash) {
-				all = append(all, cu.newShare(ctx, root.Root, base)...)
+				all = append(all, cu.newShare(ctx, cu.x.Glancing(), root.Root, base)...) // it may be nowhere, and no search must hold up the copies
 			}
 		}
-		sh := share{epoch.Replay{Base: before, Root: root.Root}, cu.newShare(ctx, before, root.Root)}
+		sh := share{epoch.Replay{Base: before, Root: root.Root}, cu.newShare(ctx, cu.reader, before, root.Root)}
 		all, shares, before = append(all, sh.segments...), append(shares, sh), root.Root
 		orphans = append(orphans, share{sh.Replay, slices.DeleteFunc(slices.Clone(sh.segments), builderUp)})
 	}
@@ -203,8 +203,8 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
-func (cu *Custodian) newShare(ctx context.Context, other, root history.Root) []prolly.Subtree {
-	segments, _ := prolly.AddedSegments(ctx, cu.reader, root.Top, other.Top, cu.InCustody) // the repair pass reports a top tree that can't be read
+func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) []prolly.Subtree {
+	segments, _ := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.InCustody) // the repair pass reports a top tree that can't be read
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
 		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	})

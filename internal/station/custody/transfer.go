@@ -29,6 +29,8 @@ const (
 	// copyBatch is how many segments one request asks for, and sourcesAtOnce how many stations are asked at a time.
 	copyBatch     = 256
 	sourcesAtOnce = 16
+	// maxOld is how many old segments a source compares a new one with.
+	maxOld = 64
 	// bundleBytes is how much goes in one message. The more frames are compressed together, the smaller each.
 	bundleBytes = 256 << 10
 	// copyStall is how long a source may send nothing, beyond the time for which it may give way.
@@ -97,6 +99,8 @@ type copySender struct {
 }
 
 func (s *copySender) sendSegment(ctx context.Context, w wantedSegment) error {
+	// Leaving out an old segment only has more sent. A top tree among them would have the whole atlas read.
+	w.Old = slices.DeleteFunc(w.Old[:min(len(w.Old), maxOld)], func(old prolly.Subtree) bool { return old.Kind != prolly.Leaf && old.Kind != prolly.Inner })
 	nodes, err := prolly.Added(ctx, s.store, []prolly.Subtree{w.Segment}, w.Old, func(prolly.Subtree) bool { return true })
 	for _, n := range nodes {
 		// Where the asker has an older version of a node, it nearly always has the base of its delta.
