@@ -120,12 +120,19 @@ func (j *job) fetch(order *epoch.Order) {
 		p.fetch(items, j.moved, func(missing *item) { end(missing, nil) })
 		return
 	}
+	noteMissed := func() {
+		for _, it := range items {
+			it.missed = it.missed || !p.has(it) && p.holderOf(it) == nil
+		}
+	}
+	noteMissed()
 	p.fetchFrom(p.among(likelyHolders), items, j.moved, func(missing *item) {
 		if j.late = missing != nil; !j.late {
 			end(nil, nil)
 			return
 		}
 		p.w.counts["old segment late"]++
+		noteMissed()
 		p.search(items)
 		p.step(epoch.Fetched{Attempt: j.attempt, Failure: &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}})
 	})
@@ -180,7 +187,7 @@ func (j *job) pull(a epoch.Pull) {
 			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
 			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
 				e.far.send(p.w.costs.bytesPerSecond, func() {
-					p.w.pulling += time.Second
+					p.w.pulling, p.w.pulled = p.w.pulling+min(time.Second, p.w.now-p.w.pulled), p.w.now
 					moved()
 				})
 			}

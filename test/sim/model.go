@@ -62,6 +62,7 @@ type item struct {
 	segments []*item // of a root, once they have been asked for
 	copies   int
 	twice    bool // it has been on two disks at once
+	missed   bool // a job has needed it while no station in reach had it
 
 	hadBy    set           // the numbers of the stations that have ever had it
 	builder  int           // and of the first

@@ -90,7 +90,7 @@ func keepLedger(w *world, except *station) *ledger {
 // It doesn't wait for that to be made again, and its calls are offered anew. A large epoch that fails shows as waste.
 func (p *process) isLost(why string) bool {
 	return slices.ContainsFunc(p.w.model.items, func(it *item) bool {
-		return why == notFound(it) && !p.inReach(p.w.fleet[it.builder])
+		return why == notFound(it) && !p.inReach(p.w.fleet[it.builder]) && it.missed
 	})
 }
 

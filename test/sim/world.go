@@ -46,7 +46,8 @@ type world struct {
 
 	published []publication // oldest first
 	readers   []*reader
-	pulling   time.Duration // how long streams have spent on long pulls of rows
+	pulling   time.Duration // for how long any long pull of rows has been moving; those side by side count once
+	pulled    time.Duration // when one last moved
 	traps     []*trap
 }
 

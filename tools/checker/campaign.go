@@ -64,6 +64,9 @@ func campaignCommand(ctx context.Context, args []string) error {
 	if slices.Sort(c.failed); len(c.failed) > 0 {
 		return fmt.Errorf("seeds %v failed; see %s", c.failed, folder)
 	}
+	if n := c.totals.Faults["hostile-station"]; n >= 4 && c.totals.Counts[askedForCopies] == 0 {
+		return fmt.Errorf("none of %d hostile stations was asked for a copy, so their false copies tested nothing; see %s", n, folder)
+	}
 	return os.RemoveAll(folder)
 }
 

@@ -77,8 +77,8 @@ func (b *blow) turn(m *machine, flags ...string) (restore func() string) {
 			b.abort(fmt.Errorf("the hostile %s: %w", m.name, err))
 		}
 		b.history.Note(history.Healed, "the hostile %s made %s", m.name, tally)
-		if strings.Contains(string(tally), "copies of") { // no run can demand it, as a station that talks garbage may be passed over
-			b.history.Note(history.Count, "1 hostile stations that were asked for copies")
+		if strings.Contains(string(tally), "copies of") { // only a campaign can demand it, as a station that talks garbage may be passed over
+			b.history.Note(history.Count, "1 %s", askedForCopies)
 		}
 		b.start(m)
 		return string(tally)
@@ -96,6 +96,8 @@ func (b *blow) misbehave(flags ...string) {
 	defer b.turn(b.victim, flags...)()
 	b.sleep(between(b.dice, 1500, 3500))
 }
+
+const askedForCopies = "hostile stations that were asked for copies"
 
 // hostileStation may spoil copies, so it counts as damage to the stations' disks.
 func (b *blow) hostileStation() {

@@ -30,7 +30,8 @@ func TestTheModelIsNearWhatRealStationsDid(t *testing.T) {
 		}
 	}
 	for figure, real := range map[string]float64{"survey p50": 39.4, "p99": 54.2} {
-		if got := mean(runs[figure]); got > 0.8*real {
+		// The model predicts two thirds. If it gets much quicker it has lost a cost, or real stations should be measured again.
+		if got := mean(runs[figure]); got > 0.8*real || got < 0.55*real {
 			t.Errorf("%s is %.1f, and was %.1f on real stations with copies on the path", figure, got, real)
 		}
 	}
