@@ -4,6 +4,8 @@ On 26 stations of one core, moving a MB cost about 100 ms of CPU at its two ends
 Those two figures are from another run than the ones below. The same call takes 14 to 17 s on the machine used here, so the rule for
 keeping a change was that **a MB saved is worth about 45 ms of this machine's CPU**. No change moves a root or a stored format.
 
+Custodians now [fetch stored frames](background-copies.md), so the first change in the list below is gone.
+
 ## Result
     portcall --records 500000 --stations 12 --boats 1 --waves 6 --edits 50000 --segment-bits 12 --results 2000 \
         --earlier 10 --up 50 --rtt 50ms --station-rtt 0 --procs 1 --profile P

@@ -22,5 +22,7 @@ Two fleets with the same build differ by as much as these rows do, so we saw no 
 - A job waits for one chosen partner, where it had waited for the faster of two.
 - Custodians that are behind fetch what they lack when they next own a segment, which adds bytes.
 
+**Later,** [putting off both copies](background-copies.md) did pay.
+
 **Choice.** It was removed in `43c5764`. It may pay when bursts are minutes apart, which we did not measure. The first reason also holds for
 putting off both copies, which was the plan: that moves work, and [sending fewer bytes](station-bytes.md) removes it.

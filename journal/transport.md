@@ -49,6 +49,22 @@ we have not measured many of them restarting into one bottleneck.
 A wrong guess: that the receive buffer grew too slowly under loss. Median downloads of 7 runs were 5.45 s as it was,
 5.58 s with a fixed `SO_RCVBUF` of 4 MiB, and 5.28 s with the buffer grown early through `SO_RCVLOWAT`. We set neither.
 
+## Between stations, BBR forgets its rate
+In a burst on 26 stations, one stage in three ended 2 to 4 s late, because of one pull. One such pull had 62 kB, was written in 65 ms and arrived after 4.3 s.
+We guessed at retransmission timeouts, but `ss` showed connections paced at 0.1 Mbit/s that had carried 50 a minute before.
+BBR keeps its best rate for ten round trips. Pings count as round trips, so the first small sample of the next burst replaces the rate.
+The check that restarts a slow connection ran only while the process was writing, and these writers were blocked or had finished.
+
+In its start-up BBR lowers neither rate nor window. So each connection between stations now begins a start-up when a burst has drained, and again when the next begins.
+Two fleets ran three bursts side by side. The times are those of a pull, less what both ends spent computing.
+
+| | Pulls | Median | p99 | p99.9 | Slowest | Over 2 s | Survey calls, median and slowest |
+|---|---|---|---|---|---|---|---|
+| Before | 6,499 | 0.29 s | 1.7 s | 4.8 s | 7.2 s | 45 | 33.7 s, 45.1 s |
+| After | 6,519 | 0.27 s | 1.4 s | 1.8 s | 2.2 s | 3 | 29.9 s, 42.3 s |
+
+The price is that each burst opens with a large window, which a shallow queue may drop. We did not measure that on such a link.
+
 ## Small requests beside bulk data
 Without `TCP_NOTSENT_LOWAT`, a small call took 6.6 s beside an upload and 1.9 s beside a download (150 ms, 0.5% loss).
 With it, both take about 0.3 s. A fixed limit can't suit both 1 Mbit/s and a busy station on a fast link, so it is a

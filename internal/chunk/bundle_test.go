@@ -78,3 +78,22 @@ func FuzzUnbundle(f *testing.F) {
 		}
 	})
 }
+
+func TestNoFlippedBitInABundleChangesADelta(t *testing.T) {
+	r := seeded(1)
+	base := testLeaf(r, 8)
+	delta := Pack(edited(r, base), base)
+	var b Bundle
+	b.Add(delta)
+	sealed := b.Seal()
+	for bit := range 8 * len(sealed) {
+		damaged := slices.Clone(sealed)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		_ = new(Unbundler).Each(damaged, func(f Frame) error {
+			if f.Hash != delta.Hash || f.Base != base.Hash || !bytes.Equal(f.Body, delta.Body) {
+				t.Fatalf("with bit %d flipped, another frame came out", bit)
+			}
+			return nil
+		})
+	}
+}

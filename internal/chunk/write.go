@@ -28,9 +28,7 @@ func (s *Store) Put(c, like Chunk) error {
 
 // PutFrame is like Put, but stores f without decoding it, so a wrong frame is
 // found only when it is read. The error is a *MissingError if f's base is not held.
-func (s *Store) PutFrame(f Frame) error { return s.putFrame(f, s.store) }
-
-func (s *Store) putFrame(f Frame, store func(Frame) error) error {
+func (s *Store) PutFrame(f Frame) error {
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -38,7 +36,7 @@ func (s *Store) putFrame(f Frame, store func(Frame) error) error {
 		if held, err := s.renew(keyOf(f.Hash)); held || err != nil {
 			return err
 		}
-		return store(f)
+		return s.store(f)
 	})
 	if isMissing(err) {
 		return &MissingError{Hashes: []Hash{f.Base}, Damaged: err == errDamaged}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -45,4 +46,34 @@ func TestAShoreLinkStartsAgainOnlyOnAPathThatHasBeenCalm(t *testing.T) {
 			t.Errorf("step %d", i)
 		}
 	}
+}
+
+func TestAStartUpIsBegunAtEachEndOfABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restarts, drained := 0, true
+		b := newBursts(func() bool {
+			if drained {
+				restarts++
+			}
+			return drained
+		})
+		expect := func(when string, want int) {
+			if synctest.Wait(); restarts != want {
+				t.Fatalf("%s there had been %d restarts, not %d", when, restarts, want)
+			}
+		}
+		for range 10 {
+			b.write()
+			time.Sleep(burstGap / 2)
+		}
+		expect("during a burst", 1)
+		drained = false
+		time.Sleep(5 * burstGap)
+		expect("while its data was still under way", 1)
+		drained = true
+		time.Sleep(time.Hour)
+		expect("long after it", 2)
+		b.write()
+		expect("at the next", 3)
+	})
 }

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -80,8 +79,6 @@ func (j *job) moved() {
 		j.step(epoch.Moved{Attempt: j.attempt})
 	}
 }
-
-func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }
 
 // spansOf returns the keys of the tasks, with neighbours joined.
 func spansOf(tasks []prolly.Task) (spans prolly.Spans) {

@@ -41,7 +41,8 @@ const (
 	// A returned offer waits firstPause, and then twice as long each time, up to longestPause.
 	firstPause   = 250 * time.Millisecond
 	longestPause = 4 * time.Second
-	// Once the sequencer has kept it for hopeAfter, the call counts as getting somewhere again.
+	// Once the sequencer has kept it for hopeAfter in the large lane, the call counts as getting somewhere again.
+	// A small epoch takes less than that, so a small call that is kept longer is only waiting behind others that fail.
 	hopeAfter = 3 * time.Second
 	// Calls are told that they are getting nowhere when there has been no sequencer for
 	// vacancyPatience, or no word from it for silencePatience.
@@ -195,7 +196,7 @@ func (in *Intake) Advance(now epoch.Time) {
 		in.heard = now // it owes this station nothing
 	}
 	for _, c := range in.calls {
-		if c.state == offered && now-c.retryAt > hopeAfter {
+		if c.state == offered && c.ticket > 0 && now-c.retryAt > hopeAfter {
 			c.why = ""
 		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
