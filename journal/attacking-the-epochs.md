@@ -1,31 +1,65 @@
-# Attacking the epochs
+# Attacking the copies, the collector and the directory
 
-When epochs replaced rounds, the tests in `internal/attack` still spoke the old messages, so their rogue station was
-never given work. They now follow the sequencer, or rank first and are followed. Stations are trusted not to lie, so the
-aim is narrower than safety from them: a station that is broken in any way must not crash or hang the others.
+Copies in the background, replays, heartbeats, relays, the directory and a collector that remembers its walks all arrived together.
+They were then read and attacked from outside. Each fault below has a test that failed before its fix.
 
-| What the rogue did | What happened | What changed |
+## Can a collection delete what is needed?
+
+| Suspicion | Result |
+|---|---|
+| A builder holds the only copy of a segment, and its nodes' times run out | No. It stays marked while a retained root lists it and its custodians have not confirmed it |
+| The checkpoint is older than the retention period | No. Its times are forgotten, and it is walked again |
+| Damage takes a segment's mark after the nodes above it got a time | No. The segment's nodes have times of their own, so what is fetched again stays |
+| A copy's deltas rest on bases that are only cached | No. The bases of unexpired deltas are kept, and a delta that comes during a collection pins its base or is refused |
+| Another station's segment arrives after the nodes above it got a time | **Yes, in one case** |
+
+A collection looked for such a late segment only if it had never had a time. But once the keys before it are deleted, a node of one of the station's own segments can be
+the first segment of its range, which is another station's. It then had a time as a node, and when that ran out, its only copy was dropped. It takes a replay on a station that is
+not a custodian, and custodians that don't fetch for the whole grace period. The commits would have made it again. Now a station's own segments get a second time, as segments, for 20 bytes each.
+The other way was to walk every root whenever any segment expires, which is what the times are there to avoid.
+
+The first version of that test passed without the fix: the mark was still young in the one collection that mattered.
+
+## Hostile messages
+
+Mangled requests for copies, hints, locations, claims, replays, lags, heartbeats, relayed offers and entries of the directory crashed nothing. Three things were wrong.
+
+| Fault | Measured | Fix |
 |---|---|---|
-| Ranked first, said that it led, and broke off | Its successor's term ended at every new stream, twice a second, and a term takes 1.5 s to start. No call ended in 60 s | A station that has failed is followed only once a new stream has lasted 0.5 s. The test takes 2 s |
-| Sent blocks of rows without end | The job counted as moving, so its lane waited. The test was stopped after 100 s | A share that moves gets 30 s and 1 ms a row, and twice that at each later owner. The test takes 35 s |
-| Gave a new sequencer a backup whose base was no root | The base became the tip unread, no witness took it, and the next call was returned | The plan that builds on an inherited epoch first holds its top tree |
-| Ordered a job whose plan had a part that ended before it began | The owner crashed | Such an order ends the stream |
-| Followed, and did not read | The sequencer could not close | Closing cuts the stream |
+| A vote named bases that no station had. The copier searched for each, and the repair pass waited for the copier | The station still lacked its share after 60 s. Now the whole test takes 1.2 s | Only the likely holders are asked for a base |
+| A request for a copy named the top tree as an old segment. The source read the whole atlas, once for each mention | 15,003 reads for 5,000 mentions, in an atlas of 200 records | Top trees are left out, a node is opened once, and at most 64 old segments count |
+| Only the caller checked the name of a shared tag | A boat shared an empty name, control characters and a root's hash. No read was misled, as a hash is never looked up as a tag | The station checks it |
 
-Three more came from reading the code, or comparing it with the rounds. A station's word that it had a run in hand was good
-for ever, and is now good for ten minutes. A step that ended a job just as its station closed could deadlock. And a
-witness's second hearing waited 250 ms where it had begun at once, so that stations which had just joined
-could not catch up once another that did not answer had joined too.
+Found by reading, and left as they are:
 
-**Wrong guess.** A follower that doesn't read seemed able to fill the sequencer's memory with replies. It can't, as its own
-stream stalls too: that test's rogue got no further than about 12,000 offers.
+- A station can sign any number of entries of the directory, and one with the highest version can't be replaced. They still pass as genuine once it is revoked.
+- A source of copies can send chunks that nobody asked for until its time is up. They stay until the next collection.
 
-**Not solved.** A first station whose streams work but which does nothing is never passed over. Calls are told after 45 s, and fail.
-A station whose well-formed results make the sums disagree is given the same share again, as nothing shows whose result was wrong.
+## Two holes in the tests
 
-## A rogue that breaks its stream at every order
-Campaign seed 52017 failed at `bc7a19e`: five syncs outlived their timeouts by 90 s. The hostile station answered each order with garbage and opened a new stream at once, and
-every stage of three small epochs took 30 s. Sending the order again counted as progress, so only the limit on a share that never ends caught it. Why it then got work again is inferred:
-it was suspected, but that ranked it no lower than custodians that had not caught up, and it was the nearest. Both are changed in `6c932bd`, and the assembler's scenario `shirking` fails without
-either. Of ten short runs of that fault, half on each build, nine passed. The tenth, on the old build, had stages of 11 s and was cut off at 130 s before it could be judged.
-None showed the delay of 30 s, so the change has not been seen to cure it on real processes.
+`prolly.Added` now has a property test against two plain sets of nodes. It failed at once: where the old tree was the taller, all that lay under a shared subtree was returned too.
+That sent too much, and never too little. A join of two segments of 1,982 entries or more costs three stations 17 kB, and 350 kB if only the first old segment is named.
+
+A fleet whose only base is a wrong root fails its replay, and then rebuilds from the commits. That worked, and now has a test.
+
+## A connection that was replaced
+
+A port call once failed under load with "a newer connection replaced this one". The first guess was that two dials of one station, by address and by id, replace each other.
+They don't: the older connection wins unless it has been quiet for three seconds.
+
+A boat that uses a quiet connection pings it, and dials too. If the dial wins, the old connection is closed, and its requests are sent again provided that no byte has come on it.
+After a pause of either process, the ping's answer and the handshake come together. An answer that came between the decision and the close did not save the connection, but did forbid sending again.
+Now the decision and the last byte are ordered by one compare-and-swap. The test forces that order, and gave the same error in five runs of five. The failure under load was not itself reproduced.
+
+A call that is already under way is still cut if its connection is silent for three seconds and a new dial gets through. A sync then carries on over the new connection.
+
+## Fault tests that had been loosened
+
+| Change | As strict? | Now |
+|---|---|---|
+| The checker counts the hostile stations that are asked for copies | No: nothing read the count. One run can't demand it | A campaign with four or more fails if none was asked |
+| `awaitCalm` counts long pulls as work | No: ten pulls side by side excused ten minutes in 30 s. The overall limit was unchanged | Pulls side by side count once |
+| A small epoch may fail for a lost builder's segment | No: the design needs it, but any segment of that builder was excused, even one with copies | Only one that no station in reach had while a job fetched it |
+| Heartbeats are free in the capacity model | Yes: so were the pings that they replace | Unchanged |
+| Its calibration only bounds large calls from above | No: a model that lost a cost would pass | They must take 55% to 80% of the old real times. The model gives 70% and 65%. That is no calibration, which needs new real runs |
+| The mutant for two disks at the vote is gone | Rightly, as that rule is gone. But nothing showed that the check of commits on two disks could fail | A test does |

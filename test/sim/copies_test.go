@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,5 +131,19 @@ func TestUnderOverloadTheLagOfTheCopiesIsBounded(t *testing.T) {
 	}
 	if short, long := longest(150), longest(450); long > short*5/4 {
 		t.Error("the lag grows with the backlog")
+	}
+}
+
+// No machine decides when commits are on two disks, so no seeded bug shows that this is still checked.
+func TestARootIsUnsafeUntilItsCommitsHaveBeenOnTwoDisks(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 9, 100)
+	c := w.addBoat().commit(w.someDocuments(3), 10)
+	root := w.model.rootOf(set{}.with(c.number))
+	for disks, want := range []string{"unsafe root: commit", "unsafe root: commit", "unsafe root: segment"} {
+		if err := w.attempt(func() { w.checkRoot(root) }); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with the commit on %d disks and its segments on none, the check says %v", disks, err)
+		}
+		w.fleet[disks].store(c.run)
 	}
 }
