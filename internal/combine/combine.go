@@ -4,6 +4,8 @@ package combine
 
 import (
 	"encoding/json"
+	"maps"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -73,12 +75,21 @@ func align(base, side []gjson.Result) (kept, added []gjson.Result) {
 }
 
 func same(a, b gjson.Result) bool {
-	const canonical = `@pretty:{"sortKeys":true}`
-	return a.Raw == b.Raw || len(a.Raw) == len(b.Raw) && a.Get(canonical).Raw == b.Get(canonical).Raw
+	return a.Raw == b.Raw || a.IsObject() && b.IsObject() && maps.EqualFunc(a.Map(), b.Map(), sameValue)
+}
+
+// sameValue overlooks spelling: a script that edits one measurement may write another's 11.00 as 11, or its ² as \u00b2.
+func sameValue(a, b gjson.Result) bool {
+	if a.Raw != b.Raw && a.Type == gjson.Number && b.Type == gjson.Number && a.Num == b.Num {
+		x, okX := new(big.Rat).SetString(a.Raw)
+		y, okY := new(big.Rat).SetString(b.Raw)
+		return okX && okY && x.Cmp(y) == 0
+	}
+	return same(a, b) || a.Type == gjson.String && b.Type == gjson.String && a.Str == b.Str
 }
 
 func sameThing(a, b gjson.Result) bool {
-	agree := func(name string) bool { return a.Get(name).Raw == b.Get(name).Raw }
+	agree := func(name string) bool { return sameValue(a.Get(name), b.Get(name)) }
 	return agree("measurementID") && (a.Get("measurementID").Exists() || agree("measurementType") && agree("eventID"))
 }
 
@@ -101,17 +112,18 @@ func mergeRow(old gjson.Result, versions []gjson.Result) (merged string, ok bool
 	}
 	var fields []string
 	for _, name := range names {
-		was := values[0][name.Str].Raw
+		was := values[0][name.Str]
 		now := was
 		for _, side := range values[1:] {
-			if value := side[name.Str].Raw; value != was && now != was && now != value {
-				return "", false
-			} else if value != was {
+			if value := side[name.Str]; !sameValue(value, was) {
+				if !sameValue(now, was) && !sameValue(now, value) {
+					return "", false
+				}
 				now = value
 			}
 		}
-		if now != "" {
-			fields = append(fields, name.Raw+":"+now)
+		if now.Exists() {
+			fields = append(fields, name.Raw+":"+now.Raw)
 		}
 	}
 	return "{" + strings.Join(fields, ",") + "}", true

@@ -25,6 +25,8 @@ func TestLists(t *testing.T) {
 		{"length=1 length=2 length=3", "length=2 length=3", "length=1 length=2 length=4", "length=2 length=4"},
 		{"length=1 length=1", "length=2 length=1", "length=1 length=3", "length=2 length=3"},
 		{"length=1 weight=2", "length=5 weight=3", "length=5 weight=2", "length=5 weight=3"},
+		{`length=1.00 weight=2.0 area="m²"`, `length=5 weight=2 area="m\u00b2"`, `length=1 weight=3 area="cm²"`, `length=5 weight=3 area="cm²"`},
+		{"length=9007199254740992", "length=9007199254740993", "length=3", refused},
 		{"length=1", "length=2", "length=3", refused},
 		{"length=1", "", "length=3", refused},
 	} {
