@@ -85,6 +85,24 @@ func TestRevertLeavesAloneWhatAnotherMemberHasWritten(t *testing.T) {
 	}
 }
 
+func TestRevertUndoesNoMoreThanWasNamed(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(20)
+	editor, deleter := f.join("boat"), f.join("boat")
+	slip := editor.commit(patch(1, `"count":7`))
+	deleter.commit(remove(1)) // meanwhile
+	if _, err := editor.Revert(patient, RevertOptions{Root: editor.sync().Root}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("reverting the root of a sync: %v", err)
+	}
+	deleter.sync()
+	editor.sync()
+	result := must(editor.Revert(patient, RevertOptions{Root: slip}))
+	if result.Edits != 0 || fmt.Sprint(result.LeftAlone) != "[{"+idOf(1)+" [_deleted]}]" {
+		t.Errorf("against a deletion it made %d edits, and left alone %q", result.Edits, result.LeftAlone)
+	}
+}
+
 func TestAtSeaTheConflictsAboardAreListedAndTheRestAreSaidToBeMissing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 4)

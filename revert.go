@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/op"
@@ -49,6 +50,10 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if errors.Is(err, ErrUnreachable) && atlas.IsOffline(ctx) {
 		err = op.Unreachable("no station is in reach, and what the atlas held before %s is not all aboard, so nothing was undone; "+
 			"revert it in port, or delete or correct its records, which pending lists", o.Root)
+	}
+	if errors.Is(err, atlas.ErrCollected) {
+		err = fmt.Errorf("what the atlas held before %s %w after the retention period, so nothing was undone; "+
+			"history still shows each record's earlier values", o.Root, atlas.ErrCollected)
 	}
 	if err != nil {
 		return RevertResult{}, err

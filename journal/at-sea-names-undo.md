@@ -49,12 +49,17 @@ or if another member wrote it. A record that the commit added stays whole if any
 
 The commits of one large import now share one time, by which any peer can tell where it begins. The import log forgets the reverted rows before the commit is made.
 
+Two faults showed on a fleet of three stations and three boats. Given the root of a sync, `revert` undid its newest commit, which was 916 records of
+another boat. A settled root now stands for a commit only if a station made that, as only a lone station's import returns one. And reverting an edit
+that was in conflict with another member's deletion ended the conflict, as any edit does, so that the deletion went unseen. Such a record is now left alone.
+
 ## A wrong guess
 It seemed that any hash could be shared under any name. But a tag comes before a hash prefix, so one boat could have changed what a hash means to all.
 
 ## Limits
 - At sea, undoing the adding of a record exits 3 unless its absence before can be shown from what is aboard. A delete could hide another member's record with that id.
   For the same reason a copy of a row that is dropped from a file stays if the boat has imported it only at sea. What was fixed is that one such row made an import overlook the kept records too.
+- An import that writes nothing returns the head, so reverting that root undoes the commit before it.
 - Reverting another member's import can't clear that member's import log. A large import by an earlier build is reverted one commit at a time.
 - Two members who share one name for different roots within the same few seconds may both be told that they have it. The earlier stands.
 - Asking first counts only records that can be reached, and scripts get no warning: a put would have to read its record.

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/credit"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
@@ -124,7 +125,8 @@ func (r *reverter) readCommits(ctx context.Context, target history.Named) (first
 }
 
 // commitOf returns the commit that a root stands for. The only station of an atlas
-// settles an import at once, so that may be a settled root: of one commit and its past.
+// settles an import at once, so that may be a settled root: of one station's commit and its past.
+// Any other settled root is that of a sync, and its newest commit need not be the one that is meant.
 func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.Tip, error) {
 	if i := slices.IndexFunc(target.Version.Tips, func(t history.Tip) bool { return t.Hash == target.Hash }); i >= 0 {
 		return target.Version.Tips[i], nil
@@ -133,7 +135,7 @@ func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.
 	if errors.Is(err, ErrPartial) {
 		err = errNotAboard
 	}
-	if len(newest) == 1 {
+	if len(newest) == 1 && r.authors.Of(ctx, newest[0].Dot).Role != member.Boat {
 		c := newest[0]
 		if all, err := history.NewPast(ctx, r.db.reader, c.parent.With(c.tip())).HasVersion(target.Version); all || err != nil {
 			return c.tip(), err
@@ -181,9 +183,14 @@ func (r *reverter) writtenSince(ctx context.Context, after, now record.State) (f
 		fields = append(fields, name.String())
 	}
 	for _, field := range now.Values() {
-		// Any edit of a live record marks it as live, and under a tombstone only that mark counts.
-		if (field.Field == record.DeletedField) != now.Live() &&
-			slices.ContainsFunc(field.Values, func(v record.Value) bool { return !r.past.Has(v.Dot) && !r.authors.IsOwn(ctx, v.Dot) }) {
+		if slices.ContainsFunc(field.Values, func(v record.Value) bool {
+			// Any edit marks a record as live, so of those marks only a deletion counts. Under a tombstone no field does.
+			counts := now.Live()
+			if field.Field == record.DeletedField {
+				counts = string(v.JSON) == "true"
+			}
+			return counts && !r.past.Has(v.Dot) && !r.authors.IsOwn(ctx, v.Dot)
+		}) {
 			fields = append(fields, field.Field)
 		}
 	}
@@ -213,6 +220,8 @@ func inverse(before, after, now record.State, since []string) (e record.Edit, le
 		return e, nil
 	case len(since) > 0 && (before.Live() != after.Live() || !now.Live()):
 		return e, since // to delete a record or bring it back would touch every field
+	case slices.Contains(since, record.DeletedField):
+		return e, []string{record.DeletedField} // any edit would end the conflict, and so drop the deletion unseen
 	case !before.Live():
 		return record.Edit{Op: record.Delete}, nil
 	case !after.Live():
