@@ -43,6 +43,15 @@ in the four sample files of occurrences. Reading NDJSON by lines, to give a date
 The merge rule is unchanged. `combine.Lists` is a three-way merge against the value before the conflict, and its result is committed like any
 other resolution. Measurements rarely have ids, so rows are paired first by equality and then, in order, by type and event. Pairing by position
 alone would take the removal of a first row for an edit of all the rest. If two edits change the same cell, nothing is offered.
+Cells were first compared by their bytes. That refused two edits made with `jq`, which had written an untouched `11.00` as `11`; they are now compared by value.
+
+## Dates for NDJSON records
+Scripts expect a record back as it went in, and a search by time is expected to find one with a year, month and day. At first a year alone was enough
+for a made `eventDate`, as in CSV. An NDJSON record now needs all three, and `--no-made-dates` turns it off. `commit` never adds a field.
+
+## A credit for earlier imports
+A credit belongs to a commit, so a record gets one only by being written. A plain import must leave unchanged rows alone, since writing them would
+conflict with edits that are still at sea. `--replace` already accepts that, so it now also writes the records that lack its credit.
 
 ## What the page opens on
 With nothing kept and more than 100,000 records, it used to open on an empty map. It now bisects on dates with `measure`, which downloads no

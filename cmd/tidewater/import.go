@@ -52,6 +52,7 @@ conflicts. docs/formats.md has the details.`,
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
 	flags.BoolVar(&f.EventRecords, "event-records", false, "make records of events that have no occurrence under them")
 	flags.StringArrayVar(&f.mapping, "map", nil, "rename a column, as `COLUMN=FIELD`; COLUMN= leaves it out; may be repeated")
+	flags.BoolVar(&f.NoMadeDates, "no-made-dates", false, "don't make a missing eventDate from year, month and day")
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")
 	flags.StringSliceVar(&f.IDColumns, "id-columns", nil, "make those ids from these `FIELDS`, separated by commas")

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -58,6 +59,7 @@ func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (I
 		return Imported{}, err
 	}
 	m := &importer{db: db, ImportOptions: o, in: newInput(db.cfg.Space), entries: db.cfg.Space.NewSet()}
+	m.credit, _ = credit.Parse(o.Message)
 	defer m.in.close()
 	defer m.entries.Close()
 	if err := m.in.read(ctx, records, m.parse); err != nil {
@@ -95,11 +97,13 @@ type importer struct {
 	db      *DB
 	in      *input
 	log     importLog
+	credit  credit.Credit
 	entries *sheet.Set // id → its new entry in the log
 
 	view    func() (*view, error) // of the head
 	blind   atomic.Bool           // records are out of reach
 	authors sync.Map              // writer → func() (own bool, err error)
+	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
 	mu                           sync.Mutex // guards what follows, and the input's size
 	amends, removals, newEntries *sheet.Writer
@@ -229,7 +233,7 @@ func (m *importer) states(ctx context.Context, keys prolly.Keys) (states []recor
 func (m *importer) compare(ctx context.Context, r *importRow, state record.State) (err error) {
 	if r.live = state.Live(); r.live && !r.surplus {
 		var buf [1024]byte
-		r.same = xxh3.Hash(state.AppendShown(buf[:0])) == r.digest && !(m.Replace && state.HasConflict())
+		r.same = xxh3.Hash(state.AppendShown(buf[:0])) == r.digest && !(m.Replace && (state.HasConflict() || m.lacksCredit(ctx, state)))
 	}
 	if state == nil || r.same || m.Replace {
 		return nil
@@ -255,6 +259,29 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 			"if they are different records, give --id-prefix; to overwrite theirs, give --replace", index.ID(r.key))
 	}
 	return err
+}
+
+// lacksCredit reports whether a record is known not to have the import's credit, which only writing it again can give it.
+func (m *importer) lacksCredit(ctx context.Context, state record.State) bool {
+	has := m.credit == credit.Credit{}
+	state.Dots(func(d record.Dot) {
+		if has {
+			return
+		}
+		answer, _ := m.credits.LoadOrStore(d, sync.OnceValue(func() bool {
+			if m.blind.Load() {
+				ctx = Offline(ctx)
+			}
+			c, err := credit.Finder{Reader: m.db.reader, FindRuns: m.db.FindRuns}.Find(ctx, credit.Tally{d.Writer: {d.Seq: 1}})
+			if err != nil || c.Incomplete {
+				m.blind.Store(true)
+				return true
+			}
+			return c.Joined() == m.credit
+		}))
+		has = answer.(func() bool)()
+	})
+	return !has
 }
 
 // isOwn reports whether a dot's writer is one of this member's, as the run of its commit tells.

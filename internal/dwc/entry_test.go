@@ -147,3 +147,31 @@ func TestAnArchivesCreditIsInEveryExportOfItsRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestNDJSONRecordsComeBackAsTheyWentInUnlessTheyNameADay(t *testing.T) {
+	const vague = `{"occurrenceID":"a","year":2001}` + "\n" + `{"occurrenceID":"b","year":2001,"month":2}` + "\n"
+	const exact = `{"occurrenceID":"c","year":2001,"month":2,"day":3}` + "\n"
+	for text, o := range map[string]Options{vague: {}, exact: {NoMadeDates: true}} {
+		p, path := newPeer(t), writeFile(t, "a.ndjson", text)
+		_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, o)
+		must(t, err)
+		stored, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{})
+		if previewed, _ := converted(t, path, o); strings.Contains(stored+strings.Join(previewed, ""), "eventDate") {
+			t.Errorf("%s is stored as %s, and previewed as %s", text, stored, previewed)
+		}
+	}
+}
+
+func TestReplacingGivesACreditToRecordsThatLackIt(t *testing.T) {
+	p, path := newPeer(t), writeFile(t, "a.csv", "occurrenceID,individualCount\na,1\nb,2\n")
+	for i, c := range []struct {
+		licence string
+		changed int64
+	}{{"", 0}, {"CC-BY", 2}, {"CC-BY", 0}} {
+		res, err := Import(t.Context(), p, path, tidewater.ImportOptions{Replace: true}, Options{Credit: tidewater.Credit{Licence: c.licence}})
+		must(t, err)
+		if got, _ := exported(t, p, tidewater.Query{}, GeoJSON, Layout{}); res.Changed != c.changed || !strings.Contains(got, c.licence) {
+			t.Errorf("import %d changed %d records, and the export is %s", i, res.Changed, got)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/op"
@@ -32,6 +33,7 @@ type Options struct {
 	Events       string            // a table to join on eventID
 	Measurements string            // a table to join on occurrenceID or eventID
 	EventRecords bool              // make records of the events that have no occurrence under them
+	NoMadeDates  bool              // don't make a missing eventDate from year, month and day
 	Map          map[string]string // column to field; to "" leaves the column out
 	Dataset      string            // scopes the ids that are made
 	IDColumns    []string          // the fields that ids are made from
@@ -89,7 +91,7 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 	sum := &Summary{Format: src.format, Credit: src.credit}
 	how.Message = src.credit.Message(how.Message)
 	if src.format == formatNDJSON && !o.changesRecords() && !how.DryRun {
-		records = newPassThrough(decodeBOM(src.in), src.name, sum)
+		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
 		o.markRepeats, o.sample = true, how.DryRun
 		r, w := io.Pipe()
@@ -224,7 +226,7 @@ type recordWriter struct {
 }
 
 func (rw *recordWriter) occurrence(r row) error {
-	if date := dateFromParts(r.fields); date != "" {
+	if date := rw.ids.options.madeDate(r.fields, rw.sum.Format); date != "" {
 		r.fields = r.fields.set("eventDate", quoted(date))
 		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
 	}
@@ -297,6 +299,16 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	}
 	_, err := rw.w.Write(rw.line)
 	return err
+}
+
+// madeDate returns the eventDate to give a record that lacks one, if any. A record
+// of NDJSON is expected back as it went in, so it gets one only if it names the very day.
+func (o *Options) madeDate(fields object, format string) string {
+	date := dateFromParts(fields)
+	if o.NoMadeDates || format == formatNDJSON && len(date) < len(time.DateOnly) {
+		return ""
+	}
+	return date
 }
 
 // dateFromParts spells year, month and day as a date, as far as they go, if there is no eventDate.

@@ -23,6 +23,7 @@ const surveyed = 10_000
 type passThrough struct {
 	in     *bufio.Reader
 	at     place
+	how    Options
 	sum    *Summary
 	seen   map[string]struct{} // ids; nil once the survey is over
 	line   []byte              // what is left of the current one
@@ -31,8 +32,8 @@ type passThrough struct {
 	fields object
 }
 
-func newPassThrough(in io.Reader, file string, sum *Summary) *passThrough {
-	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, sum: sum, seen: map[string]struct{}{}}
+func newPassThrough(in io.Reader, file string, o Options, sum *Summary) *passThrough {
+	return &passThrough{in: bufio.NewReaderSize(in, 256<<10), at: place{file: file, unit: "line"}, how: o, sum: sum, seen: map[string]struct{}{}}
 }
 
 func (p *passThrough) Read(b []byte) (n int, _ error) {
@@ -67,7 +68,7 @@ func (p *passThrough) next() {
 	p.at.n++
 	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
 		p.fields = parseObject(p.fields, string(p.line))
-		if date := dateFromParts(p.fields); date != "" {
+		if date := p.how.madeDate(p.fields, formatNDJSON); date != "" {
 			p.line = append(p.fields.set("eventDate", quoted(date)).appendJSON(nil), '\n')
 			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}

@@ -108,7 +108,7 @@ func BenchmarkNDJSON(b *testing.B) {
 	}
 	b.Run("pass through", func(b *testing.B) {
 		for b.Loop() {
-			_, err := io.Copy(io.Discard, newPassThrough(strings.NewReader(text.String()), "", new(Summary)))
+			_, err := io.Copy(io.Discard, newPassThrough(strings.NewReader(text.String()), "", Options{}, new(Summary)))
 			must(b, err)
 		}
 		report(b)

@@ -124,7 +124,7 @@ func TestNDJSONValuesAreNeverTouched(t *testing.T) {
 	const rest = `"n":12345678901234567890.10,"sex":"NA","decimalLatitude":"5","s":"\u00e9 ","list":[1, {"a":null}]}`
 	text := `{"occurrenceID":"a",` + rest + "\r\n\n" + `{"occurrenceID":"a","decimalLatitude":1,"decimalLongitude":2,"eventDate":"2020"}`
 	var sum Summary
-	got, err := io.ReadAll(newPassThrough(iotest.OneByteReader(strings.NewReader(text)), "a", &sum))
+	got, err := io.ReadAll(newPassThrough(iotest.OneByteReader(strings.NewReader(text)), "a", Options{}, &sum))
 	if err != nil || string(got) != text || sum.Checked != 2 || sum.NoPlace != 1 || sum.NoDate != 1 || noted(sum, "replaced_id") != 1 {
 		t.Errorf("passed on %q, %v, and found:\n%v", got, err, sum)
 	}
