@@ -6,6 +6,12 @@ import { plain } from './exact.js';
 
 const limit = 200;
 
+function action(text, work) {
+  const button = el('button', {}, text);
+  button.onclick = busy(button, work, error => { $('#panel .error').textContent = error.message; });
+  return button;
+}
+
 export class Activity {
   onRecord = () => {};
   onChanged = () => {};
@@ -31,11 +37,6 @@ export class Activity {
     return panel('Changes', async () => {
       const answer = await api.get('log');
       const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
-      const action = (text, work) => {
-        const button = el('button', {}, text);
-        button.onclick = busy(button, work, error => { $('#panel .error').textContent = error.message; });
-        return button;
-      };
       const mayWrite = this.status.role !== 'reader';
       const row = c => [when(c.time), author(c), count(c.edits, 'edit'), c.message?.split('\n')[0] ?? '', mayWrite && c.edits ? action('Undo', () => this.#revert(c)) : ''];
       return [unseen(answer), table(['When', 'By', 'Size', 'Message', ''], answer.commits.map(row)),
@@ -66,8 +67,25 @@ export class Activity {
   #members() {
     return panel('Members', async () => {
       const answer = await api.get('members');
-      return [unseen(answer), table(['Name', 'Role', 'Last called', 'Id'], answer.members.map(m =>
-        [`${m.name || 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '', m.peer.slice(0, 12)]))];
+      const ashore = this.status.role === 'station';
+      const row = m => [`${m.name || 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '',
+        m.peer.slice(0, 12), ashore && !m.revoked && !m.yours ? action('Revoke', () => this.#revoke(m)) : ''];
+      return [unseen(answer), table(['Name', 'Role', 'Last called', 'Id', ''], answer.members.map(row)),
+        el('p', {}, ...ashore ? ['boat', 'reader'].flatMap(role => [action(`Invite a ${role}`, () => this.#invite(role)), ' ']) : [])];
     });
+  }
+
+  async #invite(role) {
+    const name = await ask(`What is the new ${role} called?`, 'Invite', { input: 'Name' });
+    if (!name) return;
+    const { token } = await api.post('invite', { role, name });
+    await panel('Invited', () => [el('p', {}, `Give ${name} this token, for "tidewater join". It is shown only now, and admits one member.`),
+      el('p', { className: 'id' }, token)]);
+  }
+
+  async #revoke({ name, peer }) {
+    if (!await ask(`Shut ${name || peer} out of the atlas? That can't be undone.`, 'Revoke for good')) return;
+    await api.post('revoke', { member: peer });
+    await this.#members();
   }
 }

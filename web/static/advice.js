@@ -23,6 +23,16 @@ export async function opening(kept, signal) {
   return { filter: since(late), note: 'The atlas is large, so these are its newest records.' };
 }
 
+/** Yields the names in each kept area, and then in the whole atlas if that costs little. */
+export async function* names(kept) {
+  for (const filter of [...kept, {}]) {
+    const size = await api.get('measure', { ...filter, timeout });
+    if (size.records > (size.aboard ? 50 : 1) * unasked) continue;
+    const { checklist } = await api.get('checklist', { ...filter, timeout });
+    yield checklist.map(line => line.scientificName);
+  }
+}
+
 /** Yields [what differs, filter, count] for each search near an empty one that finds something and costs little. */
 export async function* alternatives(filter, knownNames, signal) {
   const { species = [], taxon = [] } = filter;

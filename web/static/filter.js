@@ -25,6 +25,7 @@ export class FilterForm {
   onReset = () => {};
   names = []; // that this browser has met, the latest first
   onSearch = () => {};
+  onFirstTyping = () => {};
   #filter = {};
   #drawing;
 
@@ -37,6 +38,7 @@ export class FilterForm {
     $('#reset').onclick = () => this.onReset();
     $('#absences').onchange = () => this.#change({});
     this.suggest(JSON.parse(localStorage.getItem('names')) ?? []);
+    $('#search').addEventListener('input', () => this.onFirstTyping(), { once: true });
     $('#clear-area').onclick = () => this.#change({ bbox: '' });
     $('#draw').onclick = () => this.#draw();
     for (const name of ['from', 'to']) $(`#${name}`).onchange = ({ target }) => { this.#filter[name] = target.value; };

@@ -1,7 +1,7 @@
 // Wires the parts of the page together. Each part owns some elements of
 // index.html, and tells the others what happened through its on… properties.
 import { Activity } from './activity.js';
-import { opening } from './advice.js';
+import { names, opening } from './advice.js';
 import { queryString } from './api.js';
 import { Chart, NoChart } from './chart.js';
 import { Conflicts } from './conflicts.js';
@@ -36,6 +36,13 @@ form.onReset = async () => {
     form.search(filter, { note });
   } catch (error) {
     if (!signal.aborted) results.clear(error.code === 'unreachable' ? 'No area is kept aboard, and no station is in reach. You can still add and import records.' : error.message);
+  }
+};
+form.onFirstTyping = async () => {
+  try {
+    for await (const found of names(activity.status.kept ?? [])) form.suggest(found);
+  } catch (error) {
+    if (error.code !== 'unreachable') throw error;
   }
 };
 const followAddress = () => filterInAddress() ? form.search(filterInAddress()) : form.onReset();

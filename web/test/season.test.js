@@ -181,6 +181,28 @@ test('a season', { skip }, async t => {
     await shows(other, '#notice', 'now called paper');
     assert.equal(station.run(['query', '--root', 'paper', '--count', '--species', 'Gadus morhua']), '1');
   });
+
+  await t.test('ashore, completes a name that no search has met, and invites and revokes by name', async () => {
+    await station.stop();
+    await station.serve({ TIDEWATER_API_TOKEN: 'a token of some length' });
+    const desk = await open(`${station.url}#species=Gadus+morhua`, tablet, p => p.addInitScript(() => localStorage.setItem('token', 'a token of some length')));
+    await shows(desk, '#summary', /^1 record/);
+    await desk.locator('#search').getByLabel('Species').fill('Amph');
+    await desk.locator('#known-species option[value="Amphiura filiformis"]').waitFor({ state: 'attached' });
+    await press(desk, 'Members');
+    await desk.locator('#panel tr').filter({ hasText: 'Tern' }).getByRole('button').click();
+    await press(desk, 'Revoke for good');
+    await shows(desk, '#panel', /Tern\s*boat, revoked/);
+    await picture(desk, 'members-ashore');
+    await press(desk, 'Invite a boat');
+    await desk.getByLabel('Name', { exact: true }).fill('Puffin');
+    await press(desk, 'Invite');
+    await shows(desk, '#panel', 'Give Puffin this token');
+    await picture(desk, 'invited');
+    const puffin = new Peer(`${tern.dir}-2`);
+    puffin.run(['join', await desk.locator('#panel .id').textContent(), '--peer', station.listen]);
+    assert.match(puffin.run(['members']), /"name":"Puffin","role":"boat"/);
+  });
 });
 
 test('a large atlas opens on its newest records, and Reset goes back to them', { skip }, async t => {
