@@ -45,7 +45,7 @@ export class Activity {
   }
 
   async #revert(commit) {
-    if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the rest of its import if it is part of one? What was written since stays.`, 'Undo')) return;
+    if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the earlier parts of its import if it is one of several? What was written since stays.`, 'Undo')) return;
     const result = await api.askingFirst('Undo anyway', options => api.post('revert', { root: commit.root, ...options }))
       .catch(error => { throw new Error(error.description ?? error.message); }); // which says what else can be done at sea
     if (!result) return;
