@@ -132,3 +132,20 @@ func TestAtSeaTheConflictsAboardAreListedAndTheRestAreSaidToBeMissing(t *testing
 		}
 	}
 }
+
+func TestRevertSaysWhenWhatCameBeforeWasCollected(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(20)
+	boat := f.join("boat")
+	base := must(boat.Status(patient)).Root
+	slip := boat.commit(patch(1, `"note":"x"`))
+	boat.sync()
+	f.stations[0].rewrite(20, 3)
+	f.reopen(Options{Retention: brief})
+	station := f.stations[0]
+	eventually(t, "the old root was collected", func() bool { station.collect(); return station.isCollected(base) })
+	if _, err := station.Revert(patient, RevertOptions{Root: slip}); err == nil || !strings.Contains(err.Error(), "was collected after the retention period, so nothing was undone") {
+		t.Errorf("got %v", err)
+	}
+}
