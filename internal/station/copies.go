@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 )
 
 // Custodians fetch the runs that the head's log names. A run that is handed over
@@ -61,11 +62,11 @@ func (s *Station) inboxIsCopied() bool {
 func (s *Station) copyLoop(ctx context.Context) {
 	var before map[chunk.Hash]bool
 	for last := time.Now(); op.Sleep(ctx, inboxAge) == nil; {
-		if (s.driver.busy.Load() > 0 || s.serving("relay", "rows")) && time.Since(last) < stuckPatience {
+		if (s.tasks.Busy() || s.serving("relay", "rows")) && time.Since(last) < stuckPatience {
 			continue
 		}
 		last = time.Now()
-		runs, err := s.unsettled(op.WithTimeout(ctx, learnPatience))
+		runs, err := s.unsettled(op.WithTimeout(ctx, peers.LearnTimeout))
 		if err != nil {
 			continue // inboxLoop says so
 		}
@@ -87,7 +88,7 @@ func (s *Station) copyLoop(ctx context.Context) {
 // copyRuns relays runs to those of their custodians that lack them, and returns
 // once each is on a second station. It reports which were on all their custodians already.
 func (s *Station) copyRuns(ctx context.Context, runs []history.Info) (copied map[string]bool, failure error) {
-	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, learnPatience), stuckPatience)
+	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.LearnTimeout), stuckPatience)
 	defer cancel()
 	askCtx, stopAsking := context.WithTimeout(ctx, pingTimeout)
 	defer stopAsking()

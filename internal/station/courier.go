@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/task"
 )
 
 const (
@@ -33,7 +34,7 @@ type courier struct {
 	room, spare *semaphore.Weighted // its own, and the station's
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
-	posted      bell
+	posted      task.Bell
 
 	mu     sync.Mutex
 	queue  []posted
@@ -91,7 +92,7 @@ func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
 	}
 	defer stream.Close()
 	for {
-		posted := c.posted.listen()
+		posted := c.posted.Listen()
 		p, ok, closed := c.take()
 		switch {
 		case ok:
@@ -103,7 +104,7 @@ func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
 			}
 		case closed:
 			return awaitReceipt(stream)
-		case !await(c.ctx, time.Hour, posted, nil):
+		case !task.Await(c.ctx, time.Hour, posted, nil):
 			return context.Cause(c.ctx)
 		}
 	}
@@ -152,14 +153,14 @@ func (c *courier) post(message any, size int) {
 		return
 	}
 	c.queue = append(c.queue, p)
-	c.posted.ring()
+	c.posted.Ring()
 }
 
 func (c *courier) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	c.posted.ring()
+	c.posted.Ring()
 }
 
 func (cs *couriers) cancel() {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 )
 
@@ -54,7 +55,7 @@ func (c *covered) spans(ctx context.Context, cells settle.Cells) prolly.Spans {
 		}
 	}
 	c.grid = nil
-	return everything
+	return builder.Everything
 }
 
 // touches returns the tasks that may need some rows that were added: all, if those lie in more than most stretches.

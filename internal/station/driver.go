@@ -25,8 +25,6 @@ type driver struct {
 	*Station
 	sequencer atomic.Pointer[member.ID] // that the station follows
 	stalled   atomic.Bool
-	busy      atomic.Int32 // steps of flights and jobs that are running
-	missing   missingSegments
 	tops      topCache
 
 	mu       sync.Mutex
@@ -34,7 +32,6 @@ type driver struct {
 	dialled  map[member.ID]*mailbox
 	callers  map[member.ID]*mailbox
 	flights  map[epoch.Flight]*flight
-	jobs     map[epoch.Attempt]*job
 	calls    map[uint64]*waiter
 	lastCall uint64
 	copied   []chunk.Hash        // the heads of which the machine was last told that the station has its share
@@ -43,12 +40,12 @@ type driver struct {
 
 func newDriver(s *Station) *driver {
 	return &driver{Station: s, dialled: map[member.ID]*mailbox{}, callers: map[member.ID]*mailbox{},
-		flights: map[epoch.Flight]*flight{}, jobs: map[epoch.Attempt]*job{}, calls: map[uint64]*waiter{}, lastCall: rand.Uint64() >> 1}
+		flights: map[epoch.Flight]*flight{}, calls: map[uint64]*waiter{}, lastCall: rand.Uint64() >> 1}
 }
 
 // start makes the machine, and keeps it told of the time, the roster and the heads.
 func (d *driver) start() {
-	roster, heads := d.x.Book.Changed(), d.heads.changed.listen()
+	roster, heads := d.x.Book.Changed(), d.heads.changed.Listen()
 	d.mu.Lock()
 	d.machine = shore.New(d.self, d.roster(), d.heads.list())
 	d.mu.Unlock()
@@ -64,7 +61,7 @@ func (d *driver) start() {
 				roster = d.x.Book.Changed()
 				d.step(epoch.RosterChanged{Roster: d.roster()})
 			case <-heads:
-				heads = d.heads.changed.listen()
+				heads = d.heads.changed.Listen()
 				d.step(epoch.HeadsChanged{Heads: d.heads.list()})
 			case <-ticker.C:
 				if now := d.caughtUp() && d.custody.Ready(); now != ready {
@@ -86,9 +83,7 @@ func (d *driver) stop() {
 	for number := range d.flights {
 		d.endFlight(number)
 	}
-	for attempt := range d.jobs {
-		d.dropJob(attempt)
-	}
+	d.builder.Stop()
 }
 
 func (d *driver) step(e epoch.Event) {
@@ -134,13 +129,13 @@ func (d *driver) perform(action epoch.Action) {
 
 	case epoch.Plan:
 		f := d.beginFlight(a.Flight)
-		f.do(func(ctx context.Context) epoch.Event { return f.plan(ctx, a) })
+		f.Do(func(ctx context.Context) epoch.Event { return f.plan(ctx, a) })
 	case epoch.Divide:
 		f := d.flights[a.Flight]
-		f.do(func(ctx context.Context) epoch.Event { return f.divide(ctx, a) })
+		f.Do(func(ctx context.Context) epoch.Event { return f.divide(ctx, a) })
 	case epoch.Assemble:
 		f := d.flights[a.Flight]
-		f.do(func(ctx context.Context) epoch.Event { return f.assemble(ctx, a) })
+		f.Do(func(ctx context.Context) epoch.Event { return f.assemble(ctx, a) })
 	case epoch.End:
 		d.endFlight(a.Flight)
 	case epoch.Vote:
@@ -165,19 +160,8 @@ func (d *driver) perform(action epoch.Action) {
 		d.metrics.failures.Inc()
 		d.log.Warn(a.Text, "calls", a.Calls, "error", a.Why)
 
-	case epoch.Fetch:
-		j := d.jobs[a.Attempt]
-		if j == nil {
-			j = d.beginJob(a)
-		}
-		j.do(func(ctx context.Context) epoch.Event { return j.fetch(ctx, a.Order) })
-	case epoch.Pull:
-		d.jobs[a.Attempt].startPull(a)
-	case epoch.Build:
-		j := d.jobs[a.Attempt]
-		j.do(func(context.Context) epoch.Event { return j.build(a.Order) })
-	case epoch.Drop:
-		d.dropJob(a.Attempt)
+	case epoch.Fetch, epoch.Pull, epoch.Build, epoch.Drop:
+		d.builder.Perform(a)
 
 	case epoch.Tell:
 		d.calls[a.Call].tell(a)
@@ -225,47 +209,6 @@ func (d *driver) replay(ctx context.Context, r epoch.Replay) error {
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	}
-}
-
-// A scope is the goroutines of one flight or job, and what they hold. Collections spare all that they write.
-type scope struct {
-	*driver
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	done    func()
-}
-
-func (d *driver) open(sc *scope) {
-	sc.driver, sc.done = d, d.db.Work()
-	sc.ctx, sc.cancel = context.WithCancel(d.ctx)
-}
-
-// do is answer, within the scope.
-func (sc *scope) do(work func(context.Context) epoch.Event) {
-	sc.running.Add(1)
-	started := sc.spawn(func(context.Context) {
-		defer sc.running.Done()
-		sc.busy.Add(1)
-		defer sc.busy.Add(-1)
-		sc.step(work(sc.ctx))
-	})
-	if !started {
-		sc.running.Done()
-	}
-}
-
-// close stops the scope's work, and calls free once that has ended.
-func (sc *scope) close(free func()) {
-	sc.cancel()
-	finish := func(context.Context) {
-		sc.running.Wait()
-		free()
-		sc.done()
-	}
-	if !sc.spawn(finish) {
-		finish(sc.ctx)
 	}
 }
 

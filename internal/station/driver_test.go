@@ -4,13 +4,16 @@ import (
 	"context"
 	"runtime"
 	"testing"
+
+	"tidewater/internal/station/builder"
+	"tidewater/internal/station/task"
 )
 
 // A step may end a job, and then needs a goroutine in which to wait for the job's own steps.
 func TestAStationDoesNotCloseInTheMiddleOfAStep(t *testing.T) {
 	s := new(Station)
 	s.ctx, s.stop = context.WithCancel(t.Context())
-	s.driver = newDriver(s)
+	s.tasks, s.builder, s.driver = &task.Group{Ctx: s.ctx}, new(builder.Builder), newDriver(s)
 	closed := make(chan struct{})
 	s.driver.mu.Lock()
 	go func() {

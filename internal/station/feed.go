@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/task"
 )
 
 // Every station keeps the top tree and the log, and an epoch may rewrite all of
@@ -48,7 +49,7 @@ type copyNews struct {
 }
 
 type feed struct {
-	arrived bell // of frames, by the feed or with a vote
+	arrived task.Bell // of frames, by the feed or with a vote
 
 	mu        sync.Mutex
 	followers map[chan bulletin]bool
@@ -118,7 +119,7 @@ func (s *Station) putFrames(frames []chunk.Frame, copies *copyNews) {
 	for _, f := range frames {
 		_ = s.store.PutFrame(f)
 	}
-	s.feed.arrived.ring()
+	s.feed.arrived.Ring()
 }
 
 // takeRoot learns the root of a vote. A station that follows nobody starts it down the feeds.
@@ -150,7 +151,7 @@ func (s *Station) awaitFrames(ctx context.Context, root history.Root, silence ti
 func (f *feed) await(ctx context.Context, silence time.Duration, done func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, longestSpread)
 	defer cancel()
-	for arrived := f.arrived.listen(); !done(); arrived = f.arrived.listen() {
+	for arrived := f.arrived.Listen(); !done(); arrived = f.arrived.Listen() {
 		select {
 		case <-arrived:
 		case <-time.After(silence):

@@ -25,7 +25,7 @@ func TestARootIsAwaitedForAsLongAsFramesCome(t *testing.T) {
 				for range c.bulletins {
 					time.Sleep(2 * time.Second)
 					come.Add(1)
-					f.arrived.ring()
+					f.arrived.Ring()
 				}
 			}()
 			began := time.Now()

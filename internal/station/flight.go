@@ -12,18 +12,21 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
-	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A flight is the sequencer's reading and writing for one epoch.
 type flight struct {
-	scope
+	*driver
+	*task.Scope
 	inline [3]*sheet.Set // by stage, the rows that travel with its orders
 
 	documents []prolly.Task
@@ -36,19 +39,19 @@ type flight struct {
 }
 
 func (d *driver) beginFlight(number epoch.Flight) *flight {
-	f := &flight{began: time.Now()}
+	f := &flight{driver: d, began: time.Now()}
 	for i := range f.inline {
 		f.inline[i] = d.shop.Space.NewSet()
 	}
-	d.open(&f.scope)
-	f.ctx, d.flights[number] = op.WithTimeout(f.ctx, learnPatience), f
+	f.Scope = d.tasks.NewScope(d.step, d.db.Work()) // collections spare all that the flight writes
+	f.Ctx, d.flights[number] = op.WithTimeout(f.Ctx, peers.LearnTimeout), f
 	return f
 }
 
 func (d *driver) endFlight(number epoch.Flight) {
 	f := d.flights[number]
 	delete(d.flights, number)
-	f.close(func() {
+	f.Close(func() {
 		for _, rows := range f.inline {
 			rows.Close()
 		}
@@ -66,7 +69,7 @@ func (d *driver) framesOf(flights []epoch.Flight) (frames []chunk.Frame) {
 }
 
 func (f *flight) sink() chunk.Sink {
-	return frameSink{f.Station, func(frame chunk.Frame) {
+	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
 		f.framesMu.Lock()
 		defer f.framesMu.Unlock()
 		f.frames = append(f.frames, frame)
@@ -255,7 +258,7 @@ func (s *Station) partsBeyond(ctx context.Context, base, root history.Root) (par
 }
 
 func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
-	defer f.rota.hurry()()
+	defer f.scheduler.Hurry()()
 	if a.Stage == epoch.Indexes {
 		f.divided = time.Now()
 	}
@@ -309,10 +312,10 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 	if a.Stage == epoch.Documents {
 		within, added, removed = settle.DocumentKeys, settle.NewBatch(ctx, f.shop.Reader, a.Base, a.Plan).Anchors(anchors), nil
 	}
-	if err := addBlocks(f.inline[a.Stage], blocks); err != nil {
+	if err := builder.AddBlocks(f.inline[a.Stage], blocks); err != nil {
 		return e, err
 	}
-	keys, err := keysOf(f.inline[a.Stage])
+	keys, err := builder.KeysOf(f.inline[a.Stage])
 	if err != nil {
 		return e, err
 	}
@@ -355,7 +358,7 @@ func weigh(tasks []prolly.Task, sample [][]byte) []int {
 }
 
 func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
-	defer f.rota.hurry()()
+	defer f.scheduler.Hurry()()
 	e := epoch.Assembled{Flight: a.Flight}
 	var err error
 	if a.Check != nil {
@@ -390,31 +393,24 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
-	pedigree := d.kin.Publish(op.WithTimeout(ctx, learnPatience), a.Root)
+	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
 	var copies *copyNews
 	if len(a.Locations) > 0 {
-		copies = &copyNews{hintsOf(a.Locations), a.Bases}
+		copies = &copyNews{builder.HintsOf(a.Locations), a.Bases}
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
 	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }
 
-func hintsOf(locations []epoch.Location) (hints []exchange.Built) {
-	for _, at := range locations {
-		hints = append(hints, exchange.NewBuilt(at.Station, at.Anchors))
-	}
-	return hints
-}
-
 func (d *driver) keep(ctx context.Context, a epoch.Keep) {
 	defer d.db.Work()()
 	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
-		_ = d.holdTop(op.WithTimeout(ctx, learnPatience), a.Root, a.From) // without it, the epochs are done again
+		_ = d.holdTop(op.WithTimeout(ctx, peers.LearnTimeout), a.Root, a.From) // without it, the epochs are done again
 	}
 }
 
 func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
-	ctx, e := op.WithTimeout(ctx, learnPatience), epoch.Compared{Tip: a.Tip, Head: a.Head}
+	ctx, e := op.WithTimeout(ctx, peers.LearnTimeout), epoch.Compared{Tip: a.Tip, Head: a.Head}
 	held, err := d.supersedes(ctx, a.Tip, a.Head)
 	if e.Err = textOf(err); held || err != nil {
 		return e

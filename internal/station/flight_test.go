@@ -20,9 +20,11 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/sequencer"
+	"tidewater/internal/station/task"
 	"tidewater/internal/wire"
 )
 
@@ -75,7 +77,7 @@ func newLargeFleet(b *testing.B) *largeFleet {
 	b.Cleanup(func() { store.Close(); l.follower.Close() })
 	l.Station = &Station{self: roster.Succession()[0], x: &exchange.Exchange{Book: book}, custody: new(custody.Custodian), store: store,
 		shop: settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
-	l.driver, l.rota = newDriver(l.Station), newRota()
+	l.driver, l.scheduler = newDriver(l.Station), task.NewScheduler()
 	for i := range fleetSegments {
 		anchor := fmt.Appendf(nil, "%c%016x:urn:catalog:%012d", "cdst"[i%4], l.dice.Uint64(), l.dice.IntN(1e12))
 		if i < 4 {
@@ -144,7 +146,7 @@ func carry[T any](l *largeFleet, what string, message T) (got T) {
 
 func (l *largeFleet) settle() {
 	base, ctx := l.machine.Roots()[0], l.Context()
-	l.flight = &flight{scope: scope{driver: l.driver}}
+	l.flight = &flight{driver: l.driver}
 	for i := range l.flight.inline {
 		l.flight.inline[i] = l.shop.Space.NewSet()
 	}
@@ -191,7 +193,7 @@ func (l *largeFleet) settle() {
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
 			l.time("meanwhile", func() { l.driver.readAhead(ctx, a.Root.Top) })
-			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &copyNews{Built: hintsOf(a.Locations)}}), base)
+			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &copyNews{Built: builder.HintsOf(a.Locations)}}), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
 	}

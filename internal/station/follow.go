@@ -13,7 +13,10 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A station's one stream to its sequencer carries all its calls and all its jobs. The link
@@ -33,7 +36,7 @@ type letter func() (any, error)
 // A mailbox is the messages that wait for one stream. One that is nil drops them.
 type mailbox struct {
 	cancel context.CancelFunc
-	posted bell
+	posted task.Bell
 
 	mu      sync.Mutex
 	letters []letter
@@ -54,7 +57,7 @@ func (m *mailbox) post(l letter) {
 	if m.letters = append(m.letters, l); len(m.letters) > maxLetters {
 		m.cancel()
 	}
-	m.posted.ring()
+	m.posted.Ring()
 }
 
 // A sender is the writing half of a link.Stream.
@@ -66,7 +69,7 @@ type sender interface {
 // deliver sends the letters until the stream fails or ctx ends. For one that is too large, it sends what instead returns, unless that is nil.
 func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(message any, err error) any) error {
 	for {
-		posted := m.posted.listen()
+		posted := m.posted.Listen()
 		m.mu.Lock()
 		letters := m.letters
 		m.letters = nil
@@ -211,7 +214,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 	}
 	order, rows := *a.Order, d.flights[a.Flight].inline[a.Order.Stage]
 	d.callers[a.To].post(func() (_ any, err error) {
-		order.Inline, err = inlineRows(rows, spansOf(order.Tasks))
+		order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks))
 		return epoch.Down{Order: &order}, err
 	})
 }
@@ -219,7 +222,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 // holdBasesOf makes the store hold the logs of the roots that the runs build on.
 func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
 	for _, h := range history.BasesOf(runs) {
-		if _, err := s.holdBase(op.WithTimeout(ctx, learnPatience), h, from...); err != nil {
+		if _, err := s.holdBase(op.WithTimeout(ctx, peers.LearnTimeout), h, from...); err != nil {
 			return err
 		}
 	}

@@ -48,8 +48,8 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	f := &flight{scope: scope{driver: &driver{Station: &Station{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
-		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}}}
+	f := &flight{driver: &driver{Station: &Station{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
+		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)
 	onBranch := empty.With(branch.LastTip())

@@ -197,7 +197,7 @@ func (in *intake) readBlocks(ctx context.Context, first chunk.Hash, waiting <-ch
 		return 0, err
 	}
 	do := func(step func() error) error {
-		return s.rota.do(ctx, in.bulk, func() error {
+		return s.scheduler.Do(ctx, in.bulk, func() error {
 			if err := step(); err != nil {
 				return badEdits{err}
 			}

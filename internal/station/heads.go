@@ -13,6 +13,8 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 const headsKey = "station/heads"
@@ -22,7 +24,7 @@ const headsKey = "station/heads"
 // The first is the head, and is only ever replaced by a root that contains it.
 type heads struct {
 	changing sync.Mutex
-	changed  bell
+	changed  task.Bell
 
 	mu    sync.Mutex
 	roots []history.Root
@@ -40,9 +42,6 @@ func (s *Station) loadHeads() (err error) {
 	}
 	return err
 }
-
-// learnPatience is how long a station waits for the top tree or log of a root that it was told of.
-const learnPatience = 5 * time.Second
 
 // holdLog makes the store hold a root's chunk and log.
 func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]byte) error {
@@ -84,7 +83,7 @@ func (s *Station) isUnknownRoot(h chunk.Hash) bool {
 
 // hear learns those of another station's heads that are news.
 func (s *Station) hear(ctx context.Context, roots []history.Root, from member.ID) error {
-	ctx = op.WithTimeout(ctx, learnPatience)
+	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
 next:
 	for _, root := range roots {
 		heads := s.heads.list()
@@ -113,7 +112,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	if a == b {
 		return true, nil
 	}
-	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, learnPatience), []chunk.Hash{a.Hash, b.Hash})
+	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, peers.LearnTimeout), []chunk.Hash{a.Hash, b.Hash})
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
@@ -122,7 +121,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	if slices.Contains(s.heads.list(), root) {
 		return nil
 	}
-	ctx = op.WithTimeout(ctx, learnPatience)
+	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
 	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}
@@ -147,7 +146,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	s.heads.mu.Lock()
 	s.heads.roots = roots
 	s.heads.mu.Unlock()
-	s.heads.changed.ring()
+	s.heads.changed.Ring()
 	return nil
 }
 
@@ -175,16 +174,16 @@ func (s *Station) headsWith(ctx context.Context, root history.Root) (roots []his
 // followLoop keeps this peer's own head on the station's.
 func (s *Station) followLoop(ctx context.Context) {
 	for {
-		changed := s.heads.changed.listen()
+		changed := s.heads.changed.Listen()
 		s.followHead(ctx)
-		if !await(ctx, 5*time.Second, changed, nil) {
+		if !task.Await(ctx, 5*time.Second, changed, nil) {
 			return
 		}
 	}
 }
 
 func (s *Station) followHead(ctx context.Context) {
-	err := s.db.Advance(op.WithTimeout(ctx, learnPatience), s.Head())
+	err := s.db.Advance(op.WithTimeout(ctx, peers.LearnTimeout), s.Head())
 	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}

@@ -16,6 +16,8 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // Every station that holds a handed-over run lists it in its inbox until its
@@ -135,8 +137,8 @@ func (s *Station) unsettled(ctx context.Context) (runs []history.Info, err error
 
 func (s *Station) inboxLoop(ctx context.Context) {
 	deliveries, longShots := make(chan struct{}, maxDeliveries), make(chan struct{}, maxLongShots)
-	for await(ctx, inboxInterval, nil, nil) {
-		runs, err := s.unsettled(op.WithTimeout(ctx, learnPatience))
+	for task.Await(ctx, inboxInterval, nil, nil) {
+		runs, err := s.unsettled(op.WithTimeout(ctx, peers.LearnTimeout))
 		if err != nil {
 			s.log.Warn("can't read the inbox", "error", err)
 			continue
@@ -159,7 +161,7 @@ func (s *Station) inboxLoop(ctx context.Context) {
 			done := s.inbox.begin(group)
 			s.spawn(func(ctx context.Context) {
 				defer func() { done(); <-slots }()
-				if err := s.driver.deliver(op.WithTimeout(ctx, learnPatience), group, true, func(epoch.Tell) {}); err != nil && ctx.Err() == nil {
+				if err := s.driver.deliver(op.WithTimeout(ctx, peers.LearnTimeout), group, true, func(epoch.Tell) {}); err != nil && ctx.Err() == nil {
 					s.log.Warn("handed-over commits are not settled yet", "writer", group[0].Writer, "error", err)
 				}
 			})

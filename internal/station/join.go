@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
 )
 
 // A token admits one member. The station that is asked tells the witnesses, and
@@ -70,7 +71,7 @@ func (s *Station) barLoop(ctx context.Context) {
 		if err != nil {
 			s.log.Warn("can't bar the tokens of revoked members", "error", err)
 		}
-		if !await(ctx, time.Hour, changed, nil) {
+		if !task.Await(ctx, time.Hour, changed, nil) {
 			return
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	}
 	directory.NoteCall(s.store, stream.Peer())
 	defer c.background.Wait()
-	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*learnPatience))
+	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.LearnTimeout))
 	defer cancel()
 
 	head := s.Head()
@@ -188,7 +189,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if req.Offer, withdraw, err = s.newOffer(ctx, in.lot, runs); err != nil {
 		return result, err
 	}
-	if err := in.secure(op.WithTimeout(s.ctx, learnPatience), runs); err != nil {
+	if err := in.secure(op.WithTimeout(s.ctx, peers.LearnTimeout), runs); err != nil {
 		withdraw()
 		return result, err
 	}

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
 )
 
 // Stations learn who is up, the newest roots and the roster from pings. The
@@ -119,7 +120,7 @@ func (s *Station) pulseLoop(ctx context.Context) {
 				})
 			}
 		}
-		if op.Sleep(ctx, pulseInterval/10) != nil || !await(ctx, pulseInterval, rosterChanged, nil) {
+		if op.Sleep(ctx, pulseInterval/10) != nil || !task.Await(ctx, pulseInterval, rosterChanged, nil) {
 			return
 		}
 	}

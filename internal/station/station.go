@@ -24,8 +24,10 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A Station is safe for concurrent use.
@@ -41,7 +43,7 @@ type Station struct {
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
-	tasks tasks
+	tasks *task.Group
 
 	heads     heads
 	pulse     pulse
@@ -49,11 +51,11 @@ type Station struct {
 	spareRoom *semaphore.Weighted // that the couriers share
 	witness   witness
 	inbox     inbox
-	held      heldRows
+	builder   *builder.Builder
 	custody   *custody.Custodian
 	driver    *driver
 	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota      *rota
+	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
 	metrics   metrics
 	opened    time.Time
@@ -62,17 +64,18 @@ type Station struct {
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
-	s.custody = custody.New(x, db, custodyHost{s})
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
+	s.custody = custody.New(x, db, host{s})
+	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
 	s.spareRoom = semaphore.NewWeighted(spareBytes)
-	s.rota = newRota()
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}
 	s.witness.init(s)
 	s.driver = newDriver(s)
-	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
 }
 
@@ -93,7 +96,7 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	link.HandleCall(x.Node, inHandMethod, s.serveInHand)
 	x.Node.Handle(feedMethod, s.serveFeed)
-	x.Node.Handle(rowsMethod, s.serveRows)
+	s.builder.Serve()
 	for _, bulk := range []bool{false, true} {
 		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
 		x.Node.Handle(relayMethod(bulk), s.serveRelay)
@@ -116,14 +119,12 @@ func (s *Station) Close() {
 	s.driver.mu.Lock()
 	s.stop()
 	s.driver.mu.Unlock()
-	s.tasks.wait()
+	s.tasks.Wait()
 	s.driver.stop()
 }
 
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.
-func (s *Station) spawn(f func(ctx context.Context)) bool {
-	return s.tasks.start(func() { f(s.ctx) })
-}
+func (s *Station) spawn(f func(ctx context.Context)) bool { return s.tasks.Spawn(f) }
 
 func (s *Station) roster() *member.Roster { return s.x.Book.Roster() }
 
@@ -152,64 +153,3 @@ func (s *Station) standIns(key []byte) []member.ID {
 
 // Head returns the newest settled root that this station knows.
 func (s *Station) Head() history.Root { return s.heads.list()[0] }
-
-// tasks is a WaitGroup that may be added to while it is waited for.
-type tasks struct {
-	mu      sync.Mutex
-	closed  bool
-	running sync.WaitGroup
-}
-
-func (t *tasks) start(f func()) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.closed {
-		t.running.Go(f)
-	}
-	return !t.closed
-}
-
-func (t *tasks) wait() {
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	t.running.Wait()
-}
-
-// A bell wakes everyone who is listening. The zero value is ready.
-type bell struct {
-	mu   sync.Mutex
-	rung chan struct{}
-}
-
-// listen returns a channel that the next ring closes. Listen before looking at what the bell is about.
-func (b *bell) listen() <-chan struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.rung == nil {
-		b.rung = make(chan struct{})
-	}
-	return b.rung
-}
-
-func (b *bell) ring() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.rung != nil {
-		close(b.rung)
-		b.rung = nil
-	}
-}
-
-// await waits for either channel, which may be nil, or for d. It reports false if ctx has ended.
-func await(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-a:
-	case <-b:
-	case <-t.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 )
 
 const basesAtOnce = 16
@@ -35,7 +36,7 @@ func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.
 	}
 	// By numbers, a run may seem to be served by another branch than the one that is stranded.
 	for {
-		founded, err := s.founded(op.WithTimeout(ctx, learnPatience), held, runs, needs)
+		founded, err := s.founded(op.WithTimeout(ctx, peers.LearnTimeout), held, runs, needs)
 		if err != nil {
 			return nil, "", err
 		}
@@ -146,7 +147,7 @@ func (s *Station) settledIn(ctx context.Context, roots []chunk.Hash, tips []hist
 
 // holdBases is holdBase for roots that may not exist. It waits for all of them together, and returns the failures.
 func (s *Station) holdBases(ctx context.Context, roots []chunk.Hash) map[chunk.Hash]error {
-	ctx, patience := op.Wait(op.WithTimeout(ctx, learnPatience))
+	ctx, patience := op.Wait(op.WithTimeout(ctx, peers.LearnTimeout))
 	defer patience.End()
 	failures := map[chunk.Hash]error{}
 	var mu sync.Mutex

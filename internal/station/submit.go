@@ -10,7 +10,9 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 )
 
 const (
@@ -92,7 +94,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case f := <-w.finished:
 			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
 			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
-			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, learnPatience), req, f)
+			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, peers.LearnTimeout), req, f)
 			if err == nil {
 				return r, nil
 			}
@@ -142,7 +144,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 	for pause := needsDelay; len(needs) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxNeedsPause) {
 		needs = slices.DeleteFunc(needs, func(need history.Root) bool {
 			for _, head := range d.heads.list() {
-				if held, _ := d.kin.Contains(op.WithTimeout(ctx, learnPatience), head, need); held {
+				if held, _ := d.kin.Contains(op.WithTimeout(ctx, peers.LearnTimeout), head, need); held {
 					return true
 				}
 			}
@@ -158,7 +160,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 // bringIn has the commits of root that base lacks settled. It gives up if they have to wait.
 func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	defer d.db.Work()()
-	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, learnPatience))
+	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, peers.LearnTimeout))
 	defer cancel(nil)
 	runs, err := d.runsBeyond(ctx, base, root)
 	if err != nil || len(runs) == 0 {
@@ -215,10 +217,10 @@ func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, p
 func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
 	s.kin.Remember(runs)
 	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
-	if len(runs) > 0 && lot.Rows.Bytes() > inlineBytes {
-		o.Rows, withdraw, err = s.holdRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
+	if len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes {
+		o.Rows, withdraw, err = s.builder.HoldRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
 	} else if len(runs) > 0 {
-		o.Rows.Inline, err = inlineRows(lot.Rows, everything)
+		o.Rows.Inline, err = builder.InlineRows(lot.Rows, builder.Everything)
 	}
 	return o, withdraw, err
 }

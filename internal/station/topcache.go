@@ -84,7 +84,7 @@ func (d *driver) readAhead(ctx context.Context, top chunk.Hash) {
 	inTop := func(s prolly.Subtree) bool { return s.Anchor == nil }
 	// Whoever needs a node that can't be read will meet the error.
 	_ = prolly.Walk(ctx, cachedSource{&d.tops, d.store}, history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
-		if d.rota.pause(ctx); s.Level == 1 {
+		if d.scheduler.Pause(ctx); s.Level == 1 {
 			return prolly.SkipChildren
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/task"
 )
 
 // An epoch crosses several links between stations, one after the other. On a new
@@ -60,7 +61,7 @@ func (s *Station) warmLoop(ctx context.Context) {
 				return
 			}
 		}
-		if !await(ctx, time.Duration(4+len(others)/2)*time.Second, rosterChanged, nil) {
+		if !task.Await(ctx, time.Duration(4+len(others)/2)*time.Second, rosterChanged, nil) {
 			return
 		}
 	}

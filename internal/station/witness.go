@@ -9,14 +9,15 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
 )
 
 var recallMethod = link.Method{Name: "recall", MaxBytes: 1 << 20}
 
 // witness does the I/O of a quorum.Witness, which makes all the decisions.
 type witness struct {
-	rescheduled bell // the machine's deadline has changed
-	heard       bell // a hearing has ended
+	rescheduled task.Bell // the machine's deadline has changed
+	heard       task.Bell // a hearing has ended
 
 	mu      sync.Mutex // held for an event and its actions
 	machine *quorum.Witness
@@ -65,14 +66,14 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 				cancel()
 			}
 			w.calls = nil
-			w.heard.ring()
+			w.heard.Ring()
 		case quorum.Cast:
 			w.ballots[a.Vote] <- a.Ballot
 			delete(w.ballots, a.Vote)
 		}
 	}
 	if w.machine.Deadline() != deadline {
-		w.rescheduled.ring()
+		w.rescheduled.Ring()
 	}
 }
 
@@ -87,7 +88,7 @@ func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 
 // startWitness returns when the first hearing has ended, however it went.
 func (s *Station) startWitness() {
-	heard := s.witness.heard.listen()
+	heard := s.witness.heard.Listen()
 	s.spawn(s.witnessLoop)
 	<-heard
 	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
@@ -97,8 +98,8 @@ func (s *Station) witnessLoop(ctx context.Context) {
 	for {
 		rosterChanged := s.x.Book.Changed()
 		s.stepWitness((*quorum.Witness).Tick)
-		rescheduled := s.witness.rescheduled.listen()
-		if !await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
+		rescheduled := s.witness.rescheduled.Listen()
+		if !task.Await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
 			return
 		}
 	}
@@ -113,7 +114,7 @@ func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
 	for {
-		if heard := s.witness.heard.listen(); s.caughtUp() || !await(ctx, d, heard, nil) {
+		if heard := s.witness.heard.Listen(); s.caughtUp() || !task.Await(ctx, d, heard, nil) {
 			return
 		}
 	}

@@ -5,12 +5,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/quorum"
 )
+
+// LearnTimeout is how long a station waits for the top tree or log of a root that it was told of.
+const LearnTimeout = 5 * time.Second
 
 // Others returns the stations apart from this one.
 func Others(x *exchange.Exchange) (ids []member.ID) {

@@ -1,4 +1,4 @@
-package station
+package builder
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 )
 
 // A job starts from old segments, which its station may lack: as a stand-in, when its copy is
@@ -56,10 +57,10 @@ func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search
 // fetch gets the parts of old segments that the job needs and this station lacks.
 func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	e := epoch.Fetched{Attempt: j.attempt}
-	j.x.Builders.Note(hintsOf(order.Locations))
+	j.x.Builders.Note(HintsOf(order.Locations))
 	lacking := func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) }
 	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, lacking) })
-	old, spans := settle.OldSegments(tasks), index.Selection{Spans: spansOf(tasks)}
+	old, spans := settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
 	for _, seg := range old {
 		if e.Failure = j.hopeless(ctx, seg, spans, order.Down); e.Failure != nil {
 			return e
@@ -81,33 +82,33 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	return e
 }
 
-func (s *Station) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {
-	missing, _ := fetch.Missing(ctx, s.store, []prolly.Subtree{seg}, prolly.Spans(spans.Spans), fetch.Leaves)
+func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {
+	missing, _ := fetch.Missing(ctx, b.store, []prolly.Subtree{seg}, prolly.Spans(spans.Spans), fetch.Leaves)
 	return len(missing) > 0
 }
 
 // hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.
-func (d *driver) hopeless(ctx context.Context, seg prolly.Subtree, spans index.Selection, down []member.ID) *epoch.Failure {
-	custodians, up := d.roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
-	if slices.ContainsFunc(custodians, up) || !d.lacks(ctx, seg, spans) {
+func (b *Builder) hopeless(ctx context.Context, seg prolly.Subtree, spans index.Selection, down []member.ID) *epoch.Failure {
+	custodians, up := b.x.Book.Roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
+	if slices.ContainsFunc(custodians, up) || !b.lacks(ctx, seg, spans) {
 		return nil
 	}
 	failure := &epoch.Failure{Kind: epoch.Missing, Why: fmt.Sprintf("it needs segment %s, whose custodians %v are all down", seg.Hash.Short(), custodians)}
-	if d.search([]prolly.Subtree{seg}, spans) {
+	if b.search([]prolly.Subtree{seg}, spans) {
 		failure.WaitsFor = custodians
 	}
 	return failure
 }
 
 // search looks everywhere for some segments, in the background, unless that is under way. It reports whether the last search for them failed.
-func (d *driver) search(segments []prolly.Subtree, spans index.Selection) (failed bool) {
+func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (failed bool) {
 	first := segments[0].Hash
-	was := d.missing.update(first, func(s *search) { s.running = true })
+	was := b.missing.update(first, func(s *search) { s.running = true })
 	if !was.running {
-		d.spawn(func(ctx context.Context) {
-			defer d.db.Work()()
-			err := d.fetchOld(op.WithTimeout(ctx, learnPatience), d.shop.Reader, segments, spans)
-			d.missing.update(first, func(s *search) {
+		b.tasks.Spawn(func(ctx context.Context) {
+			defer b.db.Work()()
+			err := b.fetchOld(op.WithTimeout(ctx, peers.LearnTimeout), b.shop.Reader, segments, spans)
+			b.missing.update(first, func(s *search) {
 				if *s = (search{}); err != nil {
 					s.failed = time.Now()
 				}
@@ -117,14 +118,22 @@ func (d *driver) search(segments []prolly.Subtree, spans index.Selection) (faile
 	return !was.failed.IsZero()
 }
 
-func (s *Station) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
+func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
 	if len(old) == 0 {
 		return nil
 	}
 	// The inner nodes show which leaves a custodian has already, as parts of older versions.
-	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !s.custody.InCustody(seg.Anchor) })
+	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) })
 	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
 		return err
 	}
 	return from.Secure(ctx, fetch.Want{From: old, Select: spans})
+}
+
+// HintsOf returns where segments were built, in the form that readers take.
+func HintsOf(locations []epoch.Location) (hints []exchange.Built) {
+	for _, at := range locations {
+		hints = append(hints, exchange.NewBuilt(at.Station, at.Anchors))
+	}
+	return hints
 }

@@ -1,4 +1,4 @@
-package station
+package builder
 
 import (
 	"bytes"
@@ -22,7 +22,8 @@ var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
 
 const (
 	rowBlockBytes = 384 << 10
-	inlineBytes   = 2 << 20
+	// InlineBytes of rows are few enough to travel in a message.
+	InlineBytes = 2 << 20
 	// fewPullers may each keep their place in the rows while they wait for their links.
 	fewPullers = 32
 )
@@ -35,13 +36,13 @@ type heldRows struct {
 	byName map[epoch.Name][]*sheet.Set // any of which will do
 }
 
-// holdRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
-func (s *Station) holdRows(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
-	cover, err := settle.NewGrid(s.shop.Reader, s.Head().Top).Cover(ctx, set)
+// HoldRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
+func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
+	cover, err := settle.NewGrid(b.shop.Reader, b.host.Head().Top).Cover(ctx, set)
 	if err != nil {
 		return epoch.Rows{}, nil, err
 	}
-	h := &s.held
+	h := &b.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.byName == nil {
@@ -125,10 +126,11 @@ func (p *packer) close() {
 	p.rows, p.held = nil, false
 }
 
-var everything = prolly.Spans{{}}
+// Everything is all keys.
+var Everything = prolly.Spans{{}}
 
-// inlineRows returns the blocks of the rows in the given spans.
-func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
+// InlineRows returns the blocks of the rows in the given spans.
+func InlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
 	p := packer{sets: []*sheet.Set{set}, spans: spans}
 	defer p.close()
 	for {
@@ -140,8 +142,8 @@ func inlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error)
 	}
 }
 
-// keysOf returns the keys of a set that is small enough to travel inline.
-func keysOf(set *sheet.Set) (prolly.Keys, error) {
+// KeysOf returns the keys of a set that is small enough to travel inline.
+func KeysOf(set *sheet.Set) (prolly.Keys, error) {
 	keys := make(prolly.Keys, 0, set.Rows())
 	it := set.Read(nil, nil)
 	defer it.Close()
@@ -165,7 +167,8 @@ func (r *rowReader) add(block []byte) error {
 	})
 }
 
-func addBlocks(set *sheet.Set, blocks [][]byte) (err error) {
+// AddBlocks adds the rows of some blocks to a set.
+func AddBlocks(set *sheet.Set, blocks [][]byte) (err error) {
 	r := rowReader{w: set.NewWriter()}
 	for _, block := range blocks {
 		if err == nil {
@@ -186,29 +189,29 @@ type rowsMessage struct {
 	Gone  epoch.Name `cbor:"2,keyasint,omitzero"`
 }
 
-func (s *Station) serveRows(ctx context.Context, stream *link.Stream) error {
+func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
 	var req rowsRequest
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	sets, gone := s.held.find(req.Names)
+	sets, gone := b.held.find(req.Names)
 	if !gone.IsZero() {
 		return stream.Send(rowsMessage{Gone: gone})
 	}
 	p := packer{sets: sets, spans: req.Spans}
 	defer p.close()
-	s.held.pullers.Add(1)
-	defer s.held.pullers.Add(-1)
+	b.held.pullers.Add(1)
+	defer b.held.pullers.Add(-1)
 	for {
 		var block []byte
-		err := s.rota.do(ctx, true, func() (err error) {
+		err := b.scheduler.Do(ctx, true, func() (err error) {
 			block, err = p.next()
 			return err
 		})
 		if block == nil {
 			return err
 		}
-		if s.held.pullers.Load() > fewPullers {
+		if b.held.pullers.Load() > fewPullers {
 			p.rest()
 		}
 		if err := stream.Send(rowsMessage{Block: block}); err != nil {

@@ -1,4 +1,4 @@
-package station
+package builder
 
 import (
 	"bytes"
@@ -18,12 +18,16 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A job is an owner's reading and writing for one order.
 type job struct {
-	scope
+	*Builder
+	*task.Scope
 	attempt  epoch.Attempt
 	spans    prolly.Spans
 	began    time.Time
@@ -44,29 +48,29 @@ type job struct {
 	free []func() // the rows that it has made
 }
 
-func (d *driver) beginJob(a epoch.Fetch) *job {
-	j := &job{attempt: a.Attempt, spans: spansOf(a.Order.Tasks), began: time.Now(), pulled: d.shop.Space.NewSet()}
-	d.open(&j.scope)
-	j.ctx = op.WithProgress(op.WithTimeout(j.ctx, learnPatience), func(op.Progress) { j.moved() })
+func (b *Builder) beginJob(a epoch.Fetch) *job {
+	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.shop.Space.NewSet()}
+	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
+	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.LearnTimeout), func(op.Progress) { j.moved() })
 	j.local, j.made = map[epoch.Name]*sheet.Set{}, make(chan made, 1)
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {
-			if sets, _ := d.held.find([]epoch.Name{from.Name}); from.Holder == d.self && sets != nil {
+			if sets, _ := b.held.find([]epoch.Name{from.Name}); from.Holder == b.self && sets != nil {
 				j.local[from.Name] = sets[0]
 			} else {
 				j.arrivals.expect(from)
 			}
 		}
 	}
-	j.pullCtx, j.stopPulls = context.WithCancel(j.ctx)
-	d.jobs[a.Attempt] = j
+	j.pullCtx, j.stopPulls = context.WithCancel(j.Ctx)
+	b.jobs[a.Attempt] = j
 	return j
 }
 
-func (d *driver) dropJob(attempt epoch.Attempt) {
-	j := d.jobs[attempt]
-	delete(d.jobs, attempt)
-	j.close(func() {
+func (b *Builder) dropJob(attempt epoch.Attempt) {
+	j := b.jobs[attempt]
+	delete(b.jobs, attempt)
+	j.Close(func() {
 		j.pulled.Close()
 		for _, free := range slices.Backward(j.free) {
 			free()
@@ -77,14 +81,14 @@ func (d *driver) dropJob(attempt epoch.Attempt) {
 // moved tells the machine that the job is getting somewhere, at most once a second.
 func (j *job) moved() {
 	if now := int64(time.Since(j.began) / time.Second); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
-		j.step(epoch.Moved{Attempt: j.attempt})
+		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }
 
 func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }
 
-// spansOf returns the keys of the tasks, with neighbours joined.
-func spansOf(tasks []prolly.Task) (spans prolly.Spans) {
+// SpansOf returns the keys of the tasks, with neighbours joined.
+func SpansOf(tasks []prolly.Task) (spans prolly.Spans) {
 	for _, t := range tasks {
 		spans = spans.Append(t.Span)
 	}
@@ -93,7 +97,7 @@ func spansOf(tasks []prolly.Task) (spans prolly.Spans) {
 
 func (j *job) startPull(a epoch.Pull) {
 	j.pulls.Add(1)
-	j.do(func(context.Context) epoch.Event {
+	j.Do(func(context.Context) epoch.Event {
 		defer j.pulls.Done()
 		e := epoch.Pulled{Attempt: a.Attempt, Pull: a.Pull}
 		if a.Holder == j.self && !slices.ContainsFunc(a.Names, func(name epoch.Name) bool { return j.local[name] == nil }) {
@@ -121,7 +125,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 	// The rows count only once their writer is closed, which sorts, and may spill. That
 	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks, and at the end.
 	flush := func(done bool) error {
-		if err := errors.Join(j.rota.do(ctx, true, r.w.Close), r.w.Close()); err != nil {
+		if err := errors.Join(j.scheduler.Do(ctx, true, r.w.Close), r.w.Close()); err != nil {
 			return err
 		}
 		e.Done, e.Reached = done, slices.Clone(reached)
@@ -135,7 +139,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
 			return errors.Join(err, flush(false))
 		}
-		if err := j.rota.do(ctx, true, func() error { return r.add(m.Block) }); err != nil {
+		if err := j.scheduler.Do(ctx, true, func() error { return r.add(m.Block) }); err != nil {
 			return errors.Join(err, flush(false))
 		}
 		j.moved()
@@ -158,8 +162,8 @@ type made struct {
 func (j *job) begin(order *epoch.Order) {
 	j.building.Do(func() {
 		j.first = order
-		j.running.Go(func() {
-			result, err := j.make(j.ctx, order)
+		j.Running.Go(func() {
+			result, err := j.make(j.Ctx, order)
 			j.made <- made{result, err}
 		})
 	})
@@ -171,7 +175,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 	pulled := time.Now()
 	var err error
 	if j.begin(order); order != j.first {
-		err = addBlocks(j.pulled, order.Inline) // they may stand for rows that the first order had it pull
+		err = AddBlocks(j.pulled, order.Inline) // they may stand for rows that the first order had it pull
 	}
 	j.arrivals.end(err)
 	m := <-j.made
@@ -191,29 +195,30 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 
 // buildSegment is a settle.Job's Build.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
-	sink := frameSink{j.Station, func(chunk.Frame) {
+	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
 		if j.moved(); j.first.Large {
-			j.rota.pause(ctx)
+			j.scheduler.Pause(ctx)
 		}
 	}}
 	return prolly.BuildSegment(ctx, j.shop.Source(t), sink, t.Span, t.Old, edits)
 }
 
-// A frameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
-type frameSink struct {
-	s  *Station
-	to func(chunk.Frame)
+// A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
+type FrameSink struct {
+	Store   *chunk.Store
+	Custody *custody.Custodian
+	To      func(chunk.Frame)
 }
 
-func (k frameSink) Put(c, like chunk.Chunk) error {
+func (k FrameSink) Put(c, like chunk.Chunk) error {
 	f := chunk.Pack(c, like)
-	err := k.s.store.PutFrame(f)
+	err := k.Store.PutFrame(f)
 	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
 		f = chunk.Pack(c, chunk.Chunk{})
-		err = k.s.store.PutFrame(f)
+		err = k.Store.PutFrame(f)
 	}
-	if k.s.custody.Entrust(f); err == nil {
-		k.to(f)
+	if k.Custody.Entrust(f); err == nil {
+		k.To(f)
 	}
 	return err
 }
@@ -239,14 +244,14 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 		return &epoch.Result{Rows: rows, Anchors: lot.Anchors}, err
 	}
 	if !order.Large && len(order.Inputs) == 0 {
-		defer j.rota.hurry()()
+		defer j.scheduler.Hurry()()
 	}
-	if err := addBlocks(j.pulled, order.Inline); err != nil {
+	if err := AddBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
 	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
-		work.Consume = len(j.others()) == 0 // else they may be pulling the same rows
+		work.Consume = len(peers.Others(j.x)) == 0 // else they may be pulling the same rows
 		outcome, err := j.shop.Indexes(ctx, work)
 		return &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total()}, err
 	}
@@ -261,22 +266,22 @@ func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.Sequencer()), forks, c.Plan), derived)
+	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.host.Sequencer()), forks, c.Plan), derived)
 	if err != nil {
 		return nil, err
 	}
 	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
-	if order.Hold || derived.Bytes() > 4*inlineBytes {
+	if order.Hold || derived.Bytes() > 4*InlineBytes {
 		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
 	} else {
-		result.Rows.Inline, err = inlineRows(derived, everything)
+		result.Rows.Inline, err = InlineRows(derived, Everything)
 	}
 	return result, err
 }
 
 // hold lets other jobs pull from a set until this one is dropped.
 func (j *job) hold(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (epoch.Rows, error) {
-	rows, withdraw, err := j.holdRows(ctx, name, set, sample)
+	rows, withdraw, err := j.HoldRows(ctx, name, set, sample)
 	if err == nil {
 		j.free = append(j.free, withdraw)
 	}

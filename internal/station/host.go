@@ -15,35 +15,38 @@ import (
 	"tidewater/internal/station/quorum"
 )
 
-// custodyHost is the station as package custody sees it.
-type custodyHost struct{ s *Station }
+// host is the station as the packages beneath this one see it.
+type host struct{ s *Station }
 
-func (h custodyHost) Heads() []history.Root         { return h.s.heads.list() }
-func (h custodyHost) HeadsChanged() <-chan struct{} { return h.s.heads.changed.listen() }
-func (h custodyHost) NamesLock() sync.Locker        { return &h.s.heads.changing }
-func (h custodyHost) Unpublished() []history.Root   { return h.s.driver.roots() }
-func (h custodyHost) ServingCalls() bool            { return h.s.servingCalls() }
-func (h custodyHost) Working() bool                 { return h.s.working() }
-func (h custodyHost) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
+func (h host) Head() history.Root            { return h.s.Head() }
+func (h host) Sequencer() member.ID          { return h.s.Sequencer() }
+func (h host) Step(e epoch.Event)            { h.s.driver.step(e) }
+func (h host) Heads() []history.Root         { return h.s.heads.list() }
+func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen() }
+func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
+func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
+func (h host) ServingCalls() bool            { return h.s.servingCalls() }
+func (h host) Working() bool                 { return h.s.working() }
+func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 
-func (h custodyHost) Replay(ctx context.Context, base, root history.Root) error {
+func (h host) Replay(ctx context.Context, base, root history.Root) error {
 	return h.s.driver.replay(ctx, epoch.Replay{Base: base, Root: root})
 }
 
-func (h custodyHost) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
+func (h host) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
 	return h.s.hear(ctx, heads, from)
 }
 
-func (h custodyHost) HoldTop(ctx context.Context, root history.Root, from member.ID) error {
+func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) error {
 	return h.s.holdTop(ctx, root, from)
 }
 
-func (h custodyHost) HoldBase(ctx context.Context, base chunk.Hash) error {
+func (h host) HoldBase(ctx context.Context, base chunk.Hash) error {
 	_, err := h.s.holdBase(ctx, base)
 	return err
 }
 
-func (h custodyHost) Unsettled(ctx context.Context) ([]history.Info, error) {
+func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {
 	return h.s.unsettled(ctx)
 }
 
@@ -62,7 +65,7 @@ func (s *Station) servingCalls() bool {
 
 // working leaves out calls that are uploading or waiting, which take little of the station.
 func (s *Station) working() bool {
-	return s.driver.busy.Load() > 0 || s.serving("rows", "walk", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || s.serving("rows", "walk", "deliver", "parcel", "recipes")
 }
 
 // Custody returns the part that repairs, collects and rebalances what this station stores.

@@ -1,4 +1,4 @@
-package station
+package builder
 
 import (
 	"bytes"
@@ -7,12 +7,13 @@ import (
 
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/task"
 )
 
 // An inflow is how far the rows of a job's first order have arrived. It only lets the
 // building start early. If a source is lost, it stands still until the owner says that all rows are there.
 type inflow struct {
-	moved bell
+	moved task.Bell
 
 	mu      sync.Mutex
 	reached map[epoch.Source][]byte // for each that hasn't ended, a key below which all its rows are here
@@ -29,7 +30,7 @@ func (in *inflow) expect(from epoch.Source) {
 
 // advance takes what a pull has brought so far.
 func (in *inflow) advance(a epoch.Pull, e *epoch.Pulled) {
-	defer in.moved.ring()
+	defer in.moved.Ring()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, name := range a.Names {
@@ -44,7 +45,7 @@ func (in *inflow) advance(a epoch.Pull, e *epoch.Pulled) {
 
 // end says that all rows are there, or why they never will be.
 func (in *inflow) end(err error) {
-	defer in.moved.ring()
+	defer in.moved.Ring()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.reached, in.err = nil, err
@@ -53,7 +54,7 @@ func (in *inflow) end(err error) {
 // await is a settle.Job's Await.
 func (in *inflow) await(ctx context.Context, span prolly.Span) (prolly.Span, error) {
 	for {
-		moved := in.moved.listen()
+		moved := in.moved.Listen()
 		if here, err := in.here(); err != nil || here.Covers(span) {
 			return here, err
 		}

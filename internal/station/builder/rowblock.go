@@ -1,4 +1,4 @@
-package station
+package builder
 
 import (
 	"encoding/binary"
