@@ -292,6 +292,15 @@ func Distinct(runs []Info) []Info {
 	return slices.CompactFunc(runs, func(a, b Info) bool { return a.Hash == b.Hash })
 }
 
+// LastTips returns the last commit of each run.
+func LastTips(runs []Info) []Tip {
+	tips := make([]Tip, len(runs))
+	for i, r := range runs {
+		tips[i] = r.LastTip()
+	}
+	return tips
+}
+
 // BasesOf returns the settled roots that the runs build on, and any more that are given.
 func BasesOf(runs []Info, more ...chunk.Hash) []chunk.Hash {
 	bases := slices.Clone(more)

@@ -2,16 +2,14 @@ package station
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"sync"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
 
@@ -46,26 +44,26 @@ func (h host) HoldBase(ctx context.Context, base chunk.Hash) error {
 	return err
 }
 
-func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {
-	return h.s.unsettled(ctx)
+func (h host) HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
+	return h.s.holdBasesOf(ctx, runs, from...)
 }
 
-// serving reports whether a request is under way of one of these methods, or of their variants.
-func (s *Station) serving(methods ...string) bool {
-	return slices.ContainsFunc(s.x.Node.Usage(), func(u link.Usage) bool {
-		family, _, _ := strings.Cut(u.Method, ".")
-		return u.Running > 0 && slices.Contains(methods, family)
-	})
+func (h host) Settle(ctx context.Context, runs []history.Info) error {
+	return h.s.driver.deliver(ctx, runs, true, func(epoch.Tell) {})
+}
+
+func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {
+	return h.s.inbox.Unsettled(ctx)
 }
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {
-	return s.working() || s.serving("sync", "relay", "vote", "copy")
+	return s.working() || peers.Serving(s.x, "sync", "relay", "vote", "copy")
 }
 
 // working leaves out calls that are uploading or waiting, which take little of the station.
 func (s *Station) working() bool {
-	return s.tasks.Busy() || s.serving("rows", "walk", "deliver", "parcel", "recipes")
+	return s.tasks.Busy() || peers.Serving(s.x, "rows", "walk", "deliver", "parcel", "recipes")
 }
 
 // Custody returns the part that repairs, collects and rebalances what this station stores.

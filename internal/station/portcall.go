@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 )
 
@@ -35,7 +36,7 @@ type call struct {
 	s      *Station
 	stream *link.Stream
 	hello  exchange.Hello
-	upload
+	inbox.Progress
 
 	logMu    sync.Mutex
 	logSent  map[chunk.Hash]bool // nodes that the boat has
@@ -75,7 +76,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		_ = c.sendLog(ctx, head)
 		c.background.Go(func() { c.pad(ctx) })
 		for op.Sleep(ctx, noticeInterval) == nil {
-			if c.moved.Swap(false) {
+			if c.Moved.Swap(false) {
 				_ = stream.Send(exchange.Notice{Working: true})
 			}
 		}
@@ -155,11 +156,12 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if c.contentWith(ctx, head) {
 		return exchange.Result{Root: head}, nil
 	}
-	in := &intake{s: s, stream: c.stream, lot: s.shop.NewLot(), upload: &c.upload, bulk: c.hello.Edits >= largeUpload}
-	defer in.close()
-	release := in.lot.Rows.Close
+	lot := s.shop.NewLot()
+	upload := s.inbox.NewUpload(c.stream, lot, &c.Progress, c.hello.Edits >= largeUpload)
+	defer upload.Close()
+	release := lot.Rows.Close
 	defer func() { release() }()
-	if err := in.take(ctx, c.hello.Runs, settled); err != nil {
+	if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {
 		return result, err
 	}
 	held := slices.Clip(c.hello.Bases)
@@ -171,12 +173,12 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 			return result, fmt.Errorf("find root %s, which the call builds on: %w", h.Short(), err)
 		}
 	}
-	v, err := in.judge(ctx, head, held, c.hello.Carried)
+	v, err := upload.Judge(ctx, head, held, c.hello.Carried)
 	if err != nil {
 		return result, err
 	}
-	runs := v.accepted
-	result.Refused, result.Deferred = v.refused, v.deferred
+	runs := v.Accepted
+	result.Refused, result.Deferred = v.Refused, v.Deferred
 	req := request{trusted: c.stream.Peer().Role >= member.Boat}
 	for _, h := range history.BasesOf(runs, held...) {
 		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
@@ -186,25 +188,25 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		req.needs = append(req.needs, root)
 	}
 	var withdraw func()
-	if req.Offer, withdraw, err = s.newOffer(ctx, in.lot, runs); err != nil {
+	if req.Offer, withdraw, err = s.newOffer(ctx, lot, runs); err != nil {
 		return result, err
 	}
-	if err := in.secure(op.WithTimeout(s.ctx, peers.LearnTimeout), runs); err != nil {
+	if err := upload.Secure(op.WithTimeout(s.ctx, peers.LearnTimeout), runs); err != nil {
 		withdraw()
 		return result, err
 	}
 	// From here on the work outlives the call, or the edits of a boat that hangs up would be sorted again.
 	release = func() {}
-	sub := s.startSubmission(ctx, req, func() { withdraw(); in.lot.Rows.Close() })
+	sub := s.startSubmission(ctx, req, func() { withdraw(); lot.Rows.Close() })
 	if len(runs) == 0 {
 		defer sub.cancel() // nobody else is waiting for it
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	if err := c.stream.Send(exchange.Notice{HandedOver: v.stranded == nil && len(v.refused) == 0, Working: true}); err != nil {
+	if err := c.stream.Send(exchange.Notice{HandedOver: v.Stranded == nil && len(v.Refused) == 0, Working: true}); err != nil {
 		return result, err
 	}
 	answer, err := c.await(ctx, sub)
-	if err = cmp.Or(v.stranded, err); err != nil {
+	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
 	}
 	result.Root, result.Fresh = answer.root, answer.fresh
@@ -289,7 +291,7 @@ func (c *call) pad(ctx context.Context) {
 	sent := c.logBytes
 	c.logMu.Unlock()
 	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
-		if int64(sent+step) <= 2*c.received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
+		if int64(sent+step) <= 2*c.Received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
 			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
 				return
 			}

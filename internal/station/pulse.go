@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
 )
@@ -25,7 +26,6 @@ var pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
 
 const (
 	pulseInterval = time.Second
-	pingTimeout   = 5 * time.Second
 	// In a fleet this small, everyone pings everyone.
 	smallFleet = member.SmallFleet
 	// In a larger one, a station that seems to be up is pinged at every restfulPulse'th turn.
@@ -150,7 +150,7 @@ func (s *Station) ping(ctx context.Context, id member.ID) (ping, error) {
 
 // probe makes a call that a station answers at once if it is up, and notes whether it is.
 func probe[Req, Resp any](ctx context.Context, s *Station, id member.ID, method link.Method, req Req) (Resp, error) {
-	callCtx, cancel := context.WithTimeout(ctx, pingTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, peers.PingTimeout)
 	defer cancel()
 	answer, err := link.Call[Req, Resp](callCtx, s.x.Node, link.Target{ID: id}, method, req)
 	if err == nil {
@@ -176,7 +176,7 @@ func (s *Station) matchRoster(ctx context.Context, id member.ID, digest chunk.Ha
 	if digest == s.roster().Digest() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout)
 	defer cancel()
 	return s.x.ShareRosterNews(ctx, link.Target{ID: id})
 }
@@ -210,7 +210,7 @@ func (s *Station) heed(from member.ID, p ping) {
 	}
 	before := s.pulse.last[from].Down
 	if life := s.pulse.last[from].Life; life != 0 && life != p.Life {
-		s.inbox.copies.doubt()
+		s.inbox.DoubtCopies()
 	}
 	s.pulse.last[from] = p
 	s.pulse.mu.Unlock()

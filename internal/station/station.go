@@ -14,18 +14,16 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
@@ -48,13 +46,11 @@ type Station struct {
 	heads     heads
 	pulse     pulse
 	feed      feed
-	spareRoom *semaphore.Weighted // that the couriers share
 	witness   witness
-	inbox     inbox
+	inbox     *inbox.Inbox
 	builder   *builder.Builder
 	custody   *custody.Custodian
 	driver    *driver
-	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
 	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
 	metrics   metrics
@@ -68,8 +64,7 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
-	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
-	s.spareRoom = semaphore.NewWeighted(spareBytes)
+	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -94,19 +89,18 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	link.HandleCall(x.Node, pingMethod, s.servePing)
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
-	link.HandleCall(x.Node, inHandMethod, s.serveInHand)
+	s.inbox.Serve()
 	x.Node.Handle(feedMethod, s.serveFeed)
 	s.builder.Serve()
 	for _, bulk := range []bool{false, true} {
 		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
-		x.Node.Handle(relayMethod(bulk), s.serveRelay)
 	}
 
 	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop,
-		s.custody.CheckLoop, s.copyLoop,
+		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inbox.Loop, s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop,
+		s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}
@@ -135,21 +129,7 @@ func (s *Station) persist(b *chunk.Batch) error {
 	return s.store.Sync()
 }
 
-// needsCopy reports whether data must be on a second station before it counts as safe.
-func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
-
 func (s *Station) others() []member.ID { return peers.Others(s.x) }
-
-// standIns returns the other stations in a key's order, those that seem to be up first.
-func (s *Station) standIns(key []byte) []member.ID {
-	var ids []member.ID
-	for _, id := range s.x.Health.UpFirst(s.roster().Rank(key)) {
-		if id != s.self {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
 
 // Head returns the newest settled root that this station knows.
 func (s *Station) Head() history.Root { return s.heads.list()[0] }

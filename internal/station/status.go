@@ -25,7 +25,7 @@ type Status struct {
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
 	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer(), Lag: s.custody.Lag()}
-	runs, err := s.unsettled(ctx)
+	runs, err := s.inbox.Unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.custody.Whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
 	if err != nil {
@@ -51,7 +51,7 @@ func (s *Station) Status(ctx context.Context) Status {
 	if heads := len(s.heads.list()); heads > 1 {
 		wait("%d roots that were settled apart are waiting to be merged", heads)
 	}
-	if len(runs) > 0 && !s.inboxIsCopied() {
+	if len(runs) > 0 && !s.inbox.IsCopied() {
 		wait("commits that were handed over are not settled yet, and not known to be on all their custodians")
 	}
 	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
@@ -68,9 +68,7 @@ func (s *Station) Status(ctx context.Context) Status {
 			st.AllWhole = false
 		}
 	}
-	s.inbox.mu.Lock()
-	defer s.inbox.mu.Unlock()
-	for w, why := range s.inbox.waiting {
+	for w, why := range s.inbox.Waiting() {
 		if why != "" {
 			wait("commits of writer %s: %s", w, why)
 		}
@@ -80,7 +78,7 @@ func (s *Station) Status(ctx context.Context) Status {
 
 // restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
-func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
+func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inbox.IsCopied() }
 
 func (s *Station) whyNotCaughtUp() string {
 	awaited := readWitness(s, (*quorum.Witness).Awaited)

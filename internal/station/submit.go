@@ -12,12 +12,11 @@ import (
 	"tidewater/internal/settle"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 )
 
 const (
-	// stuckPatience is how long sorted edits are held for a call that gets nowhere.
-	stuckPatience = 2 * time.Minute
 	// needsDelay leaves time for a root that another station has as its head to be heard of.
 	needsDelay = time.Second
 	// maxNeedsPause bounds the time between two searches for the commits of such a root.
@@ -69,9 +68,9 @@ func (w *waiter) finish(f epoch.Finish) {
 // submit has a request settled, and takes in the root. Its runs must be on two
 // disks. Every second, it tells progress how the request is doing.
 func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Tell)) (r reply, err error) {
-	defer d.inbox.begin(req.Runs)()
-	ctx, patience := op.Wait(op.WithTimeout(ctx, stuckPatience))
-	defer patience.End()
+	defer d.inbox.Begin(req.Runs)()
+	ctx, wait := op.Wait(op.WithTimeout(ctx, inbox.StuckTimeout))
+	defer wait.End()
 	if req.trusted {
 		d.spawn(func(context.Context) { d.bringInNeeds(ctx, req.needs) })
 	}
@@ -102,9 +101,9 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case <-ticker.C:
 			told := w.state()
 			if told.Waiting == "" {
-				patience.Advanced()
+				wait.Advanced()
 			}
-			d.inbox.note(req.Runs, told.Waiting)
+			d.inbox.Note(req.Runs, told.Waiting)
 			progress(told)
 		case <-ctx.Done():
 			return r, context.Cause(ctx)
@@ -122,7 +121,7 @@ func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (
 	if err := s.learn(ctx, root, f.Sequencer); err != nil {
 		return false, err
 	}
-	if lacking, _ := s.kin.Lacks(ctx, root, lastTips(req.Runs)); len(lacking) > 0 {
+	if lacking, _ := s.kin.Lacks(ctx, root, history.LastTips(req.Runs)); len(lacking) > 0 {
 		return false, errors.New("it builds on commits that are not settled yet")
 	}
 	for _, need := range req.needs {
@@ -186,7 +185,7 @@ func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]hi
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
 func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
 	// The station that took them may have lost its disk, or they may have come from a boat.
-	if _, err := d.copyRuns(ctx, runs); err != nil {
+	if _, err := d.inbox.CopyRuns(ctx, runs); err != nil {
 		return err
 	}
 	req := request{trusted: bases}
@@ -223,12 +222,4 @@ func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.
 		o.Rows.Inline, err = builder.InlineRows(lot.Rows, builder.Everything)
 	}
 	return o, withdraw, err
-}
-
-func lastTips(runs []history.Info) []history.Tip {
-	tips := make([]history.Tip, len(runs))
-	for i, r := range runs {
-		tips[i] = r.LastTip()
-	}
-	return tips
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
 
@@ -46,7 +47,7 @@ func (s *Station) isNearby(id member.ID) bool { return s.x.Node.RTT(id) < nearby
 func (s *Station) distance(id member.ID) time.Duration {
 	rtt := s.x.Node.RTT(id)
 	if rtt == 0 && id != s.self {
-		return pingTimeout
+		return peers.PingTimeout
 	}
 	return rtt.Truncate(20 * time.Millisecond)
 }
@@ -68,7 +69,7 @@ func (s *Station) warmLoop(ctx context.Context) {
 }
 
 func (s *Station) warm(ctx context.Context, id member.ID, bulkBytes int, warmed *sync.Map) {
-	ctx, cancel := context.WithTimeout(ctx, 2*pingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*peers.PingTimeout)
 	defer cancel()
 	call := func(bulk bool, bytes int) (echo, error) {
 		return link.Call[[]byte, echo](ctx, s.x.Node, link.Target{ID: id}, warmMethod(bulk), make([]byte, bytes))

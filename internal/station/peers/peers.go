@@ -4,6 +4,7 @@ package peers
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // LearnTimeout is how long a station waits for the top tree or log of a root that it was told of.
 const LearnTimeout = 5 * time.Second
+
+// PingTimeout is how long a station waits for an answer that another gives at once if it is up.
+const PingTimeout = 5 * time.Second
 
 // Others returns the stations apart from this one.
 func Others(x *exchange.Exchange) (ids []member.ID) {
@@ -78,4 +82,12 @@ func AskEachFor[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []m
 	}
 	wg.Wait()
 	return answers
+}
+
+// Serving reports whether a request is under way of one of these methods, or of their variants.
+func Serving(x *exchange.Exchange, methods ...string) bool {
+	return slices.ContainsFunc(x.Node.Usage(), func(u link.Usage) bool {
+		family, _, _ := strings.Cut(u.Method, ".")
+		return u.Running > 0 && slices.Contains(methods, family)
+	})
 }

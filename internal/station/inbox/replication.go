@@ -1,4 +1,4 @@
-package station
+package inbox
 
 import (
 	"context"
@@ -13,24 +13,25 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
 
 const (
-	// courierBytes may wait for each station, and spareBytes more for any. Only then
+	// streamBytes may wait for each station, and spareBytes more for any. Only then
 	// does the sender wait, and with it all the other stations that it has data for.
-	courierBytes = 8 << 20
-	spareBytes   = 96 << 20
+	streamBytes = 8 << 20
+	spareBytes  = 96 << 20
 	// messageBytes is the least that a message counts as.
 	messageBytes = 1 << 10
-	// courierStall is how long a sender waits for a station that takes nothing.
-	courierStall = 4 * time.Second
+	// stallTimeout is how long a sender waits for a station that takes nothing.
+	stallTimeout = 4 * time.Second
 )
 
-// A courier streams messages to one station, which answers by ending the stream
+// A replicaStream sends messages to one station, which answers by ending the stream
 // once they are on its disk. It carries on after the work that it copies has
 // been confirmed by others, so the slowest copy holds nobody up.
-type courier struct {
+type replicaStream struct {
 	room, spare *semaphore.Weighted // its own, and the station's
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
@@ -47,34 +48,34 @@ type posted struct {
 	room    *semaphore.Weighted // that it takes up
 }
 
-// A receipt is the end of a courier.
+// A receipt is the end of a stream.
 type receipt struct {
 	from member.ID
 	err  error
 }
 
-// couriers is one piece of work's couriers, at most one to each station.
+// A replication is one piece of work's streams, at most one to each station.
 // Its owner must call either confirm or cancel.
-type couriers struct {
-	s      *Station
+type replication struct {
+	ib     *Inbox
 	method link.Method
-	all    map[member.ID]*courier
+	all    map[member.ID]*replicaStream
 }
 
-func (s *Station) newCouriers(m link.Method) *couriers {
-	return &couriers{s: s, method: m, all: map[member.ID]*courier{}}
+func (ib *Inbox) newReplication(m link.Method) *replication {
+	return &replication{ib: ib, method: m, all: map[member.ID]*replicaStream{}}
 }
 
-// to returns the courier to a station, which it starts if need be. It is not safe for concurrent use.
-func (cs *couriers) to(id member.ID) *courier {
-	if c := cs.all[id]; c != nil {
+// to returns the stream to a station, which it starts if need be. It is not safe for concurrent use.
+func (rep *replication) to(id member.ID) *replicaStream {
+	if c := rep.all[id]; c != nil {
 		return c
 	}
-	c := &courier{room: semaphore.NewWeighted(courierBytes), spare: cs.s.spareRoom}
-	c.ctx, c.abandon = context.WithCancelCause(cs.s.ctx)
-	cs.all[id] = c
-	cs.s.spawn(func(context.Context) {
-		c.abandon(c.deliver(cs.s.x.Node, id, cs.method))
+	c := &replicaStream{room: semaphore.NewWeighted(streamBytes), spare: rep.ib.spareRoom}
+	c.ctx, c.abandon = context.WithCancelCause(rep.ib.tasks.Ctx)
+	rep.all[id] = c
+	rep.ib.tasks.Spawn(func(context.Context) {
+		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)
 		}
@@ -85,7 +86,7 @@ func (cs *couriers) to(id member.ID) *courier {
 var errDelivered = errors.New("delivered")
 
 // deliver returns errDelivered if all went well.
-func (c *courier) deliver(node *link.Node, to member.ID, m link.Method) error {
+func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method) error {
 	stream, err := node.Open(c.ctx, link.Target{ID: to}, m)
 	if err != nil {
 		return err
@@ -121,7 +122,7 @@ func awaitReceipt(stream *link.Stream) error {
 }
 
 // take returns the next message if there is one, and whether more may come.
-func (c *courier) take() (p posted, ok, closed bool) {
+func (c *replicaStream) take() (p posted, ok, closed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if ok = len(c.queue) > 0; ok {
@@ -133,14 +134,14 @@ func (c *courier) take() (p posted, ok, closed bool) {
 
 // post queues a message of about the given size. If the station has failed, it
 // does nothing: confirm will find out. It is safe for concurrent use.
-func (c *courier) post(message any, size int) {
-	p := posted{message, int64(min(max(size, messageBytes), courierBytes)), c.room}
+func (c *replicaStream) post(message any, size int) {
+	p := posted{message, int64(min(max(size, messageBytes), streamBytes)), c.room}
 	switch {
 	case c.room.TryAcquire(p.size):
 	case c.spare.TryAcquire(p.size):
 		p.room = c.spare
 	default:
-		stalled := time.AfterFunc(courierStall, func() { c.abandon(op.Unreachable("it stopped taking data")) })
+		stalled := time.AfterFunc(stallTimeout, func() { c.abandon(op.Unreachable("it stopped taking data")) })
 		defer stalled.Stop()
 		if c.room.Acquire(c.ctx, p.size) != nil {
 			return
@@ -156,24 +157,24 @@ func (c *courier) post(message any, size int) {
 	c.posted.Ring()
 }
 
-func (c *courier) close() {
+func (c *replicaStream) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
 	c.posted.Ring()
 }
 
-func (cs *couriers) cancel() {
-	for _, c := range cs.all {
+func (rep *replication) cancel() {
+	for _, c := range rep.all {
 		c.abandon(context.Canceled)
 	}
 }
 
 // confirm ends the streams, and waits until in each group one station has given
 // its receipt, or all have failed. It returns the indexes of the groups where all have.
-func (cs *couriers) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
-	receipts := make(chan receipt, len(cs.all))
-	for id, c := range cs.all {
+func (rep *replication) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
+	receipts := make(chan receipt, len(rep.all))
+	for id, c := range rep.all {
 		c.close()
 		context.AfterFunc(c.ctx, func() { receipts <- receipt{id, context.Cause(c.ctx)} })
 	}
@@ -196,8 +197,8 @@ func (cs *couriers) confirm(ctx context.Context, groups [][]member.ID) (failed [
 		select {
 		case r := <-receipts:
 			if ended[r.from] = r.err; r.err != errDelivered && ctx.Err() == nil {
-				cs.s.x.Health.Failed(r.from)
-				cs.s.log.Warn("a station did not take its copy", "peer", r.from, "error", r.err)
+				rep.ib.x.Health.Failed(r.from)
+				rep.ib.log.Warn("a station did not take its copy", "peer", r.from, "error", r.err)
 			}
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
@@ -208,32 +209,32 @@ func (cs *couriers) confirm(ctx context.Context, groups [][]member.ID) (failed [
 // maxStandIns bounds how many more stations are tried for a copy once its custodians have failed.
 const maxStandIns = 8
 
-// secure makes sure that each of some items is on a second station. cs has
+// secure makes sure that each of some items is on a second station. rep has
 // carried item i to groups[i]. Where none of those confirms, it has resend give
 // the item to the next stations in the order of its key.
-func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i int) []byte, resend func(c *courier, i int) error) error {
-	s := cs.s
+func (rep *replication) secure(ctx context.Context, groups [][]member.ID, key func(i int) []byte, resend func(c *replicaStream, i int) error) error {
+	ib := rep.ib
 	items, tried := make([]int, len(groups)), slices.Clone(groups)
 	for i := range items {
 		items[i] = i
 	}
 	for attempt := 0; ; attempt++ {
-		failed, err := cs.confirm(ctx, groups)
-		if err != nil || len(failed) == 0 || !s.needsCopy() {
+		failed, err := rep.confirm(ctx, groups)
+		if err != nil || len(failed) == 0 || len(peers.Others(ib.x)) == 0 {
 			return err
 		}
-		cs, groups = &couriers{s: s, method: cs.method, all: map[member.ID]*courier{}}, nil
+		rep, groups = &replication{ib: ib, method: rep.method, all: map[member.ID]*replicaStream{}}, nil
 		for n, f := range failed {
 			i := items[f]
-			untried := slices.DeleteFunc(s.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })
+			untried := slices.DeleteFunc(ib.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })
 			if len(untried) == 0 || 2*attempt >= maxStandIns {
-				cs.cancel()
+				rep.cancel()
 				return op.Unreachable("no second station would take a copy")
 			}
 			group := untried[:min(2, len(untried))]
 			for _, id := range group {
-				if err := resend(cs.to(id), i); err != nil {
-					cs.cancel()
+				if err := resend(rep.to(id), i); err != nil {
+					rep.cancel()
 					return err
 				}
 			}
@@ -245,16 +246,27 @@ func (cs *couriers) secure(ctx context.Context, groups [][]member.ID, key func(i
 
 // copyHolders returns the other stations that should get a copy of what lies under
 // key: its custodians that are up, and then stand-ins until it is on so many stations.
-func (s *Station) copyHolders(key []byte, down []member.ID, atLeast int) (ids []member.ID) {
+func (ib *Inbox) copyHolders(key []byte, down []member.ID, atLeast int) (ids []member.ID) {
 	up := 0
-	for i, id := range s.roster().Rank(key) {
+	for i, id := range ib.roster().Rank(key) {
 		if i >= member.Copies && up >= atLeast {
 			break
 		}
-		if id == s.self {
+		if id == ib.self {
 			up++
-		} else if !s.x.Health.Down(id) && !slices.Contains(down, id) {
+		} else if !ib.x.Health.Down(id) && !slices.Contains(down, id) {
 			ids, up = append(ids, id), up+1
+		}
+	}
+	return ids
+}
+
+// standIns returns the other stations in a key's order, those that seem to be up first.
+func (ib *Inbox) standIns(key []byte) []member.ID {
+	var ids []member.ID
+	for _, id := range ib.x.Health.UpFirst(ib.roster().Rank(key)) {
+		if id != ib.self {
+			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -1,4 +1,4 @@
-package station
+package inbox
 
 import (
 	"context"
@@ -18,10 +18,10 @@ const basesAtOnce = 16
 
 // stranded returns the runs whose past is neither among the others, nor in this station's heads or
 // the held roots. A doubted run's claims need proof; for the others it is enough that their numbers are there.
-func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info, doubted func(history.Info) bool) (stranded map[chunk.Hash]bool, why string, err error) {
+func (ib *Inbox) stranded(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info, doubted func(history.Info) bool) (stranded map[chunk.Hash]bool, why string, err error) {
 	stranded, why = map[chunk.Hash]bool{}, "commits that are neither settled nor in this call"
-	lost := s.holdBases(ctx, slices.DeleteFunc(history.BasesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) }))
-	for _, h := range s.heads.list() {
+	lost := ib.holdBases(ctx, slices.DeleteFunc(history.BasesOf(runs), func(h chunk.Hash) bool { return slices.Contains(held, h) }))
+	for _, h := range ib.host.Heads() {
 		held = append(slices.Clip(held), h.Hash)
 	}
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r history.Info) bool {
@@ -30,20 +30,20 @@ func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.
 		}
 		return stranded[r.Hash]
 	})
-	needs, err := s.needsOf(ctx, head, held, runs, doubted)
+	needs, err := ib.needsOf(ctx, head, held, runs, doubted)
 	if err != nil {
 		return nil, "", err
 	}
 	// By numbers, a run may seem to be served by another branch than the one that is stranded.
 	for {
-		founded, err := s.founded(op.WithTimeout(ctx, peers.LearnTimeout), held, runs, needs)
+		founded, err := ib.founded(op.WithTimeout(ctx, peers.LearnTimeout), held, runs, needs)
 		if err != nil {
 			return nil, "", err
 		}
 		for _, r := range runs {
 			stranded[r.Hash] = true
 		}
-		ready, waiting, err := history.Order(ctx, s.shop.Reader, head, founded, held...)
+		ready, waiting, err := history.Order(ctx, ib.shop.Reader, head, founded, held...)
 		for _, p := range ready {
 			stranded[p.Hash] = false
 		}
@@ -55,7 +55,7 @@ func (s *Station) stranded(ctx context.Context, head history.Root, held []chunk.
 }
 
 // needsOf returns, by run, the commit before it and, if it is doubted, the claims that the held roots may not meet.
-func (s *Station) needsOf(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info, doubted func(history.Info) bool) (map[chunk.Hash][]history.Tip, error) {
+func (ib *Inbox) needsOf(ctx context.Context, head history.Root, held []chunk.Hash, runs []history.Info, doubted func(history.Info) bool) (map[chunk.Hash][]history.Tip, error) {
 	needs, ofBase := map[chunk.Hash][]history.Tip{}, map[chunk.Hash][]history.Tip{}
 	for _, h := range held {
 		ofBase[h] = nil
@@ -69,7 +69,7 @@ func (s *Station) needsOf(ctx context.Context, head history.Root, held []chunk.H
 			claims, known := ofBase[h]
 			if !known {
 				var err error
-				if claims, err = s.kin.Claims(ctx, head, h); err != nil {
+				if claims, err = ib.kin.Claims(ctx, head, h); err != nil {
 					return nil, err
 				}
 			}
@@ -80,14 +80,14 @@ func (s *Station) needsOf(ctx context.Context, head history.Root, held []chunk.H
 }
 
 // founded returns the runs all of whose needs are proved to be in the roots, or in other such runs.
-func (s *Station) founded(ctx context.Context, roots []chunk.Hash, runs []history.Info, needs map[chunk.Hash][]history.Tip) (founded []history.Part, err error) {
+func (ib *Inbox) founded(ctx context.Context, roots []chunk.Hash, runs []history.Info, needs map[chunk.Hash][]history.Tip) (founded []history.Part, err error) {
 	waiters, lacks := map[history.Tip][]history.Info{}, map[chunk.Hash]int{}
 	for _, r := range runs {
 		for _, t := range needs[r.Hash] {
 			waiters[t], lacks[r.Hash] = append(waiters[t], r), lacks[r.Hash]+1
 		}
 	}
-	brings, elsewhere := s.brought(ctx, runs, waiters)
+	brings, elsewhere := ib.brought(ctx, runs, waiters)
 	supply := func(tips []history.Tip) {
 		for _, t := range tips {
 			for _, r := range waiters[t] {
@@ -98,7 +98,7 @@ func (s *Station) founded(ctx context.Context, roots []chunk.Hash, runs []histor
 			delete(waiters, t)
 		}
 	}
-	settled, err := s.settledIn(ctx, roots, elsewhere)
+	settled, err := ib.settledIn(ctx, roots, elsewhere)
 	supply(settled)
 	for i := 0; i < len(founded); i++ {
 		supply(brings[founded[i].Hash])
@@ -107,7 +107,7 @@ func (s *Station) founded(ctx context.Context, roots []chunk.Hash, runs []histor
 }
 
 // brought returns the wanted commits that each run has, and those that none has.
-func (s *Station) brought(ctx context.Context, runs []history.Info, wanted map[history.Tip][]history.Info) (brings map[chunk.Hash][]history.Tip, elsewhere []history.Tip) {
+func (ib *Inbox) brought(ctx context.Context, runs []history.Info, wanted map[history.Tip][]history.Info) (brings map[chunk.Hash][]history.Tip, elsewhere []history.Tip) {
 	brings, ending, byWriter := map[chunk.Hash][]history.Tip{}, map[history.Tip][]chunk.Hash{}, history.ByWriter(runs)
 	for _, r := range runs {
 		ending[r.LastTip()] = append(ending[r.LastTip()], r.Hash)
@@ -118,7 +118,7 @@ func (s *Station) brought(ctx context.Context, runs []history.Info, wanted map[h
 			if len(ending[t]) > 0 {
 				break
 			}
-			if r.First <= t.Seq && t.Seq < r.Last && r.Agrees(t) && s.shop.CheckEnd(ctx, history.Part{Info: r, From: r.First, To: t.Seq, End: t.Hash}) == nil {
+			if r.First <= t.Seq && t.Seq < r.Last && r.Agrees(t) && ib.shop.CheckEnd(ctx, history.Part{Info: r, From: r.First, To: t.Seq, End: t.Hash}) == nil {
 				holders = append(holders, r.Hash)
 			}
 		}
@@ -133,31 +133,31 @@ func (s *Station) brought(ctx context.Context, runs []history.Info, wanted map[h
 }
 
 // settledIn returns those of the commits that one of the roots is proved to hold.
-func (s *Station) settledIn(ctx context.Context, roots []chunk.Hash, tips []history.Tip) ([]history.Tip, error) {
+func (ib *Inbox) settledIn(ctx context.Context, roots []chunk.Hash, tips []history.Tip) ([]history.Tip, error) {
 	lacking := tips
 	for _, h := range roots {
-		root, err := history.LoadRoot(ctx, s.shop.Reader, h)
+		root, err := history.LoadRoot(ctx, ib.shop.Reader, h)
 		if err != nil {
 			return nil, err
 		}
-		lacking, _ = s.kin.Lacks(ctx, root, lacking) // what can't be proved is lacking
+		lacking, _ = ib.kin.Lacks(ctx, root, lacking) // what can't be proved is lacking
 	}
 	return history.WithoutTips(tips, lacking), nil
 }
 
-// holdBases is holdBase for roots that may not exist. It waits for all of them together, and returns the failures.
-func (s *Station) holdBases(ctx context.Context, roots []chunk.Hash) map[chunk.Hash]error {
-	ctx, patience := op.Wait(op.WithTimeout(ctx, peers.LearnTimeout))
-	defer patience.End()
+// holdBases is HoldBase for roots that may not exist. It waits for all of them together, and returns the failures.
+func (ib *Inbox) holdBases(ctx context.Context, roots []chunk.Hash) map[chunk.Hash]error {
+	ctx, wait := op.Wait(op.WithTimeout(ctx, peers.LearnTimeout))
+	defer wait.End()
 	failures := map[chunk.Hash]error{}
 	var mu sync.Mutex
 	var g errgroup.Group
 	g.SetLimit(basesAtOnce)
 	for _, h := range roots {
 		g.Go(func() error {
-			_, err := s.holdBase(ctx, h)
+			err := ib.host.HoldBase(ctx, h)
 			if err == nil {
-				patience.Advanced()
+				wait.Advanced()
 			}
 			mu.Lock()
 			defer mu.Unlock()

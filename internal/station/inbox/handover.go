@@ -1,4 +1,4 @@
-package station
+package inbox
 
 import (
 	"cmp"
@@ -19,26 +19,26 @@ import (
 	"tidewater/internal/settle"
 )
 
-// An intake takes a boat's runs. Each block is stored, relayed to its run's
+// An Upload takes a boat's runs. Each block is stored, relayed to its run's
 // custodians, checked and sorted while the next is on the wire, so that little
 // is left to do when the last arrives. All checks happen here: applying a
 // commit never refuses.
-type intake struct {
-	s      *Station
+type Upload struct {
+	ib     *Inbox
 	stream *link.Stream
 	lot    *settle.Lot
 	bulk   bool
-	*upload
+	*Progress
 
-	couriers *couriers
-	holders  map[string][]member.ID // by the runs' keys
-	runs     []*takenRun
+	replication *replication
+	holders     map[string][]member.ID // by the runs' keys
+	runs        []*takenRun
 }
 
-// upload is how far an intake has come.
-type upload struct {
-	moved    atomic.Bool  // since the boat was last told so
-	received atomic.Int64 // bytes
+// Progress is how far an upload has come.
+type Progress struct {
+	Moved    atomic.Bool  // since the boat was last told so
+	Received atomic.Int64 // bytes
 }
 
 type takenRun struct {
@@ -46,8 +46,13 @@ type takenRun struct {
 	author member.Member
 }
 
-// take reads the pieces of the listed runs, and checks those that aren't settled.
-func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
+// NewUpload returns an upload that adds its edits to a lot. It must be closed. A bulk one gives way to small ones.
+func (ib *Inbox) NewUpload(stream *link.Stream, lot *settle.Lot, progress *Progress, bulk bool) *Upload {
+	return &Upload{ib: ib, stream: stream, lot: lot, Progress: progress, bulk: bulk}
+}
+
+// Take reads the pieces of the listed runs, and checks those that aren't settled.
+func (u *Upload) Take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(op.Workers())
 	isSettled := map[chunk.Hash]bool{}
@@ -56,7 +61,7 @@ func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []
 	}
 	var err error
 	for _, l := range listed {
-		if err = in.takeRun(ctx, g, l, isSettled[l.Hash]); err != nil {
+		if err = u.takeRun(ctx, g, l, isSettled[l.Hash]); err != nil {
 			break
 		}
 	}
@@ -64,29 +69,29 @@ func (in *intake) take(ctx context.Context, listed []exchange.Listed, settled []
 }
 
 // piece returns the next chunk of the upload, which must have hash h, and stores it.
-func (in *intake) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
+func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
 	if ctx.Err() != nil {
 		return c, false, context.Cause(ctx)
 	}
 	var p exchange.Piece
-	if err := in.stream.Recv(&p); err != nil || p.Settled {
+	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
-	in.moved.Store(true)
-	in.received.Add(int64(len(p.Data)))
+	u.Moved.Store(true)
+	u.Received.Add(int64(len(p.Data)))
 	if len(p.Data) == 0 {
-		c, err = chunk.GetOne(ctx, in.s.store, h)
+		c, err = chunk.GetOne(ctx, u.ib.store, h)
 	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {
 		err = op.BadInput("something else came in place of chunk %s", h.Short())
 	}
 	if err != nil {
 		return c, false, err
 	}
-	return c, false, in.s.store.PutFrame(chunk.Raw(c))
+	return c, false, u.ib.store.PutFrame(chunk.Raw(c))
 }
 
-func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l exchange.Listed, settled bool) error {
-	c, skipped, err := in.piece(ctx, l.Hash)
+func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchange.Listed, settled bool) error {
+	c, skipped, err := u.piece(ctx, l.Hash)
 	if err != nil || skipped && settled {
 		return err
 	} else if skipped {
@@ -96,7 +101,7 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 	if err != nil {
 		return op.BadInput("%w", err)
 	}
-	author, err := exchange.Author(in.s.x.Self.Atlas(), run)
+	author, err := exchange.Author(u.ib.x.Self.Atlas(), run)
 	if err != nil {
 		return err
 	}
@@ -108,12 +113,12 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 	defer close(blocks)
 	if !settled {
 		taken := &takenRun{author: author}
-		in.runs, relay = append(in.runs, taken), in.relayTo(run.Key())
-		checkers.Go(func() error { return in.check(ctx, l.Hash, run, blocks, taken) })
+		u.runs, relay = append(u.runs, taken), u.relayTo(run.Key())
+		checkers.Go(func() error { return u.check(ctx, l.Hash, run, blocks, taken) })
 	}
 	relay(c)
 	for _, h := range run.Blocks {
-		block, skipped, err := in.piece(ctx, h)
+		block, skipped, err := u.piece(ctx, h)
 		if err != nil {
 			return err
 		} else if skipped {
@@ -126,23 +131,23 @@ func (in *intake) takeRun(ctx context.Context, checkers *errgroup.Group, l excha
 }
 
 // relayTo returns a function that passes a chunk on to the custodians of a key.
-func (in *intake) relayTo(key []byte) func(chunk.Chunk) {
-	if in.couriers == nil {
-		in.couriers, in.holders = in.s.newCouriers(relayMethod(in.bulk)), map[string][]member.ID{}
+func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
+	if u.replication == nil {
+		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk)), map[string][]member.ID{}
 	}
-	if _, ok := in.holders[string(key)]; !ok {
-		in.holders[string(key)] = in.s.copyHolders(key, nil, member.Copies)
+	if _, ok := u.holders[string(key)]; !ok {
+		u.holders[string(key)] = u.ib.copyHolders(key, nil, member.Copies)
 	}
 	return func(c chunk.Chunk) {
-		for _, id := range in.holders[string(key)] {
-			in.couriers.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
+		for _, id := range u.holders[string(key)] {
+			u.replication.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
 		}
 	}
 }
 
 // check validates a run's edits and adds them to the lot, as its blocks reach the store.
-func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
-	w := in.s.shop.NewLotWriter(in.lot)
+func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
+	w := u.ib.shop.NewLotWriter(u.lot)
 	w.Start(h)
 	defer func() { err = cmp.Or(err, w.Close()) }()
 	var writeErr error
@@ -155,13 +160,13 @@ func (in *intake) check(ctx context.Context, h chunk.Hash, run *history.Run, blo
 	}
 	replay, checked := history.NewReplay(run), 0
 	for b := range blocks {
-		n, err := in.readBlocks(ctx, b, blocks, func(edits []record.Edit) error { return settle.ReadEdits(replay, edits, add) })
+		n, err := u.readBlocks(ctx, b, blocks, func(edits []record.Edit) error { return settle.ReadEdits(replay, edits, add) })
 		if bad, ok := errors.AsType[badEdits](err); ok {
 			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), bad.error))
 		} else if err != nil {
 			return err
 		}
-		in.moved.Store(true)
+		u.Moved.Store(true)
 		checked += n
 	}
 	if checked < len(run.Blocks) {
@@ -181,23 +186,23 @@ type badEdits struct{ error }
 // readBlocks passes f the edits of the first block, and of those that are waiting
 // behind it, as all are when an upload is resumed here. It decodes them together, as far
 // as the station's room for decoded blocks allows, and returns how many there were.
-func (in *intake) readBlocks(ctx context.Context, first chunk.Hash, waiting <-chan chunk.Hash, f func([]record.Edit) error) (int, error) {
-	s, hashes := in.s, []chunk.Hash{first}
-	if in.bulk {
-		if err := s.decoded.Acquire(ctx, 1); err != nil {
+func (u *Upload) readBlocks(ctx context.Context, first chunk.Hash, waiting <-chan chunk.Hash, f func([]record.Edit) error) (int, error) {
+	ib, hashes := u.ib, []chunk.Hash{first}
+	if u.bulk {
+		if err := ib.decoded.Acquire(ctx, 1); err != nil {
 			return 0, context.Cause(ctx)
 		}
-		defer func() { s.decoded.Release(int64(len(hashes))) }()
-		for len(waiting) > 0 && s.decoded.TryAcquire(1) {
+		defer func() { ib.decoded.Release(int64(len(hashes))) }()
+		for len(waiting) > 0 && ib.decoded.TryAcquire(1) {
 			hashes = append(hashes, <-waiting)
 		}
 	}
-	blocks, err := s.store.Get(ctx, hashes)
+	blocks, err := ib.store.Get(ctx, hashes)
 	if err != nil {
 		return 0, err
 	}
 	do := func(step func() error) error {
-		return s.scheduler.Do(ctx, in.bulk, func() error {
+		return ib.scheduler.Do(ctx, u.bulk, func() error {
 			if err := step(); err != nil {
 				return badEdits{err}
 			}
@@ -218,32 +223,32 @@ func (in *intake) readBlocks(ctx context.Context, first chunk.Hash, waiting <-ch
 	return len(blocks), err
 }
 
-// secure returns once the runs are on this station's disk and on one more.
-func (in *intake) secure(ctx context.Context, runs []history.Info) error {
-	if in.couriers == nil {
+// Secure returns once the runs are on this station's disk and on one more.
+func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
+	if u.replication == nil {
 		return nil
 	}
-	cs := in.couriers
-	in.couriers = nil
+	rep := u.replication
+	u.replication = nil
 	groups := make([][]member.ID, len(runs))
 	for i := range runs {
-		groups[i] = in.holders[string(runs[i].Key())]
+		groups[i] = u.holders[string(runs[i].Key())]
 		for _, id := range groups[i] {
-			cs.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
+			rep.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
 		}
 	}
 	admitted := make(chan error, 1)
-	go func() { admitted <- in.s.admit(runs) }()
-	err := in.s.secureRuns(ctx, cs, runs, groups)
+	go func() { admitted <- u.ib.admit(runs) }()
+	err := u.ib.secureRuns(ctx, rep, runs, groups)
 	if err = errors.Join(err, <-admitted); err != nil {
 		return fmt.Errorf("hand over: %w", err)
 	}
 	return nil
 }
 
-// close stops relaying runs that were never secured.
-func (in *intake) close() {
-	if in.couriers != nil {
-		in.couriers.cancel()
+// Close stops relaying runs that were never secured.
+func (u *Upload) Close() {
+	if u.replication != nil {
+		u.replication.cancel()
 	}
 }

@@ -1,4 +1,4 @@
-package station
+package inbox
 
 import (
 	"context"
@@ -18,25 +18,25 @@ import (
 // maxDescribed bounds the descriptions of one call's runs, which must fit in one message and one batch.
 const maxDescribed = 48 << 20
 
-// A verdict is what becomes of an upload's runs.
-type verdict struct {
-	accepted []history.Info
-	refused  []exchange.Refusal
-	deferred []record.Writer // whose carried runs build on something that isn't to be had
-	// stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
-	stranded error
+// A Verdict is what becomes of an upload's runs.
+type Verdict struct {
+	Accepted []history.Info
+	Refused  []exchange.Refusal
+	Deferred []record.Writer // whose carried runs build on something that isn't to be had
+	// Stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
+	Stranded error
 }
 
-// judge decides which runs are taken over. held is the roots that the call's result must hold.
-func (in *intake) judge(ctx context.Context, head history.Root, held, carried []chunk.Hash) (v verdict, err error) {
+// Judge decides which runs are taken over. held is the roots that the call's result must hold.
+func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []chunk.Hash) (v Verdict, err error) {
 	described := 0
-	for _, r := range in.runs {
+	for _, r := range u.runs {
 		described += len(history.Marshal(r.info))
 	}
 	if described > maxDescribed {
 		return v, op.BadInput("the call has too many commits")
 	}
-	if err := in.refuse(ctx, head, &v); err != nil || len(v.accepted) == 0 {
+	if err := u.refuse(ctx, head, &v); err != nil || len(v.Accepted) == 0 {
 		return v, err
 	}
 	isCarried := map[chunk.Hash]bool{}
@@ -44,60 +44,60 @@ func (in *intake) judge(ctx context.Context, head history.Root, held, carried []
 		isCarried[h] = true
 	}
 	// A boat has proved that its head holds the past of its pending commits. If it lies, only its own call waits.
-	stranded, why, err := in.s.stranded(ctx, head, held, v.accepted, func(r history.Info) bool { return isCarried[r.Hash] })
+	stranded, why, err := u.ib.stranded(ctx, head, held, v.Accepted, func(r history.Info) bool { return isCarried[r.Hash] })
 	if err != nil {
 		return v, err
 	}
-	v.accepted = slices.DeleteFunc(v.accepted, func(r history.Info) bool { return stranded[r.Hash] })
-	for _, r := range in.runs {
+	v.Accepted = slices.DeleteFunc(v.Accepted, func(r history.Info) bool { return stranded[r.Hash] })
+	for _, r := range u.runs {
 		if !stranded[r.info.Hash] {
 			continue
 		}
 		if isCarried[r.info.Hash] {
-			v.deferred = append(v.deferred, r.info.Writer)
-		} else if v.stranded == nil {
-			v.stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as it builds on %s; "+
+			v.Deferred = append(v.Deferred, r.info.Writer)
+		} else if v.Stranded == nil {
+			v.Stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as it builds on %s; "+
 				"sync again when a peer that has them is online", r.info.First, r.info.Writer, why)
 		}
 	}
-	if len(v.accepted) == 0 {
-		return v, v.stranded
+	if len(v.Accepted) == 0 {
+		return v, v.Stranded
 	}
 	return v, nil
 }
 
 // refuse turns away the runs of revoked members, unless another member's commit builds on them.
-func (in *intake) refuse(ctx context.Context, head history.Root, v *verdict) error {
-	roster := in.s.roster()
-	needed, err := in.builtOn(ctx, roster, head)
+func (u *Upload) refuse(ctx context.Context, head history.Root, v *Verdict) error {
+	roster := u.ib.roster()
+	needed, err := u.builtOn(ctx, roster, head)
 	if err != nil {
 		return err
 	}
-	for _, r := range in.runs {
+	for _, r := range u.runs {
 		if w := r.info.Writer; roster.Revoked(r.author) && needed[w] < r.info.First {
-			v.refused = append(v.refused, exchange.Refusal{Writer: w, Reason: "its author has been revoked"})
+			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: "its author has been revoked"})
 		} else {
-			v.accepted = append(v.accepted, r.info)
+			v.Accepted = append(v.Accepted, r.info)
 		}
 	}
 	return nil
 }
 
 // builtOn returns each revoked writer's last commit that head lacks, and that is in the past of a current member's run.
-func (in *intake) builtOn(ctx context.Context, roster *member.Roster, head history.Root) (map[record.Writer]uint64, error) {
+func (u *Upload) builtOn(ctx context.Context, roster *member.Roster, head history.Root) (map[record.Writer]uint64, error) {
 	revoked := map[record.Writer]bool{}
-	for _, r := range in.runs {
+	for _, r := range u.runs {
 		revoked[r.info.Writer] = roster.Revoked(r.author)
 	}
 	var claims []history.Tip
-	for _, r := range in.runs {
+	for _, r := range u.runs {
 		for _, t := range r.info.Parent.Tips {
 			if revoked[t.Writer] && !revoked[r.info.Writer] {
 				claims = append(claims, t)
 			}
 		}
 	}
-	lacking, err := in.s.kin.Lacks(ctx, head, claims)
+	lacking, err := u.ib.kin.Lacks(ctx, head, claims)
 	needed := map[record.Writer]uint64{}
 	for _, t := range lacking {
 		needed[t.Writer] = max(needed[t.Writer], t.Seq)

@@ -1,22 +1,27 @@
-package station
+package inbox
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/record"
 )
 
+func runOf(writer byte) history.Info {
+	return history.Info{Hash: chunk.Sum([]byte{writer}), Writer: record.Writer{writer}}
+}
+
 func TestOneHolderOffersARunUnlessItFailsTo(t *testing.T) {
-	var s Station
-	runs, start := []history.Info{firstRun(1, "one", history.Version{}), firstRun(2, "other", history.Version{})}, time.Now()
+	var ib Inbox
+	runs, start := []history.Info{runOf(1), runOf(2)}, time.Now()
 	// offered returns the writers whose runs a custodian with a turn of ten seconds offers, while another says that it has some in hand.
 	offered := func(at time.Duration, inHand ...byte) (writers []byte) {
-		groups := s.inbox.overdue(start.Add(at), runs, func(history.Info) time.Duration { return 10 * time.Second })
-		for _, group := range s.inbox.leave(start.Add(at), groups, func(w record.Writer) bool { return slices.Contains(inHand, w[0]) }) {
+		groups := ib.overdue(start.Add(at), runs, func(history.Info) time.Duration { return 10 * time.Second })
+		for _, group := range ib.leave(start.Add(at), groups, func(w record.Writer) bool { return slices.Contains(inHand, w[0]) }) {
 			writers = append(writers, group[0].Writer[0])
 		}
 		slices.Sort(writers)
@@ -31,29 +36,29 @@ func TestOneHolderOffersARunUnlessItFailsTo(t *testing.T) {
 	want("at first", offered(0))
 	want("before its turn", offered(9*time.Second))
 	want("with one in another's hand", offered(10*time.Second, 1), 2)
-	done := s.inbox.begin(runs[1:])
+	done := ib.Begin(runs[1:])
 	want("with that one waiting for another turn, and the other under way", offered(19*time.Second))
 	done()
 	want("once both requests have ended", offered(20*time.Second), 1, 2)
-	want("with both in another's hand", offered(inHandPatience-10*time.Second, 1, 2))
-	want("when they have been for too long", offered(inHandPatience, 1, 2), 1, 2)
+	want("with both in another's hand", offered(inHandTimeout-10*time.Second, 1, 2))
+	want("when they have been for too long", offered(inHandTimeout, 1, 2), 1, 2)
 }
 
 func TestARunIsInHandOnlyWhileItsRequestGetsSomewhere(t *testing.T) {
-	var s Station
-	runs := []history.Info{firstRun(1, "one", history.Version{})}
+	var ib Inbox
+	runs := []history.Info{runOf(1)}
 	want := func(when string, inHand ...record.Writer) {
 		t.Helper()
-		if got, _ := s.serveInHand(t.Context(), member.Member{}, []record.Writer{{1}, {2}}); !slices.Equal(got, inHand) {
+		if got, _ := ib.serveInHand(t.Context(), member.Member{}, []record.Writer{{1}, {2}}); !slices.Equal(got, inHand) {
 			t.Errorf("%s, the writers in hand are %v", when, got)
 		}
 	}
 	want("at first")
-	first, second := s.inbox.begin(runs), s.inbox.begin(runs)
+	first, second := ib.Begin(runs), ib.Begin(runs)
 	want("with two requests", runs[0].Writer)
-	s.inbox.note(runs, "a group is down")
+	ib.Note(runs, "a group is down")
 	want("while they wait")
-	s.inbox.note(runs, "")
+	ib.Note(runs, "")
 	first()
 	want("with one request left", runs[0].Writer)
 	second()
