@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -323,7 +324,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
-	most := scatteredRuns * len(f.succession())
+	most := scatteredRuns * (len(f.roster().Succession()) + 1)
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
 	}
@@ -394,9 +395,9 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
 	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
-	var copies *copyNews
+	var copies *broadcast.CopyNews
 	if len(a.Locations) > 0 {
-		copies = &copyNews{builder.HintsOf(a.Locations), a.Bases}
+		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
 	}
 	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
 	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
+	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
@@ -158,7 +159,7 @@ func (l *largeFleet) settle() {
 		run := history.Info{Hash: l.hash(), First: 1, Last: 1, Tip: l.hash(), Parent: history.Settled(base.Hash), Edits: 100_000}
 		offer.Runs, plan.Parts = append(offer.Runs, run), append(plan.Parts, run.Whole())
 	}
-	l.machine.Got(0, l.succession()[9], epoch.Up{Offer: &offer})
+	l.machine.Got(0, l.roster().Succession()[9], epoch.Up{Offer: &offer})
 	for actions := l.out.Take(); len(actions) > 0; actions = append(actions[1:], l.out.Take()...) {
 		switch a := actions[0].(type) {
 		case epoch.Plan:
@@ -193,7 +194,7 @@ func (l *largeFleet) settle() {
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
 			l.time("meanwhile", func() { l.driver.readAhead(ctx, a.Root.Top) })
-			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &copyNews{Built: builder.HintsOf(a.Locations)}}), base)
+			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -131,7 +132,7 @@ func (d *driver) dial(to member.ID) {
 	d.dialled[to] = m
 	d.spawn(func(context.Context) {
 		defer cancel()
-		d.noteFailure(ctx, to, d.follow(ctx, to, m))
+		peers.NoteFailure(ctx, d.x, to, d.follow(ctx, to, m))
 		d.stepOn(d.dialled, to, m, epoch.Broke{To: to})
 	})
 }
@@ -227,4 +228,13 @@ func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...
 		}
 	}
 	return nil
+}
+
+// distance is the round trip to a station, in steps that jitter doesn't change. Without a connection it is far.
+func (s *Station) distance(id member.ID) time.Duration {
+	rtt := s.x.Node.RTT(id)
+	if rtt == 0 && id != s.self {
+		return peers.PingTimeout
+	}
+	return rtt.Truncate(20 * time.Millisecond)
 }

@@ -25,6 +25,9 @@ func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
 func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
+func (h host) CaughtUp() bool                { return h.s.caughtUp() }
+func (h host) Whole() bool                   { return h.s.custody.Whole() && h.s.restIsCopied() }
+func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 
 func (h host) Replay(ctx context.Context, base, root history.Root) error {
@@ -33,6 +36,10 @@ func (h host) Replay(ctx context.Context, base, root history.Root) error {
 
 func (h host) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
 	return h.s.hear(ctx, heads, from)
+}
+
+func (h host) Learn(ctx context.Context, root history.Root, from member.ID) error {
+	return h.s.learn(ctx, root, from)
 }
 
 func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) error {

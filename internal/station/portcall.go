@@ -290,7 +290,7 @@ func (c *call) pad(ctx context.Context) {
 	c.logMu.Lock()
 	sent := c.logBytes
 	c.logMu.Unlock()
-	for step := 12 << 10; rtt >= nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
+	for step := 12 << 10; rtt >= peers.Nearby && len(c.hello.Runs) > 0 && !c.hello.Prefetch && sent+step <= mostPadding; {
 		if int64(sent+step) <= 2*c.Received.Load()+40*min(c.hello.Edits, 1000) { // before the first block is in, go by the edits
 			if c.stream.Send(exchange.Notice{Padding: make([]byte, step)}) != nil {
 				return

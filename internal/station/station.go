@@ -10,7 +10,7 @@ package station
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,8 +21,10 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
@@ -37,15 +39,14 @@ type Station struct {
 	store *chunk.Store
 	log   *slog.Logger
 	self  member.ID
-	life  uint64 // tells this start of the station from any other
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
 	tasks *task.Group
 
 	heads     heads
-	pulse     pulse
-	feed      feed
+	heartbeat *heartbeat.Monitor
+	broadcast *broadcast.Relay
 	witness   witness
 	inbox     *inbox.Inbox
 	builder   *builder.Builder
@@ -59,12 +60,14 @@ type Station struct {
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
-	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
+	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
+	s.broadcast = broadcast.New(x, s.kin, s.custody, host{s})
+	s.heartbeat = heartbeat.New(x, s.kin, s.broadcast, s.tasks, host{s})
 	s.metrics, s.opened = newMetrics(), time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
@@ -86,21 +89,18 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
 	s.custody.Serve()
-	link.HandleCall(x.Node, pingMethod, s.servePing)
+	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
 	s.inbox.Serve()
-	x.Node.Handle(feedMethod, s.serveFeed)
+	s.broadcast.Serve()
 	s.builder.Serve()
-	for _, bulk := range []bool{false, true} {
-		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
-	}
 
 	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inbox.Loop, s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop,
-		s.custody.CheckLoop, s.inbox.CopyLoop,
+		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
+		s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}
@@ -133,3 +133,12 @@ func (s *Station) others() []member.ID { return peers.Others(s.x) }
 
 // Head returns the newest settled root that this station knows.
 func (s *Station) Head() history.Root { return s.heads.list()[0] }
+
+// Sequencer returns the sequencer that this station follows or, while there is none, the likeliest one.
+func (s *Station) Sequencer() member.ID {
+	if id := s.driver.sequencer.Load(); id != nil && !id.IsZero() {
+		return *id
+	}
+	ids := peers.Succession(s.x)
+	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
+}

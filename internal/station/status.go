@@ -56,14 +56,14 @@ func (s *Station) Status(ctx context.Context) Status {
 	}
 	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
 	asked, vouched := s.others(), true
-	if s.inLargeFleet() && st.Sequencer != s.self {
-		if asked, vouched = []member.ID{st.Sequencer}, s.pulse.lastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
+	if s.heartbeat.InLargeFleet() && st.Sequencer != s.self {
+		if asked, vouched = []member.ID{st.Sequencer}, s.heartbeat.LastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
 			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Sequencer)
 		}
 	}
 	st.AllWhole = st.Whole && caughtUp && vouched && s.restIsCopied()
 	for _, id := range asked {
-		if why := s.whyIncomplete(id); why != "" {
+		if why := s.heartbeat.WhyIncomplete(id); why != "" {
 			wait("station %s %s", id, why)
 			st.AllWhole = false
 		}
@@ -87,17 +87,4 @@ func (s *Station) whyNotCaughtUp() string {
 	}
 	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v, and syncs that need its vote are not fresh; "+
 		"start those stations, or retire any that is lost for good", awaited)
-}
-
-// whyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
-func (s *Station) whyIncomplete(id member.ID) string {
-	switch last := s.pulse.lastFrom(id); {
-	case s.x.Health.Down(id):
-		return "is down"
-	case !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head():
-		return "is still fetching its share, or has commits that are not settled yet"
-	case !last.CaughtUp:
-		return "has not caught up, so it can't vote; its status says why"
-	}
-	return ""
 }

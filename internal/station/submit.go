@@ -115,7 +115,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
 	if f.Answer.Spreading {
-		s.awaitFrames(ctx, root, epoch.SpreadTime)
+		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}
 	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
 	if err := s.learn(ctx, root, f.Sequencer); err != nil {

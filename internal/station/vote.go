@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/quorum"
 )
 
@@ -21,12 +22,12 @@ type voteRequest struct {
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
-	Copies    *copyNews `cbor:",omitempty"`
+	Copies    *broadcast.CopyNews `cbor:",omitempty"`
 }
 
 // putToVote sends a root to the witnesses and, if that is cheap, to the stations that
 // wait for it. It returns as soon as the outcome is clear, and the other calls go on.
-func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *copyNews, askers []member.ID) quorum.Outcome {
+func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *broadcast.CopyNews, askers []member.ID) quorum.Outcome {
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	for _, f := range frames {
@@ -80,7 +81,7 @@ func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteReques
 
 // serveVote saves the root, casts a ballot and reads the heads. Package quorum explains why it must be in that order.
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (ballot quorum.Ballot, err error) {
-	if err := s.takeRoot(ctx, from.ID, req); err != nil {
+	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Pedigree, req.Frames, req.Copies); err != nil {
 		return ballot, err
 	}
 	w, cast := &s.witness, make(chan quorum.Ballot, 1)

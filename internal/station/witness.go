@@ -8,6 +8,8 @@ import (
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/station/heartbeat"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
 )
@@ -32,7 +34,7 @@ type witness struct {
 type recollection struct {
 	Witnesses []member.ID
 	Standing  quorum.Standing
-	Ping      ping // for its heads and roster
+	Ping      heartbeat.Ping // for its heads and roster
 }
 
 func (w *witness) init(s *Station) {
@@ -105,8 +107,6 @@ func (s *Station) witnessLoop(ctx context.Context) {
 	}
 }
 
-func (s *Station) isWitness() bool { return slices.Contains(s.roster().Witnesses(), s.self) }
-
 func (s *Station) caughtUp() bool { return readWitness(s, (*quorum.Witness).CaughtUp) }
 
 // awaitCaughtUp waits until the station has caught up, for at most d.
@@ -123,13 +123,13 @@ func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
 // recall asks one station what it knows, and saves its roster and heads.
 func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	var known quorum.Recollection
-	answer, err := probe[quorum.Lives, recollection](ctx, s, call.To, recallMethod, call.Lives)
+	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
 	if err == nil {
-		err = s.matchRoster(ctx, call.To, answer.Ping.Roster)
+		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
 	if err == nil {
 		known = quorum.Recollection{Witnesses: answer.Witnesses, Standing: answer.Standing}
-		s.takePedigrees(answer.Ping)
+		s.heartbeat.TakePedigrees(answer.Ping)
 		err = s.hear(ctx, answer.Ping.Heads, call.To)
 	}
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
@@ -144,5 +144,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 		return actions
 	})
 	// The heads are read last, so that they are no older than what is claimed for them.
-	return recollection{known.Witnesses, known.Standing, s.ownPing()}, nil
+	return recollection{known.Witnesses, known.Standing, s.heartbeat.OwnPing()}, nil
 }

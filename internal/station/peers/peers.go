@@ -3,6 +3,7 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -14,11 +15,16 @@ import (
 	"tidewater/internal/station/quorum"
 )
 
-// LearnTimeout is how long a station waits for the top tree or log of a root that it was told of.
-const LearnTimeout = 5 * time.Second
-
-// PingTimeout is how long a station waits for an answer that another gives at once if it is up.
-const PingTimeout = 5 * time.Second
+const (
+	// LearnTimeout is how long a station waits for the top tree or log of a root that it was told of.
+	LearnTimeout = 5 * time.Second
+	// PingTimeout is how long it waits for an answer that another gives at once if it is up.
+	PingTimeout = 5 * time.Second
+	// HeartbeatInterval is how often it asks who is up.
+	HeartbeatInterval = time.Second
+	// Over a shorter round trip than Nearby, neither windows nor bytes matter.
+	Nearby = 3 * time.Millisecond
+)
 
 // Others returns the stations apart from this one.
 func Others(x *exchange.Exchange) (ids []member.ID) {
@@ -90,4 +96,32 @@ func Serving(x *exchange.Exchange, methods ...string) bool {
 		family, _, _ := strings.Cut(u.Method, ".")
 		return u.Running > 0 && slices.Contains(methods, family)
 	})
+}
+
+// Succession lists the stations in the order in which they take over as sequencer. A retired one comes last in its own list.
+func Succession(x *exchange.Exchange) []member.ID {
+	return append(x.Book.Roster().Succession(), x.Self.ID())
+}
+
+// Probe makes a call that a station answers at once if it is up, and notes whether it is.
+func Probe[Req, Resp any](ctx context.Context, x *exchange.Exchange, id member.ID, method link.Method, req Req) (Resp, error) {
+	callCtx, cancel := context.WithTimeout(ctx, PingTimeout)
+	defer cancel()
+	answer, err := link.Call[Req, Resp](callCtx, x.Node, link.Target{ID: id}, method, req)
+	if err == nil {
+		x.Health.Answered(id)
+	} else if ctx.Err() == nil {
+		if !x.Health.Down(id) {
+			x.Log.Warn("a station does not answer", "peer", id, "error", err)
+		}
+		x.Health.Failed(id)
+	}
+	return answer, err
+}
+
+// NoteFailure counts an error against a station, unless it was that station's answer or this one's doing.
+func NoteFailure(ctx context.Context, x *exchange.Exchange, id member.ID, err error) {
+	if _, answered := errors.AsType[*link.RemoteError](err); err != nil && !answered && ctx.Err() == nil {
+		x.Health.Failed(id)
+	}
 }

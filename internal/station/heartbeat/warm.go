@@ -1,4 +1,4 @@
-package station
+package heartbeat
 
 import (
 	"context"
@@ -21,8 +21,6 @@ const (
 	// warmBudget is what a station sends to warm all its bulk connections, once.
 	warmBudget = 16 << 20
 	mostWarm   = 1 << 20
-	// Over a shorter round trip than this, neither windows nor bytes matter.
-	nearby = 3 * time.Millisecond
 )
 
 func warmMethod(bulk bool) link.Method {
@@ -37,27 +35,17 @@ type echo struct {
 	Padding []byte
 }
 
-func (s *Station) serveWarm(_ context.Context, _ member.Member, padding []byte) (echo, error) {
-	return echo{Life: s.life, Padding: padding}, nil
+func (m *Monitor) serveWarm(_ context.Context, _ member.Member, padding []byte) (echo, error) {
+	return echo{Life: m.life, Padding: padding}, nil
 }
 
-func (s *Station) isNearby(id member.ID) bool { return s.x.Node.RTT(id) < nearby }
-
-// distance is the round trip to a station, in steps that jitter doesn't change. Without a connection it is far.
-func (s *Station) distance(id member.ID) time.Duration {
-	rtt := s.x.Node.RTT(id)
-	if rtt == 0 && id != s.self {
-		return peers.PingTimeout
-	}
-	return rtt.Truncate(20 * time.Millisecond)
-}
-
-func (s *Station) warmLoop(ctx context.Context) {
+// WarmLoop keeps the connections open until ctx ends.
+func (m *Monitor) WarmLoop(ctx context.Context) {
 	var warmed sync.Map // station → the life in which it was
 	for {
-		rosterChanged, others := s.x.Book.Changed(), s.others()
+		rosterChanged, others := m.x.Book.Changed(), peers.Others(m.x)
 		for _, id := range others {
-			s.spawn(func(ctx context.Context) { s.warm(ctx, id, min(warmBudget/len(others), mostWarm), &warmed) })
+			m.tasks.Spawn(func(ctx context.Context) { m.warm(ctx, id, min(warmBudget/len(others), mostWarm), &warmed) })
 			if op.Sleep(ctx, 50*time.Millisecond) != nil {
 				return
 			}
@@ -68,11 +56,11 @@ func (s *Station) warmLoop(ctx context.Context) {
 	}
 }
 
-func (s *Station) warm(ctx context.Context, id member.ID, bulkBytes int, warmed *sync.Map) {
+func (m *Monitor) warm(ctx context.Context, id member.ID, bulkBytes int, warmed *sync.Map) {
 	ctx, cancel := context.WithTimeout(ctx, 2*peers.PingTimeout)
 	defer cancel()
 	call := func(bulk bool, bytes int) (echo, error) {
-		return link.Call[[]byte, echo](ctx, s.x.Node, link.Target{ID: id}, warmMethod(bulk), make([]byte, bytes))
+		return link.Call[[]byte, echo](ctx, m.x.Node, link.Target{ID: id}, warmMethod(bulk), make([]byte, bytes))
 	}
 	answer, err := call(true, 0)
 	if err != nil {
@@ -81,7 +69,7 @@ func (s *Station) warm(ctx context.Context, id member.ID, bulkBytes int, warmed 
 	if life, _ := warmed.Swap(id, answer.Life); life == answer.Life {
 		return
 	}
-	if s.isNearby(id) {
+	if m.x.Node.RTT(id) < peers.Nearby {
 		bulkBytes = 0
 	}
 	var wg sync.WaitGroup

@@ -1,4 +1,4 @@
-package station
+package broadcast
 
 import (
 	"sync/atomic"
@@ -13,23 +13,23 @@ func TestARootIsAwaitedForAsLongAsFramesCome(t *testing.T) {
 		bulletins, needed int32 // one comes every two seconds
 		want              time.Duration
 	}{
-		"a slow feed":            {5, 5, 10 * time.Second},
-		"no feed":                {0, 5, silence},
-		"a feed that breaks off": {2, 5, 4*time.Second + silence},
-		"frames of other roots":  {20, 100, longestSpread},
+		"a slow broadcast":            {5, 5, 10 * time.Second},
+		"no broadcast":                {0, 5, silence},
+		"a broadcast that breaks off": {2, 5, 4*time.Second + silence},
+		"frames of other roots":       {20, 100, longestSpread},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var f feed
+			var r Relay
 			var come atomic.Int32
 			go func() {
 				for range c.bulletins {
 					time.Sleep(2 * time.Second)
 					come.Add(1)
-					f.arrived.Ring()
+					r.arrived.Ring()
 				}
 			}()
 			began := time.Now()
-			if f.await(t.Context(), silence, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
+			if r.await(t.Context(), silence, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
 				t.Errorf("with %s it waited %v, not %v", name, time.Since(began), c.want)
 			}
 			time.Sleep(time.Minute)

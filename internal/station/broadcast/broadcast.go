@@ -1,0 +1,301 @@
+// Package broadcast spreads the top tree and log of each new root to all stations.
+//
+// Every station keeps the top tree and the log, and an epoch may rewrite all of
+// the first: megabytes, which the sequencer can't send to hundreds. It sends them
+// to the witnesses, with the vote. Every other station follows a witness or
+// another follower, and passes on what comes as it comes.
+//
+// A broadcast only saves time. What a station misses it hears of by a heartbeat, and fetches.
+package broadcast
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
+)
+
+var method = link.Method{Name: "feed", MaxBytes: 1 << 10, Idle: link.Forever}
+
+const (
+	// followersEach makes the tree of followers three deep at 290 stations.
+	followersEach = 8
+	// bulletinBytes is the unit in which frames are passed on.
+	bulletinBytes = 128 << 10
+	// A follower that is maxBulletins behind is dropped.
+	maxBulletins = 256
+	// longestSpread bounds the wait for a root whose frames were missed, while those of later roots keep coming.
+	longestSpread = 15 * time.Second
+)
+
+// A bulletin is some new nodes of top trees and logs, or a root that the sender holds whole.
+type bulletin struct {
+	Frames   []chunk.Frame    `cbor:"1,keyasint,omitempty"`
+	Root     *history.Root    `cbor:"2,keyasint,omitempty"`
+	Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
+	Copies   *CopyNews        `cbor:"4,keyasint,omitempty"` // comes before the frames of its root
+}
+
+// CopyNews is what custodians must know to copy a root's new segments. See epoch.Vote.
+type CopyNews struct {
+	Built []exchange.Built
+	Bases []history.Root
+}
+
+// A Host is the rest of the station.
+type Host interface {
+	// Head returns the newest settled root that the station knows.
+	Head() history.Root
+	// Sequencer returns the sequencer that it follows.
+	Sequencer() member.ID
+	// Hear takes in another station's heads.
+	Hear(ctx context.Context, heads []history.Root, from member.ID) error
+	// Learn takes in a root that has just been settled, durably.
+	Learn(ctx context.Context, root history.Root, from member.ID) error
+}
+
+// A Relay is one station's place in the broadcast. It is safe for concurrent use.
+type Relay struct {
+	host    Host
+	x       *exchange.Exchange
+	kin     history.Kin
+	self    member.ID
+	custody *custody.Custodian
+
+	arrived task.Bell // of frames, from upstream or with a vote
+
+	mu        sync.Mutex
+	followers map[chan bulletin]bool
+	upstream  member.ID // zero while this station follows nobody
+}
+
+// New returns a relay that follows nobody. A running station also calls Serve, and runs Loop.
+func New(x *exchange.Exchange, kin history.Kin, cu *custody.Custodian, host Host) *Relay {
+	return &Relay{host: host, x: x, kin: kin, self: x.Self.ID(), custody: cu}
+}
+
+// Serve lets other stations follow this one, until the node closes.
+func (r *Relay) Serve() { r.x.Node.Handle(method, r.serve) }
+
+// pass gives a bulletin to every follower, and waits for none.
+func (r *Relay) pass(b bulletin) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for follower := range r.followers {
+		select {
+		case follower <- b:
+		default:
+			close(follower)
+			delete(r.followers, follower)
+		}
+	}
+}
+
+func (r *Relay) passFrames(frames []chunk.Frame, copies *CopyNews) {
+	if copies != nil {
+		r.pass(bulletin{Copies: copies})
+	}
+	first, size := 0, 0
+	for i, frame := range frames {
+		if size += len(frame.Body); size >= bulletinBytes || i == len(frames)-1 {
+			r.pass(bulletin{Frames: frames[first : i+1]})
+			first, size = i+1, 0
+		}
+	}
+}
+
+func (r *Relay) follow() (bulletins chan bulletin, leave func()) {
+	bulletins = make(chan bulletin, maxBulletins)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.followers == nil {
+		r.followers = map[chan bulletin]bool{}
+	}
+	r.followers[bulletins] = true
+	return bulletins, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.followers, bulletins)
+	}
+}
+
+// Following reports whether the broadcast reaches this station through another.
+func (r *Relay) Following() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.upstream.IsZero()
+}
+
+func (r *Relay) setUpstream(id member.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.upstream = id
+}
+
+// putFrames stores what the sequencer wrote for a root. Learning the root fetches whatever this leaves out.
+func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
+	if copies != nil {
+		r.x.Builders.Note(copies.Built)
+		r.custody.CopyToo(copies.Bases)
+	}
+	for _, f := range frames {
+		_ = r.x.Store.PutFrame(f)
+	}
+	r.arrived.Ring()
+}
+
+// TakeRoot learns the root of a vote. A station that follows nobody starts its broadcast.
+func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, pedigree history.Pedigree, frames []chunk.Frame, copies *CopyNews) error {
+	starts := !r.Following() && len(frames) > 0
+	if starts {
+		r.passFrames(frames, copies)
+	}
+	r.putFrames(frames, copies)
+	r.kin.Pedigrees.Add(root.Hash, pedigree)
+	err := r.host.Learn(ctx, root, sequencer)
+	if starts && err == nil {
+		r.pass(r.bulletinOf(root))
+	}
+	return err
+}
+
+func (r *Relay) bulletinOf(root history.Root) bulletin {
+	return bulletin{Root: &root, Pedigree: r.kin.Pedigrees.Of(root.Hash)}
+}
+
+// AwaitFrames waits for a root that is on its way. Its own chunk comes last.
+func (r *Relay) AwaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
+	r.await(ctx, silence, func() bool { return r.x.Store.Has(root.Hash) })
+}
+
+// await waits until done, or until no frames have come for a while. If hundreds
+// of stations gave up on a broadcast that is merely slow, they would swamp the sequencer.
+func (r *Relay) await(ctx context.Context, silence time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, longestSpread)
+	defer cancel()
+	for arrived := r.arrived.Listen(); !done(); arrived = r.arrived.Listen() {
+		select {
+		case <-arrived:
+		case <-time.After(silence):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// source returns whom this station should follow: its nearest ancestor that is
+// up, in a tree laid over the order of succession. A witness follows nobody.
+// That ancestor always comes earlier in the order, so followers form no circle.
+func (r *Relay) source() (_ member.ID, ok bool) {
+	line, witnesses := peers.Succession(r.x), len(r.x.Book.Roster().Witnesses())
+	at := slices.Index(line, r.self)
+	for at >= witnesses && witnesses > 1 {
+		// The first in line has enough to do as the sequencer.
+		if at = 1 + (at-witnesses)/followersEach; !r.x.Health.Down(line[at]) {
+			return line[at], true
+		}
+	}
+	sequencer := r.host.Sequencer()
+	return sequencer, sequencer != r.self && !slices.Contains(r.x.Book.Roster().Witnesses(), r.self)
+}
+
+func (r *Relay) serve(ctx context.Context, stream *link.Stream) error {
+	bulletins, leave := r.follow()
+	defer leave()
+	for b, ok := r.bulletinOf(r.host.Head()), true; ok; {
+		if err := stream.Send(b); err != nil {
+			return err
+		}
+		select {
+		case b, ok = <-bulletins:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return op.Unreachable("the follower has fallen behind")
+}
+
+// Loop follows whichever station is the right one, until ctx ends.
+func (r *Relay) Loop(ctx context.Context) {
+	for {
+		if source, ok := r.source(); ok {
+			peers.NoteFailure(ctx, r.x, source, r.followOne(ctx, source))
+		}
+		if op.Sleep(ctx, peers.HeartbeatInterval/4) != nil {
+			return
+		}
+	}
+}
+
+// followOne follows one station for as long as it is the right one.
+func (r *Relay) followOne(loop context.Context, source member.ID) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(loop)
+	defer cancel()
+	running.Go(func() {
+		defer cancel()
+		for right := source; right == source && op.Sleep(ctx, peers.HeartbeatInterval) == nil; {
+			if id, ok := r.source(); ok {
+				right = id
+			} else {
+				return
+			}
+		}
+	})
+	// A station that is slower than the epochs learns only the latest root.
+	latest := make(chan history.Root, 1)
+	defer close(latest)
+	running.Go(func() {
+		for root := range latest {
+			if r.host.Hear(loop, []history.Root{root}, source) == nil {
+				r.pass(r.bulletinOf(root))
+			}
+		}
+	})
+	err := r.read(ctx, source, latest)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (r *Relay) read(ctx context.Context, source member.ID, latest chan history.Root) error {
+	stream, err := r.x.Node.Open(ctx, link.Target{ID: source}, method)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := stream.CloseSend(); err != nil {
+		return err
+	}
+	defer r.setUpstream(member.ID{})
+	for {
+		var b bulletin
+		if err := stream.Recv(&b); err != nil {
+			return err
+		}
+		r.setUpstream(source)
+		r.passFrames(b.Frames, b.Copies)
+		r.putFrames(b.Frames, b.Copies)
+		if b.Root != nil {
+			r.kin.Pedigrees.Add(b.Root.Hash, b.Pedigree)
+			select {
+			case <-latest:
+			default:
+			}
+			latest <- *b.Root
+		}
+	}
+}

@@ -1,0 +1,265 @@
+// Package heartbeat keeps a station in touch with the others.
+//
+// Stations learn who is up, the newest roots and the roster from pings. The
+// sequencer pings everyone. The others ping it, whoever would outrank it, and
+// one more at random; so idle traffic grows with the fleet, not with its square.
+//
+// Stations also keep their connections to each other ready for an epoch (warm.go).
+package heartbeat
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/broadcast"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
+)
+
+var pingMethod = link.Method{Name: "ping", MaxBytes: 1 << 20}
+
+const (
+	// In a fleet this small, everyone pings everyone.
+	smallFleet = member.SmallFleet
+	// In a larger one, a station that seems to be up is pinged once in restfulTurns.
+	restfulTurns = 4
+)
+
+// A Ping is both question and answer.
+type Ping struct {
+	Roster    chunk.Hash         `cbor:"1,keyasint"`
+	Heads     []history.Root     `cbor:"2,keyasint"`
+	Pedigrees []history.Pedigree `cbor:"15,keyasint"` // of the heads
+	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
+	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
+	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
+	// From the sequencer of a large fleet, which alone hears from everyone:
+	Down     []member.ID `cbor:"5,keyasint,omitempty"`
+	AllWhole bool        `cbor:"6,keyasint,omitempty"`
+}
+
+// A Host is the rest of the station.
+type Host interface {
+	// Heads returns the roots that no other known root contains. The first is the station's head.
+	Heads() []history.Root
+	// Sequencer returns the sequencer that it follows.
+	Sequencer() member.ID
+	// Hear takes in another station's heads.
+	Hear(ctx context.Context, heads []history.Root, from member.ID) error
+	// CaughtUp reports whether the station may vote.
+	CaughtUp() bool
+	// Whole reports whether it knows of nothing that is short of copies.
+	Whole() bool
+	// PeerRestarted is called, with a lock of the monitor held, when another station is found to have restarted.
+	PeerRestarted()
+}
+
+// A Monitor sends and answers one station's pings. It is safe for concurrent use.
+type Monitor struct {
+	host      Host
+	x         *exchange.Exchange
+	kin       history.Kin
+	self      member.ID
+	life      uint64 // tells this start of the station from any other
+	broadcast *broadcast.Relay
+	tasks     *task.Group
+
+	mu      sync.Mutex
+	pinging map[member.ID]bool
+	hearing map[member.ID]bool
+	last    map[member.ID]Ping
+}
+
+// New returns a monitor that has heard from nobody. A running station also calls Serve, and runs Loop and WarmLoop.
+func New(x *exchange.Exchange, kin history.Kin, relay *broadcast.Relay, tasks *task.Group, host Host) *Monitor {
+	return &Monitor{host: host, x: x, kin: kin, self: x.Self.ID(), life: rand.Uint64(), broadcast: relay, tasks: tasks}
+}
+
+// Serve answers other stations, until the node closes.
+func (m *Monitor) Serve() {
+	link.HandleCall(m.x.Node, pingMethod, m.servePing)
+	link.HandleCall(m.x.Node, warmMethod(false), m.serveWarm)
+	link.HandleCall(m.x.Node, warmMethod(true), m.serveWarm)
+}
+
+func (m *Monitor) roster() *member.Roster { return m.x.Book.Roster() }
+
+// claim sets id in one of the monitor's sets, and returns how to clear it: nil if it was set already.
+func (m *Monitor) claim(set *map[member.ID]bool, id member.ID) (release func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if (*set)[id] {
+		return nil
+	}
+	if *set == nil {
+		*set = map[member.ID]bool{}
+	}
+	(*set)[id] = true
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(*set, id)
+	}
+}
+
+// LastFrom returns the last ping that came from a station.
+func (m *Monitor) LastFrom(id member.ID) Ping {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.last[id]
+}
+
+// InLargeFleet reports whether there are too many stations for all to ping each other.
+func (m *Monitor) InLargeFleet() bool { return len(m.roster().Stations()) > smallFleet }
+
+// down lists the stations that seem to be down.
+func (m *Monitor) down() []member.ID {
+	return slices.DeleteFunc(peers.Others(m.x), func(id member.ID) bool { return !m.x.Health.Down(id) })
+}
+
+// Loop pings until ctx ends.
+func (m *Monitor) Loop(ctx context.Context) {
+	for turn := rand.N(restfulTurns); ; turn++ {
+		sequencer, targets := m.host.Sequencer(), peers.Others(m.x)
+		large := m.InLargeFleet()
+		if sequencer != m.self && large {
+			ids := peers.Succession(m.x)
+			targets = append(ids[:slices.Index(ids, sequencer)+1], targets[rand.N(len(targets))])
+		}
+		rosterChanged := m.x.Book.Changed()
+		if large {
+			rosterChanged = nil // when hundreds join, the sequencer would ping them all ten times a second
+		}
+		for _, id := range targets {
+			if large && (turn+int(id[0]))%restfulTurns != 0 && !m.x.Health.Down(id) {
+				continue
+			}
+			if release := m.claim(&m.pinging, id); release != nil {
+				m.tasks.Spawn(func(ctx context.Context) {
+					defer release()
+					if answer, err := m.ping(ctx, id); err == nil {
+						m.heed(id, answer)
+					}
+				})
+			}
+		}
+		if op.Sleep(ctx, peers.HeartbeatInterval/10) != nil || !task.Await(ctx, peers.HeartbeatInterval, rosterChanged, nil) {
+			return
+		}
+	}
+}
+
+// OwnPing returns what this station says of itself.
+func (m *Monitor) OwnPing() Ping {
+	p := Ping{Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
+	for _, head := range p.Heads {
+		p.Pedigrees = append(p.Pedigrees, m.kin.Pedigrees.Of(head.Hash))
+	}
+	if m.InLargeFleet() && m.host.Sequencer() == m.self {
+		p.Down = m.down()
+		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(peers.Others(m.x), func(id member.ID) bool { return m.WhyIncomplete(id) != "" })
+	}
+	return p
+}
+
+// ping asks after one station, and shares the roster with it if theirs differ.
+func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
+	answer, err := peers.Probe[Ping, Ping](ctx, m.x, id, pingMethod, m.OwnPing())
+	if err != nil {
+		return answer, err
+	}
+	m.TakePedigrees(answer)
+	return answer, m.MatchRoster(ctx, id, answer.Roster)
+}
+
+// MatchRoster shares the roster with a station whose own has another digest.
+func (m *Monitor) MatchRoster(ctx context.Context, id member.ID, digest chunk.Hash) error {
+	if digest == m.roster().Digest() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout)
+	defer cancel()
+	return m.x.ShareRosterNews(ctx, link.Target{ID: id})
+}
+
+func (m *Monitor) servePing(_ context.Context, from member.Member, p Ping) (Ping, error) {
+	m.TakePedigrees(p)
+	m.heed(from.ID, p)
+	return m.OwnPing(), nil
+}
+
+// broadcastDelay is how long after a ping has named a root its frames may begin to come. The sequencer has the root
+// before the witnesses do, and a large fleet's may take them all the time that a vote has.
+func (m *Monitor) broadcastDelay() time.Duration {
+	if m.InLargeFleet() {
+		return quorum.VoteTimeout
+	}
+	return epoch.SpreadTime
+}
+
+// TakePedigrees notes the pedigrees of a ping's heads.
+func (m *Monitor) TakePedigrees(p Ping) {
+	for i, pedigree := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
+		m.kin.Pedigrees.Add(p.Heads[i].Hash, pedigree)
+	}
+}
+
+// heed takes in what a ping says. New roots are fetched in the background.
+func (m *Monitor) heed(from member.ID, p Ping) {
+	m.mu.Lock()
+	if m.last == nil {
+		m.last = map[member.ID]Ping{}
+	}
+	before := m.last[from].Down
+	if life := m.last[from].Life; life != 0 && life != p.Life {
+		m.host.PeerRestarted()
+	}
+	m.last[from] = p
+	m.mu.Unlock()
+	if from == m.host.Sequencer() {
+		for _, id := range before {
+			m.x.Health.Answered(id)
+		}
+		for _, id := range p.Down {
+			m.x.Health.Failed(id)
+		}
+	}
+	if slices.Equal(p.Heads, m.host.Heads()) {
+		return
+	}
+	if release := m.claim(&m.hearing, from); release != nil {
+		m.tasks.Spawn(func(ctx context.Context) {
+			defer release()
+			if m.broadcast.Following() && len(p.Heads) > 0 {
+				m.broadcast.AwaitFrames(ctx, p.Heads[0], m.broadcastDelay())
+			}
+			if err := m.host.Hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {
+				m.x.Log.Warn("can't take in a new root", "from", from, "error", err)
+			}
+		})
+	}
+}
+
+// WhyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
+func (m *Monitor) WhyIncomplete(id member.ID) string {
+	switch last := m.LastFrom(id); {
+	case m.x.Health.Down(id):
+		return "is down"
+	case !last.Whole || last.Roster != m.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != m.host.Heads()[0]:
+		return "is still fetching its share, or has commits that are not settled yet"
+	case !last.CaughtUp:
+		return "has not caught up, so it can't vote; its status says why"
+	}
+	return ""
+}
