@@ -25,13 +25,11 @@ type driver struct {
 	*Station
 	sequencer atomic.Pointer[member.ID] // that the station follows
 	stalled   atomic.Bool
-	tops      topCache
 
 	mu       sync.Mutex
 	machine  *shore.Machine // nil unless the station has been started
 	dialled  map[member.ID]*mailbox
 	callers  map[member.ID]*mailbox
-	flights  map[epoch.Flight]*flight
 	calls    map[uint64]*waiter
 	lastCall uint64
 	copied   []chunk.Hash        // the heads of which the machine was last told that the station has its share
@@ -40,7 +38,7 @@ type driver struct {
 
 func newDriver(s *Station) *driver {
 	return &driver{Station: s, dialled: map[member.ID]*mailbox{}, callers: map[member.ID]*mailbox{},
-		flights: map[epoch.Flight]*flight{}, calls: map[uint64]*waiter{}, lastCall: rand.Uint64() >> 1}
+		calls: map[uint64]*waiter{}, lastCall: rand.Uint64() >> 1}
 }
 
 // start makes the machine, and keeps it told of the time, the roster and the heads.
@@ -80,9 +78,7 @@ func (d *driver) start() {
 func (d *driver) stop() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for number := range d.flights {
-		d.endFlight(number)
-	}
+	d.flights.Stop()
 	d.builder.Stop()
 }
 
@@ -127,19 +123,10 @@ func (d *driver) perform(action epoch.Action) {
 			return epoch.DiskChecked{}
 		})
 
-	case epoch.Plan:
-		f := d.beginFlight(a.Flight)
-		f.Do(func(ctx context.Context) epoch.Event { return f.plan(ctx, a) })
-	case epoch.Divide:
-		f := d.flights[a.Flight]
-		f.Do(func(ctx context.Context) epoch.Event { return f.divide(ctx, a) })
-	case epoch.Assemble:
-		f := d.flights[a.Flight]
-		f.Do(func(ctx context.Context) epoch.Event { return f.assemble(ctx, a) })
-	case epoch.End:
-		d.endFlight(a.Flight)
+	case epoch.Plan, epoch.Divide, epoch.Assemble, epoch.End:
+		d.flights.Perform(a)
 	case epoch.Vote:
-		frames := d.framesOf(a.Flights)
+		frames := d.flights.FramesOf(a.Flights)
 		d.answer(func(ctx context.Context) epoch.Event { return d.publish(ctx, a, frames) })
 	case epoch.Compare:
 		d.answer(func(ctx context.Context) epoch.Event { return d.compare(ctx, a) })
@@ -157,7 +144,7 @@ func (d *driver) perform(action epoch.Action) {
 	case epoch.Replayed:
 		d.replayed <- a
 	case epoch.Warn:
-		d.metrics.failures.Inc()
+		d.flights.CountFailure()
 		d.log.Warn(a.Text, "calls", a.Calls, "error", a.Why)
 
 	case epoch.Fetch, epoch.Pull, epoch.Build, epoch.Drop:
@@ -210,11 +197,4 @@ func (d *driver) replay(ctx context.Context, r epoch.Replay) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-func textOf(err error) string {
-	if err == nil {
-		return ""
-	}
-	return err.Error()
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/station/builder"
+	"tidewater/internal/station/flight"
 	"tidewater/internal/station/task"
 )
 
@@ -13,7 +14,7 @@ import (
 func TestAStationDoesNotCloseInTheMiddleOfAStep(t *testing.T) {
 	s := new(Station)
 	s.ctx, s.stop = context.WithCancel(t.Context())
-	s.tasks, s.builder, s.driver = &task.Group{Ctx: s.ctx}, new(builder.Builder), newDriver(s)
+	s.tasks, s.builder, s.flights, s.driver = &task.Group{Ctx: s.ctx}, new(builder.Builder), new(flight.Runner), newDriver(s)
 	closed := make(chan struct{})
 	s.driver.mu.Lock()
 	go func() {

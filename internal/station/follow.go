@@ -213,7 +213,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
 		return
 	}
-	order, rows := *a.Order, d.flights[a.Flight].inline[a.Order.Stage]
+	order, rows := *a.Order, d.flights.Inline(a.Flight, a.Order.Stage)
 	d.callers[a.To].post(func() (_ any, err error) {
 		order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks))
 		return epoch.Down{Order: &order}, err

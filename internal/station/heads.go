@@ -1,8 +1,10 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
@@ -187,4 +190,54 @@ func (s *Station) followHead(ctx context.Context) {
 	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
+}
+
+func (d *driver) keep(ctx context.Context, a epoch.Keep) {
+	defer d.db.Work()()
+	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
+		_ = d.holdTop(op.WithTimeout(ctx, peers.LearnTimeout), a.Root, a.From) // without it, the epochs are done again
+	}
+}
+
+func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
+	ctx, e := op.WithTimeout(ctx, peers.LearnTimeout), epoch.Compared{Tip: a.Tip, Head: a.Head}
+	held, err := d.supersedes(ctx, a.Tip, a.Head)
+	if err != nil {
+		e.Err = err.Error()
+	}
+	if held || err != nil {
+		return e
+	}
+	e.Ahead = 1
+	newer, _ := d.supersedes(ctx, a.Head, a.Tip)
+	if a.Weigh || !newer {
+		e.Ahead = cmp.Or(d.editsBeyond(ctx, a.Tip, a.Head), 1)
+	}
+	if !newer {
+		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
+	}
+	// A request to recompute costs as much as all edits together.
+	inTip, inHead, _ := history.RecomputedApart(ctx, d.shop.Reader, a.Tip, a.Head)
+	if inTip {
+		e.Behind = math.MaxUint64
+	} else if inHead {
+		e.Ahead = math.MaxUint64
+	}
+	return e
+}
+
+// editsBeyond estimates the edits of root that base lacks, from the descriptions of their runs. It is 0 if they can't be had.
+func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edits uint64) {
+	var lacked []history.Stretch
+	err := history.DiffLogs(ctx, s.shop.Reader, base, root, func(ours, theirs history.Tip) error {
+		if ours.Seq < theirs.Seq {
+			lacked = append(lacked, history.Stretch{Writer: theirs.Writer, From: ours.Seq + 1, To: theirs.Seq})
+		}
+		return nil
+	})
+	if err != nil {
+		return 0
+	}
+	runs, _ := s.db.FindRuns(ctx, lacked)
+	return epoch.Offer{Runs: runs}.Edits()
 }

@@ -55,6 +55,10 @@ func (h host) HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]
 	return h.s.holdBasesOf(ctx, runs, from...)
 }
 
+func (h host) RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
+	return h.s.runsBeyond(ctx, base, root)
+}
+
 func (h host) Settle(ctx context.Context, runs []history.Info) error {
 	return h.s.driver.deliver(ctx, runs, true, func(epoch.Tell) {})
 }

@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/flight"
 	"tidewater/internal/station/heartbeat"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
@@ -50,11 +51,11 @@ type Station struct {
 	witness   witness
 	inbox     *inbox.Inbox
 	builder   *builder.Builder
+	flights   *flight.Runner
 	custody   *custody.Custodian
 	driver    *driver
 	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
-	metrics   metrics
 	opened    time.Time
 }
 
@@ -65,10 +66,11 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
+	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.broadcast = broadcast.New(x, s.kin, s.custody, host{s})
 	s.heartbeat = heartbeat.New(x, s.kin, s.broadcast, s.tasks, host{s})
-	s.metrics, s.opened = newMetrics(), time.Now()
+	s.opened = time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tidewater/internal/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
@@ -87,4 +89,10 @@ func (s *Station) whyNotCaughtUp() string {
 	}
 	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v, and syncs that need its vote are not fresh; "+
 		"start those stations, or retire any that is lost for good", awaited)
+}
+
+// Metrics sends the station's counters.
+func (s *Station) Metrics(to chan<- prometheus.Metric) {
+	s.flights.Metrics(to)
+	s.custody.Metrics(to)
 }

@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/broadcast"
+	"tidewater/internal/station/builder"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
 
@@ -103,4 +106,15 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 		}
 	}
 	return ballot, nil
+}
+
+// publish puts a root to the vote.
+func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
+	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
+	var copies *broadcast.CopyNews
+	if len(a.Locations) > 0 {
+		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
+	}
+	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
+	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }

@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"context"
@@ -10,13 +10,13 @@ import (
 
 // planAfresh plans offered commits that bring base a recompute request. They are
 // settled on the empty root, together with all of base's commits: see [history.Recomputes].
-func (s *Station) planAfresh(ctx context.Context, base history.Root, offered []history.Part) (plan history.Plan, err error) {
-	if err := s.custody.RoomToRebuild(ctx); err != nil {
-		return plan, fmt.Errorf("station %s can't recompute the root: %w", s.self, err)
+func (r *Runner) planAfresh(ctx context.Context, base history.Root, offered []history.Part) (plan history.Plan, err error) {
+	if err := r.custody.RoomToRebuild(ctx); err != nil {
+		return plan, fmt.Errorf("station %s can't recompute the root: %w", r.self, err)
 	}
-	s.log.Warn("recomputing the root from all commits", "root", base.Hash.Short())
-	empty := s.db.Empty()
-	past, err := s.runsBeyond(ctx, empty, base)
+	r.log.Warn("recomputing the root from all commits", "root", base.Hash.Short())
+	empty := r.db.Empty()
+	past, err := r.host.RunsBeyond(ctx, empty, base)
 	if err != nil {
 		return plan, fmt.Errorf("recomputing needs all the commits of root %s: %w", base.Hash.Short(), err)
 	}
@@ -24,14 +24,14 @@ func (s *Station) planAfresh(ctx context.Context, base history.Root, offered []h
 	for _, run := range history.Distinct(append(history.RunsOf(offered), past...)) {
 		parts = append(parts, run.Whole())
 	}
-	if plan, _, err = s.kin.Plan(ctx, empty, parts); err != nil {
+	if plan, _, err = r.kin.Plan(ctx, empty, parts); err != nil {
 		return plan, err
 	}
-	log, err := plan.Log(ctx, s.shop.Reader, s.store, empty)
+	log, err := plan.Log(ctx, r.shop.Reader, r.store, empty)
 	if err != nil {
 		return plan, err
 	}
-	if held, err := s.kin.Contains(ctx, history.NewRoot(empty.Bits, chunk.Hash{}, log), base); err != nil || held {
+	if held, err := r.kin.Contains(ctx, history.NewRoot(empty.Bits, chunk.Hash{}, log), base); err != nil || held {
 		return plan, err
 	}
 	return plan, fmt.Errorf("some commits of root %s can't be settled again, as their past is not in reach", base.Hash.Short())

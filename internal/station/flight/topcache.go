@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"context"
@@ -73,18 +73,18 @@ func (c cachedSource) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chu
 }
 
 // cachingShop returns the station's shop, which reads top trees through the cache.
-func (d *driver) cachingShop() settle.Shop {
-	shop := d.shop
-	shop.Tops = cachedSource{&d.tops, shop.Reader}
+func (r *Runner) cachingShop() settle.Shop {
+	shop := r.shop
+	shop.Tops = cachedSource{&r.tops, shop.Reader}
 	return shop
 }
 
 // readAhead brings a top tree into the cache, and gives way to all other work.
-func (d *driver) readAhead(ctx context.Context, top chunk.Hash) {
+func (r *Runner) readAhead(ctx context.Context, top chunk.Hash) {
 	inTop := func(s prolly.Subtree) bool { return s.Anchor == nil }
 	// Whoever needs a node that can't be read will meet the error.
-	_ = prolly.Walk(ctx, cachedSource{&d.tops, d.store}, history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
-		if d.scheduler.Pause(ctx); s.Level == 1 {
+	_ = prolly.Walk(ctx, cachedSource{&r.tops, r.store}, history.Tree(top), nil, inTop, func(s prolly.Subtree, _ *prolly.Node) error {
+		if r.scheduler.Pause(ctx); s.Level == 1 {
 			return prolly.SkipChildren
 		}
 		return nil

@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"tidewater/internal/prolly"
 	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
-	"tidewater/internal/station/broadcast"
 	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
@@ -26,7 +24,7 @@ import (
 
 // A flight is the sequencer's reading and writing for one epoch.
 type flight struct {
-	*driver
+	*Runner
 	*task.Scope
 	inline [3]*sheet.Set // by stage, the rows that travel with its orders
 
@@ -39,19 +37,19 @@ type flight struct {
 	divided  time.Time // the indexes
 }
 
-func (d *driver) beginFlight(number epoch.Flight) *flight {
-	f := &flight{driver: d, began: time.Now()}
+func (r *Runner) beginFlight(number epoch.Flight) *flight {
+	f := &flight{Runner: r, began: time.Now()}
 	for i := range f.inline {
-		f.inline[i] = d.shop.Space.NewSet()
+		f.inline[i] = r.shop.Space.NewSet()
 	}
-	f.Scope = d.tasks.NewScope(d.step, d.db.Work()) // collections spare all that the flight writes
-	f.Ctx, d.flights[number] = op.WithTimeout(f.Ctx, peers.LearnTimeout), f
+	f.Scope = r.tasks.NewScope(r.host.Step, r.db.Work()) // collections spare all that the flight writes
+	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.LearnTimeout), f
 	return f
 }
 
-func (d *driver) endFlight(number epoch.Flight) {
-	f := d.flights[number]
-	delete(d.flights, number)
+func (r *Runner) endFlight(number epoch.Flight) {
+	f := r.flights[number]
+	delete(r.flights, number)
 	f.Close(func() {
 		for _, rows := range f.inline {
 			rows.Close()
@@ -59,9 +57,10 @@ func (d *driver) endFlight(number epoch.Flight) {
 	})
 }
 
-func (d *driver) framesOf(flights []epoch.Flight) (frames []chunk.Frame) {
+// FramesOf returns what some flights have written for their logs and top trees.
+func (r *Runner) FramesOf(flights []epoch.Flight) (frames []chunk.Frame) {
 	for _, number := range flights {
-		f := d.flights[number]
+		f := r.flights[number]
 		f.framesMu.Lock()
 		frames = append(frames, f.frames...)
 		f.framesMu.Unlock()
@@ -103,11 +102,11 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 	}
 	if a.Holding != nil {
 		// The base comes from a backup. If the plan adds nothing to it, nothing else would read it before it was the tip.
-		if err := f.holdTop(ctx, a.Base, f.self); err != nil {
+		if err := f.host.HoldTop(ctx, a.Base, f.self); err != nil {
 			return p, err
 		}
-		runs, err := f.runsBeyond(ctx, a.Base, *a.Holding)
-		if err = cmp.Or(err, f.holdBasesOf(ctx, runs)); err != nil {
+		runs, err := f.host.RunsBeyond(ctx, a.Base, *a.Holding)
+		if err = cmp.Or(err, f.host.HoldBasesOf(ctx, runs)); err != nil {
 			return p, err
 		}
 		for _, r := range runs {
@@ -188,7 +187,7 @@ func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err
 func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
 	root := *a.Replay
 	for _, r := range []history.Root{a.Base, root} {
-		if err := f.holdTop(ctx, r, f.self); err != nil {
+		if err := f.host.HoldTop(ctx, r, f.self); err != nil {
 			return p, err
 		}
 	}
@@ -228,25 +227,25 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 }
 
 // partsBeyond returns the commits of root that base lacks. Unless a writer has forked, it needs only the descriptions of their runs.
-func (s *Station) partsBeyond(ctx context.Context, base, root history.Root) (parts []history.Part, err error) {
+func (r *Runner) partsBeyond(ctx context.Context, base, root history.Root) (parts []history.Part, err error) {
 	var lacked []history.Stretch
 	var tips []history.Tip
 	forked := false
-	err = history.DiffChains(ctx, s.shop.Reader, base, root, func(old, now history.Chain) error {
+	err = history.DiffChains(ctx, r.shop.Reader, base, root, func(old, now history.Chain) error {
 		if forked = forked || now.Forked(); old.Trunk.Seq < now.Trunk.Seq {
 			lacked, tips = append(lacked, history.StretchTo(old.Trunk.Seq, now.Trunk)), append(tips, now.Trunk)
 		}
 		return nil
 	})
 	if err == nil && forked {
-		if tips, err = s.kin.Beyond(ctx, base, root); err == nil {
-			return s.db.Gather(ctx, base, tips)
+		if tips, err = r.kin.Beyond(ctx, base, root); err == nil {
+			return r.db.Gather(ctx, base, tips)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	runs, err := s.db.FindRuns(ctx, lacked)
+	runs, err := r.db.FindRuns(ctx, lacked)
 	byWriter := history.ByWriter(runs)
 	for i, tip := range tips {
 		own, ok := history.Cover(byWriter[tip.Writer], lacked[i].From-1, tip)
@@ -266,7 +265,7 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
 		if work := f.prepare(ctx, a, e.Tasks); len(e.Tasks) >= manyTasks {
-			f.spawn(func(context.Context) { work() })
+			f.tasks.Spawn(func(context.Context) { work() })
 		}
 	}
 	return e
@@ -324,7 +323,7 @@ func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided
 		return e, err
 	}
 	e.Weights = weigh(e.Tasks, sample)
-	most := scatteredRuns * (len(f.roster().Succession()) + 1)
+	most := scatteredRuns * (len(f.x.Book.Roster().Succession()) + 1)
 	for _, in := range a.Inputs {
 		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
 	}
@@ -379,7 +378,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 		return e
 	}
 	if len(a.Tasks) >= manyTasks {
-		f.spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
+		f.tasks.Spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
 	}
 	var edits uint64
 	for _, p := range a.Check.Plan.All() {
@@ -390,62 +389,4 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", len(a.Check.Tasks),
 		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
 	return e
-}
-
-// publish puts a root to the vote.
-func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
-	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
-	var copies *broadcast.CopyNews
-	if len(a.Locations) > 0 {
-		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
-	}
-	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
-	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
-}
-
-func (d *driver) keep(ctx context.Context, a epoch.Keep) {
-	defer d.db.Work()()
-	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
-		_ = d.holdTop(op.WithTimeout(ctx, peers.LearnTimeout), a.Root, a.From) // without it, the epochs are done again
-	}
-}
-
-func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
-	ctx, e := op.WithTimeout(ctx, peers.LearnTimeout), epoch.Compared{Tip: a.Tip, Head: a.Head}
-	held, err := d.supersedes(ctx, a.Tip, a.Head)
-	if e.Err = textOf(err); held || err != nil {
-		return e
-	}
-	e.Ahead = 1
-	newer, _ := d.supersedes(ctx, a.Head, a.Tip)
-	if a.Weigh || !newer {
-		e.Ahead = cmp.Or(d.editsBeyond(ctx, a.Tip, a.Head), 1)
-	}
-	if !newer {
-		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
-	}
-	// A request to recompute costs as much as all edits together.
-	inTip, inHead, _ := history.RecomputedApart(ctx, d.shop.Reader, a.Tip, a.Head)
-	if inTip {
-		e.Behind = math.MaxUint64
-	} else if inHead {
-		e.Ahead = math.MaxUint64
-	}
-	return e
-}
-
-// editsBeyond estimates the edits of root that base lacks, from the descriptions of their runs. It is 0 if they can't be had.
-func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edits uint64) {
-	var lacked []history.Stretch
-	err := history.DiffLogs(ctx, s.shop.Reader, base, root, func(ours, theirs history.Tip) error {
-		if ours.Seq < theirs.Seq {
-			lacked = append(lacked, history.Stretch{Writer: theirs.Writer, From: ours.Seq + 1, To: theirs.Seq})
-		}
-		return nil
-	})
-	if err != nil {
-		return 0
-	}
-	runs, _ := s.db.FindRuns(ctx, lacked)
-	return epoch.Offer{Runs: runs}.Edits()
 }

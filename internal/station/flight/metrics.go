@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"time"
@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// metrics counts what one station does.
+// metrics counts what one station does as sequencer.
 type metrics struct {
 	stages                   *prometheus.HistogramVec
 	edits, failures, replays prometheus.Counter
@@ -33,11 +33,13 @@ func (m metrics) round(edits uint64, documents, indexes time.Duration) {
 	m.stages.WithLabelValues("indexes").Observe(indexes.Seconds())
 }
 
-// Metrics sends the station's counters.
-func (s *Station) Metrics(to chan<- prometheus.Metric) {
-	m := s.metrics
+// CountFailure counts an attempt at an epoch that failed.
+func (r *Runner) CountFailure() { r.metrics.failures.Inc() }
+
+// Metrics sends the runner's counters.
+func (r *Runner) Metrics(to chan<- prometheus.Metric) {
+	m := r.metrics
 	for _, c := range []prometheus.Collector{m.stages, m.edits, m.failures, m.replays} {
 		c.Collect(to)
 	}
-	s.custody.Metrics(to)
 }

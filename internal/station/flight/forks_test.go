@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"context"
@@ -48,8 +48,8 @@ func TestACommitIsPostponedWithTheBranchThatItBuildsOn(t *testing.T) {
 	if err := store.PutFrame(chunk.Raw(base.Chunk())); err != nil {
 		t.Fatal(err)
 	}
-	f := &flight{driver: &driver{Station: &Station{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
-		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}}
+	f := &flight{Runner: &Runner{custody: new(custody.Custodian), store: store, shop: settle.Shop{Reader: fetch.Reader{Store: store}},
+		kin: history.NewKin(store, store, emptyLibrary{}), log: slog.New(slog.DiscardHandler)}}
 	empty := history.Settled(base.Hash)
 	branch := firstRun(1, "clone", empty)
 	onBranch := empty.With(branch.LastTip())

@@ -1,4 +1,4 @@
-package station
+package flight
 
 import (
 	"bytes"
@@ -39,7 +39,7 @@ func sure[T any](v T, err error) T {
 // A largeFleet is a real sequencer with a real top tree, whose stations make up their results.
 type largeFleet struct {
 	*testing.B
-	*Station
+	*Runner
 	dice     *rand.Rand
 	out      epoch.Outbox
 	machine  *sequencer.Sequencer
@@ -76,9 +76,9 @@ func newLargeFleet(b *testing.B) *largeFleet {
 	l := &largeFleet{B: b, dice: rand.New(rand.NewPCG(1, 2)), costs: map[string]float64{}, follower: sure(chunk.Open(b.TempDir(), chunk.Options{}))}
 	store := sure(chunk.Open(b.TempDir(), chunk.Options{}))
 	b.Cleanup(func() { store.Close(); l.follower.Close() })
-	l.Station = &Station{self: roster.Succession()[0], x: &exchange.Exchange{Book: book}, custody: new(custody.Custodian), store: store,
+	l.Runner = &Runner{self: roster.Succession()[0], x: &exchange.Exchange{Book: book}, custody: new(custody.Custodian), store: store,
 		shop: settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(b.TempDir(), 16<<20)}, log: slog.New(slog.DiscardHandler)}
-	l.driver, l.scheduler = newDriver(l.Station), task.NewScheduler()
+	l.scheduler = task.NewScheduler()
 	for i := range fleetSegments {
 		anchor := fmt.Appendf(nil, "%c%016x:urn:catalog:%012d", "cdst"[i%4], l.dice.Uint64(), l.dice.IntN(1e12))
 		if i < 4 {
@@ -147,7 +147,7 @@ func carry[T any](l *largeFleet, what string, message T) (got T) {
 
 func (l *largeFleet) settle() {
 	base, ctx := l.machine.Roots()[0], l.Context()
-	l.flight = &flight{driver: l.driver}
+	l.flight = &flight{Runner: l.Runner}
 	for i := range l.flight.inline {
 		l.flight.inline[i] = l.shop.Space.NewSet()
 	}
@@ -159,7 +159,7 @@ func (l *largeFleet) settle() {
 		run := history.Info{Hash: l.hash(), First: 1, Last: 1, Tip: l.hash(), Parent: history.Settled(base.Hash), Edits: 100_000}
 		offer.Runs, plan.Parts = append(offer.Runs, run), append(plan.Parts, run.Whole())
 	}
-	l.machine.Got(0, l.roster().Succession()[9], epoch.Up{Offer: &offer})
+	l.machine.Got(0, l.x.Book.Roster().Succession()[9], epoch.Up{Offer: &offer})
 	for actions := l.out.Take(); len(actions) > 0; actions = append(actions[1:], l.out.Take()...) {
 		switch a := actions[0].(type) {
 		case epoch.Plan:
@@ -193,7 +193,7 @@ func (l *largeFleet) settle() {
 			})
 			l.machine.Assembled(0, e)
 		case epoch.Vote:
-			l.time("meanwhile", func() { l.driver.readAhead(ctx, a.Root.Top) })
+			l.time("meanwhile", func() { l.readAhead(ctx, a.Root.Top) })
 			l.learn(carry(l, "vote", voteRequest{Root: a.Root, Frames: l.flight.frames, Copies: &broadcast.CopyNews{Built: builder.HintsOf(a.Locations)}}), base)
 			l.machine.Voted(0, epoch.Voted{Number: a.Number, Safe: true, Fresh: true})
 		}
@@ -216,6 +216,13 @@ func (l *largeFleet) build(owner member.ID, order *epoch.Order, base history.Roo
 	l.time("reports-step", func() { l.machine.Got(0, owner, up) })
 }
 
+// voteRequest is the bulk of what the sequencer sends to a witness.
+type voteRequest struct {
+	Root   history.Root
+	Frames []chunk.Frame
+	Copies *broadcast.CopyNews
+}
+
 // learn does what every other station does with a new root.
 func (l *largeFleet) learn(vote voteRequest, base history.Root) {
 	l.time("learn-hints", func() { l.x.Builders.Note(vote.Copies.Built) })
@@ -228,7 +235,7 @@ func (l *largeFleet) learn(vote voteRequest, base history.Root) {
 		sure(0, fetch.Reader{Store: l.follower}.RefreshBeside(l.Context(), history.Tree(base.Top), history.Tree(vote.Root.Top), fetch.Top))
 	})
 	l.time("learn-share", func() {
-		ours := func(anchor []byte) bool { return slices.Contains(l.roster().Custodians(anchor), l.self) }
+		ours := func(anchor []byte) bool { return slices.Contains(l.x.Book.Roster().Custodians(anchor), l.self) }
 		sure(prolly.AddedSegments(l.Context(), l.follower, vote.Root.Top, base.Top, ours))
 	})
 }

@@ -1,0 +1,97 @@
+// Package flight does the sequencer's reading and writing for its epochs. Packages sequencer and assembler decide what to do, and when.
+//
+// A flight is one attempt at an epoch (flight.go). It plans which of the offered commits to apply, and writes their log.
+// For each stage it lists the segments that the rows touch (covers.go), for the owners to build. At last it checks their
+// sums, and makes the top tree and the root. All these steps read the same top tree, so that is cached (topcache.go).
+//
+// A replay, or a request to recompute (recompute.go), differs only in its plan.
+package flight
+
+import (
+	"context"
+	"log/slog"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/task"
+)
+
+// A Host is the rest of the station.
+type Host interface {
+	// Step gives the state machines an event.
+	Step(epoch.Event)
+	// HoldTop makes the store hold a root's chunk, log and top tree.
+	HoldTop(ctx context.Context, root history.Root, from member.ID) error
+	// HoldBasesOf makes the store hold the logs of the roots that some runs build on.
+	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
+	// RunsBeyond returns, fetched and checked, the runs with the commits of root that base lacks.
+	RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error)
+}
+
+// A Runner runs one station's flights. Calls of its methods must not overlap, except those of Metrics.
+type Runner struct {
+	host      Host
+	x         *exchange.Exchange
+	db        *atlas.DB
+	shop      settle.Shop
+	kin       history.Kin
+	store     *chunk.Store
+	log       *slog.Logger
+	self      member.ID
+	custody   *custody.Custodian
+	tasks     *task.Group
+	scheduler *task.Scheduler
+
+	flights map[epoch.Flight]*flight
+	tops    topCache
+	metrics metrics
+}
+
+// New returns a runner that has no flights.
+func New(x *exchange.Exchange, db *atlas.DB, cu *custody.Custodian, tasks *task.Group, scheduler *task.Scheduler, host Host) *Runner {
+	return &Runner{host: host, x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(),
+		custody: cu, tasks: tasks, scheduler: scheduler, flights: map[epoch.Flight]*flight{}, metrics: newMetrics()}
+}
+
+// Perform starts one of the assembler's actions. It does not block.
+func (r *Runner) Perform(action epoch.Action) {
+	switch a := action.(type) {
+	case epoch.Plan:
+		f := r.beginFlight(a.Flight)
+		f.Do(func(ctx context.Context) epoch.Event { return f.plan(ctx, a) })
+	case epoch.Divide:
+		f := r.flights[a.Flight]
+		f.Do(func(ctx context.Context) epoch.Event { return f.divide(ctx, a) })
+	case epoch.Assemble:
+		f := r.flights[a.Flight]
+		f.Do(func(ctx context.Context) epoch.Event { return f.assemble(ctx, a) })
+	case epoch.End:
+		r.endFlight(a.Flight)
+	}
+}
+
+// Inline returns the rows that travel with a stage's orders.
+func (r *Runner) Inline(number epoch.Flight, stage epoch.Stage) *sheet.Set {
+	return r.flights[number].inline[stage]
+}
+
+// Stop lets go of what the flights hold, once the station's goroutines have ended.
+func (r *Runner) Stop() {
+	for number := range r.flights {
+		r.endFlight(number)
+	}
+}
+
+func textOf(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
