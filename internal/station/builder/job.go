@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -84,8 +83,6 @@ func (j *job) moved() {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }
-
-func compareAnchors(a, b prolly.Subtree) int { return bytes.Compare(a.Anchor, b.Anchor) }
 
 // SpansOf returns the keys of the tasks, with neighbours joined.
 func SpansOf(tasks []prolly.Task) (spans prolly.Spans) {
