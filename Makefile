@@ -17,7 +17,8 @@ web:
 # make test has to fit in ten minutes on two cores, much of which goes on compiling. So all but
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
-RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control directory exchange fetch link member nodebatch op sheet station station/custody)
+RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control directory exchange fetch link member nodebatch op sheet station) \
+           $(addprefix ./internal/station/,broadcast builder custody flight inbox)
 FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./internal/version
 THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.

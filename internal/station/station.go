@@ -4,7 +4,10 @@
 //
 // Every station runs every part. The decisions are made by state machines in the
 // packages beneath this one: see package shore for settling, and quorum for freshness.
-// This package gives them a disk, a network and a clock. Package custody looks after what is stored.
+// Their reading and writing is done by inbox, builder and flight. Packages broadcast and heartbeat keep the
+// stations in touch, and custody looks after what is stored. Each has its own state, and sees the rest only
+// through its Host (host.go). This package joins them, and itself keeps the heads, answers port calls, and
+// carries the machines' messages and votes.
 package station
 
 import (

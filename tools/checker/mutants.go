@@ -61,7 +61,7 @@ func mutants() []mutant {
 		}}, "partition,split", []judge.Promise{judge.Fresh}},
 		// A boat that waits is none the worse for it, unless the call then fails.
 		{"early-hand-over", []edit{{"tidewater/internal/station/portcall.go",
-			"	if err := in.take(ctx, c.hello.Runs, settled); err != nil {", "	c.stream.Send(exchange.Notice{HandedOver: true}); if err := in.take(ctx, c.hello.Runs, settled); err != nil {",
+			"	if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {", "	c.stream.Send(exchange.Notice{HandedOver: true}); if err := upload.Take(ctx, c.hello.Runs, settled); err != nil {",
 		}}, "sail", []judge.Promise{judge.HandedOver}},
 		// Segments are named by their hashes, so a bug in copies or replay gives no wrong answer. It leaves a returned root unreadable.
 		{"replay-nothing", []edit{{"tidewater/internal/station/sequencer/replay.go",
