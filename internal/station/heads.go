@@ -1,8 +1,10 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,9 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 const headsKey = "station/heads"
@@ -22,7 +27,7 @@ const headsKey = "station/heads"
 // The first is the head, and is only ever replaced by a root that contains it.
 type heads struct {
 	changing sync.Mutex
-	changed  bell
+	changed  task.Bell
 
 	mu    sync.Mutex
 	roots []history.Root
@@ -40,9 +45,6 @@ func (s *Station) loadHeads() (err error) {
 	}
 	return err
 }
-
-// learnPatience is how long a station waits for the top tree or log of a root that it was told of.
-const learnPatience = 5 * time.Second
 
 // holdLog makes the store hold a root's chunk and log.
 func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]byte) error {
@@ -84,7 +86,7 @@ func (s *Station) isUnknownRoot(h chunk.Hash) bool {
 
 // hear learns those of another station's heads that are news.
 func (s *Station) hear(ctx context.Context, roots []history.Root, from member.ID) error {
-	ctx = op.WithTimeout(ctx, learnPatience)
+	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
 next:
 	for _, root := range roots {
 		heads := s.heads.list()
@@ -113,7 +115,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	if a == b {
 		return true, nil
 	}
-	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, learnPatience), []chunk.Hash{a.Hash, b.Hash})
+	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, peers.LearnTimeout), []chunk.Hash{a.Hash, b.Hash})
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
@@ -122,7 +124,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	if slices.Contains(s.heads.list(), root) {
 		return nil
 	}
-	ctx = op.WithTimeout(ctx, learnPatience)
+	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
 	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}
@@ -147,7 +149,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	s.heads.mu.Lock()
 	s.heads.roots = roots
 	s.heads.mu.Unlock()
-	s.heads.changed.ring()
+	s.heads.changed.Ring()
 	return nil
 }
 
@@ -175,17 +177,67 @@ func (s *Station) headsWith(ctx context.Context, root history.Root) (roots []his
 // followLoop keeps this peer's own head on the station's.
 func (s *Station) followLoop(ctx context.Context) {
 	for {
-		changed := s.heads.changed.listen()
+		changed := s.heads.changed.Listen()
 		s.followHead(ctx)
-		if !await(ctx, 5*time.Second, changed, nil) {
+		if !task.Await(ctx, 5*time.Second, changed, nil) {
 			return
 		}
 	}
 }
 
 func (s *Station) followHead(ctx context.Context) {
-	err := s.db.Advance(op.WithTimeout(ctx, learnPatience), s.Head())
+	err := s.db.Advance(op.WithTimeout(ctx, peers.LearnTimeout), s.Head())
 	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
+}
+
+func (d *driver) keep(ctx context.Context, a epoch.Keep) {
+	defer d.db.Work()()
+	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
+		_ = d.holdTop(op.WithTimeout(ctx, peers.LearnTimeout), a.Root, a.From) // without it, the epochs are done again
+	}
+}
+
+func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
+	ctx, e := op.WithTimeout(ctx, peers.LearnTimeout), epoch.Compared{Tip: a.Tip, Head: a.Head}
+	held, err := d.supersedes(ctx, a.Tip, a.Head)
+	if err != nil {
+		e.Err = err.Error()
+	}
+	if held || err != nil {
+		return e
+	}
+	e.Ahead = 1
+	newer, _ := d.supersedes(ctx, a.Head, a.Tip)
+	if a.Weigh || !newer {
+		e.Ahead = cmp.Or(d.editsBeyond(ctx, a.Tip, a.Head), 1)
+	}
+	if !newer {
+		e.Behind = cmp.Or(d.editsBeyond(ctx, a.Head, a.Tip), e.Ahead)
+	}
+	// A request to recompute costs as much as all edits together.
+	inTip, inHead, _ := history.RecomputedApart(ctx, d.shop.Reader, a.Tip, a.Head)
+	if inTip {
+		e.Behind = math.MaxUint64
+	} else if inHead {
+		e.Ahead = math.MaxUint64
+	}
+	return e
+}
+
+// editsBeyond estimates the edits of root that base lacks, from the descriptions of their runs. It is 0 if they can't be had.
+func (s *Station) editsBeyond(ctx context.Context, base, root history.Root) (edits uint64) {
+	var lacked []history.Stretch
+	err := history.DiffLogs(ctx, s.shop.Reader, base, root, func(ours, theirs history.Tip) error {
+		if ours.Seq < theirs.Seq {
+			lacked = append(lacked, history.Stretch{Writer: theirs.Writer, From: ours.Seq + 1, To: theirs.Seq})
+		}
+		return nil
+	})
+	if err != nil {
+		return 0
+	}
+	runs, _ := s.db.FindRuns(ctx, lacked)
+	return epoch.Offer{Runs: runs}.Edits()
 }

@@ -4,17 +4,18 @@
 //
 // Every station runs every part. The decisions are made by state machines in the
 // packages beneath this one: see package shore for settling, and quorum for freshness.
-// This package gives them a disk, a network and a clock. Package custody looks after what is stored.
+// Their reading and writing is done by inbox, builder and flight. Packages broadcast and heartbeat keep the
+// stations in touch, and custody looks after what is stored. Each has its own state, and sees the rest only
+// through its Host (host.go). This package joins them, and itself keeps the heads, answers port calls, and
+// carries the machines' messages and votes.
 package station
 
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
@@ -22,10 +23,15 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/broadcast"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/flight"
+	"tidewater/internal/station/heartbeat"
+	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A Station is safe for concurrent use.
@@ -37,42 +43,42 @@ type Station struct {
 	store *chunk.Store
 	log   *slog.Logger
 	self  member.ID
-	life  uint64 // tells this start of the station from any other
 
 	ctx   context.Context // ends with Close
 	stop  context.CancelFunc
-	tasks tasks
+	tasks *task.Group
 
 	heads     heads
-	pulse     pulse
-	feed      feed
-	spareRoom *semaphore.Weighted // that the couriers share
+	heartbeat *heartbeat.Monitor
+	broadcast *broadcast.Relay
 	witness   witness
-	inbox     inbox
-	held      heldRows
+	inbox     *inbox.Inbox
+	builder   *builder.Builder
+	flights   *flight.Runner
 	custody   *custody.Custodian
 	driver    *driver
-	decoded   *semaphore.Weighted // bounds the blocks of large uploads that are in memory
-	rota      *rota
+	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
-	metrics   metrics
 	opened    time.Time
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
 func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
-	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID(), life: rand.Uint64()}
-	s.custody = custody.New(x, db, custodyHost{s})
-	s.decoded = semaphore.NewWeighted(int64(op.Workers()/2 + 1))
-	s.spareRoom = semaphore.NewWeighted(spareBytes)
-	s.rota = newRota()
-	s.metrics, s.opened = newMetrics(), time.Now()
+	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID()}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
+	s.custody = custody.New(x, db, host{s})
+	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
+	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
+	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
+	s.broadcast = broadcast.New(x, s.kin, s.custody, host{s})
+	s.heartbeat = heartbeat.New(x, s.kin, s.broadcast, s.tasks, host{s})
+	s.opened = time.Now()
 	if err := s.loadHeads(); err != nil {
 		return nil, err
 	}
 	s.witness.init(s)
 	s.driver = newDriver(s)
-	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s, nil
 }
 
@@ -88,22 +94,18 @@ func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
 	s.custody.Serve()
-	link.HandleCall(x.Node, pingMethod, s.servePing)
+	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)
 	link.HandleCall(x.Node, recallMethod, s.serveRecall)
-	link.HandleCall(x.Node, inHandMethod, s.serveInHand)
-	x.Node.Handle(feedMethod, s.serveFeed)
-	x.Node.Handle(rowsMethod, s.serveRows)
-	for _, bulk := range []bool{false, true} {
-		link.HandleCall(x.Node, warmMethod(bulk), s.serveWarm)
-		x.Node.Handle(relayMethod(bulk), s.serveRelay)
-	}
+	s.inbox.Serve()
+	s.broadcast.Serve()
+	s.builder.Serve()
 
 	s.startWitness()
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
-		s.pulseLoop, s.feedLoop, s.warmLoop, s.followLoop, s.inboxLoop, s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop,
-		s.custody.CheckLoop, s.copyLoop,
+		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
+		s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}
@@ -116,14 +118,12 @@ func (s *Station) Close() {
 	s.driver.mu.Lock()
 	s.stop()
 	s.driver.mu.Unlock()
-	s.tasks.wait()
+	s.tasks.Wait()
 	s.driver.stop()
 }
 
 // spawn runs f until the station closes. It reports false, having done nothing, if it has.
-func (s *Station) spawn(f func(ctx context.Context)) bool {
-	return s.tasks.start(func() { f(s.ctx) })
-}
+func (s *Station) spawn(f func(ctx context.Context)) bool { return s.tasks.Spawn(f) }
 
 func (s *Station) roster() *member.Roster { return s.x.Book.Roster() }
 
@@ -134,82 +134,16 @@ func (s *Station) persist(b *chunk.Batch) error {
 	return s.store.Sync()
 }
 
-// needsCopy reports whether data must be on a second station before it counts as safe.
-func (s *Station) needsCopy() bool { return len(s.others()) > 0 }
-
 func (s *Station) others() []member.ID { return peers.Others(s.x) }
-
-// standIns returns the other stations in a key's order, those that seem to be up first.
-func (s *Station) standIns(key []byte) []member.ID {
-	var ids []member.ID
-	for _, id := range s.x.Health.UpFirst(s.roster().Rank(key)) {
-		if id != s.self {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
 
 // Head returns the newest settled root that this station knows.
 func (s *Station) Head() history.Root { return s.heads.list()[0] }
 
-// tasks is a WaitGroup that may be added to while it is waited for.
-type tasks struct {
-	mu      sync.Mutex
-	closed  bool
-	running sync.WaitGroup
-}
-
-func (t *tasks) start(f func()) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.closed {
-		t.running.Go(f)
+// Sequencer returns the sequencer that this station follows or, while there is none, the likeliest one.
+func (s *Station) Sequencer() member.ID {
+	if id := s.driver.sequencer.Load(); id != nil && !id.IsZero() {
+		return *id
 	}
-	return !t.closed
-}
-
-func (t *tasks) wait() {
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	t.running.Wait()
-}
-
-// A bell wakes everyone who is listening. The zero value is ready.
-type bell struct {
-	mu   sync.Mutex
-	rung chan struct{}
-}
-
-// listen returns a channel that the next ring closes. Listen before looking at what the bell is about.
-func (b *bell) listen() <-chan struct{} {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.rung == nil {
-		b.rung = make(chan struct{})
-	}
-	return b.rung
-}
-
-func (b *bell) ring() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.rung != nil {
-		close(b.rung)
-		b.rung = nil
-	}
-}
-
-// await waits for either channel, which may be nil, or for d. It reports false if ctx has ended.
-func await(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-a:
-	case <-b:
-	case <-t.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	ids := peers.Succession(s.x)
+	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tidewater/internal/member"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
@@ -25,7 +27,7 @@ type Status struct {
 // Status reports how this station is doing. What it can't find out is a line of Waiting.
 func (s *Station) Status(ctx context.Context) Status {
 	st := Status{Segments: s.custody.CountShare(ctx), Sequencer: s.Sequencer(), Lag: s.custody.Lag()}
-	runs, err := s.unsettled(ctx)
+	runs, err := s.inbox.Unsettled(ctx)
 	st.Unsettled, st.Whole = int64(len(runs)), s.custody.Whole()
 	wait := func(format string, args ...any) { st.Waiting = append(st.Waiting, fmt.Sprintf(format, args...)) }
 	if err != nil {
@@ -51,26 +53,24 @@ func (s *Station) Status(ctx context.Context) Status {
 	if heads := len(s.heads.list()); heads > 1 {
 		wait("%d roots that were settled apart are waiting to be merged", heads)
 	}
-	if len(runs) > 0 && !s.inboxIsCopied() {
+	if len(runs) > 0 && !s.inbox.IsCopied() {
 		wait("commits that were handed over are not settled yet, and not known to be on all their custodians")
 	}
 	// The sequencer of a large fleet speaks for all the others, but only of its own head and roster.
 	asked, vouched := s.others(), true
-	if s.inLargeFleet() && st.Sequencer != s.self {
-		if asked, vouched = []member.ID{st.Sequencer}, s.pulse.lastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
+	if s.heartbeat.InLargeFleet() && st.Sequencer != s.self {
+		if asked, vouched = []member.ID{st.Sequencer}, s.heartbeat.LastFrom(st.Sequencer).AllWhole; st.Whole && !vouched {
 			wait("other stations are down, catching up or fetching their shares; status on %s lists them", st.Sequencer)
 		}
 	}
 	st.AllWhole = st.Whole && caughtUp && vouched && s.restIsCopied()
 	for _, id := range asked {
-		if why := s.whyIncomplete(id); why != "" {
+		if why := s.heartbeat.WhyIncomplete(id); why != "" {
 			wait("station %s %s", id, why)
 			st.AllWhole = false
 		}
 	}
-	s.inbox.mu.Lock()
-	defer s.inbox.mu.Unlock()
-	for w, why := range s.inbox.waiting {
+	for w, why := range s.inbox.Waiting() {
 		if why != "" {
 			wait("commits of writer %s: %s", w, why)
 		}
@@ -80,7 +80,7 @@ func (s *Station) Status(ctx context.Context) Status {
 
 // restIsCopied reports whether this station knows of no commit beyond its head that may be short of copies.
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
-func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inboxIsCopied() }
+func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inbox.IsCopied() }
 
 func (s *Station) whyNotCaughtUp() string {
 	awaited := readWitness(s, (*quorum.Witness).Awaited)
@@ -91,15 +91,8 @@ func (s *Station) whyNotCaughtUp() string {
 		"start those stations, or retire any that is lost for good", awaited)
 }
 
-// whyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
-func (s *Station) whyIncomplete(id member.ID) string {
-	switch last := s.pulse.lastFrom(id); {
-	case s.x.Health.Down(id):
-		return "is down"
-	case !last.Whole || last.Roster != s.roster().Digest() || len(last.Heads) == 0 || last.Heads[0] != s.Head():
-		return "is still fetching its share, or has commits that are not settled yet"
-	case !last.CaughtUp:
-		return "has not caught up, so it can't vote; its status says why"
-	}
-	return ""
+// Metrics sends the station's counters.
+func (s *Station) Metrics(to chan<- prometheus.Metric) {
+	s.flights.Metrics(to)
+	s.custody.Metrics(to)
 }

@@ -1,0 +1,221 @@
+package builder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/link"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/epoch"
+)
+
+// Sorted rows are what moves between the stages of an epoch: edits to the jobs of
+// documents, and derived changes to the jobs of indexes. See epoch.Rows.
+
+var rowsMethod = link.Method{Name: "rows", Bulk: true, MaxBytes: 64 << 20}
+
+const (
+	rowBlockBytes = 384 << 10
+	// InlineBytes of rows are few enough to travel in a message.
+	InlineBytes = 2 << 20
+	// fewPullers may each keep their place in the rows while they wait for their links.
+	fewPullers = 32
+)
+
+// heldRows is the rows that jobs may pull from this station.
+type heldRows struct {
+	pullers atomic.Int32
+
+	mu     sync.Mutex
+	byName map[epoch.Name][]*sheet.Set // any of which will do
+}
+
+// HoldRows lets jobs pull from a set until withdraw is called, and describes it for the sequencer.
+func (b *Builder) HoldRows(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (_ epoch.Rows, withdraw func(), err error) {
+	cover, err := settle.NewGrid(b.shop.Reader, b.host.Head().Top).Cover(ctx, set)
+	if err != nil {
+		return epoch.Rows{}, nil, err
+	}
+	h := &b.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byName == nil {
+		h.byName = map[epoch.Name][]*sheet.Set{}
+	}
+	h.byName[name] = append(h.byName[name], set)
+	return epoch.Rows{Name: name, Cover: cover, Sample: sample}, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if h.byName[name] = slices.DeleteFunc(h.byName[name], func(other *sheet.Set) bool { return other == set }); len(h.byName[name]) == 0 {
+			delete(h.byName, name)
+		}
+	}, nil
+}
+
+// find returns the sets with the given names, or the first name that has none.
+func (h *heldRows) find(names []epoch.Name) (sets []*sheet.Set, gone epoch.Name) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, name := range names {
+		held := h.byName[name]
+		if len(held) == 0 {
+			return nil, name
+		}
+		if newest := held[len(held)-1]; !slices.Contains(sets, newest) {
+			sets = append(sets, newest)
+		}
+	}
+	return sets, gone
+}
+
+// A packer reads the rows in some spans of some sets, a block at a time. It must be closed.
+type packer struct {
+	sets  []*sheet.Set
+	spans prolly.Spans // that are left; the first is being read, unless rows is nil
+	rows  *sheet.Iter
+	block []byte
+	last  []byte // key that was packed
+	held  bool   // rows is at a row that has not been packed
+}
+
+// next returns a block that is valid until the next call, or nil after the last.
+func (p *packer) next() ([]byte, error) {
+	if p.rows == nil && len(p.spans) > 0 {
+		p.rows = sheet.Merge(p.sets, p.spans[0].Lo, p.spans[0].Hi)
+	}
+	d := newDraftBlock()
+	defer d.release()
+	for len(p.spans) > 0 {
+		if p.held = p.held || p.rows.Next(); p.held && len(d.rows) >= rowBlockBytes {
+			break
+		} else if p.held {
+			d.add(p.rows.Key(), p.rows.Value())
+			p.held = false
+		} else if err := p.rows.Err(); err != nil {
+			return nil, err
+		} else if p.spans = p.spans[1:]; len(p.spans) > 0 {
+			p.rows.Seek(p.spans[0].Lo, p.spans[0].Hi)
+		}
+	}
+	if d.empty() {
+		return nil, nil
+	}
+	p.block, p.last = d.seal(p.block[:0]), append(p.last[:0], d.last...)
+	return p.block, nil
+}
+
+// rest frees what reading takes, a block of every sheet, until the next call of
+// next. That then starts from a key, so it can't be done among the rows of one.
+func (p *packer) rest() {
+	if p.held && !bytes.Equal(p.rows.Key(), p.last) {
+		p.spans[0].Lo = slices.Clone(p.rows.Key())
+		p.close()
+	}
+}
+
+func (p *packer) close() {
+	if p.rows != nil {
+		p.rows.Close()
+	}
+	p.rows, p.held = nil, false
+}
+
+// Everything is all keys.
+var Everything = prolly.Spans{{}}
+
+// InlineRows returns the blocks of the rows in the given spans.
+func InlineRows(set *sheet.Set, spans prolly.Spans) (blocks [][]byte, err error) {
+	p := packer{sets: []*sheet.Set{set}, spans: spans}
+	defer p.close()
+	for {
+		block, err := p.next()
+		if block == nil {
+			return blocks, err
+		}
+		blocks = append(blocks, slices.Clone(block))
+	}
+}
+
+// KeysOf returns the keys of a set that is small enough to travel inline.
+func KeysOf(set *sheet.Set) (prolly.Keys, error) {
+	keys := make(prolly.Keys, 0, set.Rows())
+	it := set.Read(nil, nil)
+	defer it.Close()
+	for it.Next() {
+		keys = append(keys, slices.Clone(it.Key()))
+	}
+	return keys, it.Err()
+}
+
+// A rowReader adds the rows of blocks to a set.
+type rowReader struct {
+	w    *sheet.Writer
+	last []byte // key of the last block; empty if it had none
+}
+
+func (r *rowReader) add(block []byte) error {
+	r.last = r.last[:0]
+	return eachRow(block, func(key, value []byte) error {
+		r.last = append(r.last[:0], key...)
+		return r.w.Add(key, value)
+	})
+}
+
+// AddBlocks adds the rows of some blocks to a set.
+func AddBlocks(set *sheet.Set, blocks [][]byte) (err error) {
+	r := rowReader{w: set.NewWriter()}
+	for _, block := range blocks {
+		if err == nil {
+			err = r.add(block)
+		}
+	}
+	return errors.Join(err, r.w.Close())
+}
+
+type rowsRequest struct {
+	Names []epoch.Name
+	Spans prolly.Spans
+}
+
+// A rowsMessage is a block of rows, or says that some of those asked for are not here.
+type rowsMessage struct {
+	Block []byte     `cbor:"1,keyasint,omitempty"`
+	Gone  epoch.Name `cbor:"2,keyasint,omitzero"`
+}
+
+func (b *Builder) serveRows(ctx context.Context, stream *link.Stream) error {
+	var req rowsRequest
+	if err := stream.Recv(&req); err != nil {
+		return err
+	}
+	sets, gone := b.held.find(req.Names)
+	if !gone.IsZero() {
+		return stream.Send(rowsMessage{Gone: gone})
+	}
+	p := packer{sets: sets, spans: req.Spans}
+	defer p.close()
+	b.held.pullers.Add(1)
+	defer b.held.pullers.Add(-1)
+	for {
+		var block []byte
+		err := b.scheduler.Do(ctx, true, func() (err error) {
+			block, err = p.next()
+			return err
+		})
+		if block == nil {
+			return err
+		}
+		if b.held.pullers.Load() > fewPullers {
+			p.rest()
+		}
+		if err := stream.Send(rowsMessage{Block: block}); err != nil {
+			return err
+		}
+	}
+}

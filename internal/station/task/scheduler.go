@@ -1,0 +1,64 @@
+package task
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/op"
+)
+
+// longestPause bounds how long a step of large work waits for small work, so that it goes on under any load.
+const longestPause = 50 * time.Millisecond
+
+// A Scheduler shares a station's processors between large calls and small. Go has no
+// priorities, so large work takes short steps, and pauses between them while small work runs.
+type Scheduler struct {
+	turns  chan struct{} // bounds the steps running for streams, of which there may be hundreds
+	urgent atomic.Int32
+	calm   Bell
+	alone  bool // there is one processor
+}
+
+// NewScheduler returns a scheduler for all of this machine's processors.
+func NewScheduler() *Scheduler {
+	return &Scheduler{turns: make(chan struct{}, op.Workers()), alone: op.Workers() == 1}
+}
+
+// Hurry holds large work back until done is called. It is for work that doesn't wait for other peers.
+func (r *Scheduler) Hurry() (done func()) {
+	r.urgent.Add(1)
+	return func() {
+		if r.urgent.Add(-1) == 0 {
+			r.calm.Ring()
+		}
+	}
+}
+
+// Pause is called by large work between its steps.
+func (r *Scheduler) Pause(ctx context.Context) {
+	if r.alone {
+		runtime.Gosched() // or each goroutine that a small request passes through would wait for a preemption
+	}
+	if r.urgent.Load() > 0 {
+		if calm := r.calm.Listen(); r.urgent.Load() > 0 {
+			Await(ctx, longestPause, calm, nil)
+		}
+	}
+}
+
+// Do runs one step of a stream's work, which must not wait for another peer.
+func (r *Scheduler) Do(ctx context.Context, large bool, step func() error) error {
+	if !large {
+		return step()
+	}
+	select {
+	case r.turns <- struct{}{}:
+		defer func() { <-r.turns }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	r.Pause(ctx)
+	return step()
+}
