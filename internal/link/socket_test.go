@@ -1,6 +1,7 @@
 package link
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,16 +51,18 @@ func TestAShoreLinkStartsAgainOnlyOnAPathThatHasBeenCalm(t *testing.T) {
 
 func TestAStartUpIsBegunAtEachEndOfABurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		restarts, drained := 0, true
+		var restarts atomic.Int32
+		var underWay atomic.Bool
 		b := newBursts(func() bool {
-			if drained {
-				restarts++
+			if underWay.Load() {
+				return false
 			}
-			return drained
+			restarts.Add(1)
+			return true
 		})
-		expect := func(when string, want int) {
-			if synctest.Wait(); restarts != want {
-				t.Fatalf("%s there had been %d restarts, not %d", when, restarts, want)
+		expect := func(when string, want int32) {
+			if synctest.Wait(); restarts.Load() != want {
+				t.Fatalf("%s there had been %d restarts, not %d", when, restarts.Load(), want)
 			}
 		}
 		for range 10 {
@@ -67,10 +70,10 @@ func TestAStartUpIsBegunAtEachEndOfABurst(t *testing.T) {
 			time.Sleep(burstGap / 2)
 		}
 		expect("during a burst", 1)
-		drained = false
+		underWay.Store(true)
 		time.Sleep(5 * burstGap)
 		expect("while its data was still under way", 1)
-		drained = true
+		underWay.Store(false)
 		time.Sleep(time.Hour)
 		expect("long after it", 2)
 		b.write()

@@ -247,7 +247,7 @@ func (m *machine) awaitCopies(ctx context.Context, _ step) error {
 // awaitQuiet waits until all copies are made, and then until a station has checked those that it
 // was sent. No status tells the latter, so it goes by the station's CPU. All machines must call it.
 func (m *machine) awaitQuiet(ctx context.Context, s step) error {
-	const quietShare = 0.15 // of a core
+	const quietShare = 0.25 // of a core; an idle sequencer of 250 stations uses 0.15
 	err := m.awaitCopies(ctx, s)
 	until, _ := ctx.Deadline()
 	if _, failed := m.meet(ctx, strings.TrimPrefix(s.name, m.Take+"/")+"/copied", arrival{Until: until}); !m.Station || err != nil || failed != nil {
