@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type custody struct {
 	queue     []history.Root         // for the copier, with those that it is at
 	learnedAt map[history.Root]time.Duration
 	bases     []history.Root // that are not published, and that it copies with them
+	hurried   bool           // a job has missed an old segment, so the copier gives way no longer
 	passed    bool           // a repair pass has been made
 	previous  history.Root   // the root before the first in the queue
 	asks      []ask          // for replays; the machine has the first
@@ -143,15 +145,24 @@ func (p *process) sayHolds(earlier []history.Root) {
 		if slices.ContainsFunc(heads, p.lacks) {
 			continue
 		} else if !slices.Equal(heads, p.said) {
-			var hashes []chunk.Hash
-			for _, head := range heads {
-				hashes = append(hashes, head.Hash)
-			}
-			p.said = heads
-			p.step(epoch.HoldsChanged{Roots: hashes})
+			p.checkpoints = append(p.checkpoints, savedHeads{p.w.now, heads})
+			p.sayCheckpoint()
 		}
 		return
 	}
+}
+
+// sayCheckpoint tells the machine of the last heads that the disk has saved as held, if there are any.
+func (p *process) sayCheckpoint() {
+	if len(p.checkpoints) == 0 {
+		return
+	}
+	var hashes []chunk.Hash
+	p.said = p.checkpoints[len(p.checkpoints)-1].heads
+	for _, head := range p.said {
+		hashes = append(hashes, head.Hash)
+	}
+	p.step(epoch.HoldsChanged{Roots: hashes})
 }
 
 // learned gives the copier a new head. Until the first repair pass, that is left to the pass.
@@ -159,7 +170,7 @@ func (p *process) learned(root history.Root) {
 	if p.learnedAt[root] = p.w.now; !p.passed {
 		p.previous = root
 	} else if p.queue = append(p.queue, root); len(p.queue) == 1 {
-		p.after(copyDelay, p.awaitQuiet)
+		p.after(copyDelay, p.copyQueued)
 	}
 }
 
@@ -173,33 +184,58 @@ func (p *process) working() bool {
 	return false
 }
 
-// awaitQuiet starts the copier once the station has no work, or the oldest root in the queue has waited long enough.
-func (p *process) awaitQuiet() {
-	p.after(epoch.TickInterval, func() {
-		if p.working() && p.w.now-p.learnedAt[p.queue[0]] < copyPatience {
-			p.awaitQuiet()
-		} else {
-			p.copyQueued()
-		}
-	})
-}
-
-// copyQueued is one round of the copier. It has the roots replayed that it can't copy, until that fails.
+// copyQueued is one round of the copier. It sees first to the segments of builders that are down, or to all if it
+// has been hurried. For the rest it waits until the station has no work, or the oldest root has waited long enough.
+// It begins again if it is hurried meanwhile, or a station goes down.
 func (p *process) copyQueued() {
-	roots, heads, find := slices.Clone(p.queue), p.heads, p.among(member.Copies)
-	done := func() {
+	roots, heads, hurried := slices.Clone(p.queue), p.heads, p.hurried
+	up := slices.DeleteFunc(slices.Clone(p.roster.ids), p.seemsDown)
+	urgent := func(it *item) bool { return hurried || slices.ContainsFunc(p.builders[string(it.key)], p.seemsDown) }
+	done := func(bool) {
 		p.sayHolds(heads)
 		if p.queue, p.previous = p.queue[len(roots):], roots[len(roots)-1]; len(p.queue) > 0 {
-			p.after(copyDelay, p.awaitQuiet)
+			p.after(copyDelay, p.copyQueued)
 		}
+	}
+	var giveWay func(replays bool)
+	giveWay = func(replays bool) {
+		switch {
+		case !p.working() || p.w.now-p.learnedAt[roots[0]] >= copyPatience:
+			all := slices.Concat(p.bases, roots)
+			p.bases = nil
+			p.copyIn(all, p.among(member.Copies), func() {
+				if replays {
+					p.copyOrReplay(roots, func(*item) bool { return true }, done)
+				} else {
+					done(false)
+				}
+			})
+		case p.hurried || slices.ContainsFunc(up, p.seemsDown):
+			p.after(copyDelay, p.copyQueued)
+		default:
+			p.after(epoch.TickInterval, func() { giveWay(replays) })
+		}
+	}
+	p.hurried = false
+	p.copyOrReplay(roots, urgent, giveWay)
+}
+
+// copyOrReplay gets some of its share of the first roots in the queue. It has those replayed that it can't copy, until that fails.
+func (p *process) copyOrReplay(roots []history.Root, wanted func(*item) bool, then func(ok bool)) {
+	likely := p.among(member.Copies)
+	find := func(it *item) *station {
+		if !wanted(it) {
+			return nil
+		}
+		return likely(it)
 	}
 	var replayFrom func(i int)
 	replayFrom = func(i int) {
-		for i < len(roots) && !p.lacks(roots[i]) {
+		for i < len(roots) && !slices.ContainsFunc(p.lacking(roots[i]), wanted) {
 			i++
 		}
 		if i == len(roots) {
-			done()
+			then(true)
 			return
 		}
 		base := slices.Insert(slices.Clone(roots), 0, p.previous)[i]
@@ -208,14 +244,13 @@ func (p *process) copyQueued() {
 		}
 		p.askReplay(base, roots[i], func(err string) {
 			if err != "" {
-				done()
+				then(false)
 			} else {
 				p.copyIn(roots[i:], find, func() { replayFrom(i + 1) })
 			}
 		})
 	}
-	p.copyIn(slices.Concat(p.bases, roots), find, func() { replayFrom(0) })
-	p.bases = nil
+	p.copyIn(roots, find, func() { replayFrom(0) })
 }
 
 // newestHeldIn returns the newest root that another contains and of which the disk has its share.
@@ -288,13 +323,28 @@ func (p *process) repair() {
 			if p.passed = true; !slices.ContainsFunc(roots, p.lacks) {
 				p.setReady(true)
 			}
-			p.replayLacking(roots, func() {
-				p.setReady(!slices.ContainsFunc(roots, p.lacks))
-				p.sayHolds(heads)
-				p.after(repairInterval, p.repair)
+			p.replayHead(roots, func() {
+				p.replayLacking(roots, func() {
+					p.setReady(!slices.ContainsFunc(roots, p.lacks))
+					p.sayHolds(heads)
+					p.after(repairInterval, p.repair)
+				})
 			})
 		})
 	})
+}
+
+// replayHead has a head that is among the roots replayed from the station's checkpoint, if the disk lacks part of it.
+func (p *process) replayHead(roots []history.Root, then func()) {
+	for _, head := range p.heads {
+		for _, base := range p.said {
+			if base != head && slices.Contains(roots, head) && p.lacks(head) && p.w.model.contains(head, base) {
+				p.askReplay(base, head, func(string) { p.copyIn([]history.Root{head}, p.holderOf, then) })
+				return
+			}
+		}
+	}
+	then()
 }
 
 func (p *process) setReady(ready bool) {
@@ -314,40 +364,22 @@ func (p *process) refill() {
 }
 
 // replayLacking has the roots replayed that the disk still lacks, oldest first, until one fails.
-// One that can't be replayed, as everything was recomputed for it, is rebuilt here from the commits.
 func (p *process) replayLacking(roots []history.Root, then func()) {
 	i := slices.IndexFunc(roots, p.lacks)
 	if i < 0 {
 		then()
 		return
 	}
-	m, root := p.w.model, roots[i]
-	next := func() {
+	p.askReplay(p.newestHeldIn(roots[i]), roots[i], func(string) {
 		p.copyIn(roots[i:], p.holderOf, func() {
-			if p.lacks(root) {
+			if p.lacks(roots[i]) {
 				then()
 			} else {
 				p.replayLacking(roots[i+1:], then)
 			}
 		})
-	}
-	p.askReplay(p.newestHeldIn(root), root, func(err string) {
-		if err != recomputedSince {
-			next()
-			return
-		}
-		p.fetch(m.itemsOf(m.runsOf(m.commitsOf(root))), func() {}, func(missing *item) {
-			if missing == nil {
-				p.w.counts["root rebuilt from all its commits"]++
-				p.store(p.lacking(root)...)
-			}
-			next()
-		})
 	})
 }
-
-// recomputedSince is why a plan refuses a replay.
-const recomputedSince = "everything has been recomputed since its base"
 
 // planReplay asks all stations what they hold. It waits for a silent one that has a stream to it.
 func (p *process) planReplay(a epoch.Plan) {
@@ -371,22 +403,46 @@ func (p *process) planReplay(a epoch.Plan) {
 	})
 }
 
-// findLost plans the segments of a root that its base lacks and no station in reach has.
-func (p *process) findLost(a epoch.Plan) epoch.Planned {
+// lostBeyond lists the segments of a root that another lacks and no station in reach has.
+func (p *process) lostBeyond(base, root history.Root) []prolly.Subtree {
 	m := p.w.model
 	old := map[chunk.Hash]bool{{}: true}
-	for _, seg := range m.tops[a.Base.Top] {
+	for _, seg := range m.tops[base.Top] {
 		old[seg.Hash] = true
 	}
-	lost := slices.Clone(m.tops[a.Replay.Top])
-	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return old[seg.Hash] || p.holderOf(m.byHash[seg.Hash]) != nil })
+	return slices.DeleteFunc(slices.Clone(m.tops[root.Top]), func(seg prolly.Subtree) bool { return old[seg.Hash] || p.holderOf(m.byHash[seg.Hash]) != nil })
+}
+
+// wholeBefore returns base if it has lost no segments since the checkpoints, or else the newest of those that hasn't.
+func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash) history.Root {
+	var roots []history.Root
+	for _, pub := range p.w.published {
+		if pub.root != base && slices.Contains(checkpoints, pub.root.Hash) && p.lists(pub.root) && p.w.model.contains(base, pub.root) {
+			roots = append(roots, pub.root)
+		}
+	}
+	roots = append(roots, base)
+	for _, root := range slices.Backward(roots[1:]) {
+		if len(p.lostBeyond(roots[0], root)) == 0 {
+			return root
+		}
+	}
+	return roots[0]
+}
+
+// findLost plans the lost segments of a root: from the empty root if it has been recomputed since the base, and else from one that is whole.
+func (p *process) findLost(a epoch.Plan) epoch.Planned {
+	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay)
 	if len(lost) == 0 {
 		return epoch.Planned{Flight: a.Flight}
 	}
 	a.Holding = a.Replay
 	planned := m.plan(a)
-	if planned.From != nil {
-		return epoch.Planned{Flight: a.Flight, Err: recomputedSince}
+	if whole := p.wholeBefore(a.Base, a.Checkpoints); planned.From == nil && whole != a.Base {
+		a.Base, lost = whole, p.lostBeyond(whole, *a.Replay)
+		planned = m.plan(a)
+		planned.From = cmp.Or(planned.From, &whole)
+		p.w.counts["replay planned from an older root"]++
 	}
 	planned.Lost = lost
 	p.w.counts["replay planned"]++

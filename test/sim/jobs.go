@@ -126,6 +126,7 @@ func (j *job) fetch(order *epoch.Order) {
 			return
 		}
 		p.w.counts["old segment late"]++
+		p.hurried = true
 		p.search(items)
 		p.step(epoch.Fetched{Attempt: j.attempt, Failure: &epoch.Failure{Kind: epoch.Late, Why: notFound(missing)}})
 	})

@@ -30,6 +30,8 @@ type station struct {
 	memo   quorum.Memo // in volatile storage
 	calls  uint64      // numbered so far
 	busy   time.Duration
+
+	checkpoints []savedHeads // of which it has found that it has its share
 }
 
 type savedHeads struct {
@@ -85,6 +87,7 @@ func (st *station) start() {
 	p.searching, p.attached = map[*item]bool{}, map[member.ID]bool{}
 	st.process, st.off = p, false
 	p.startWitness()
+	p.sayCheckpoint()
 	p.after(st.w.between(0, epoch.TickInterval), p.tick)
 	p.after(st.w.between(0, heartbeatInterval), p.heartbeat)
 	p.after(st.w.between(0, time.Second), p.repair)

@@ -45,7 +45,8 @@ func (st *station) goBack(to time.Duration) {
 			it.copies--
 		}
 	}
-	st.saved = slices.DeleteFunc(st.saved, func(s savedHeads) bool { return s.at >= to })
+	later := func(s savedHeads) bool { return s.at >= to }
+	st.saved, st.checkpoints = slices.DeleteFunc(st.saved, later), slices.DeleteFunc(st.checkpoints, later)
 	if len(st.saved) > 0 {
 		st.heads = st.saved[len(st.saved)-1].heads
 		return
