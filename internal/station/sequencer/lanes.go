@@ -229,11 +229,13 @@ func (l *lane) batch(limit uint64) []*call {
 	return batch
 }
 
-// rebase gives the small lane the newest large epoch that is done.
+// rebase gives the small lane the newest large epoch that is done. One that has lost segments is
+// done no longer. Its rebase is given up, as all small calls would wait behind that until they were made again.
 func (s *Sequencer) rebase() {
 	var done *flight
-	for _, f := range s.large.flights {
-		if f.root() == nil {
+	for i, f := range s.large.flights {
+		if f.root() == nil || f.assembler.Remaking() {
+			s.abandonRebase(s.large.flights[i:])
 			break
 		}
 		done = f
@@ -447,15 +449,19 @@ func (s *Sequencer) abandon(l *lane, i int) {
 		s.end(f)
 	}
 	if l.large {
-		// An epoch can fail after it has made its root, if it loses segments. A rebase onto it goes with it.
-		if rebase := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(dropped, f.onto) }); rebase >= 0 {
-			s.abandon(&s.small, rebase)
-		}
+		s.abandonRebase(dropped) // an epoch can fail after it has made its root, if it loses segments
 		calls = append(calls, s.dropScript()...)
 		s.trimRecent(0)
 		s.backUp()
 	}
 	l.queue = append(calls, l.queue...)
+}
+
+// abandonRebase gives up the rebase, if it is onto one of some large epochs.
+func (s *Sequencer) abandonRebase(onto []*flight) {
+	if i := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(onto, f.onto) }); i >= 0 {
+		s.abandon(&s.small, i)
+	}
 }
 
 // end lets go of an epoch that is no longer listed anywhere.
