@@ -23,6 +23,7 @@ const replayDelay = 2 * time.Second
 type replay struct {
 	epoch.Replay
 	askers []member.ID
+	asked  epoch.Time // first
 	due    epoch.Time
 	flight *flight // nil until it starts
 }
@@ -34,7 +35,7 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	}
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
-		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
+		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, asked: s.now})
 		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
@@ -46,6 +47,12 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 }
 
 func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
+
+// yieldsTo reports whether a replay from scratch should wait for another. Its asker may have lost its disk, and the others
+// know of a shorter way. But it doesn't wait for later ones, which may keep failing for want of its own segments.
+func (r *replay) yieldsTo(other *replay) bool {
+	return !fromScratch(other) && other.asked <= r.asked+replayDelay
+}
 
 func (s *Sequencer) replaying() (flights []*flight) {
 	for _, r := range s.replays {
@@ -70,8 +77,8 @@ func (s *Sequencer) replay() {
 		case f != nil || s.now < r.due:
 		case len(s.mending) > 0:
 			r.due = s.now + epoch.TickInterval
-		case fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) }):
-			r.due = s.now + replayDelay // its asker may have lost its disk, and the others know of a shorter way
+		case fromScratch(r) && slices.ContainsFunc(s.replays, r.yieldsTo):
+			r.due = s.now + replayDelay
 		default:
 			s.flights++
 			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
