@@ -148,7 +148,7 @@ func (m *model) newCommit(writer int, past set, docs []int, edits uint64) *commi
 	c.info = history.Info{First: 1, Last: 1, Edits: weightOf(c.rows)}
 	binary.BigEndian.PutUint32(c.info.Hash[:], uint32(c.number)+1)
 	binary.BigEndian.PutUint32(c.info.Writer[:], uint32(writer)+1)
-	c.run = m.item(c.info.Hash, slices.Clone(c.info.Writer[:]))
+	c.run = m.item(c.info.Hash, slices.Clone(c.info.Key()))
 	c.run.edits, m.commits = c.info.Edits, append(m.commits, c)
 	return c
 }
