@@ -62,6 +62,7 @@ type job struct {
 	fetched  bool
 	lacks    string              // why the last fetch failed
 	fetchAt  epoch.Time          // when to try again; 0 unless that is planned
+	outdated bool                // this station has built segments since the last try began
 	complete map[epoch.Name]bool // inputs
 	sources  map[epoch.Source]*source
 	pulls    map[int][]epoch.Source // under way, by number
@@ -171,6 +172,9 @@ func (o *Owner) Fetched(now epoch.Time, e epoch.Fetched) {
 		if j.lacks, j.fetchAt = e.Failure.Why, now+fetchPause; news {
 			o.report(now, j, epoch.Report{})
 		}
+		if j.outdated {
+			o.fetchAgain(j)
+		}
 	} else if j := o.carryOn(now, e.Attempt, e.Failure); j != nil {
 		j.fetched, j.lacks = true, ""
 		o.advance(now, j)
@@ -205,6 +209,17 @@ func (o *Owner) Built(now epoch.Time, e epoch.Built) {
 		j.result = e.Result
 		o.report(now, j, epoch.Report{Result: j.result})
 	}
+	// Lost versions of a segment are made again one from the other, and a pause after each would add up.
+	for _, j := range o.jobs {
+		if j.outdated = true; j.fetchAt > 0 {
+			o.fetchAgain(j)
+		}
+	}
+}
+
+func (o *Owner) fetchAgain(j *job) {
+	j.fetchAt, j.outdated = 0, false
+	o.out.Do(epoch.Fetch{Attempt: j.attempt, Order: j.order})
 }
 
 // Moved notes that a job has got somewhere.
@@ -214,8 +229,7 @@ func (o *Owner) Moved(now epoch.Time, e epoch.Moved) { o.carryOn(now, e.Attempt,
 func (o *Owner) Tick(now epoch.Time) {
 	for _, j := range o.jobs {
 		if j.fetchAt > 0 && now >= j.fetchAt {
-			j.fetchAt = 0
-			o.out.Do(epoch.Fetch{Attempt: j.attempt, Order: j.order})
+			o.fetchAgain(j)
 		}
 		o.advance(now, j)
 		if j.result != nil || now-j.reported < reportInterval {
