@@ -81,6 +81,8 @@ type Fleet interface {
 	Builder(segment chunk.Hash) (Builder, bool)
 	// Remade returns when some work of making lost segments again last got somewhere.
 	Remade() epoch.Time
+	// Mending reports whether a published epoch is making its own lost segments again, or has only just done so.
+	Mending() bool
 }
 
 // A Builder is the station that has made a segment, with about how many rows it changed.
@@ -401,7 +403,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.root != nil) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
+	case (a.Patient || a.root != nil || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

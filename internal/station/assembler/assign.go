@@ -78,8 +78,19 @@ func (a *Assembler) cutUp(now epoch.Time, st *stage, lost *share) {
 	}
 	largest := slices.MaxFunc(lost.runs, func(x, y history.Info) int { return cmp.Compare(x.Edits, y.Edits) })
 	if able := a.able(largest.Key(), lost.owners()); len(able) > 0 {
-		a.start(now, st, &share{owner: able[0], runs: lost.runs, parent: lost})
+		id := slices.MinFunc(able, func(x, y member.ID) int { return cmp.Compare(st.openAt(x), st.openAt(y)) })
+		a.start(now, st, &share{owner: id, runs: lost.runs, parent: lost})
 	}
+}
+
+// openAt counts the shares that a station has yet to do.
+func (st *stage) openAt(id member.ID) (n int) {
+	for _, sh := range st.all[st.offered:] {
+		if sh.owner == id && sh.open() {
+			n++
+		}
+	}
+	return n
 }
 
 // owners lists the stations that have had a share's work. The share may be nil.
@@ -99,7 +110,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 	for _, t := range tasks {
 		total += st.weights[t]
 	}
-	fair := int(slack * float64(total) / float64(max(a.fleet.Size(), 1)))
+	fair := int(slack * float64(total) / float64(max(a.fleet.Size()-len(a.fleet.Down()), 1)))
 	for _, t := range slices.SortedStableFunc(slices.Values(tasks), func(x, y int) int { return cmp.Compare(st.weights[y], st.weights[x]) }) {
 		able := a.able(st.tasks[t].Span.Lo, tried)
 		if len(able) == 0 {
@@ -183,7 +194,7 @@ func (a *Assembler) withHolders(able []member.ID, olds oldSegments) []member.ID 
 			holders = []member.ID{old.builder.Station}
 		}
 		for _, id := range holders {
-			if id != a.Spare && !a.fleet.Suspected(id) && !slices.Contains(able, id) {
+			if !a.spares(id) && !a.fleet.Suspected(id) && !slices.Contains(able, id) {
 				able = append(able, id)
 			}
 		}
@@ -216,7 +227,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			return []member.ID{id}
 		case a.fleet.Suspected(id):
 			suspected = append(suspected, id)
-		case a.fleet.Spared(id) || id == a.Spare:
+		case a.fleet.Spared(id) || a.spares(id) && len(tried) == 0:
 			spared = append(spared, id)
 		default:
 			custodians = append(custodians, id)
@@ -232,6 +243,13 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	}
 	a.fail("no station is up to build segments")
 	return nil
+}
+
+// sparingFleet is how many stations must be up for one to be spared, which then costs an eighth at most.
+const sparingFleet = 8
+
+func (a *Assembler) spares(id member.ID) bool {
+	return id == a.Spare && a.fleet.Size()-len(a.fleet.Down()) >= sparingFleet
 }
 
 func (st *stage) tasksAt(numbers []int) []prolly.Task {
@@ -271,7 +289,7 @@ func (a *Assembler) holds(st *stage, sh *share) bool {
 
 func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	sh.sent, sh.moved, sh.awaits, sh.early = now, now, nil, false
-	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh),
+	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large && a.root == nil, Hold: a.holds(st, sh),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
 	order.Locations = a.locate(sh.owner, order.Tasks)
 	for _, in := range sh.inputs {

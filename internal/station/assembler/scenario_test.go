@@ -36,7 +36,7 @@ import (
 //	moves a D-abc             reports that it has moved; "moves ab D-abc" has two stations do so
 //	awaits a D-abc run1@g     reports that it waits for those rows, which may be "gone"
 //	lacks a D-abc             reports that it has not found an old segment
-//	remaking                  says that another epoch is getting on with making lost segments again
+//	remaking                  says that another epoch is getting on with making lost segments again; it may be "published"
 //	fails a D-abc             reports a failure, which may be that data is "missing" or that it is "early"
 //	assembled                 answers Assemble; "wrong" says that the sums disagree
 //	down ab, up ab, spare ab  lose stations, give them new streams, and mark them as better left alone
@@ -54,6 +54,7 @@ type world struct {
 
 	builders map[chunk.Hash]assembler.Builder
 	remade   epoch.Time
+	mending  bool
 
 	out       epoch.Outbox
 	assembler *assembler.Assembler
@@ -71,6 +72,7 @@ func (w *world) Down() []member.ID                   { return w.down }
 
 func (w *world) Size() int            { return len(w.Roster) }
 func (w *world) Stalled(id member.ID) { w.stalled = append(w.stalled, id) }
+func (w *world) Mending() bool        { return w.mending }
 func (w *world) Remade() epoch.Time   { return w.remade }
 
 func (w *world) Built(segment chunk.Hash, by assembler.Builder) { w.builders[segment] = by }
@@ -105,7 +107,7 @@ func (w *world) Do(c scenario.Command) bool {
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
 	case "remaking":
-		w.remade = w.Now
+		w.remade, w.mending = w.Now, slices.Contains(c, "published")
 	case "locations":
 		for _, at := range w.assembler.Locations() {
 			w.Say("find %s at %s", bytes.Join(at.Anchors, []byte(",")), at.Station)

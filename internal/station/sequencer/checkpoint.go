@@ -17,6 +17,8 @@ const (
 	maxLag = time.Minute
 	// longestCopy is how long a published epoch stays in flight at most. Its rows take up the stations' disks.
 	longestCopy = 3 * time.Minute
+	// mendedPatience is how long a job may take to find a segment that has been made again.
+	mendedPatience = 3 * time.Second
 	// maxPublished bounds the roots that are remembered while some station doesn't catch up.
 	maxPublished = 1024
 	// lagInterval is how often the stations hear of a lag that is longer than this.
@@ -35,6 +37,7 @@ type checkpoint struct {
 	uncopied []*flight          // the epochs that made those roots, oldest first
 	names    map[epoch.Name]int // how many of them have each name
 	mending  []*flight          // those of them that are making lost segments again
+	mendedBy epoch.Time         // when the jobs that waited for those should have them
 
 	toldLag   epoch.Time
 	toldLagAt epoch.Time

@@ -36,6 +36,7 @@ type fleet struct {
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
 	stalled  []member.ID                      // since the last tick
 	remade   epoch.Time
+	mends    bool
 }
 
 type station struct {
@@ -73,6 +74,8 @@ func (f *fleet) Builder(segment chunk.Hash) (assembler.Builder, bool) {
 }
 
 func (f *fleet) Remade() epoch.Time { return f.remade }
+
+func (f *fleet) Mending() bool { return f.mends }
 
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 

@@ -26,9 +26,6 @@ const (
 	leastLargeEdits = 4 << 20
 	// maxCalls bounds an epoch of offers that have hardly any edits.
 	maxCalls = 1024
-	// With sparingFleet stations or more in touch, the sequencer leaves large epochs and their rebases to them, which costs an
-	// eighth at most. Its own segments would be lost with all memory of their epochs, and would need a replay in full.
-	sparingFleet = 8
 )
 
 // An offer that comes again by another way is another call, and is answered by that way.
@@ -304,7 +301,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	f.name = epoch.NameOf(commits.Base, e.Log)
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
 		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}
-	if next.Patient && s.attached >= sparingFleet {
+	if next.Patient { // its own segments would be lost with all memory of their epochs
 		next.Spare = s.self
 	}
 	f.assembler = assembler.New(now, next, &s.fleet, s.out)

@@ -210,7 +210,10 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	if s.now = now; s.term == nil {
 		return
 	}
-	s.noteLosses()
+	if s.noteLosses(); len(s.mending) > 0 {
+		s.mendedBy = now + mendedPatience
+	}
+	s.mends = now < s.mendedBy
 	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)
 	}
