@@ -168,6 +168,9 @@ func (j *job) begin(order *epoch.Order) {
 func (j *job) build(order *epoch.Order) epoch.Event {
 	j.stopPulls()
 	j.pulls.Wait()
+	if !order.Large {
+		defer j.rota.hurry()()
+	}
 	pulled := time.Now()
 	var err error
 	if j.begin(order); order != j.first {
@@ -244,7 +247,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	if err := addBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large || order.Hold, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(j.others()) == 0 // else they may be pulling the same rows
 		outcome, err := j.shop.Indexes(ctx, work)

@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"the next sequencer isn't asked for a replay", "shore/shore.go",
 		"if m.replay != nil {", "if bug(false, m.replay != nil) {", "missing copy"},
 	{"a replay never starts while its root is remembered", "sequencer/replay.go",
-		"case len(s.mending) > 0:\n", "case len(s.mending) > 0 || bug(len(s.published) > 0, false):\n", "unreadable root"},
+		"case s.holdsBack(r):\n", "case s.holdsBack(r) || bug(len(s.published) > 0, false):\n", "unreadable root"},
 	{"a replay's jobs are never released", "sequencer/replay.go",
 		"}); r.flight != nil {", "}); bug(false, r.flight != nil) {", "leak"},
 	{"a rebase forgets the small calls of the meantime", "sequencer/lanes.go",

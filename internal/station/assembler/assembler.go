@@ -104,6 +104,8 @@ type Epoch struct {
 	Found []Found
 	// Patient says that the epoch should wait for old segments that are being made again. Others fail at once, as they would hold up small calls.
 	Patient bool
+	// Published says that an earlier sequencer has published the root, so that whatever is not among the found jobs is lost.
+	Published bool
 	// Spare is a station that builds only what no other custodian can. It may be zero.
 	Spare member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
@@ -180,8 +182,11 @@ func (a *Assembler) Remaking() bool {
 			return true
 		}
 	}
-	return a.Remake != nil
+	return a.Remake != nil || a.Published && a.root == nil
 }
+
+// rooted reports whether the root has been made, so that other epochs and readers may be waiting for whatever is left to do.
+func (a *Assembler) rooted() bool { return a.root != nil || a.Published }
 
 // Segments yields the segments that have been built.
 func (a *Assembler) Segments() iter.Seq[prolly.Subtree] {
@@ -403,7 +408,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.root != nil || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
+	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

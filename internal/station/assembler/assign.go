@@ -118,7 +118,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 		}
 		old, custodians := a.oldOf(st, t), slices.Clip(able)
 		// What is made again goes to a custodian, since readers are told only of first builders.
-		if lost == nil && a.Remake == nil {
+		if lost == nil && a.Remake == nil && !a.Published {
 			able = a.withHolders(able, old)
 		}
 		id := slices.MinFunc(able, func(x, y member.ID) int {
@@ -289,7 +289,7 @@ func (a *Assembler) holds(st *stage, sh *share) bool {
 
 func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	sh.sent, sh.moved, sh.awaits, sh.early = now, now, nil, false
-	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large && a.root == nil, Hold: a.holds(st, sh),
+	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large && !a.rooted(), Hold: a.holds(st, sh),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
 	order.Locations = a.locate(sh.owner, order.Tasks)
 	for _, in := range sh.inputs {

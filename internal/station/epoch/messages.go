@@ -28,6 +28,8 @@ type Hello struct {
 	Ready  bool    // it has caught up since it started, and so may own segments
 	Jobs   []Job   `cbor:",omitempty"` // that it has from an earlier sequencer, or an earlier stream
 	Backup *Backup `cbor:",omitempty"`
+	// Uncopied is the published epochs that the station has been told of as a standby, oldest first.
+	Uncopied []Uncopied `cbor:",omitempty"`
 	// Holds is the latest roots of which the station has its whole share.
 	Holds []chunk.Hash `cbor:",omitempty"`
 }
@@ -62,6 +64,15 @@ type Batch struct {
 	Carried []Offer `cbor:",omitempty"` // that the other lane has settled already
 }
 
+// Uncopied is a large epoch, or its rebase, that has been published. A standby keeps it until it is released. If segments
+// of it are lost along with the sequencer, the next one finds its other jobs by name, and need not replay it in full.
+type Uncopied struct {
+	Name   Name
+	Base   history.Root
+	Offers []Offer
+	Large  bool `cbor:",omitempty"`
+}
+
 // Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
 type Down struct {
 	Heartbeat *Heartbeat `cbor:"1,keyasint,omitempty"`
@@ -74,6 +85,7 @@ type Down struct {
 	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
 	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
 	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
+	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
 	// For is the station to pass the message on to, if it is about an offer that was relayed.
 	For member.ID `cbor:"20,keyasint,omitzero"`
 }

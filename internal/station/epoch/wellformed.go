@@ -8,18 +8,28 @@ import (
 
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Up) WellFormed() bool {
-	return (m.Hello == nil || m.Hello.Backup.wellFormed()) && (m.Offer == nil || m.Offer.wellFormed()) &&
+	return m.Hello.wellFormed() && (m.Offer == nil || m.Offer.wellFormed()) &&
 		(m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
 }
 
 // WellFormed reports whether a message from another station is safe to give to a machine.
-func (m Down) WellFormed() bool { return m.Backup.wellFormed() && m.Order.wellFormed() }
+func (m Down) WellFormed() bool {
+	return m.Backup.wellFormed() && m.Uncopied.wellFormed() && m.Order.wellFormed()
+}
 
 func wellFormed(runs []history.Info) bool {
 	return !slices.ContainsFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
 }
 
 func (o Offer) wellFormed() bool { return wellFormed(o.Runs) }
+
+func (h *Hello) wellFormed() bool {
+	return h == nil || h.Backup.wellFormed() && !slices.ContainsFunc(h.Uncopied, func(u Uncopied) bool { return !u.wellFormed() })
+}
+
+func (u *Uncopied) wellFormed() bool {
+	return u == nil || u.Base.Valid() && !slices.ContainsFunc(u.Offers, func(o Offer) bool { return !o.wellFormed() })
+}
 
 func (b *Backup) wellFormed() bool {
 	return b == nil || !slices.ContainsFunc(b.Epochs, func(batch Batch) bool {

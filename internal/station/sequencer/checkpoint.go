@@ -60,6 +60,7 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name]++
+		s.backUpPublished(f)
 	}
 	s.noteMending(flights)
 	for _, st := range s.listed() {
@@ -78,7 +79,7 @@ func (s *Sequencer) noteHolds(st *station, roots []chunk.Hash) {
 // noteMending looks among some published epochs for those that have lost segments.
 func (s *Sequencer) noteMending(flights []*flight) {
 	for _, f := range flights {
-		if (f.assembler.Remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
+		if (f.remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
 			s.mending = append(s.mending, f)
 		}
 	}
@@ -101,7 +102,7 @@ func (s *Sequencer) checkMending() {
 			s.endPublished(f)
 		}
 	}
-	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.assembler.Remaking() })
+	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.remaking() })
 }
 
 func (s *Sequencer) endPublished(f *flight) {

@@ -150,8 +150,10 @@ func (s *Sequencer) start() bool {
 		return false
 	}
 	s.started, s.tip, s.down = true, s.heads[0], nil
-	s.notePublished(s.tip)
 	s.resume()
+	scripted := s.live(nil) // the backup may be a moment older
+	s.notePublished(s.tip, slices.DeleteFunc(s.dormant, func(f *flight) bool { return slices.Contains(scripted, f.name) })...)
+	s.dormant = nil
 	for _, st := range s.listed() {
 		if st.attached {
 			s.sendLive(st.id)

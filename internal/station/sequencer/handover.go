@@ -13,6 +13,9 @@ import (
 // The large lane's epochs outlive their sequencer. It keeps a backup of their offers at its own
 // station and at a standby. Whoever has one passes it on with its next hello, and every
 // station lists its jobs there. Small epochs take a few round trips, and are simply done again.
+//
+// The standby is also told of each large epoch and rebase that is published, and keeps it until it is copied. The next
+// sequencer leaves those dormant, unless their segments turn out to be lost. It then revives them, in place of a replay in full.
 
 // backupTime is how long a backup may take to reach the standby. Until then that may list epochs which
 // have been published, so their jobs stay, or the next sequencer would do them again.
@@ -42,6 +45,7 @@ func (s *Sequencer) Firm() bool {
 type handover struct {
 	standby member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
+	dormant []*flight     // likewise
 	script  []scripted    // the inherited epochs that are yet to be cut
 	// found is, by epoch, the jobs that no assembler in flight has given out. Their stations must be told when it is over.
 	found map[epoch.Name][]assembler.Found
@@ -70,13 +74,39 @@ func (s *Sequencer) backUp() {
 		}
 		backup.Epochs = append(backup.Epochs, batch)
 	}
+	s.pickStandby()
+	s.send(s.self, epoch.Down{Backup: backup})
+	s.send(s.standby, epoch.Down{Backup: backup})
+}
+
+func (s *Sequencer) pickStandby() {
 	if !s.Up(s.standby) {
 		if i := slices.IndexFunc(s.succession, func(id member.ID) bool { return id != s.self && s.Up(id) }); i >= 0 {
 			s.standby = s.succession[i]
 		}
 	}
-	s.send(s.self, epoch.Down{Backup: backup})
-	s.send(s.standby, epoch.Down{Backup: backup})
+}
+
+// backUpPublished tells the standby of an epoch that has been published, unless that is cheap to replay.
+func (s *Sequencer) backUpPublished(f *flight) {
+	if !f.large && f.onto == nil && !f.adopted {
+		return
+	}
+	s.pickStandby()
+	s.send(s.standby, epoch.Down{Uncopied: &epoch.Uncopied{Name: f.name, Base: f.base, Offers: slices.Concat(f.carried, f.taken), Large: f.large}})
+	s.found[f.name] = append(s.found[f.name], assembler.Found{Owner: s.standby}) // so that it hears of the release
+}
+
+// revive plans the dormant epochs, and reports whether there were any.
+func (s *Sequencer) revive() (any bool) {
+	for _, f := range s.uncopied {
+		if f.number == 0 {
+			s.flights++
+			f.number, s.mending, any = s.flights, append(s.mending, f), true
+			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.carried, Thorough: true})
+		}
+	}
+	return any
 }
 
 // inherit takes what a station brings from the last sequencer.
@@ -84,6 +114,12 @@ func (s *Sequencer) inherit(from member.ID, hello epoch.Hello) {
 	if !s.started && s.backup == nil && hello.Backup != nil && len(hello.Backup.Epochs) > 0 {
 		s.backup = hello.Backup
 		s.out.Do(epoch.Keep{Root: s.backup.Base, From: from})
+	}
+	for _, u := range hello.Uncopied {
+		if !s.started && !slices.ContainsFunc(s.dormant, func(f *flight) bool { return f.name == u.Name }) {
+			s.dormant = append(s.dormant, &flight{name: u.Name, large: u.Large, base: u.Base, carried: u.Offers, adopted: true})
+		}
+		s.found[u.Name] = append(s.found[u.Name], assembler.Found{Owner: from})
 	}
 	for _, job := range hello.Jobs {
 		s.found[job.Epoch] = append(s.found[job.Epoch], assembler.Found{Owner: from, Job: job})

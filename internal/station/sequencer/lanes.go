@@ -54,8 +54,8 @@ type lane struct {
 
 // A flight is an epoch in a lane.
 type flight struct {
-	number epoch.Flight
-	name   epoch.Name // once it is planned
+	number epoch.Flight // 0 while it is dormant
+	name   epoch.Name   // once it is planned
 	large  bool
 	base   history.Root
 	parent *flight // while base is only its partial root
@@ -68,6 +68,7 @@ type flight struct {
 	onto *flight
 	// inherited says that it is an earlier sequencer's epoch, and so may lack more of the tip than the recent offers.
 	inherited bool
+	adopted   bool // it is in no lane, as an earlier sequencer has published it
 	replays   bool // it is in no lane, and makes lost segments of a published root again
 
 	assembler *assembler.Assembler
@@ -80,6 +81,14 @@ func (f *flight) root() *history.Root {
 		return nil
 	}
 	return f.assembler.Root()
+}
+
+// remaking reports whether a published epoch is making lost segments again.
+func (f *flight) remaking() bool {
+	if f.assembler == nil {
+		return f.number > 0
+	}
+	return f.assembler.Remaking()
 }
 
 func (f *flight) failed() *epoch.Failure {
@@ -298,10 +307,15 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	if e.From != nil {
 		commits.Base, commits.Partial = *e.From, false
 	}
-	f.name = epoch.NameOf(commits.Base, e.Log)
+	name := epoch.NameOf(commits.Base, e.Log)
+	if f.adopted && name != f.name {
+		f.failure = &epoch.Failure{Why: "its offers no longer lead to the same root"}
+		return
+	}
+	f.name = name
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}
-	if next.Patient { // its own segments would be lost with all memory of their epochs
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
+	if next.Patient && !f.adopted { // its own segments would be lost with all memory of their epochs
 		next.Spare = s.self
 	}
 	f.assembler = assembler.New(now, next, &s.fleet, s.out)
@@ -463,7 +477,9 @@ func (s *Sequencer) abandonRebase(onto []*flight) {
 
 // end lets go of an epoch that is no longer listed anywhere.
 func (s *Sequencer) end(f *flight) {
-	s.out.Do(epoch.End{Flight: f.number})
+	if f.number > 0 {
+		s.out.Do(epoch.End{Flight: f.number})
+	}
 	if f.assembler != nil {
 		for seg := range f.assembler.Segments() {
 			delete(s.builders, seg.Hash)

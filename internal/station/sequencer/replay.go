@@ -25,6 +25,7 @@ type replay struct {
 	askers []member.ID
 	asked  epoch.Time // first
 	due    epoch.Time
+	large  bool    // as its last plan showed
 	flight *flight // nil until it starts
 }
 
@@ -54,6 +55,12 @@ func (r *replay) yieldsTo(other *replay) bool {
 	return !fromScratch(other) && other.asked <= r.asked+replayDelay
 }
 
+// holdsBack reports whether some published epoch may yet save a replay its work.
+// A small replay doesn't wait for those that have been revived, as they may start from its segments.
+func (s *Sequencer) holdsBack(r *replay) bool {
+	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted })
+}
+
 func (s *Sequencer) replaying() (flights []*flight) {
 	for _, r := range s.replays {
 		if r.flight != nil {
@@ -75,7 +82,7 @@ func (s *Sequencer) replay() {
 		case f != nil && f.assembler == nil:
 			s.remade = s.now
 		case f != nil || s.now < r.due:
-		case len(s.mending) > 0:
+		case s.holdsBack(r):
 			r.due = s.now + epoch.TickInterval
 		case fromScratch(r) && slices.ContainsFunc(s.replays, r.yieldsTo):
 			r.due = s.now + replayDelay
@@ -99,16 +106,17 @@ func (s *Sequencer) checkpoints() (roots []chunk.Hash) {
 
 func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	r := s.replays[slices.IndexFunc(s.replays, func(r *replay) bool { return r.flight == f })]
+	r.large = epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
 	switch {
 	case e.Err != "":
 		f.failure = &epoch.Failure{Why: e.Err}
 	case len(e.Lost) == 0:
 		s.endReplay(r, "")
-	case len(s.mending) > 0: // the loss was noticed meanwhile
+	case r.large && s.revive(), s.holdsBack(r): // the loss was noticed meanwhile
 		r.flight = nil
 		s.end(f)
 	default:
-		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
+		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large
 		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
 	}

@@ -115,7 +115,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		s.found, s.builders = map[epoch.Name][]assembler.Found{}, map[chunk.Hash]assembler.Builder{}
 	} else {
 		for _, f := range s.allFlights() {
-			s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
+			if f.number > 0 {
+				s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
+			}
 		}
 		s.term, s.builders = nil, nil
 	}

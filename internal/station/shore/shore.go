@@ -21,6 +21,8 @@
 package shore
 
 import (
+	"slices"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -38,11 +40,12 @@ type Machine struct {
 	sequencer *sequencer.Sequencer
 	owner     *owner.Owner
 
-	session int
-	ready   bool
-	holds   []chunk.Hash
-	backup  *epoch.Backup // for the next sequencer
-	replay  *epoch.Replay // that the station waits for
+	session  int
+	ready    bool
+	holds    []chunk.Hash
+	backup   *epoch.Backup    // for the next sequencer
+	uncopied []epoch.Uncopied // likewise
+	replay   *epoch.Replay    // that the station waits for
 	heartbeat
 }
 
@@ -67,10 +70,14 @@ func (m *Machine) Stalled() bool { return m.intake.Stalled() }
 
 // Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
 func (m *Machine) Roots() []history.Root {
+	roots := m.sequencer.Roots()
 	if m.backup != nil && len(m.backup.Epochs) > 0 {
-		return append(m.sequencer.Roots(), m.backup.Base)
+		roots = append(roots, m.backup.Base)
 	}
-	return m.sequencer.Roots()
+	for _, u := range m.uncopied {
+		roots = append(roots, u.Base)
+	}
+	return roots
 }
 
 // Step takes an event, and returns what must be done, in order. Time must not go back.
@@ -199,8 +206,13 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Live != nil:
 		m.owner.KeepOnly(*e.Live)
 		m.backup = nil // this sequencer has had it
+		m.uncopied = slices.DeleteFunc(m.uncopied, func(u epoch.Uncopied) bool { return !slices.Contains(*e.Live, u.Name) })
 	case e.Release != nil:
 		m.owner.Release(*e.Release)
+		m.forget(*e.Release)
+	case e.Uncopied != nil:
+		m.forget(e.Uncopied.Name)
+		m.uncopied = append(m.uncopied, *e.Uncopied)
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
@@ -211,6 +223,10 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 			m.out.Do(epoch.Keep{Root: e.Backup.Base, From: e.From})
 		}
 	}
+}
+
+func (m *Machine) forget(name epoch.Name) {
+	m.uncopied = slices.DeleteFunc(m.uncopied, func(u epoch.Uncopied) bool { return u.Name == name })
 }
 
 // follow holds the election, and says hello if there is a new stream to a sequencer.
@@ -226,7 +242,7 @@ func (m *Machine) follow(now epoch.Time) {
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
 	m.owner.Follow(sequencer)
-	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup, Holds: m.holds}})
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds}})
 	if m.replay != nil {
 		m.askReplay()
 	}

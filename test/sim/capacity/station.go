@@ -133,6 +133,11 @@ func (w *world) bytesDown(a epoch.SendDown) (bytes float64) {
 			}
 		}
 	}
+	if a.Uncopied != nil {
+		for _, o := range a.Uncopied.Offers {
+			bytes += float64(bytesOfRows(o.Rows))
+		}
+	}
 	if a.Order == nil {
 		return bytes
 	}
