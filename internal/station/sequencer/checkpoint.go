@@ -100,6 +100,8 @@ func (s *Sequencer) checkMending() {
 			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
+		} else if f.adopted && !f.large && !f.remaking() {
+			s.remadeRoot = f.root().Hash
 		}
 	}
 	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.remaking() })

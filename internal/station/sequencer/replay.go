@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/member"
+	"tidewater/internal/prolly"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
@@ -55,10 +56,16 @@ func (r *replay) yieldsTo(other *replay) bool {
 	return !fromScratch(other) && other.asked <= r.asked+replayDelay
 }
 
-// holdsBack reports whether some published epoch may yet save a replay its work.
-// A small replay doesn't wait for those that have been revived, as they may start from its segments.
+// holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
+// A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
 func (s *Sequencer) holdsBack(r *replay) bool {
-	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted })
+	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted }) ||
+		r.large && slices.ContainsFunc(s.replaying(), func(f *flight) bool { return f.large })
+}
+
+func (s *Sequencer) isRemembered(seg prolly.Subtree) bool {
+	_, ok := s.builders[seg.Hash]
+	return ok
 }
 
 func (s *Sequencer) replaying() (flights []*flight) {
@@ -75,7 +82,9 @@ func (s *Sequencer) replay() {
 	for _, r := range slices.Clone(s.replays) {
 		switch f := r.flight; {
 		case len(r.askers) == 0 || f != nil && f.assembler != nil && f.assembler.Replayed():
-			s.endReplay(r, "")
+			if s.endReplay(r, ""); r.large && len(r.askers) > 0 {
+				s.remadeRoot = r.Root.Hash
+			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
 			s.endReplay(r, f.failed().Why)
@@ -94,18 +103,22 @@ func (s *Sequencer) replay() {
 	}
 }
 
-// checkpoints lists each root that some station has as its own.
+// checkpoints lists each root that some station has as its own, or that a large epoch or replay has made whole again.
 func (s *Sequencer) checkpoints() (roots []chunk.Hash) {
 	for _, st := range s.listed() {
 		if st.attached && len(st.holds) > 0 && !slices.Contains(roots, st.holds[0]) {
 			roots = append(roots, st.holds[0])
 		}
 	}
+	if !s.remadeRoot.IsZero() && !slices.Contains(roots, s.remadeRoot) {
+		roots = append(roots, s.remadeRoot)
+	}
 	return roots
 }
 
 func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	r := s.replays[slices.IndexFunc(s.replays, func(r *replay) bool { return r.flight == f })]
+	wasLarge := r.large
 	r.large = epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
 	switch {
 	case e.Err != "":
@@ -114,6 +127,9 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		s.endReplay(r, "")
 	case r.large && s.revive(), s.holdsBack(r): // the loss was noticed meanwhile
 		r.flight = nil
+		s.end(f)
+	case r.large && !wasLarge && slices.ContainsFunc(e.Lost, s.isRemembered): // it is about to be
+		r.flight, r.due = nil, s.now+replayDelay
 		s.end(f)
 	default:
 		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large

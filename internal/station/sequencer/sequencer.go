@@ -96,7 +96,8 @@ type term struct {
 	strays
 	handover
 	checkpoint
-	replays []*replay
+	replays    []*replay
+	remadeRoot chunk.Hash // the last that was made whole again at great cost
 }
 
 // New returns a sequencer that does not lead.
