@@ -237,9 +237,7 @@ func (s *Station) startSubmission(call context.Context, req request, release fun
 	ctx, cancel := context.WithCancel(s.ctx)
 	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), ended: make(chan struct{})}
 	run := func(context.Context) {
-		defer close(sub.ended)
 		defer release()
-		defer cancel()
 		sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
 			if t.Waiting != "" && call.Err() != nil {
 				cancel()
@@ -249,6 +247,10 @@ func (s *Station) startSubmission(call context.Context, req request, release fun
 			default:
 			}
 		})
+		cancel()
+		if close(sub.ended); sub.err == nil && req.Rows.Held() {
+			_ = op.Sleep(s.ctx, epoch.RowsLinger)
+		}
 	}
 	if !s.spawn(run) {
 		run(ctx) // which fails at once, as the station is closing

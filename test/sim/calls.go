@@ -55,7 +55,11 @@ func (c *call) end(answer *epoch.Answer) {
 	if p := c.at; c.number > 0 {
 		p.do(func() {
 			delete(p.waiting, c.number)
-			p.releaseRows(c.rows)
+			if answer == nil {
+				p.releaseRows(c.rows)
+			} else {
+				p.after(epoch.RowsLinger, func() { p.releaseRows(c.rows) })
+			}
 			p.step(epoch.Withdraw{Call: c.number})
 		})
 	}

@@ -135,6 +135,10 @@ type Answer struct {
 // SpreadTime is how long a station waits for more of a new root before it fetches that.
 const SpreadTime = 3 * time.Second
 
+// RowsLinger is how long a call's held rows outlast its answer. That is about as long as the new segments
+// are on one disk, and a lost share of them would otherwise wait for all the epoch's calls to be sorted again.
+const RowsLinger = 30 * time.Second
+
 // Settled is one call of an Answer.
 type Settled struct {
 	Call      uint64
