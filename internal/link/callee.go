@@ -57,7 +57,7 @@ func (n *Node) runHandler(c *conn, h *handler, w http.ResponseWriter, r *http.Re
 	defer cancel(nil)
 	// Ending with the connection at once keeps Close from waiting on net/http.
 	defer context.AfterFunc(c.ctx, func() { cancel(lost(c.peer, context.Cause(c.ctx))) })()
-	e := &callee{method: h.Method, peer: c.peer, cancel: cancel, body: r.Body, w: w, control: http.NewResponseController(w)}
+	e := &callee{method: h.Method, peer: c.peer, conn: c.ctx, cancel: cancel, body: r.Body, w: w, control: http.NewResponseController(w)}
 	if r.Header.Get(waitHeader) != "" {
 		e.control.Flush()
 	}
@@ -82,6 +82,7 @@ const idleChecks = 32
 type callee struct {
 	method  Method
 	peer    peer
+	conn    context.Context // ends with the connection
 	cancel  context.CancelCauseFunc
 	body    io.Reader
 	w       http.ResponseWriter
@@ -95,6 +96,12 @@ type callee struct {
 	waiting  int // reads and writes under way
 	stalled  int // idle checks since one last began or ended
 	idle     *time.Timer
+}
+
+// CallerSilent tells a handler whether its caller's connection was given up because nothing came on it.
+func (s *Stream) CallerSilent() bool {
+	e, ok := s.end.(*callee)
+	return ok && context.Cause(e.conn) == errSilent
 }
 
 func (e *callee) Read(p []byte) (int, error) {

@@ -167,7 +167,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 	d.callers[from] = m
 	d.stepLocked(epoch.Opened{From: from, Distance: d.distance(from)})
 	d.mu.Unlock()
-	defer d.stepOn(d.callers, from, m, epoch.Closed{From: from})
+	defer func() { d.stepOn(d.callers, from, m, epoch.Closed{From: from, Silent: stream.CallerSilent()}) }()
 	d.spawn(func(context.Context) {
 		defer cancel()
 		_ = d.readCaller(ctx, stream, m) // the caller dials again

@@ -219,7 +219,7 @@ func (p *process) accept(e *end) {
 	if old := p.down[from.id]; old != nil {
 		old.close()
 	}
-	p.down[from.id], e.broke = e, func() { p.step(epoch.Closed{From: from.id}) }
+	p.down[from.id], e.broke = e, func() { p.step(epoch.Closed{From: from.id, Silent: p.w.now-e.heard > silenceTimeout}) }
 	p.step(epoch.Opened{From: from.id, Distance: p.w.roundTrip(p.station, from)})
 }
 

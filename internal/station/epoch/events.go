@@ -39,7 +39,10 @@ type (
 		Distance time.Duration // the round trip
 	}
 	// Closed says that such a stream has ended.
-	Closed struct{ From member.ID }
+	Closed struct {
+		From   member.ID
+		Silent bool // nothing had come on it for some seconds
+	}
 	// GotUp is a message on it.
 	GotUp struct {
 		From member.ID

@@ -105,7 +105,7 @@ func (f *fleet) Down() []member.ID {
 
 // Opened takes a station's new stream.
 func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
-	s.Closed(now, id)
+	s.Closed(now, id, false)
 	st := s.stations[id]
 	if st == nil {
 		st = &station{id: id}
@@ -114,11 +114,13 @@ func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration)
 	st.open, st.distance = true, distance
 }
 
-// Closed notes that a station's stream has ended.
-func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
+// Closed notes that a station's stream has ended. One that had fallen silent has been waited for already.
+func (s *Sequencer) Closed(now epoch.Time, id member.ID, silent bool) {
 	if st := s.stations[id]; st != nil && st.attached {
 		st.open, st.attached, st.left = false, false, now
-		s.attached--
+		if s.attached--; silent {
+			st.left -= reattachPatience
+		}
 	} else if st != nil {
 		st.open = false
 	}

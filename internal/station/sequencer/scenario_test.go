@@ -128,7 +128,7 @@ func (w *world) Do(c scenario.Command) bool {
 		s.Gathered(w.Now, epoch.Gathered{Root: scenario.Root(c[1])})
 	case "down":
 		for _, id := range scenario.IDs(c[1]) {
-			s.Closed(w.Now, id)
+			s.Closed(w.Now, id, c.Has("silent"))
 		}
 	case "up":
 		for _, id := range scenario.IDs(c[1]) {

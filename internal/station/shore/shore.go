@@ -150,7 +150,7 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.say(now, e.From)
 	case epoch.Closed:
 		m.closed(e.From)
-		m.sequencer.Closed(now, e.From)
+		m.sequencer.Closed(now, e.From, e.Silent)
 	case epoch.GotUp:
 		if m.sequencer.Got(now, e.From, e.Up); e.Offer != nil && !m.Leading() {
 			m.relayOffer(e.From, *e.Offer)
