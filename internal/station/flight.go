@@ -188,15 +188,16 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if p.Lost, err = f.custody.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
 		return p, err
 	}
-	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
-		return p, err
-	} else if recomputed { // the base may be the wrong root that it replaced
-		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
-	} else if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
+	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
 		a.Base, p.From = whole, &whole
 		if p.Lost, err = f.custody.Lost(ctx, whole, root); err != nil {
 			return p, err
 		}
+	}
+	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
+		return p, err
+	} else if recomputed { // the base may be the wrong root that it replaced
+		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
 	}
 	parts, err := f.partsBeyond(ctx, a.Base, root)
 	if err != nil {

@@ -45,7 +45,7 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]proll
 		return nil, err
 	}
 	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
-	asked := peers.Others(cu.x)
+	asked := peers.Up(cu.x, peers.Others(cu.x)) // a silent one would hold up every survey
 	for _, holders := range []func([]byte) []member.ID{cu.sources, func([]byte) []member.ID { return asked }} {
 		if len(lost) == 0 {
 			break
