@@ -168,7 +168,7 @@ func (j *job) begin(order *epoch.Order) {
 func (j *job) build(order *epoch.Order) epoch.Event {
 	j.stopPulls()
 	j.pulls.Wait()
-	if !order.Large {
+	if order.Urgent {
 		defer j.rota.hurry()()
 	}
 	pulled := time.Now()
@@ -195,7 +195,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 // buildSegment is a settle.Job's Build.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	sink := frameSink{j.Station, func(chunk.Frame) {
-		if j.moved(); j.first.Large {
+		if j.moved(); j.first.Large && !j.first.Urgent {
 			j.rota.pause(ctx)
 		}
 	}}
@@ -247,7 +247,7 @@ func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, erro
 	if err := addBlocks(j.pulled, order.Inline); err != nil {
 		return nil, err
 	}
-	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large || order.Hold, Build: j.buildSegment}
+	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
 	if order.Stage == epoch.Indexes {
 		work.Consume = len(j.others()) == 0 // else they may be pulling the same rows
 		outcome, err := j.shop.Indexes(ctx, work)

@@ -76,6 +76,19 @@ func TestABuilderThatIsLostAfterTheVoteCostsOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestABuilderThatIsLostWithTheSequencerCostsOnlyItsShare(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 9, 2000)
+	play(t, w, func() {
+		w.run(time.Minute)
+		before, after, wait := loseAtTheVote(w, 200, func() []func() { return []func(){w.destroy(w.fleet[7]), w.takeDown(true, w.fleet[0])} })
+		t.Logf("it had built %d of %d segments; %d were built again, in %v", before.segments[7], before.total(), after.total(), wait)
+		if after.total() != before.segments[7] || len(after.sorted.list()) > 0 {
+			t.Errorf("that is not its share, or commits %v were sorted again", after.sorted.list())
+		}
+	})
+}
+
 func TestAReplayCostsWhatItsCommitsDidWhateverTheAtlas(t *testing.T) {
 	for _, documents := range []int{1000, 16_000} {
 		t.Run(fmt.Sprint(documents, " documents"), func(t *testing.T) {
@@ -83,7 +96,10 @@ func TestAReplayCostsWhatItsCommitsDidWhateverTheAtlas(t *testing.T) {
 			w := loaded(1, 9, documents)
 			play(t, w, func() {
 				w.run(time.Minute)
-				before, after, wait := loseAtTheVote(w, 40, func() []func() { return []func(){w.destroy(w.fleet[7]), w.takeDown(true, w.fleet[0])} })
+				before, after, wait := loseAtTheVote(w, 40, func() []func() {
+					w.takeDown(false, w.fleet[1])() // so that the standby forgets the epoch too
+					return []func(){w.destroy(w.fleet[7]), w.takeDown(true, w.fleet[0])}
+				})
 				t.Logf("of %d segments the call changed %d, and the replay built %d, in %v", len(w.segmentsOf(w.fleet[3].heads[0])), before.total(), after.total(), wait)
 				if last := len(w.model.commits) - 1; after.replays != 1 || !slices.Equal(after.sorted.list(), []int{last}) {
 					t.Errorf("%d replays sorted commits %v, where one should sort commit %d", after.replays, after.sorted.list(), last)

@@ -233,7 +233,7 @@ func (j *job) build(order *epoch.Order) {
 		p.w.counts["action failed"]++
 		failure = &epoch.Failure{Why: "the disk is full"}
 	}
-	p.compute(&work{left: cost, large: order.Large, dropped: &j.dropped, moved: j.moved, done: func() {
+	p.compute(&work{left: cost, large: order.Large && !order.Urgent, dropped: &j.dropped, moved: j.moved, done: func() {
 		p.onDisk(func() {
 			if failure != nil {
 				p.step(epoch.Built{Attempt: j.attempt, Failure: failure})

@@ -52,12 +52,11 @@ type piece struct {
 // keepLedger leaves out the calls, votes and failures at one station, which may be nil.
 func keepLedger(w *world, except *station) *ledger {
 	l := &ledger{builders: map[piece][]*station{}, names: map[*process]map[epoch.Flight]epoch.Name{}, published: map[epoch.Name]bool{}}
-	large := map[epoch.Name]bool{} // their lost shares are done again as small jobs
 	w.observer = func(p *process, action epoch.Action) {
 		switch a := action.(type) {
 		case epoch.Build:
 			for _, t := range a.Order.Tasks {
-				if at := (piece{a.Order.Epoch, string(t.Span.Lo)}); large[at.epoch] {
+				if at := (piece{a.Order.Epoch, string(t.Span.Lo)}); a.Order.Large {
 					l.builders[at] = append(l.builders[at], p.station)
 				}
 			}
@@ -67,7 +66,6 @@ func keepLedger(w *world, except *station) *ledger {
 			}
 			if a.Order != nil {
 				l.names[p][a.Flight] = a.Order.Epoch
-				large[a.Order.Epoch] = large[a.Order.Epoch] || a.Order.Large
 			}
 		case epoch.Vote:
 			for _, number := range a.Flights {

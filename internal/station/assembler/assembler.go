@@ -27,7 +27,7 @@
 // a lost job of indexes needs rows from the documents, whose jobs need sorted edits,
 // which any custodian of the runs can sort again. The jobs that were waiting get a new
 // manifest, and keep what they have pulled. Jobs of later epochs that start from the
-// lost segments wait for as long as those are being made again.
+// lost segments wait for as long as those are being made again, so once there is a root that work is urgent.
 //
 // # Replay
 //
@@ -102,11 +102,12 @@ type Epoch struct {
 	Unsorted []history.Info // the other runs that it needs
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
-	// Patient says that the epoch should wait for old segments that are being made again. Others fail at once, as they would hold up small calls.
+	// Patient says that the epoch should wait for old segments that are being made again. Others would hold
+	// up small calls, so they wait only while the fleet is mending, which takes no longer than one share.
 	Patient bool
 	// Published says that an earlier sequencer has published the root, so that whatever is not among the found jobs is lost.
 	Published bool
-	// Spare is a station that builds only what no other custodian can. It may be zero.
+	// Spare is a station that builds only what no other custodian can, while many are up. It may be zero.
 	Spare member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
 	Remake []prolly.Subtree

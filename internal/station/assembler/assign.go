@@ -214,6 +214,7 @@ func (a *Assembler) locate(owner member.ID, tasks []prolly.Task) (locations []ep
 
 // able returns the stations that are equally fit for the work under a key: its custodians,
 // or else those that are spared, or else suspected ones, or else a stand-in, or else one that has been tried.
+// The epoch's own spare is not spared work that has been lost, as the other custodians have their own shares.
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	var custodians, spared, suspected, again []member.ID
@@ -289,7 +290,7 @@ func (a *Assembler) holds(st *stage, sh *share) bool {
 
 func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	sh.sent, sh.moved, sh.awaits, sh.early = now, now, nil, false
-	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large && !a.rooted(), Hold: a.holds(st, sh),
+	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh), Urgent: a.rooted(),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
 	order.Locations = a.locate(sh.owner, order.Tasks)
 	for _, in := range sh.inputs {

@@ -107,7 +107,7 @@ func (w *world) Do(c scenario.Command) bool {
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
 	case "remaking":
-		w.remade, w.mending = w.Now, slices.Contains(c, "published")
+		w.remade, w.mending = w.Now, c.Has("published")
 	case "locations":
 		for _, at := range w.assembler.Locations() {
 			w.Say("find %s at %s", bytes.Join(at.Anchors, []byte(",")), at.Station)

@@ -177,6 +177,8 @@ type Order struct {
 	Stage Stage
 	Large bool // the job gives way to those of small epochs
 	Hold  bool // its rows must not travel inline
+	// Urgent says that it makes lost segments of a finished epoch again. It then gives way to nothing.
+	Urgent bool `cbor:",omitempty"`
 
 	Runs []history.Info `cbor:",omitempty"` // to sort
 

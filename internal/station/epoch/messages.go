@@ -73,6 +73,9 @@ type Uncopied struct {
 	Large  bool `cbor:",omitempty"`
 }
 
+// MaxUncopied is how many of them a standby keeps. Older ones are replayed if need be.
+const MaxUncopied = 16
+
 // Down is a message from a station that is, or might become, the sequencer. It has one field set, apart from For.
 type Down struct {
 	Heartbeat *Heartbeat `cbor:"1,keyasint,omitempty"`

@@ -24,7 +24,8 @@ func wellFormed(runs []history.Info) bool {
 func (o Offer) wellFormed() bool { return wellFormed(o.Runs) }
 
 func (h *Hello) wellFormed() bool {
-	return h == nil || h.Backup.wellFormed() && !slices.ContainsFunc(h.Uncopied, func(u Uncopied) bool { return !u.wellFormed() })
+	return h == nil || h.Backup.wellFormed() && len(h.Uncopied) <= MaxUncopied &&
+		!slices.ContainsFunc(h.Uncopied, func(u Uncopied) bool { return !u.wellFormed() })
 }
 
 func (u *Uncopied) wellFormed() bool {

@@ -36,7 +36,7 @@ type fleet struct {
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
 	stalled  []member.ID                      // since the last tick
 	remade   epoch.Time
-	mends    bool
+	mends    bool // a published epoch is making lost segments again, or has only just done so
 }
 
 type station struct {

@@ -45,7 +45,7 @@ func (s *Sequencer) Firm() bool {
 type handover struct {
 	standby member.ID
 	backup  *epoch.Backup // inherited, until the term's work starts
-	dormant []*flight     // likewise
+	dormant []*flight     // likewise; they then wait among the uncopied
 	script  []scripted    // the inherited epochs that are yet to be cut
 	// found is, by epoch, the jobs that no assembler in flight has given out. Their stations must be told when it is over.
 	found map[epoch.Name][]assembler.Found
@@ -98,15 +98,15 @@ func (s *Sequencer) backUpPublished(f *flight) {
 }
 
 // revive plans the dormant epochs, and reports whether there were any.
-func (s *Sequencer) revive() (any bool) {
+func (s *Sequencer) revive() (revived bool) {
 	for _, f := range s.uncopied {
 		if f.number == 0 {
 			s.flights++
-			f.number, s.mending, any = s.flights, append(s.mending, f), true
+			f.number, s.mending, revived = s.flights, append(s.mending, f), true
 			s.out.Do(epoch.Plan{Flight: f.number, Base: f.base, Offers: f.carried, Thorough: true})
 		}
 	}
-	return any
+	return revived
 }
 
 // inherit takes what a station brings from the last sequencer.

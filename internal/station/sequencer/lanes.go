@@ -83,7 +83,7 @@ func (f *flight) root() *history.Root {
 	return f.assembler.Root()
 }
 
-// remaking reports whether a published epoch is making lost segments again.
+// remaking reports whether a published epoch is making lost segments again, or has been revived to do so.
 func (f *flight) remaking() bool {
 	if f.assembler == nil {
 		return f.number > 0

@@ -38,7 +38,7 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
 		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, asked: s.now})
-		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
+		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return !f.adopted && f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}

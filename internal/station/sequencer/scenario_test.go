@@ -34,13 +34,14 @@ import (
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
 //	slow-compare       makes the next comparison last until "compared"
 //	gathered 34        ends the call that gathered its commits
-//	down cd, up cd     end these stations' streams, and open new ones
+//	down cd, up cd     end these stations' streams, and open new ones; the first may be "silent"
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
 //	firm               shows whether it would keep the lead
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
-//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost"
+//	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost".
+//	                   The root "-" is the empty one
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
 }
@@ -103,7 +104,7 @@ func (w *world) Do(c scenario.Command) bool {
 		w.copied(scenario.IDs(c[1]), scenario.Root(c[2]))
 	case "missed":
 		w.lost = c.Has("lost")
-		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(c[2]), Root: scenario.Root(c[3])}})
+		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -280,7 +281,7 @@ func (w *world) planReplay(a epoch.Plan) epoch.Planned {
 	if w.Say("survey what %s adds to %s", scenario.Show(*a.Replay), scenario.Show(a.Base)); !w.lost {
 		return p
 	}
-	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), 1)
+	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), w.edits(beyond(*a.Replay, a.Base)))
 	for _, run := range p.Unsorted {
 		p.Plan.Parts = append(p.Plan.Parts, run.Whole())
 	}
@@ -354,6 +355,9 @@ func (w *world) deliver(m epoch.SendDown) {
 		keep(func(name epoch.Name) bool { return slices.Contains(*m.Live, name) })
 	case m.Release != nil:
 		keep(func(name epoch.Name) bool { return name != *m.Release })
+		hello.Uncopied = slices.DeleteFunc(hello.Uncopied, func(u epoch.Uncopied) bool { return u.Name == *m.Release })
+	case m.Uncopied != nil:
+		hello.Uncopied = append(hello.Uncopied, *m.Uncopied)
 	case m.Replayed != nil:
 		w.Say("replayed %s for %s%s", scenario.Show(history.Root{Log: m.Replayed.Root}), m.To, scenario.If(m.Replayed.Err != "", ", in vain"))
 	case m.Lag != nil && m.To == fleet.Succession()[0]:

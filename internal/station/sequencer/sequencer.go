@@ -19,6 +19,7 @@
 // starts from the tip as it was. When a large epoch is done, the small lane gets a
 // rebase: an epoch that applies to its root the small offers of the meantime. Each
 // large epoch also carries those that were settled before it was cut, so a rebase stays short.
+// A rebase never waits in the lane for its large epoch's lost segments: it is cut again once they are made.
 //
 // # Votes
 //
@@ -46,6 +47,7 @@
 // A head that the tip lacks is adopted if it is far ahead, or if it holds the tip and no large
 // epoch is in flight. Otherwise its commits are gathered into an ordinary call. A standby holds
 // a backup of the large lane, and hands it to the next sequencer, which makes the same epochs.
+// It also hands on the large epochs that are published and not yet copied.
 //
 // # Cost
 //

@@ -213,6 +213,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	case e.Uncopied != nil:
 		m.forget(e.Uncopied.Name)
 		m.uncopied = append(m.uncopied, *e.Uncopied)
+		m.uncopied = slices.Delete(m.uncopied, 0, max(len(m.uncopied)-epoch.MaxUncopied, 0))
 	case e.Lag != nil:
 		m.out.Do(*e.Lag)
 	case e.Replayed != nil && m.replay != nil && m.replay.Root.Hash == e.Replayed.Root:
