@@ -104,6 +104,30 @@ func TestSegmentsThatAreLostWithTheSequencerAreReplayed(t *testing.T) {
 	}
 }
 
+func TestALargeEpochThatIsLostWithItsSequencerIsNotReplayedInFull(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 6)
+	f.load(3000)
+	f.awaitAllCopies()
+	boat, first := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, Filter{}))
+	first.hoard()
+	boat.commit(puts(2000, 70_000)...)
+	want := boat.all("")
+	root := boat.syncWith(f.stations[1].addr()).Root
+	for _, s := range f.stations[1:] {
+		boat.syncWith(s.addr()) // whichever is the standby has heard of the epoch before this answer
+	}
+	if len(f.holdsAlone(first, root)) == 0 {
+		t.Fatal("every segment is on a second station")
+	}
+	f.drop(first)
+	f.showsAll([]string{root}, [][]string{want})
+	if n := f.total("tidewater_replays_total"); n > 0 {
+		t.Errorf("its commits were replayed %v times", n)
+	}
+}
+
 func TestSegmentsOfARecomputedRootAreReplayedFromTheFirstCommit(t *testing.T) {
 	f, _ := newWrongFleet(t, 5)
 	// With these, the right version of the stale segment is one that no root has had.

@@ -30,6 +30,7 @@ type flight struct {
 	frames   []chunk.Frame // written for its log and top tree
 	began    time.Time
 	divided  time.Time // the indexes
+	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
 }
 
 func (d *driver) beginFlight(number epoch.Flight) *flight {
@@ -215,8 +216,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	for i := range p.Plan.Parts {
 		p.Plan.Parts[i].Marks = nil
 	}
-	f.metrics.replays.Inc()
-	f.log.Warn("replaying commits, as no station in reach has some segments", "root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted))
+	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
 	p.Forked, err = root.Forked(ctx, f.shop.Reader)
 	return p, err
 }
@@ -256,6 +256,9 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	defer f.rota.hurry()()
 	if a.Stage == epoch.Indexes {
 		f.divided = time.Now()
+	} else if f.replays != nil {
+		f.metrics.replays.Inc()
+		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
 	}
 	e, err := f.findTasks(ctx, a)
 	e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err)
