@@ -278,13 +278,13 @@ The slowest calls at other stations, in the burst of [Results](#results). No oth
 **So a lost owner costs more than it did, and the target of 8 s more is missed.** A small call that needs one of its segments waits until its whole share is built again.
 `TestWhatALostSequencerCosts` and `TestWhatASiteThatIsCutOffCosts` have the targets as their limits, and 9 of their 12 cases fail. The slowest small call takes 14.5 s longer. With
 a site cut off, a large call elsewhere takes up to just over twice as long, and 3.9 times if it is the sequencer's site. Three cases failed even when copies gave way to nothing.
-Putting the lost share before other large jobs mended one case, and letting small epochs wait for it none, so neither was kept.
+Putting the lost share before other large jobs mended one case, and letting small epochs wait for it none, so neither was kept then. [Both tests now pass](recovering-from-a-loss.md).
 
 Three things are weaker than they sound.
 
 - The checkpoint is not always one root that is wholly on two disks. Each custodian has its share of that root or of a later one.
 - While two custodians of a segment are down, the checkpoint moves on with that segment on one disk. A station also doesn't say by which roster it has its share, so the check leaves out roots from before a change of roster.
-- A root can't be replayed across a request to recompute. 1,900 were rebuilt from all their commits, so that way must stay.
+- A root couldn't be replayed across a request to recompute, and 1,900 were rebuilt from all their commits. Such a replay now starts from the empty root.
 
 ### The constants
 
