@@ -39,7 +39,7 @@ Nine stations, with costs that are guesses. Each figure is the mean and the wors
 Both tests pass, but they ask for less than the targets, and **three targets are still missed.**
 
 - A silent owner costs small calls over 8 s at 2 of the 48 moments. The silence takes 4.5 s, and then documents and indexes are built one after the other, by the four custodians of the lost segments.
-  It costs large calls over 8 s at about half the moments, where the test allows 18.
+  It costs large calls up to 15.8 s, where the test allows 18.
 - A site's own calls end over 30 s after the heal at 5 of 96 moments, and at one of the test's 18 (30.4 s), where the test allows 45. The site's commits are settled again behind the second burst.
 - Small calls elsewhere take far more than twice as long, [as they did before](replacing-the-sequencer.md#measurements).
 
