@@ -169,6 +169,9 @@ func (j *job) begin(order *epoch.Order) {
 func (j *job) build(order *epoch.Order) epoch.Event {
 	j.stopPulls()
 	j.pulls.Wait()
+	if order.Urgent {
+		defer j.scheduler.Hurry()()
+	}
 	pulled := time.Now()
 	var err error
 	if j.begin(order); order != j.first {
@@ -193,7 +196,7 @@ func (j *job) build(order *epoch.Order) epoch.Event {
 // buildSegment is a settle.Job's Build.
 func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
 	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
-		if j.moved(); j.first.Large {
+		if j.moved(); j.first.Large && !j.first.Urgent {
 			j.scheduler.Pause(ctx)
 		}
 	}}

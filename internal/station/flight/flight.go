@@ -35,6 +35,7 @@ type flight struct {
 	frames   []chunk.Frame // written for its log and top tree
 	began    time.Time
 	divided  time.Time // the indexes
+	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
 }
 
 func (r *Runner) beginFlight(number epoch.Flight) *flight {
@@ -194,15 +195,16 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	if p.Lost, err = f.custody.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
 		return p, err
 	}
-	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
-		return p, err
-	} else if recomputed { // the base may be the wrong root that it replaced
-		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
-	} else if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
+	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
 		a.Base, p.From = whole, &whole
 		if p.Lost, err = f.custody.Lost(ctx, whole, root); err != nil {
 			return p, err
 		}
+	}
+	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
+		return p, err
+	} else if recomputed { // the base may be the wrong root that it replaced
+		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
 	}
 	parts, err := f.partsBeyond(ctx, a.Base, root)
 	if err != nil {
@@ -220,8 +222,7 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 	for i := range p.Plan.Parts {
 		p.Plan.Parts[i].Marks = nil
 	}
-	f.metrics.replays.Inc()
-	f.log.Warn("replaying commits, as no station in reach has some segments", "root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted))
+	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
 	p.Forked, err = root.Forked(ctx, f.shop.Reader)
 	return p, err
 }
@@ -261,6 +262,9 @@ func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
 	defer f.scheduler.Hurry()()
 	if a.Stage == epoch.Indexes {
 		f.divided = time.Now()
+	} else if f.replays != nil {
+		f.metrics.replays.Inc()
+		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
 	}
 	e, err := f.findTasks(ctx, a)
 	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/member"
+	"tidewater/internal/prolly"
 	"tidewater/internal/station/assembler"
 	"tidewater/internal/station/epoch"
 )
@@ -23,7 +24,9 @@ const replayDelay = 2 * time.Second
 type replay struct {
 	epoch.Replay
 	askers []member.ID
+	asked  epoch.Time // first
 	due    epoch.Time
+	large  bool    // as its last plan showed
 	flight *flight // nil until it starts
 }
 
@@ -34,8 +37,8 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	}
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
-		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked})
-		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return f.published.root == asked.Root.Hash }) {
+		i, s.replays = len(s.replays), append(s.replays, &replay{Replay: asked, asked: s.now})
+		if fromScratch(s.replays[i]) || slices.ContainsFunc(s.uncopied, func(f *flight) bool { return !f.adopted && f.published.root == asked.Root.Hash }) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}
@@ -46,6 +49,24 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 }
 
 func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
+
+// yieldsTo reports whether a replay from scratch should wait for another. Its asker may have lost its disk, and the others
+// know of a shorter way. But it doesn't wait for later ones, which may keep failing for want of its own segments.
+func (r *replay) yieldsTo(other *replay) bool {
+	return !fromScratch(other) && other.asked <= r.asked+replayDelay
+}
+
+// holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
+// A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
+func (s *Sequencer) holdsBack(r *replay) bool {
+	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted }) ||
+		r.large && slices.ContainsFunc(s.replaying(), func(f *flight) bool { return f.large })
+}
+
+func (s *Sequencer) isRemembered(seg prolly.Subtree) bool {
+	_, ok := s.builders[seg.Hash]
+	return ok
+}
 
 func (s *Sequencer) replaying() (flights []*flight) {
 	for _, r := range s.replays {
@@ -61,17 +82,19 @@ func (s *Sequencer) replay() {
 	for _, r := range slices.Clone(s.replays) {
 		switch f := r.flight; {
 		case len(r.askers) == 0 || f != nil && f.assembler != nil && f.assembler.Replayed():
-			s.endReplay(r, "")
+			if s.endReplay(r, ""); r.large && len(r.askers) > 0 {
+				s.remadeRoot = r.Root.Hash
+			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
 			s.endReplay(r, f.failed().Why)
 		case f != nil && f.assembler == nil:
 			s.remade = s.now
 		case f != nil || s.now < r.due:
-		case len(s.mending) > 0:
+		case s.holdsBack(r):
 			r.due = s.now + epoch.TickInterval
-		case fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) }):
-			r.due = s.now + replayDelay // its asker may have lost its disk, and the others know of a shorter way
+		case fromScratch(r) && slices.ContainsFunc(s.replays, r.yieldsTo):
+			r.due = s.now + replayDelay
 		default:
 			s.flights++
 			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
@@ -80,28 +103,36 @@ func (s *Sequencer) replay() {
 	}
 }
 
-// checkpoints lists each root that some station has as its own.
+// checkpoints lists each root that some station has as its own, or that a large epoch or replay has made whole again.
 func (s *Sequencer) checkpoints() (roots []chunk.Hash) {
 	for _, st := range s.listed() {
 		if st.attached && len(st.holds) > 0 && !slices.Contains(roots, st.holds[0]) {
 			roots = append(roots, st.holds[0])
 		}
 	}
+	if !s.remadeRoot.IsZero() && !slices.Contains(roots, s.remadeRoot) {
+		roots = append(roots, s.remadeRoot)
+	}
 	return roots
 }
 
 func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	r := s.replays[slices.IndexFunc(s.replays, func(r *replay) bool { return r.flight == f })]
+	wasLarge := r.large
+	r.large = epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
 	switch {
 	case e.Err != "":
 		f.failure = &epoch.Failure{Why: e.Err}
 	case len(e.Lost) == 0:
 		s.endReplay(r, "")
-	case len(s.mending) > 0: // the loss was noticed meanwhile
+	case r.large && s.revive(), s.holdsBack(r): // the loss was noticed meanwhile
 		r.flight = nil
 		s.end(f)
+	case r.large && !wasLarge && slices.ContainsFunc(e.Lost, s.isRemembered): // it is about to be
+		r.flight, r.due = nil, s.now+replayDelay
+		s.end(f)
 	default:
-		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), epoch.Offer{Runs: e.Unsorted}.Edits() > smallEdits
+		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large
 		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
 	}
