@@ -10,12 +10,13 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/inbox"
+	"tidewater/internal/station/peers"
 )
 
 const (
-	// stuckPatience is how long sorted edits are held for a call that gets nowhere.
-	stuckPatience = 2 * time.Minute
 	// needsDelay leaves time for a root that another station has as its head to be heard of.
 	needsDelay = time.Second
 	// maxNeedsPause bounds the time between two searches for the commits of such a root.
@@ -67,9 +68,9 @@ func (w *waiter) finish(f epoch.Finish) {
 // submit has a request settled, and takes in the root. Its runs must be on two
 // disks. Every second, it tells progress how the request is doing.
 func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Tell)) (r reply, err error) {
-	defer d.inbox.begin(req.Runs)()
-	ctx, patience := op.Wait(op.WithTimeout(ctx, stuckPatience))
-	defer patience.End()
+	defer d.inbox.Begin(req.Runs)()
+	ctx, wait := op.Wait(op.WithTimeout(ctx, inbox.StuckTimeout))
+	defer wait.End()
 	if req.trusted {
 		d.spawn(func(context.Context) { d.bringInNeeds(ctx, req.needs) })
 	}
@@ -92,7 +93,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case f := <-w.finished:
 			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
 			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
-			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, learnPatience), req, f)
+			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, peers.LearnTimeout), req, f)
 			if err == nil {
 				return r, nil
 			}
@@ -100,9 +101,9 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case <-ticker.C:
 			told := w.state()
 			if told.Waiting == "" {
-				patience.Advanced()
+				wait.Advanced()
 			}
-			d.inbox.note(req.Runs, told.Waiting)
+			d.inbox.Note(req.Runs, told.Waiting)
 			progress(told)
 		case <-ctx.Done():
 			return r, context.Cause(ctx)
@@ -114,13 +115,13 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
 	if f.Answer.Spreading {
-		s.awaitFrames(ctx, root, epoch.SpreadTime)
+		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}
 	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
 	if err := s.learn(ctx, root, f.Sequencer); err != nil {
 		return false, err
 	}
-	if lacking, _ := s.kin.Lacks(ctx, root, lastTips(req.Runs)); len(lacking) > 0 {
+	if lacking, _ := s.kin.Lacks(ctx, root, history.LastTips(req.Runs)); len(lacking) > 0 {
 		return false, errors.New("it builds on commits that are not settled yet")
 	}
 	for _, need := range req.needs {
@@ -142,7 +143,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 	for pause := needsDelay; len(needs) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxNeedsPause) {
 		needs = slices.DeleteFunc(needs, func(need history.Root) bool {
 			for _, head := range d.heads.list() {
-				if held, _ := d.kin.Contains(op.WithTimeout(ctx, learnPatience), head, need); held {
+				if held, _ := d.kin.Contains(op.WithTimeout(ctx, peers.LearnTimeout), head, need); held {
 					return true
 				}
 			}
@@ -158,7 +159,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 // bringIn has the commits of root that base lacks settled. It gives up if they have to wait.
 func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	defer d.db.Work()()
-	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, learnPatience))
+	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, peers.LearnTimeout))
 	defer cancel(nil)
 	runs, err := d.runsBeyond(ctx, base, root)
 	if err != nil || len(runs) == 0 {
@@ -184,7 +185,7 @@ func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]hi
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
 func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
 	// The station that took them may have lost its disk, or they may have come from a boat.
-	if _, err := d.copyRuns(ctx, runs); err != nil {
+	if _, err := d.inbox.CopyRuns(ctx, runs); err != nil {
 		return err
 	}
 	req := request{trusted: bases}
@@ -215,18 +216,10 @@ func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, p
 func (s *Station) newOffer(ctx context.Context, lot *settle.Lot, runs []history.Info) (o epoch.Offer, withdraw func(), err error) {
 	s.kin.Remember(runs)
 	o, withdraw = epoch.Offer{Runs: runs, Anchors: lot.Anchors}, func() {}
-	if len(runs) > 0 && lot.Rows.Bytes() > inlineBytes {
-		o.Rows, withdraw, err = s.holdRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
+	if len(runs) > 0 && lot.Rows.Bytes() > builder.InlineBytes {
+		o.Rows, withdraw, err = s.builder.HoldRows(ctx, epoch.NameOfRuns(runs), lot.Rows, lot.Sample)
 	} else if len(runs) > 0 {
-		o.Rows.Inline, err = inlineRows(lot.Rows, everything)
+		o.Rows.Inline, err = builder.InlineRows(lot.Rows, builder.Everything)
 	}
 	return o, withdraw, err
-}
-
-func lastTips(runs []history.Info) []history.Tip {
-	tips := make([]history.Tip, len(runs))
-	for i, r := range runs {
-		tips[i] = r.LastTip()
-	}
-	return tips
 }

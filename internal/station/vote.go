@@ -10,6 +10,10 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/broadcast"
+	"tidewater/internal/station/builder"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 )
 
@@ -21,12 +25,12 @@ type voteRequest struct {
 	Frames    []chunk.Frame // what the sequencer wrote for it; the rest is fetched
 	Witnesses []member.ID
 	Lives     quorum.Lives
-	Copies    *copyNews `cbor:",omitempty"`
+	Copies    *broadcast.CopyNews `cbor:",omitempty"`
 }
 
 // putToVote sends a root to the witnesses and, if that is cheap, to the stations that
 // wait for it. It returns as soon as the outcome is clear, and the other calls go on.
-func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *copyNews, askers []member.ID) quorum.Outcome {
+func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *broadcast.CopyNews, askers []member.ID) quorum.Outcome {
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
 	for _, f := range frames {
@@ -80,7 +84,7 @@ func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteReques
 
 // serveVote saves the root, casts a ballot and reads the heads. Package quorum explains why it must be in that order.
 func (s *Station) serveVote(ctx context.Context, from member.Member, req voteRequest) (ballot quorum.Ballot, err error) {
-	if err := s.takeRoot(ctx, from.ID, req); err != nil {
+	if err := s.broadcast.TakeRoot(ctx, from.ID, req.Root, req.Pedigree, req.Frames, req.Copies); err != nil {
 		return ballot, err
 	}
 	w, cast := &s.witness, make(chan quorum.Ballot, 1)
@@ -102,4 +106,15 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 		}
 	}
 	return ballot, nil
+}
+
+// publish puts a root to the vote.
+func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
+	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
+	var copies *broadcast.CopyNews
+	if len(a.Locations) > 0 {
+		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}
+	}
+	outcome := d.putToVote(ctx, a.Root, frames, copies, a.Askers)
+	return epoch.Voted{Number: a.Number, Pedigree: pedigree, Safe: outcome.Safe, Fresh: outcome.Fresh, Hopeful: outcome.Hopeful}
 }

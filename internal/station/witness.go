@@ -8,15 +8,18 @@ import (
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/station/heartbeat"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
+	"tidewater/internal/station/task"
 )
 
 var recallMethod = link.Method{Name: "recall", MaxBytes: 1 << 20}
 
 // witness does the I/O of a quorum.Witness, which makes all the decisions.
 type witness struct {
-	rescheduled bell // the machine's deadline has changed
-	heard       bell // a hearing has ended
+	rescheduled task.Bell // the machine's deadline has changed
+	heard       task.Bell // a hearing has ended
 
 	mu      sync.Mutex // held for an event and its actions
 	machine *quorum.Witness
@@ -31,7 +34,7 @@ type witness struct {
 type recollection struct {
 	Witnesses []member.ID
 	Standing  quorum.Standing
-	Ping      ping // for its heads and roster
+	Ping      heartbeat.Ping // for its heads and roster
 }
 
 func (w *witness) init(s *Station) {
@@ -65,14 +68,14 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 				cancel()
 			}
 			w.calls = nil
-			w.heard.ring()
+			w.heard.Ring()
 		case quorum.Cast:
 			w.ballots[a.Vote] <- a.Ballot
 			delete(w.ballots, a.Vote)
 		}
 	}
 	if w.machine.Deadline() != deadline {
-		w.rescheduled.ring()
+		w.rescheduled.Ring()
 	}
 }
 
@@ -87,7 +90,7 @@ func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 
 // startWitness returns when the first hearing has ended, however it went.
 func (s *Station) startWitness() {
-	heard := s.witness.heard.listen()
+	heard := s.witness.heard.Listen()
 	s.spawn(s.witnessLoop)
 	<-heard
 	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
@@ -97,14 +100,12 @@ func (s *Station) witnessLoop(ctx context.Context) {
 	for {
 		rosterChanged := s.x.Book.Changed()
 		s.stepWitness((*quorum.Witness).Tick)
-		rescheduled := s.witness.rescheduled.listen()
-		if !await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
+		rescheduled := s.witness.rescheduled.Listen()
+		if !task.Await(ctx, readWitness(s, (*quorum.Witness).Deadline)-time.Since(s.opened), rosterChanged, rescheduled) {
 			return
 		}
 	}
 }
-
-func (s *Station) isWitness() bool { return slices.Contains(s.roster().Witnesses(), s.self) }
 
 func (s *Station) caughtUp() bool { return readWitness(s, (*quorum.Witness).CaughtUp) }
 
@@ -113,7 +114,7 @@ func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
 	for {
-		if heard := s.witness.heard.listen(); s.caughtUp() || !await(ctx, d, heard, nil) {
+		if heard := s.witness.heard.Listen(); s.caughtUp() || !task.Await(ctx, d, heard, nil) {
 			return
 		}
 	}
@@ -122,13 +123,13 @@ func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
 // recall asks one station what it knows, and saves its roster and heads.
 func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	var known quorum.Recollection
-	answer, err := probe[quorum.Lives, recollection](ctx, s, call.To, recallMethod, call.Lives)
+	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
 	if err == nil {
-		err = s.matchRoster(ctx, call.To, answer.Ping.Roster)
+		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
 	if err == nil {
 		known = quorum.Recollection{Witnesses: answer.Witnesses, Standing: answer.Standing}
-		s.takePedigrees(answer.Ping)
+		s.heartbeat.TakePedigrees(answer.Ping)
 		err = s.hear(ctx, answer.Ping.Heads, call.To)
 	}
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
@@ -143,5 +144,5 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 		return actions
 	})
 	// The heads are read last, so that they are no older than what is claimed for them.
-	return recollection{known.Witnesses, known.Standing, s.ownPing()}, nil
+	return recollection{known.Witnesses, known.Standing, s.heartbeat.OwnPing()}, nil
 }

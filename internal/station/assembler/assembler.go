@@ -27,7 +27,7 @@
 // a lost job of indexes needs rows from the documents, whose jobs need sorted edits,
 // which any custodian of the runs can sort again. The jobs that were waiting get a new
 // manifest, and keep what they have pulled. Jobs of later epochs that start from the
-// lost segments wait for as long as those are being made again.
+// lost segments wait for as long as those are being made again, so once there is a root that work is urgent.
 //
 // # Replay
 //
@@ -81,6 +81,8 @@ type Fleet interface {
 	Builder(segment chunk.Hash) (Builder, bool)
 	// Remade returns when some work of making lost segments again last got somewhere.
 	Remade() epoch.Time
+	// Mending reports whether a published epoch is making its own lost segments again, or has only just done so.
+	Mending() bool
 }
 
 // A Builder is the station that has made a segment, with about how many rows it changed.
@@ -100,9 +102,12 @@ type Epoch struct {
 	Unsorted []history.Info // the other runs that it needs
 	// Found lists the jobs that stations have kept from an earlier sequencer.
 	Found []Found
-	// Patient says that the epoch should wait for old segments that are being made again. Others fail at once, as they would hold up small calls.
+	// Patient says that the epoch should wait for old segments that are being made again. Others would hold
+	// up small calls, so they wait only while the fleet is mending, which takes no longer than one share.
 	Patient bool
-	// Spare is a station that builds only what no other custodian can. It may be zero.
+	// Published says that an earlier sequencer has published the root, so that whatever is not among the found jobs is lost.
+	Published bool
+	// Spare is a station that builds only what no other custodian can, while many are up. It may be zero.
 	Spare member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
 	Remake []prolly.Subtree
@@ -178,8 +183,11 @@ func (a *Assembler) Remaking() bool {
 			return true
 		}
 	}
-	return a.Remake != nil
+	return a.Remake != nil || a.Published && a.root == nil
 }
+
+// rooted reports whether the root has been made, so that other epochs and readers may be waiting for whatever is left to do.
+func (a *Assembler) rooted() bool { return a.root != nil || a.Published }
 
 // Segments yields the segments that have been built.
 func (a *Assembler) Segments() iter.Seq[prolly.Subtree] {
@@ -401,7 +409,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.root != nil) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
+	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

@@ -80,8 +80,19 @@ func (a *Assembler) cutUp(now epoch.Time, st *stage, lost *share) {
 	}
 	largest := slices.MaxFunc(lost.runs, func(x, y history.Info) int { return cmp.Compare(x.Edits, y.Edits) })
 	if able := a.able(largest.Key(), lost.owners()); len(able) > 0 {
-		a.start(now, st, &share{owner: able[0], runs: lost.runs, parent: lost})
+		id := slices.MinFunc(able, func(x, y member.ID) int { return cmp.Compare(st.openAt(x), st.openAt(y)) })
+		a.start(now, st, &share{owner: id, runs: lost.runs, parent: lost})
 	}
+}
+
+// openAt counts the shares that a station has yet to do.
+func (st *stage) openAt(id member.ID) (n int) {
+	for _, sh := range st.all[st.offered:] {
+		if sh.owner == id && sh.open() {
+			n++
+		}
+	}
+	return n
 }
 
 // owners lists the stations that have had a share's work. The share may be nil.
@@ -102,7 +113,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 	for _, t := range tasks {
 		total += st.weights[t]
 	}
-	fair := int(slack * float64(total) / float64(max(a.fleet.Size(), 1)))
+	fair := int(slack * float64(total) / float64(max(a.fleet.Size()-len(a.fleet.Down()), 1)))
 	tasks = slices.Clone(tasks)
 	slices.SortFunc(tasks, func(x, y int) int { return cmp.Or(st.weights[y]-st.weights[x], x-y) })
 	var olds oldSegments
@@ -115,7 +126,7 @@ func (a *Assembler) assign(now epoch.Time, st *stage, tasks []int, lost *share) 
 		}
 		olds, able = c.appendOld(olds[:0], st, t, own), append(able[:0], custodians...)
 		// What is made again goes to a custodian, since readers are told only of first builders.
-		if lost == nil && a.Remake == nil {
+		if lost == nil && a.Remake == nil && !a.Published {
 			able = olds.withHolders(able)
 		}
 		var best *candidate
@@ -169,7 +180,7 @@ func (c *candidates) of(id member.ID) *candidate {
 	one := c.byID[id]
 	if one == nil {
 		if one = new(candidate); c.fleet.Up(id) {
-			*one = candidate{up: true, spared: c.fleet.Spared(id), trusted: id != c.Spare && !c.fleet.Suspected(id), distance: c.fleet.Distance(id)}
+			*one = candidate{up: true, spared: c.fleet.Spared(id), trusted: !c.spares(id) && !c.fleet.Suspected(id), distance: c.fleet.Distance(id)}
 		}
 		c.byID[id] = one
 	}
@@ -281,6 +292,7 @@ func (a *Assembler) locate(owner member.ID, tasks []prolly.Task) (locations []ep
 
 // able returns the stations that are equally fit for the work under a key: its custodians,
 // or else those that are spared, or else suspected ones, or else a stand-in, or else one that has been tried.
+// The epoch's own spare is not spared work that has been lost, as the other custodians have their own shares.
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	var custodians, spared, suspected, again []member.ID
@@ -294,7 +306,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			return []member.ID{id}
 		case a.fleet.Suspected(id):
 			suspected = append(suspected, id)
-		case a.fleet.Spared(id) || id == a.Spare:
+		case a.fleet.Spared(id) || a.spares(id) && len(tried) == 0:
 			spared = append(spared, id)
 		default:
 			custodians = append(custodians, id)
@@ -310,6 +322,13 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	}
 	a.fail("no station is up to build segments")
 	return nil
+}
+
+// sparingFleet is how many stations must be up for one to be spared, which then costs an eighth at most.
+const sparingFleet = 8
+
+func (a *Assembler) spares(id member.ID) bool {
+	return id == a.Spare && a.fleet.Size()-len(a.fleet.Down()) >= sparingFleet
 }
 
 func (st *stage) tasksAt(numbers []int) []prolly.Task {
@@ -349,7 +368,7 @@ func (a *Assembler) holds(st *stage, sh *share) bool {
 
 func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	sh.sent, sh.moved, sh.awaits, sh.early = now, now, nil, false
-	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh),
+	order := epoch.Order{Epoch: a.Name, Name: sh.name, Stage: st.kind, Large: a.Large, Hold: a.holds(st, sh), Urgent: a.rooted(),
 		Runs: sh.runs, Tasks: st.tasksAt(sh.tasks), Down: a.fleet.Down()}
 	order.Locations = a.locate(sh.owner, order.Tasks)
 	order.Inputs = slices.Grow(order.Inputs, len(sh.inputs))

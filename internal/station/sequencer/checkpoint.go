@@ -17,6 +17,8 @@ const (
 	maxLag = time.Minute
 	// longestCopy is how long a published epoch stays in flight at most. Its rows take up the stations' disks.
 	longestCopy = 3 * time.Minute
+	// mendedPatience is how long a job may take to find a segment that has been made again.
+	mendedPatience = 3 * time.Second
 	// maxPublished bounds the roots that are remembered while some station doesn't catch up.
 	maxPublished = 1024
 	// lagInterval is how often the stations hear of a lag that is longer than this.
@@ -35,6 +37,7 @@ type checkpoint struct {
 	uncopied []*flight          // the epochs that made those roots, oldest first
 	names    map[epoch.Name]int // how many of them have each name
 	mending  []*flight          // those of them that are making lost segments again
+	mendedBy epoch.Time         // when the jobs that waited for those should have them
 
 	toldLag   epoch.Time
 	toldLagAt epoch.Time
@@ -57,6 +60,7 @@ func (s *Sequencer) notePublished(root history.Root, flights ...*flight) {
 	for _, f := range flights {
 		f.published, s.uncopied = p, append(s.uncopied, f)
 		s.names[f.name]++
+		s.backUpPublished(f)
 	}
 	s.noteMending(flights)
 	for _, st := range s.listed() {
@@ -75,7 +79,7 @@ func (s *Sequencer) noteHolds(st *station, roots []chunk.Hash) {
 // noteMending looks among some published epochs for those that have lost segments.
 func (s *Sequencer) noteMending(flights []*flight) {
 	for _, f := range flights {
-		if (f.assembler.Remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
+		if (f.remaking() || f.failed() != nil) && !slices.Contains(s.mending, f) {
 			s.mending = append(s.mending, f)
 		}
 	}
@@ -96,9 +100,11 @@ func (s *Sequencer) checkMending() {
 			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
+		} else if f.adopted && !f.large && !f.remaking() {
+			s.remadeRoot = f.root().Hash
 		}
 	}
-	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.assembler.Remaking() })
+	s.mending = slices.DeleteFunc(s.mending, func(f *flight) bool { return !f.remaking() })
 }
 
 func (s *Sequencer) endPublished(f *flight) {

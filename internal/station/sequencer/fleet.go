@@ -36,6 +36,7 @@ type fleet struct {
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
 	stalled  []member.ID                      // since the last tick
 	remade   epoch.Time
+	mends    bool // a published epoch is making lost segments again, or has only just done so
 }
 
 type station struct {
@@ -74,6 +75,8 @@ func (f *fleet) Builder(segment chunk.Hash) (assembler.Builder, bool) {
 
 func (f *fleet) Remade() epoch.Time { return f.remade }
 
+func (f *fleet) Mending() bool { return f.mends }
+
 func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.stations[id].up }
 
 // Attached reports whether a station follows this sequencer.
@@ -102,7 +105,7 @@ func (f *fleet) Down() []member.ID {
 
 // Opened takes a station's new stream.
 func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration) {
-	s.Closed(now, id)
+	s.Closed(now, id, false)
 	st := s.stations[id]
 	if st == nil {
 		st = &station{id: id}
@@ -111,11 +114,13 @@ func (s *Sequencer) Opened(now epoch.Time, id member.ID, distance time.Duration)
 	st.open, st.distance = true, distance
 }
 
-// Closed notes that a station's stream has ended.
-func (s *Sequencer) Closed(now epoch.Time, id member.ID) {
+// Closed notes that a station's stream has ended. One that had fallen silent has been waited for already.
+func (s *Sequencer) Closed(now epoch.Time, id member.ID, silent bool) {
 	if st := s.stations[id]; st != nil && st.attached {
 		st.open, st.attached, st.left = false, false, now
-		s.attached--
+		if s.attached--; silent {
+			st.left -= reattachPatience
+		}
 	} else if st != nil {
 		st.open = false
 	}
@@ -147,8 +152,10 @@ func (s *Sequencer) start() bool {
 		return false
 	}
 	s.started, s.tip, s.down = true, s.heads[0], nil
-	s.notePublished(s.tip)
 	s.resume()
+	scripted := s.live(nil) // the backup may be a moment older
+	s.notePublished(s.tip, slices.DeleteFunc(s.dormant, func(f *flight) bool { return slices.Contains(scripted, f.name) })...)
+	s.dormant = nil
 	for _, st := range s.listed() {
 		if st.attached {
 			s.sendLive(st.id)

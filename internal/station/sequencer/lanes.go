@@ -26,9 +26,6 @@ const (
 	leastLargeEdits = 4 << 20
 	// maxCalls bounds an epoch of offers that have hardly any edits.
 	maxCalls = 1024
-	// With sparingFleet stations or more in touch, the sequencer leaves large epochs and their rebases to them, which costs an
-	// eighth at most. Its own segments would be lost with all memory of their epochs, and would need a replay in full.
-	sparingFleet = 8
 )
 
 // An offer that comes again by another way is another call, and is answered by that way.
@@ -57,8 +54,8 @@ type lane struct {
 
 // A flight is an epoch in a lane.
 type flight struct {
-	number epoch.Flight
-	name   epoch.Name // once it is planned
+	number epoch.Flight // 0 while it is dormant
+	name   epoch.Name   // once it is planned
 	large  bool
 	base   history.Root
 	parent *flight // while base is only its partial root
@@ -71,6 +68,7 @@ type flight struct {
 	onto *flight
 	// inherited says that it is an earlier sequencer's epoch, and so may lack more of the tip than the recent offers.
 	inherited bool
+	adopted   bool // it is in no lane, as an earlier sequencer has published it
 	replays   bool // it is in no lane, and makes lost segments of a published root again
 
 	assembler *assembler.Assembler
@@ -83,6 +81,14 @@ func (f *flight) root() *history.Root {
 		return nil
 	}
 	return f.assembler.Root()
+}
+
+// remaking reports whether a published epoch is making lost segments again, or has been revived to do so.
+func (f *flight) remaking() bool {
+	if f.assembler == nil {
+		return f.number > 0
+	}
+	return f.assembler.Remaking()
 }
 
 func (f *flight) failed() *epoch.Failure {
@@ -229,11 +235,13 @@ func (l *lane) batch(limit uint64) []*call {
 	return batch
 }
 
-// rebase gives the small lane the newest large epoch that is done.
+// rebase gives the small lane the newest large epoch that is done. One that has lost segments is
+// done no longer. Its rebase is given up, as all small calls would wait behind that until they were made again.
 func (s *Sequencer) rebase() {
 	var done *flight
-	for _, f := range s.large.flights {
-		if f.root() == nil {
+	for i, f := range s.large.flights {
+		if f.root() == nil || f.assembler.Remaking() {
+			s.abandonRebase(s.large.flights[i:])
 			break
 		}
 		done = f
@@ -299,10 +307,15 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	if e.From != nil {
 		commits.Base, commits.Partial = *e.From, false
 	}
-	f.name = epoch.NameOf(commits.Base, e.Log)
+	name := epoch.NameOf(commits.Base, e.Log)
+	if f.adopted && name != f.name {
+		f.failure = &epoch.Failure{Why: "its offers no longer lead to the same root"}
+		return
+	}
+	f.name = name
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil}
-	if next.Patient && s.attached >= sparingFleet {
+		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
+	if next.Patient && !f.adopted { // its own segments would be lost with all memory of their epochs
 		next.Spare = s.self
 	}
 	f.assembler = assembler.New(now, next, &s.fleet, s.out)
@@ -447,10 +460,7 @@ func (s *Sequencer) abandon(l *lane, i int) {
 		s.end(f)
 	}
 	if l.large {
-		// An epoch can fail after it has made its root, if it loses segments. A rebase onto it goes with it.
-		if rebase := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(dropped, f.onto) }); rebase >= 0 {
-			s.abandon(&s.small, rebase)
-		}
+		s.abandonRebase(dropped) // an epoch can fail after it has made its root, if it loses segments
 		calls = append(calls, s.dropScript()...)
 		s.trimRecent(0)
 		s.backUp()
@@ -458,9 +468,18 @@ func (s *Sequencer) abandon(l *lane, i int) {
 	l.queue = append(calls, l.queue...)
 }
 
+// abandonRebase gives up the rebase, if it is onto one of some large epochs.
+func (s *Sequencer) abandonRebase(onto []*flight) {
+	if i := slices.IndexFunc(s.small.flights, func(f *flight) bool { return slices.Contains(onto, f.onto) }); i >= 0 {
+		s.abandon(&s.small, i)
+	}
+}
+
 // end lets go of an epoch that is no longer listed anywhere.
 func (s *Sequencer) end(f *flight) {
-	s.out.Do(epoch.End{Flight: f.number})
+	if f.number > 0 {
+		s.out.Do(epoch.End{Flight: f.number})
+	}
 	if f.assembler != nil {
 		for seg := range f.assembler.Segments() {
 			delete(s.builders, seg.Hash)

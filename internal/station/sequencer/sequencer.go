@@ -19,6 +19,7 @@
 // starts from the tip as it was. When a large epoch is done, the small lane gets a
 // rebase: an epoch that applies to its root the small offers of the meantime. Each
 // large epoch also carries those that were settled before it was cut, so a rebase stays short.
+// A rebase never waits in the lane for its large epoch's lost segments: it is cut again once they are made.
 //
 // # Votes
 //
@@ -46,6 +47,7 @@
 // A head that the tip lacks is adopted if it is far ahead, or if it holds the tip and no large
 // epoch is in flight. Otherwise its commits are gathered into an ordinary call. A standby holds
 // a backup of the large lane, and hands it to the next sequencer, which makes the same epochs.
+// It also hands on the large epochs that are published and not yet copied.
 //
 // # Cost
 //
@@ -96,7 +98,8 @@ type term struct {
 	strays
 	handover
 	checkpoint
-	replays []*replay
+	replays    []*replay
+	remadeRoot chunk.Hash // the last that was made whole again at great cost
 }
 
 // New returns a sequencer that does not lead.
@@ -115,7 +118,9 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		s.found, s.builders = map[epoch.Name][]assembler.Found{}, map[chunk.Hash]assembler.Builder{}
 	} else {
 		for _, f := range s.allFlights() {
-			s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
+			if f.number > 0 {
+				s.out.Do(epoch.End{Flight: f.number}) // its jobs stay, for the next sequencer
+			}
 		}
 		s.term, s.builders = nil, nil
 	}
@@ -210,7 +215,10 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	if s.now = now; s.term == nil {
 		return
 	}
-	s.noteLosses()
+	if s.noteLosses(); len(s.mending) > 0 {
+		s.mendedBy = now + mendedPatience
+	}
+	s.mends = now < s.mendedBy
 	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)
 	}

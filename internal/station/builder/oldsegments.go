@@ -1,0 +1,139 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/fetch"
+	"tidewater/internal/index"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+)
+
+// A job starts from old segments, which its station may lack: as a stand-in, when its copy is
+// late, or when it has been given the job to even out the work. A lane waits while they are fetched,
+// so the job asks only the likely holders. If that fails, a search goes on in the background, and the job
+// tries again. If all of a segment's custodians are down, it fails at once.
+
+// missingMemory is how long a failed search counts against a segment.
+const missingMemory = time.Minute
+
+type missingSegments struct {
+	mu       sync.Mutex
+	searches map[chunk.Hash]search
+}
+
+type search struct {
+	running bool
+	failed  time.Time
+}
+
+// update changes what is known of a segment, and returns what was.
+func (m *missingSegments) update(h chunk.Hash, change func(*search)) (was search) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.searches == nil {
+		m.searches = map[chunk.Hash]search{}
+	}
+	maps.DeleteFunc(m.searches, func(_ chunk.Hash, s search) bool { return !s.running && time.Since(s.failed) > missingMemory })
+	was = m.searches[h]
+	now := was
+	change(&now)
+	m.searches[h] = now
+	return was
+}
+
+// fetch gets the parts of old segments that the job needs and this station lacks.
+func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
+	e := epoch.Fetched{Attempt: j.attempt}
+	j.x.Builders.Note(HintsOf(order.Locations))
+	lacking := func(old prolly.Subtree) bool { return !j.custody.HoldsWhole(old.Hash) }
+	tasks := slices.DeleteFunc(slices.Clone(order.Tasks), func(t prolly.Task) bool { return !slices.ContainsFunc(t.Old, lacking) })
+	old, spans := settle.OldSegments(tasks), index.Selection{Spans: SpansOf(tasks)}
+	for _, seg := range old {
+		if e.Failure = j.hopeless(ctx, seg, spans, order.Down); e.Failure != nil {
+			return e
+		}
+	}
+	// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
+	j.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) }))
+	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !lacking(seg) })
+	err := j.fetchOld(ctx, j.x.Glancing(), old, spans)
+	if e.Failure = failureOf(err); err == nil {
+		j.fetching = time.Since(j.began)
+		j.begin(order)
+	} else if errors.Is(err, op.ErrUnreachable) {
+		if e.Failure.Kind = epoch.Late; !errors.Is(err, exchange.ErrLate) {
+			j.custody.Hurry()
+			j.search(old, spans)
+		}
+	}
+	return e
+}
+
+func (b *Builder) lacks(ctx context.Context, seg prolly.Subtree, spans index.Selection) bool {
+	missing, _ := fetch.Missing(ctx, b.store, []prolly.Subtree{seg}, prolly.Spans(spans.Spans), fetch.Leaves)
+	return len(missing) > 0
+}
+
+// hopeless returns why a segment is not worth waiting for, if it isn't, and has it searched for.
+func (b *Builder) hopeless(ctx context.Context, seg prolly.Subtree, spans index.Selection, down []member.ID) *epoch.Failure {
+	custodians, up := b.x.Book.Roster().Custodians(seg.Anchor), func(id member.ID) bool { return !slices.Contains(down, id) }
+	if slices.ContainsFunc(custodians, up) || !b.lacks(ctx, seg, spans) {
+		return nil
+	}
+	failure := &epoch.Failure{Kind: epoch.Missing, Why: fmt.Sprintf("it needs segment %s, whose custodians %v are all down", seg.Hash.Short(), custodians)}
+	if b.search([]prolly.Subtree{seg}, spans) {
+		failure.WaitsFor = custodians
+	}
+	return failure
+}
+
+// search looks everywhere for some segments, in the background, unless that is under way. It reports whether the last search for them failed.
+func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (failed bool) {
+	first := segments[0].Hash
+	was := b.missing.update(first, func(s *search) { s.running = true })
+	if !was.running {
+		b.tasks.Spawn(func(ctx context.Context) {
+			defer b.db.Work()()
+			err := b.fetchOld(op.WithTimeout(ctx, peers.LearnTimeout), b.shop.Reader, segments, spans)
+			b.missing.update(first, func(s *search) {
+				if *s = (search{}); err != nil {
+					s.failed = time.Now()
+				}
+			})
+		})
+	}
+	return !was.failed.IsZero()
+}
+
+func (b *Builder) fetchOld(ctx context.Context, from fetch.Reader, old []prolly.Subtree, spans index.Selection) error {
+	if len(old) == 0 {
+		return nil
+	}
+	// The inner nodes show which leaves a custodian has already, as parts of older versions.
+	own := slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !b.custody.InCustody(seg.Anchor) })
+	if err := from.Ensure(ctx, fetch.Want{From: own, Select: spans, Depth: fetch.Inner}); err != nil {
+		return err
+	}
+	return from.Secure(ctx, fetch.Want{From: old, Select: spans})
+}
+
+// HintsOf returns where segments were built, in the form that readers take.
+func HintsOf(locations []epoch.Location) (hints []exchange.Built) {
+	for _, at := range locations {
+		hints = append(hints, exchange.NewBuilt(at.Station, at.Anchors))
+	}
+	return hints
+}

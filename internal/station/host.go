@@ -1,0 +1,88 @@
+package station
+
+import (
+	"context"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
+)
+
+// host is the station as the packages beneath this one see it.
+type host struct{ s *Station }
+
+func (h host) Head() history.Root            { return h.s.Head() }
+func (h host) Sequencer() member.ID          { return h.s.Sequencer() }
+func (h host) Step(e epoch.Event)            { h.s.driver.step(e) }
+func (h host) Heads() []history.Root         { return h.s.heads.list() }
+func (h host) HeadsChanged() <-chan struct{} { return h.s.heads.changed.Listen() }
+func (h host) NamesLock() sync.Locker        { return &h.s.heads.changing }
+func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
+func (h host) ServingCalls() bool            { return h.s.servingCalls() }
+func (h host) Working() bool                 { return h.s.working() }
+func (h host) CaughtUp() bool                { return h.s.caughtUp() }
+func (h host) Whole() bool                   { return h.s.custody.Whole() && h.s.restIsCopied() }
+func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
+func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
+
+func (h host) Replay(ctx context.Context, base, root history.Root) error {
+	return h.s.driver.replay(ctx, epoch.Replay{Base: base, Root: root})
+}
+
+func (h host) Hear(ctx context.Context, heads []history.Root, from member.ID) error {
+	return h.s.hear(ctx, heads, from)
+}
+
+func (h host) Learn(ctx context.Context, root history.Root, from member.ID) error {
+	return h.s.learn(ctx, root, from)
+}
+
+func (h host) HoldTop(ctx context.Context, root history.Root, from member.ID) error {
+	return h.s.holdTop(ctx, root, from)
+}
+
+func (h host) HoldBase(ctx context.Context, base chunk.Hash) error {
+	_, err := h.s.holdBase(ctx, base)
+	return err
+}
+
+func (h host) HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
+	return h.s.holdBasesOf(ctx, runs, from...)
+}
+
+func (h host) RunsBeyond(ctx context.Context, base, root history.Root) ([]history.Info, error) {
+	return h.s.runsBeyond(ctx, base, root)
+}
+
+func (h host) Settle(ctx context.Context, runs []history.Info) error {
+	return h.s.driver.deliver(ctx, runs, true, func(epoch.Tell) {})
+}
+
+func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {
+	return h.s.inbox.Unsettled(ctx)
+}
+
+// servingCalls reports whether this station is doing something that a boat waits for.
+func (s *Station) servingCalls() bool {
+	return s.working() || peers.Serving(s.x, "sync", "relay", "vote", "copy")
+}
+
+// working leaves out calls that are uploading or waiting, which take little of the station.
+func (s *Station) working() bool {
+	return s.tasks.Busy() || peers.Serving(s.x, "rows", "walk", "deliver", "parcel", "recipes")
+}
+
+// Custody returns the part that repairs, collects and rebalances what this station stores.
+func (s *Station) Custody() *custody.Custodian { return s.custody }
+
+// Forgot tells the station that its store has lost notes, so that it must do
+// all that it does after a start: it may be on an old disk.
+func (s *Station) Forgot() {
+	s.stepWitness((*quorum.Witness).Forget)
+	s.custody.Forgot()
+}
