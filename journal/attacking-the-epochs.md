@@ -22,16 +22,16 @@ The first version of that test passed without the fix: the mark was still young 
 
 ## Hostile messages
 
-Mangled requests for copies, hints, locations, claims, replays, lags, heartbeats, relayed offers and entries of the directory crashed nothing. Three things were wrong.
+Mangled requests for copies, hints, locations, claims, replays, lags, heartbeats, relayed offers and entries of the directory crashed nothing. Two things were wrong.
 
 | Fault | Measured | Fix |
 |---|---|---|
 | A vote named bases that no station had. The copier searched for each, and the repair pass waited for the copier | The station still lacked its share after 60 s. Now the whole test takes 1.2 s | Only the likely holders are asked for a base |
 | A request for a copy named the top tree as an old segment. The source read the whole atlas, once for each mention | 15,003 reads for 5,000 mentions, in an atlas of 200 records | Top trees are left out, a node is opened once, and at most 64 old segments count |
-| Only the caller checked the name of a shared tag | A boat shared an empty name, control characters and a root's hash. No read was misled, as a hash is never looked up as a tag | The station checks it |
 
-Found by reading, and left as they are:
+These are left as they are. The last two were found by reading, and have no test.
 
+- A boat can share a tag of any name, even a root's hash. No read is misled, as a hash is never looked up as a tag. A check at the station was built and taken out again: readers need their own anyway, against a hostile station.
 - A station can sign any number of entries of the directory, and one with the highest version can't be replaced. They still pass as genuine once it is revoked.
 - A source of copies can send chunks that nobody asked for until its time is up. They stay until the next collection.
 

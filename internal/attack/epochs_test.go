@@ -2,14 +2,12 @@ package attack
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tidewater"
 	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
@@ -179,16 +177,16 @@ func TestMangledEntriesOfTheDirectoryAreRefused(t *testing.T) {
 	f.recovers(f.rogue("reader"), ids)
 }
 
-func TestABoatCannotShareATagThatLooksLikeARoot(t *testing.T) {
+func TestASharedTagThatLooksLikeARootMisleadsNoRead(t *testing.T) {
 	f, m, ids := stocked(t, 1)
 	at, r, old := f.stations[0], f.rogue("boat"), m.root.Hash.String()
 	at.put("new")
 	other := must(chunk.ParseHash(at.sync(at).Root))
-	for _, name := range []string{old, old[:8], strings.ToUpper(old), "", "\x1b[2J"} {
+	for _, name := range []string{old, old[:12], strings.ToUpper(old), "", "\x1b[2J"} {
 		_, err := link.Call[map[string]any, directory.Entry](patient, r.Node, at.target(), link.Method{Name: "directory.share"}, map[string]any{"Name": name, "Root": other})
-		if !errors.Is(err, tidewater.ErrBadInput) {
-			t.Errorf("sharing the tag %q gave %v", name, err)
-		}
+		check(t, err)
 	}
-	at.holds(old, ids...)
+	for _, name := range []string{old, old[:12], strings.ToUpper(old)} {
+		at.holds(name, ids...)
+	}
 }

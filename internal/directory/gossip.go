@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -217,9 +216,6 @@ func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) err
 // serveShare hears from most witnesses before it signs, to refuse a name that is taken, and
 // afterwards, in case another member took it meanwhile. That is no consensus: within one such call, both may be told that they have it.
 func (d *Directory) serveShare(ctx context.Context, from member.Member, q share) (e Entry, err error) {
-	if err := atlas.CheckTagName(q.Name, true); err != nil && !q.Root.IsZero() {
-		return e, err
-	}
 	consult := func() error {
 		if witnesses := d.x.Book.Roster().Witnesses(); d.each(ctx, witnesses, d.exchange) <= len(witnesses)/2 {
 			return op.Unreachable("most witnesses don't answer, so it is not known whether the tag %q is free", q.Name)
