@@ -85,6 +85,24 @@ func TestRevertLeavesAloneWhatAnotherMemberHasWritten(t *testing.T) {
 	}
 }
 
+func TestRevertUndoesNoMoreThanWasNamed(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(20)
+	editor, deleter := f.join("boat"), f.join("boat")
+	slip := editor.commit(patch(1, `"count":7`))
+	deleter.commit(remove(1)) // meanwhile
+	if _, err := editor.Revert(patient, RevertOptions{Root: editor.sync().Root}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("reverting the root of a sync: %v", err)
+	}
+	deleter.sync()
+	editor.sync()
+	result := must(editor.Revert(patient, RevertOptions{Root: slip}))
+	if result.Edits != 0 || fmt.Sprint(result.LeftAlone) != "[{"+idOf(1)+" [_deleted]}]" {
+		t.Errorf("against a deletion it made %d edits, and left alone %q", result.Edits, result.LeftAlone)
+	}
+}
+
 func TestAtSeaTheConflictsAboardAreListedAndTheRestAreSaidToBeMissing(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 4)
@@ -112,5 +130,22 @@ func TestAtSeaTheConflictsAboardAreListedAndTheRestAreSaidToBeMissing(t *testing
 		if listed := strings.Contains(aboard.String(), idOf(n)); n%20 < 5 && listed != (n != 1) {
 			t.Errorf("record %d is in the kept area; listed: %v", n, listed)
 		}
+	}
+}
+
+func TestRevertSaysWhenWhatCameBeforeWasCollected(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	f.load(20)
+	boat := f.join("boat")
+	base := must(boat.Status(patient)).Root
+	slip := boat.commit(patch(1, `"note":"x"`))
+	boat.sync()
+	f.stations[0].rewrite(20, 3)
+	f.reopen(Options{Retention: brief})
+	station := f.stations[0]
+	eventually(t, "the old root was collected", func() bool { station.collect(); return station.isCollected(base) })
+	if _, err := station.Revert(patient, RevertOptions{Root: slip}); err == nil || !strings.Contains(err.Error(), "was collected after the retention period, so nothing was undone") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"runtime"
 	"testing"
+
+	"tidewater/internal/station/builder"
+	"tidewater/internal/station/flight"
+	"tidewater/internal/station/task"
 )
 
 // A step may end a job, and then needs a goroutine in which to wait for the job's own steps.
 func TestAStationDoesNotCloseInTheMiddleOfAStep(t *testing.T) {
 	s := new(Station)
 	s.ctx, s.stop = context.WithCancel(t.Context())
-	s.driver = newDriver(s)
+	s.tasks, s.builder, s.flights, s.driver = &task.Group{Ctx: s.ctx}, new(builder.Builder), new(flight.Runner), newDriver(s)
 	closed := make(chan struct{})
 	s.driver.mu.Lock()
 	go func() {

@@ -8,12 +8,16 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station/builder"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
 )
 
 // A station's one stream to its sequencer carries all its calls and all its jobs. The link
@@ -33,7 +37,7 @@ type letter func() (any, error)
 // A mailbox is the messages that wait for one stream. One that is nil drops them.
 type mailbox struct {
 	cancel context.CancelFunc
-	posted bell
+	posted task.Bell
 
 	mu      sync.Mutex
 	letters []letter
@@ -54,7 +58,7 @@ func (m *mailbox) post(l letter) {
 	if m.letters = append(m.letters, l); len(m.letters) > maxLetters {
 		m.cancel()
 	}
-	m.posted.ring()
+	m.posted.Ring()
 }
 
 // A sender is the writing half of a link.Stream.
@@ -66,7 +70,7 @@ type sender interface {
 // deliver sends the letters until the stream fails or ctx ends. For one that is too large, it sends what instead returns, unless that is nil.
 func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(message any, err error) any) error {
 	for {
-		posted := m.posted.listen()
+		posted := m.posted.Listen()
 		m.mu.Lock()
 		letters := m.letters
 		m.letters = nil
@@ -128,7 +132,7 @@ func (d *driver) dial(to member.ID) {
 	d.dialled[to] = m
 	d.spawn(func(context.Context) {
 		defer cancel()
-		d.noteFailure(ctx, to, d.follow(ctx, to, m))
+		peers.NoteFailure(ctx, d.x, to, d.follow(ctx, to, m))
 		d.stepOn(d.dialled, to, m, epoch.Broke{To: to})
 	})
 }
@@ -209,9 +213,9 @@ func (d *driver) sendDown(a epoch.SendDown) {
 		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
 		return
 	}
-	order, rows := *a.Order, d.flights[a.Flight].inline[a.Order.Stage]
+	order, rows := *a.Order, d.flights.Inline(a.Flight, a.Order.Stage)
 	d.callers[a.To].post(func() (_ any, err error) {
-		order.Inline, err = inlineRows(rows, spansOf(order.Tasks))
+		order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks))
 		return epoch.Down{Order: &order}, err
 	})
 }
@@ -219,9 +223,18 @@ func (d *driver) sendDown(a epoch.SendDown) {
 // holdBasesOf makes the store hold the logs of the roots that the runs build on.
 func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
 	for _, h := range history.BasesOf(runs) {
-		if _, err := s.holdBase(op.WithTimeout(ctx, learnPatience), h, from...); err != nil {
+		if _, err := s.holdBase(op.WithTimeout(ctx, peers.LearnTimeout), h, from...); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// distance is the round trip to a station, in steps that jitter doesn't change. Without a connection it is far.
+func (s *Station) distance(id member.ID) time.Duration {
+	rtt := s.x.Node.RTT(id)
+	if rtt == 0 && id != s.self {
+		return peers.PingTimeout
+	}
+	return rtt.Truncate(20 * time.Millisecond)
 }

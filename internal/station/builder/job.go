@@ -1,0 +1,289 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
+)
+
+// A job is an owner's reading and writing for one order.
+type job struct {
+	*Builder
+	*task.Scope
+	attempt  epoch.Attempt
+	spans    prolly.Spans
+	began    time.Time
+	fetching time.Duration // how long it took to get the old segments
+	movedAt  atomic.Int64  // when the machine was last told so, in seconds since began
+
+	pulled    *sheet.Set
+	pulls     sync.WaitGroup
+	pullCtx   context.Context
+	stopPulls context.CancelFunc
+	local     map[epoch.Name]*sheet.Set // rows that this station holds itself, and so needn't pull
+	arrivals  inflow
+
+	building sync.Once
+	first    *epoch.Order // with which the building began
+	made     chan made
+
+	free []func() // the rows that it has made
+}
+
+func (b *Builder) beginJob(a epoch.Fetch) *job {
+	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.shop.Space.NewSet()}
+	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
+	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.LearnTimeout), func(op.Progress) { j.moved() })
+	j.local, j.made = map[epoch.Name]*sheet.Set{}, make(chan made, 1)
+	for _, input := range a.Order.Inputs {
+		for _, from := range input.Sources {
+			if sets, _ := b.held.find([]epoch.Name{from.Name}); from.Holder == b.self && sets != nil {
+				j.local[from.Name] = sets[0]
+			} else {
+				j.arrivals.expect(from)
+			}
+		}
+	}
+	j.pullCtx, j.stopPulls = context.WithCancel(j.Ctx)
+	b.jobs[a.Attempt] = j
+	return j
+}
+
+func (b *Builder) dropJob(attempt epoch.Attempt) {
+	j := b.jobs[attempt]
+	delete(b.jobs, attempt)
+	j.Close(func() {
+		j.pulled.Close()
+		for _, free := range slices.Backward(j.free) {
+			free()
+		}
+	})
+}
+
+// moved tells the machine that the job is getting somewhere, at most once a second.
+func (j *job) moved() {
+	if now := int64(time.Since(j.began) / time.Second); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
+		j.host.Step(epoch.Moved{Attempt: j.attempt})
+	}
+}
+
+// SpansOf returns the keys of the tasks, with neighbours joined.
+func SpansOf(tasks []prolly.Task) (spans prolly.Spans) {
+	for _, t := range tasks {
+		spans = spans.Append(t.Span)
+	}
+	return spans
+}
+
+func (j *job) startPull(a epoch.Pull) {
+	j.pulls.Add(1)
+	j.Do(func(context.Context) epoch.Event {
+		defer j.pulls.Done()
+		e := epoch.Pulled{Attempt: a.Attempt, Pull: a.Pull}
+		if a.Holder == j.self && !slices.ContainsFunc(a.Names, func(name epoch.Name) bool { return j.local[name] == nil }) {
+			e.Done = true
+		} else if err := j.pull(j.pullCtx, a, &e); err != nil {
+			j.log.Debug("a pull broke off", "peer", a.Holder, "error", err)
+		}
+		return e
+	})
+}
+
+// pull adds one holder's rows to the job's, and notes in e how far it came.
+func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
+	stream, err := j.x.Node.Open(ctx, link.Target{ID: a.Holder}, rowsMethod)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	req := rowsRequest{Names: a.Names, Spans: j.spans.Intersect(prolly.Spans{{Lo: a.From}})}
+	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
+		return err
+	}
+	r := rowReader{w: j.pulled.NewWriter()}
+	var reached []byte
+	// The rows count only once their writer is closed, which sorts, and may spill. That
+	// leaves a sheet each time, so it is done after 1, 4, 16 ... blocks, and at the end.
+	flush := func(done bool) error {
+		if err := errors.Join(j.scheduler.Do(ctx, true, r.w.Close), r.w.Close()); err != nil {
+			return err
+		}
+		e.Done, e.Reached = done, slices.Clone(reached)
+		j.arrivals.advance(a, e)
+		return nil
+	}
+	for blocks, due := 1, 1; ; blocks++ {
+		var m rowsMessage
+		if err = stream.Recv(&m); err == io.EOF {
+			return flush(true)
+		} else if e.Gone = m.Gone; err != nil || !e.Gone.IsZero() {
+			return errors.Join(err, flush(false))
+		}
+		if err := j.scheduler.Do(ctx, true, func() error { return r.add(m.Block) }); err != nil {
+			return errors.Join(err, flush(false))
+		}
+		j.moved()
+		if reached = append(reached[:0], r.last...); blocks == due {
+			if err := flush(false); err != nil {
+				return err
+			}
+			r.w, due = j.pulled.NewWriter(), 4*due
+		}
+	}
+}
+
+type made struct {
+	result *epoch.Result
+	err    error
+}
+
+// begin starts the building, unless it has begun. It may do so before the rows are all
+// there: each source sends its own in key order, so the first segments need not wait for the slowest.
+func (j *job) begin(order *epoch.Order) {
+	j.building.Do(func() {
+		j.first = order
+		j.Running.Go(func() {
+			result, err := j.make(j.Ctx, order)
+			j.made <- made{result, err}
+		})
+	})
+}
+
+func (j *job) build(order *epoch.Order) epoch.Event {
+	j.stopPulls()
+	j.pulls.Wait()
+	if order.Urgent {
+		defer j.scheduler.Hurry()()
+	}
+	pulled := time.Now()
+	var err error
+	if j.begin(order); order != j.first {
+		err = AddBlocks(j.pulled, order.Inline) // they may stand for rows that the first order had it pull
+	}
+	j.arrivals.end(err)
+	m := <-j.made
+	if m.err == nil {
+		m.err = j.custody.MarkWhole(slices.DeleteFunc(slices.Clone(m.result.Segments), func(seg prolly.Subtree) bool { return seg.Hash.IsZero() }))
+	}
+	if m.err != nil {
+		return epoch.Built{Attempt: j.attempt, Failure: failureOf(m.err)}
+	}
+	if order.Large {
+		j.log.Info("built", "epoch", order.Epoch, "stage", order.Stage, "segments", len(order.Tasks), "pulled_rows", j.pulled.Rows(),
+			"fetching", j.fetching.Round(time.Millisecond), "pulling", pulled.Sub(j.began).Round(time.Millisecond), "building", time.Since(pulled).Round(time.Millisecond))
+	}
+	j.pulled.Close()
+	return epoch.Built{Attempt: j.attempt, Result: m.result}
+}
+
+// buildSegment is a settle.Job's Build.
+func (j *job) buildSegment(ctx context.Context, t prolly.Task, edits prolly.Edits) (prolly.Subtree, error) {
+	sink := FrameSink{j.store, j.custody, func(chunk.Frame) {
+		if j.moved(); j.first.Large && !j.first.Urgent {
+			j.scheduler.Pause(ctx)
+		}
+	}}
+	return prolly.BuildSegment(ctx, j.shop.Source(t), sink, t.Span, t.Old, edits)
+}
+
+// A FrameSink stores chunks, each as a delta on a like one if that pays, and passes on their frames.
+type FrameSink struct {
+	Store   *chunk.Store
+	Custody *custody.Custodian
+	To      func(chunk.Frame)
+}
+
+func (k FrameSink) Put(c, like chunk.Chunk) error {
+	f := chunk.Pack(c, like)
+	err := k.Store.PutFrame(f)
+	if _, baseGone := errors.AsType[*chunk.MissingError](err); baseGone {
+		f = chunk.Pack(c, chunk.Chunk{})
+		err = k.Store.PutFrame(f)
+	}
+	if k.Custody.Entrust(f); err == nil {
+		k.To(f)
+	}
+	return err
+}
+
+func failureOf(err error) *epoch.Failure {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, settle.ErrPartialBase):
+		return &epoch.Failure{Kind: epoch.Early, Why: err.Error()}
+	}
+	return &epoch.Failure{Kind: epoch.Broken, Why: err.Error()}
+}
+
+func (j *job) make(ctx context.Context, order *epoch.Order) (*epoch.Result, error) {
+	if order.Stage == epoch.Sort {
+		lot, err := j.shop.Stage(ctx, order.Runs)
+		if err != nil {
+			return nil, err
+		}
+		j.free = append(j.free, lot.Rows.Close)
+		rows, err := j.hold(ctx, order.Name, lot.Rows, lot.Sample)
+		return &epoch.Result{Rows: rows, Anchors: lot.Anchors}, err
+	}
+	if !order.Large && len(order.Inputs) == 0 {
+		defer j.scheduler.Hurry()()
+	}
+	if err := AddBlocks(j.pulled, order.Inline); err != nil {
+		return nil, err
+	}
+	work := settle.Job{Tasks: order.Tasks, Rows: append(slices.Collect(maps.Values(j.local)), j.pulled), Await: j.arrivals.await, Sampled: order.Large, Build: j.buildSegment}
+	if order.Stage == epoch.Indexes {
+		work.Consume = len(peers.Others(j.x)) == 0 // else they may be pulling the same rows
+		outcome, err := j.shop.Indexes(ctx, work)
+		return &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total()}, err
+	}
+	return j.makeDocuments(ctx, order, work)
+}
+
+func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle.Job) (*epoch.Result, error) {
+	c, derived := order.Commits, j.shop.Space.NewSet()
+	j.free = append(j.free, derived.Close)
+	// The base is seldom published yet, so reading its log would cost round trips. Only forks need it.
+	var forks history.Root
+	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
+		forks = c.Base
+	}
+	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.host.Sequencer()), forks, c.Plan), derived)
+	if err != nil {
+		return nil, err
+	}
+	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
+	if order.Hold || derived.Bytes() > 4*InlineBytes {
+		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
+	} else {
+		result.Rows.Inline, err = InlineRows(derived, Everything)
+	}
+	return result, err
+}
+
+// hold lets other jobs pull from a set until this one is dropped.
+func (j *job) hold(ctx context.Context, name epoch.Name, set *sheet.Set, sample [][]byte) (epoch.Rows, error) {
+	rows, withdraw, err := j.HoldRows(ctx, name, set, sample)
+	if err == nil {
+		j.free = append(j.free, withdraw)
+	}
+	return rows, err
+}

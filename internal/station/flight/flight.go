@@ -1,0 +1,396 @@
+package flight
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/builder"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
+)
+
+// A flight is the sequencer's reading and writing for one epoch.
+type flight struct {
+	*Runner
+	*task.Scope
+	inline [3]*sheet.Set // by stage, the rows that travel with its orders
+
+	documents []prolly.Task
+	expected  func() (settle.Sums, error) // what the tasks of both stages must add up to; nil until all are listed
+
+	framesMu sync.Mutex
+	frames   []chunk.Frame // written for its log and top tree
+	began    time.Time
+	divided  time.Time // the indexes
+	replays  []any     // what to log if it is a replay, once the sequencer goes ahead with its plan
+}
+
+func (r *Runner) beginFlight(number epoch.Flight) *flight {
+	f := &flight{Runner: r, began: time.Now()}
+	for i := range f.inline {
+		f.inline[i] = r.shop.Space.NewSet()
+	}
+	f.Scope = r.tasks.NewScope(r.host.Step, r.db.Work()) // collections spare all that the flight writes
+	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.LearnTimeout), f
+	return f
+}
+
+func (r *Runner) endFlight(number epoch.Flight) {
+	f := r.flights[number]
+	delete(r.flights, number)
+	f.Close(func() {
+		for _, rows := range f.inline {
+			rows.Close()
+		}
+	})
+}
+
+// FramesOf returns what some flights have written for their logs and top trees.
+func (r *Runner) FramesOf(flights []epoch.Flight) (frames []chunk.Frame) {
+	for _, number := range flights {
+		f := r.flights[number]
+		f.framesMu.Lock()
+		frames = append(frames, f.frames...)
+		f.framesMu.Unlock()
+	}
+	return frames
+}
+
+func (f *flight) sink() chunk.Sink {
+	return builder.FrameSink{Store: f.store, Custody: f.custody, To: func(frame chunk.Frame) {
+		f.framesMu.Lock()
+		defer f.framesMu.Unlock()
+		f.frames = append(f.frames, frame)
+	}}
+}
+
+func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
+	choose := f.choose
+	if a.Replay != nil {
+		choose = f.planReplay
+	}
+	planned, err := choose(ctx, a)
+	planned.Flight, planned.Err = a.Flight, textOf(err)
+	return planned
+}
+
+// choose picks from the offers the commits that can be applied to the base now.
+func (f *flight) choose(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
+	var offered []history.Part
+	holder := map[chunk.Hash]int{} // a run may be offered by each of its holders
+	for i, o := range a.Offers {
+		for _, r := range o.Runs {
+			if _, seen := holder[r.Hash]; !seen {
+				offered, holder[r.Hash] = append(offered, r.Whole()), i
+			}
+		}
+	}
+	if err := f.store.Put(a.Base.Chunk(), chunk.Chunk{}); err != nil {
+		return p, err
+	}
+	if a.Holding != nil {
+		// The base comes from a backup. If the plan adds nothing to it, nothing else would read it before it was the tip.
+		if err := f.host.HoldTop(ctx, a.Base, f.self); err != nil {
+			return p, err
+		}
+		runs, err := f.host.RunsBeyond(ctx, a.Base, *a.Holding)
+		if err = cmp.Or(err, f.host.HoldBasesOf(ctx, runs)); err != nil {
+			return p, err
+		}
+		for _, r := range runs {
+			if _, seen := holder[r.Hash]; !seen {
+				offered = append(offered, r.Whole())
+			}
+		}
+	}
+	var putOff []history.Info
+	if p.Plan, putOff, err = f.kin.AtHand().Plan(ctx, a.Base, offered); err != nil {
+		return p, err
+	}
+	kin, why := f.kin.AtHand(), "it builds on commits that are not settled yet"
+	if len(putOff) > 0 && a.Thorough {
+		if plan, _, err := f.kin.Plan(ctx, a.Base, offered); err == nil {
+			kin, p.Plan = f.kin, plan
+		} else {
+			why = err.Error()
+		}
+	}
+	base := a.Base
+	if p.Plan.Recomputes() && !base.Log.IsZero() && !a.Thorough {
+		requests := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return !history.Recomputes(part.Writer) })
+		others := slices.DeleteFunc(slices.Clone(offered), func(part history.Part) bool { return history.Recomputes(part.Writer) })
+		p.Plan, putOff, err = kin.Plan(ctx, base, others)
+		putOff = append(putOff, history.RunsOf(requests)...)
+	} else if p.Plan.Recomputes() && !base.Log.IsZero() {
+		kin, base, p.From = f.kin, f.db.Empty(), new(f.db.Empty())
+		p.Plan, err = f.planAfresh(ctx, a.Base, offered)
+	}
+	if err != nil {
+		return p, err
+	}
+	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), base); err != nil {
+		return p, err
+	}
+	next := history.Root{Log: p.Log}
+	if p.Forked, err = next.Forked(ctx, f.shop.Reader); err != nil {
+		return p, err
+	}
+	lacking, _ := kin.Lacks(ctx, next, history.EndsOf(offered)) // what can't be proved is lacking
+	lacks := map[history.Tip]bool{}
+	for _, t := range lacking {
+		lacks[t] = true
+	}
+	if a.Holding != nil && slices.ContainsFunc(offered, func(part history.Part) bool {
+		_, hasOffer := holder[part.Hash]
+		return !hasOffer && lacks[part.EndTip()]
+	}) {
+		return p, errors.New("commits that an earlier sequencer settled can't be applied again: " + why)
+	}
+	p.Verdicts = make([]epoch.Verdict, len(a.Offers))
+	for i, o := range a.Offers {
+		v := &p.Verdicts[i]
+		v.Why, v.Held = why, slices.DeleteFunc(slices.Clone(o.Runs), func(r history.Info) bool { return lacks[r.LastTip()] })
+		v.PutOff = slices.ContainsFunc(putOff, func(r history.Info) bool {
+			return slices.ContainsFunc(o.Runs, func(own history.Info) bool { return own.Hash == r.Hash })
+		})
+	}
+	for i, part := range p.Plan.Parts {
+		if at, ok := holder[part.Hash]; ok {
+			p.Verdicts[at].Used = true
+		} else {
+			p.Unsorted = append(p.Unsorted, part.Info)
+		}
+		p.Plan.Parts[i].Marks = nil // owners have no use for them
+	}
+	if p.Plan.Repair != nil {
+		p.Unsorted = append(p.Unsorted, history.RunsOf(p.Plan.Repair.Again)...)
+		for _, chain := range p.Plan.Repair.Chains {
+			f.log.Warn("a writer has signed two histories; settling both", "writer", chain.Trunk.Writer, "after", chain.Trunk.Seq, "commits", len(chain.Twigs))
+		}
+	}
+	return p, nil
+}
+
+// planReplay finds the lost segments of a root and, if there are any, the commits that lead to it from the base.
+func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned, err error) {
+	root := *a.Replay
+	for _, r := range []history.Root{a.Base, root} {
+		if err := f.host.HoldTop(ctx, r, f.self); err != nil {
+			return p, err
+		}
+	}
+	if p.Lost, err = f.custody.Lost(ctx, a.Base, root); err != nil || len(p.Lost) == 0 {
+		return p, err
+	}
+	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints); whole != a.Base {
+		a.Base, p.From = whole, &whole
+		if p.Lost, err = f.custody.Lost(ctx, whole, root); err != nil {
+			return p, err
+		}
+	}
+	if _, recomputed, err := history.RecomputedApart(ctx, f.shop.Reader, a.Base, root); err != nil {
+		return p, err
+	} else if recomputed { // the base may be the wrong root that it replaced
+		a.Base, p.From = f.db.Empty(), new(f.db.Empty())
+	}
+	parts, err := f.partsBeyond(ctx, a.Base, root)
+	if err != nil {
+		return p, err
+	}
+	if p.Plan, _, err = f.kin.Plan(ctx, a.Base, parts); err != nil {
+		return p, err
+	}
+	if p.Log, err = p.Plan.Log(ctx, f.shop.Reader, f.sink(), a.Base); err != nil {
+		return p, err
+	} else if p.Log != root.Log {
+		return p, fmt.Errorf("the commits in reach don't lead from root %s to root %s", a.Base.Hash.Short(), root.Hash.Short())
+	}
+	p.Unsorted = history.RunsOf(p.Plan.All())
+	for i := range p.Plan.Parts {
+		p.Plan.Parts[i].Marks = nil
+	}
+	f.replays = []any{"root", root.Hash.Short(), "from", a.Base.Hash.Short(), "segments", len(p.Lost), "runs", len(p.Unsorted)}
+	p.Forked, err = root.Forked(ctx, f.shop.Reader)
+	return p, err
+}
+
+// partsBeyond returns the commits of root that base lacks. Unless a writer has forked, it needs only the descriptions of their runs.
+func (r *Runner) partsBeyond(ctx context.Context, base, root history.Root) (parts []history.Part, err error) {
+	var lacked []history.Stretch
+	var tips []history.Tip
+	forked := false
+	err = history.DiffChains(ctx, r.shop.Reader, base, root, func(old, now history.Chain) error {
+		if forked = forked || now.Forked(); old.Trunk.Seq < now.Trunk.Seq {
+			lacked, tips = append(lacked, history.StretchTo(old.Trunk.Seq, now.Trunk)), append(tips, now.Trunk)
+		}
+		return nil
+	})
+	if err == nil && forked {
+		if tips, err = r.kin.Beyond(ctx, base, root); err == nil {
+			return r.db.Gather(ctx, base, tips)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	runs, err := r.db.FindRuns(ctx, lacked)
+	byWriter := history.ByWriter(runs)
+	for i, tip := range tips {
+		own, ok := history.Cover(byWriter[tip.Writer], lacked[i].From-1, tip)
+		if !ok {
+			return nil, cmp.Or(err, op.Unreachable("no peer in reach has the commits of writer %s", tip.Writer))
+		}
+		parts = append(parts, own...)
+	}
+	return parts, nil
+}
+
+func (f *flight) divide(ctx context.Context, a epoch.Divide) epoch.Event {
+	defer f.scheduler.Hurry()()
+	if a.Stage == epoch.Indexes {
+		f.divided = time.Now()
+	} else if f.replays != nil {
+		f.metrics.replays.Inc()
+		f.log.Warn("replaying commits, as no station in reach has some segments", f.replays...)
+	}
+	e, err := f.findTasks(ctx, a)
+	if e.Flight, e.Stage, e.Err = a.Flight, a.Stage, textOf(err); err == nil {
+		if work := f.prepare(ctx, a, e.Tasks); len(e.Tasks) >= manyTasks {
+			f.tasks.Spawn(func(context.Context) { work() })
+		}
+	}
+	return e
+}
+
+// From manyTasks on, a stage leaves the sequencer's station idle for long enough to prepare the next step.
+const manyTasks = 512
+
+// prepare returns what can be done while a stage is being built, and would otherwise hold up the fleet after it.
+func (f *flight) prepare(ctx context.Context, a epoch.Divide, tasks []prolly.Task) (work func()) {
+	if a.Stage == epoch.Documents {
+		f.documents = tasks
+		return func() { f.readAhead(ctx, a.Base.Top) }
+	}
+	f.expected = sync.OnceValues(func() (settle.Sums, error) {
+		return f.cachingShop().SumTasks(ctx, a.Base, slices.Concat(f.documents, tasks))
+	})
+	return func() {
+		f.readAhead(ctx, a.Base.Top) // which takes until the orders have left, as it gives way to them
+		_, _ = f.expected()
+	}
+}
+
+func (f *flight) check(ctx context.Context, c *epoch.Check) error {
+	expected, err := f.expected()
+	if err != nil {
+		return err
+	}
+	return f.shop.CheckAgainst(ctx, c.Base, c.Plan, expected, c.Segments, c.Sums)
+}
+
+// findTasks works out the segments that a stage's rows touch, and which rows each needs.
+func (f *flight) findTasks(ctx context.Context, a epoch.Divide) (e epoch.Divided, err error) {
+	var anchors []settle.Anchor
+	var added, removed, blocks, sample [][]byte
+	tops := f.cachingShop().Tops
+	covers := covers{src: tops, byTop: map[chunk.Hash]*covered{}}
+	for _, in := range a.Inputs {
+		anchors, added, removed = append(anchors, in.Anchors...), append(added, in.Added...), append(removed, in.Removed...)
+		blocks, sample = append(blocks, in.Rows.Inline...), append(sample, in.Rows.Sample...)
+		covers.add(in.Rows)
+	}
+	within := settle.DerivedKeys
+	if a.Stage == epoch.Documents {
+		within, added, removed = settle.DocumentKeys, settle.NewBatch(ctx, f.shop.Reader, a.Base, a.Plan).Anchors(anchors), nil
+	}
+	if err := builder.AddBlocks(f.inline[a.Stage], blocks); err != nil {
+		return e, err
+	}
+	keys, err := builder.KeysOf(f.inline[a.Stage])
+	if err != nil {
+		return e, err
+	}
+	if e.Tasks, err = prolly.Plan(ctx, tops, a.Base.Top, added, removed, either{keys, covers.all(ctx).Intersect(within)}); err != nil {
+		return e, err
+	}
+	e.Weights = weigh(e.Tasks, sample)
+	most := scatteredRuns * (len(f.x.Book.Roster().Succession()) + 1)
+	for _, in := range a.Inputs {
+		e.Touches = append(e.Touches, covers.touches(ctx, in.Rows, e.Tasks, most))
+	}
+	return e, context.Cause(ctx)
+}
+
+// either selects what one of two selectors does.
+type either [2]prolly.Selector
+
+func (e either) Overlaps(lo, hi []byte) bool { return e[0].Overlaps(lo, hi) || e[1].Overlaps(lo, hi) }
+
+// taskRows is what a task costs apart from its rows, in rows.
+const taskRows = 100
+
+// weigh estimates the work of each task from a sample of the rows' keys.
+func weigh(tasks []prolly.Task, sample [][]byte) []int {
+	weights := slices.Repeat([]int{taskRows}, len(tasks))
+	anchors := make([][]byte, len(tasks)) // which take far less of the processor's cache than the tasks do
+	for t := range tasks {
+		anchors[t] = tasks[t].Span.Lo
+	}
+	for _, key := range sample {
+		t, starts := slices.BinarySearchFunc(anchors, key, bytes.Compare)
+		if !starts {
+			t--
+		}
+		if t >= 0 {
+			weights[t] += settle.SampleEvery
+		}
+	}
+	return weights
+}
+
+func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
+	defer f.scheduler.Hurry()()
+	e := epoch.Assembled{Flight: a.Flight}
+	var err error
+	if a.Check != nil {
+		err = f.check(ctx, a.Check)
+	}
+	if err == nil {
+		e.Root, err = f.cachingShop().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
+	}
+	if e.Err = textOf(err); err != nil {
+		return e
+	}
+	f.kin.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
+	if a.Check == nil {
+		f.framesMu.Lock()
+		defer f.framesMu.Unlock()
+		f.frames = f.frames[:len(f.frames)-1] // no other station is told of a partial root
+		return e
+	}
+	if len(a.Tasks) >= manyTasks {
+		f.tasks.Spawn(func(ctx context.Context) { f.readAhead(ctx, e.Root.Top) }) // the next epoch may be under way already
+	}
+	var edits uint64
+	for _, p := range a.Check.Plan.All() {
+		edits += p.Edits
+	}
+	documents, indexes := f.divided.Sub(f.began), time.Since(f.divided)
+	f.metrics.round(edits, documents, indexes)
+	f.log.Info("settled", "root", e.Root.Hash.Short(), "runs", len(a.Check.Plan.Parts), "edits", edits, "segments", len(a.Check.Tasks),
+		"documents", documents.Round(time.Millisecond), "indexes", indexes.Round(time.Millisecond))
+	return e
+}

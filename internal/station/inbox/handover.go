@@ -1,0 +1,254 @@
+package inbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// An Upload takes a boat's runs. Each block is stored, relayed to its run's
+// custodians, checked and sorted while the next is on the wire, so that little
+// is left to do when the last arrives. All checks happen here: applying a
+// commit never refuses.
+type Upload struct {
+	ib     *Inbox
+	stream *link.Stream
+	lot    *settle.Lot
+	bulk   bool
+	*Progress
+
+	replication *replication
+	holders     map[string][]member.ID // by the runs' keys
+	runs        []*takenRun
+}
+
+// Progress is how far an upload has come.
+type Progress struct {
+	Moved    atomic.Bool  // since the boat was last told so
+	Received atomic.Int64 // bytes
+}
+
+type takenRun struct {
+	info   history.Info // complete once its blocks are checked
+	author member.Member
+}
+
+// NewUpload returns an upload that adds its edits to a lot. It must be closed. A bulk one gives way to small ones.
+func (ib *Inbox) NewUpload(stream *link.Stream, lot *settle.Lot, progress *Progress, bulk bool) *Upload {
+	return &Upload{ib: ib, stream: stream, lot: lot, Progress: progress, bulk: bulk}
+}
+
+// Take reads the pieces of the listed runs, and checks those that aren't settled.
+func (u *Upload) Take(ctx context.Context, listed []exchange.Listed, settled []chunk.Hash) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(op.Workers())
+	isSettled := map[chunk.Hash]bool{}
+	for _, h := range settled {
+		isSettled[h] = true
+	}
+	var err error
+	for _, l := range listed {
+		if err = u.takeRun(ctx, g, l, isSettled[l.Hash]); err != nil {
+			break
+		}
+	}
+	return cmp.Or(g.Wait(), err)
+}
+
+// piece returns the next chunk of the upload, which must have hash h, and stores it.
+func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
+	if ctx.Err() != nil {
+		return c, false, context.Cause(ctx)
+	}
+	var p exchange.Piece
+	if err := u.stream.Recv(&p); err != nil || p.Settled {
+		return c, p.Settled, err
+	}
+	u.Moved.Store(true)
+	u.Received.Add(int64(len(p.Data)))
+	if len(p.Data) == 0 {
+		c, err = chunk.GetOne(ctx, u.ib.store, h)
+	} else if c = chunk.New(p.Data); c.Hash != h || len(c.Data) > chunk.MaxSize {
+		err = op.BadInput("something else came in place of chunk %s", h.Short())
+	}
+	if err != nil {
+		return c, false, err
+	}
+	return c, false, u.ib.store.PutFrame(chunk.Raw(c))
+}
+
+func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchange.Listed, settled bool) error {
+	c, skipped, err := u.piece(ctx, l.Hash)
+	if err != nil || skipped && settled {
+		return err
+	} else if skipped {
+		return op.BadInput("run %s is not settled", l.Hash.Short())
+	}
+	run, err := history.DecodeRun(c)
+	if err != nil {
+		return op.BadInput("%w", err)
+	}
+	author, err := exchange.Author(u.ib.x.Self.Atlas(), run)
+	if err != nil {
+		return err
+	}
+	if (history.Tip{Writer: run.Writer(), Seq: run.Last(), Hash: run.Tip}) != l.Tip {
+		return op.BadInput("run %s is not what it was listed as", l.Hash.Short())
+	}
+	relay := func(chunk.Chunk) {}
+	blocks := make(chan chunk.Hash, len(run.Blocks))
+	defer close(blocks)
+	if !settled {
+		taken := &takenRun{author: author}
+		u.runs, relay = append(u.runs, taken), u.relayTo(run.Key())
+		checkers.Go(func() error { return u.check(ctx, l.Hash, run, blocks, taken) })
+	}
+	relay(c)
+	for _, h := range run.Blocks {
+		block, skipped, err := u.piece(ctx, h)
+		if err != nil {
+			return err
+		} else if skipped {
+			return op.BadInput("run %s is cut short", l.Hash.Short())
+		}
+		relay(block)
+		blocks <- h
+	}
+	return nil
+}
+
+// relayTo returns a function that passes a chunk on to the custodians of a key.
+func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
+	if u.replication == nil {
+		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk)), map[string][]member.ID{}
+	}
+	if _, ok := u.holders[string(key)]; !ok {
+		u.holders[string(key)] = u.ib.copyHolders(key, nil, member.Copies)
+	}
+	return func(c chunk.Chunk) {
+		for _, id := range u.holders[string(key)] {
+			u.replication.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
+		}
+	}
+}
+
+// check validates a run's edits and adds them to the lot, as its blocks reach the store.
+func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, blocks <-chan chunk.Hash, taken *takenRun) (err error) {
+	w := u.ib.shop.NewLotWriter(u.lot)
+	w.Start(h)
+	defer func() { err = cmp.Or(err, w.Close()) }()
+	var writeErr error
+	add := func(dot record.Dot, e record.Edit) error {
+		if err := e.Validate(); err != nil {
+			return err
+		}
+		writeErr = w.Add(dot, e)
+		return writeErr
+	}
+	replay, checked := history.NewReplay(run), 0
+	for b := range blocks {
+		n, err := u.readBlocks(ctx, b, blocks, func(edits []record.Edit) error { return settle.ReadEdits(replay, edits, add) })
+		if bad, ok := errors.AsType[badEdits](err); ok {
+			return cmp.Or(writeErr, op.BadInput("run %s: %w", h.Short(), bad.error))
+		} else if err != nil {
+			return err
+		}
+		u.Moved.Store(true)
+		checked += n
+	}
+	if checked < len(run.Blocks) {
+		return nil // takeRun says why
+	}
+	commits, err := replay.Finish()
+	if err != nil {
+		return op.BadInput("%w", err)
+	}
+	taken.info = history.NewInfo(h, run, commits)
+	return nil
+}
+
+// badEdits is an error that lies in what was uploaded.
+type badEdits struct{ error }
+
+// readBlocks passes f the edits of the first block, and of those that are waiting
+// behind it, as all are when an upload is resumed here. It decodes them together, as far
+// as the station's room for decoded blocks allows, and returns how many there were.
+func (u *Upload) readBlocks(ctx context.Context, first chunk.Hash, waiting <-chan chunk.Hash, f func([]record.Edit) error) (int, error) {
+	ib, hashes := u.ib, []chunk.Hash{first}
+	if u.bulk {
+		if err := ib.decoded.Acquire(ctx, 1); err != nil {
+			return 0, context.Cause(ctx)
+		}
+		defer func() { ib.decoded.Release(int64(len(hashes))) }()
+		for len(waiting) > 0 && ib.decoded.TryAcquire(1) {
+			hashes = append(hashes, <-waiting)
+		}
+	}
+	blocks, err := ib.store.Get(ctx, hashes)
+	if err != nil {
+		return 0, err
+	}
+	do := func(step func() error) error {
+		return ib.scheduler.Do(ctx, u.bulk, func() error {
+			if err := step(); err != nil {
+				return badEdits{err}
+			}
+			return nil
+		})
+	}
+	edits := make([][]record.Edit, len(blocks))
+	var decoders errgroup.Group
+	for i, block := range blocks {
+		decoders.Go(func() error {
+			return do(func() (err error) { edits[i], err = settle.DecodeBlock(block); return err })
+		})
+	}
+	err = decoders.Wait()
+	for i := 0; err == nil && i < len(edits); i++ {
+		err = do(func() error { return f(edits[i]) })
+	}
+	return len(blocks), err
+}
+
+// Secure returns once the runs are on this station's disk and on one more.
+func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
+	if u.replication == nil {
+		return nil
+	}
+	rep := u.replication
+	u.replication = nil
+	groups := make([][]member.ID, len(runs))
+	for i := range runs {
+		groups[i] = u.holders[string(runs[i].Key())]
+		for _, id := range groups[i] {
+			rep.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
+		}
+	}
+	admitted := make(chan error, 1)
+	go func() { admitted <- u.ib.admit(runs) }()
+	err := u.ib.secureRuns(ctx, rep, runs, groups)
+	if err = errors.Join(err, <-admitted); err != nil {
+		return fmt.Errorf("hand over: %w", err)
+	}
+	return nil
+}
+
+// Close stops relaying runs that were never secured.
+func (u *Upload) Close() {
+	if u.replication != nil {
+		u.replication.cancel()
+	}
+}

@@ -1,0 +1,273 @@
+package inbox
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
+	"tidewater/internal/station/task"
+)
+
+const (
+	// streamBytes may wait for each station, and spareBytes more for any. Only then
+	// does the sender wait, and with it all the other stations that it has data for.
+	streamBytes = 8 << 20
+	spareBytes  = 96 << 20
+	// messageBytes is the least that a message counts as.
+	messageBytes = 1 << 10
+	// stallTimeout is how long a sender waits for a station that takes nothing.
+	stallTimeout = 4 * time.Second
+)
+
+// A replicaStream sends messages to one station, which answers by ending the stream
+// once they are on its disk. It carries on after the work that it copies has
+// been confirmed by others, so the slowest copy holds nobody up.
+type replicaStream struct {
+	room, spare *semaphore.Weighted // its own, and the station's
+	ctx         context.Context
+	abandon     context.CancelCauseFunc
+	posted      task.Bell
+
+	mu     sync.Mutex
+	queue  []posted
+	closed bool // nothing more will be posted
+}
+
+type posted struct {
+	message any
+	size    int64
+	room    *semaphore.Weighted // that it takes up
+}
+
+// A receipt is the end of a stream.
+type receipt struct {
+	from member.ID
+	err  error
+}
+
+// A replication is one piece of work's streams, at most one to each station.
+// Its owner must call either confirm or cancel.
+type replication struct {
+	ib     *Inbox
+	method link.Method
+	all    map[member.ID]*replicaStream
+}
+
+func (ib *Inbox) newReplication(m link.Method) *replication {
+	return &replication{ib: ib, method: m, all: map[member.ID]*replicaStream{}}
+}
+
+// to returns the stream to a station, which it starts if need be. It is not safe for concurrent use.
+func (rep *replication) to(id member.ID) *replicaStream {
+	if c := rep.all[id]; c != nil {
+		return c
+	}
+	c := &replicaStream{room: semaphore.NewWeighted(streamBytes), spare: rep.ib.spareRoom}
+	c.ctx, c.abandon = context.WithCancelCause(rep.ib.tasks.Ctx)
+	rep.all[id] = c
+	rep.ib.tasks.Spawn(func(context.Context) {
+		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method))
+		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
+			p.room.Release(p.size)
+		}
+	})
+	return c
+}
+
+var errDelivered = errors.New("delivered")
+
+// deliver returns errDelivered if all went well.
+func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method) error {
+	stream, err := node.Open(c.ctx, link.Target{ID: to}, m)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		posted := c.posted.Listen()
+		p, ok, closed := c.take()
+		switch {
+		case ok:
+			if err = stream.Queue(p.message); err == nil && p.size >= 64<<10 {
+				err = stream.Flush()
+			}
+			if p.room.Release(p.size); err != nil {
+				return err
+			}
+		case closed:
+			return awaitReceipt(stream)
+		case !task.Await(c.ctx, time.Hour, posted, nil):
+			return context.Cause(c.ctx)
+		}
+	}
+}
+
+func awaitReceipt(stream *link.Stream) error {
+	if err := stream.CloseSend(); err != nil {
+		return err
+	}
+	if _, err := stream.ReadByte(); err != io.EOF {
+		return errors.Join(errors.New("no receipt"), err)
+	}
+	return errDelivered
+}
+
+// take returns the next message if there is one, and whether more may come.
+func (c *replicaStream) take() (p posted, ok, closed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ok = len(c.queue) > 0; ok {
+		p, c.queue[0] = c.queue[0], posted{}
+		c.queue = c.queue[1:]
+	}
+	return p, ok, c.closed
+}
+
+// post queues a message of about the given size. If the station has failed, it
+// does nothing: confirm will find out. It is safe for concurrent use.
+func (c *replicaStream) post(message any, size int) {
+	p := posted{message, int64(min(max(size, messageBytes), streamBytes)), c.room}
+	switch {
+	case c.room.TryAcquire(p.size):
+	case c.spare.TryAcquire(p.size):
+		p.room = c.spare
+	default:
+		stalled := time.AfterFunc(stallTimeout, func() { c.abandon(op.Unreachable("it stopped taking data")) })
+		defer stalled.Stop()
+		if c.room.Acquire(c.ctx, p.size) != nil {
+			return
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil {
+		p.room.Release(p.size)
+		return
+	}
+	c.queue = append(c.queue, p)
+	c.posted.Ring()
+}
+
+func (c *replicaStream) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	c.posted.Ring()
+}
+
+func (rep *replication) cancel() {
+	for _, c := range rep.all {
+		c.abandon(context.Canceled)
+	}
+}
+
+// confirm ends the streams, and waits until in each group one station has given
+// its receipt, or all have failed. It returns the indexes of the groups where all have.
+func (rep *replication) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
+	receipts := make(chan receipt, len(rep.all))
+	for id, c := range rep.all {
+		c.close()
+		context.AfterFunc(c.ctx, func() { receipts <- receipt{id, context.Cause(c.ctx)} })
+	}
+	ended := map[member.ID]error{}
+	for {
+		failed, waiting := []int(nil), false
+		for i, group := range groups {
+			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == errDelivered }) {
+				continue
+			}
+			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == nil }) {
+				waiting = true
+				break
+			}
+			failed = append(failed, i)
+		}
+		if !waiting {
+			return failed, nil
+		}
+		select {
+		case r := <-receipts:
+			if ended[r.from] = r.err; r.err != errDelivered && ctx.Err() == nil {
+				rep.ib.x.Health.Failed(r.from)
+				rep.ib.log.Warn("a station did not take its copy", "peer", r.from, "error", r.err)
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// maxStandIns bounds how many more stations are tried for a copy once its custodians have failed.
+const maxStandIns = 8
+
+// secure makes sure that each of some items is on a second station. rep has
+// carried item i to groups[i]. Where none of those confirms, it has resend give
+// the item to the next stations in the order of its key.
+func (rep *replication) secure(ctx context.Context, groups [][]member.ID, key func(i int) []byte, resend func(c *replicaStream, i int) error) error {
+	ib := rep.ib
+	items, tried := make([]int, len(groups)), slices.Clone(groups)
+	for i := range items {
+		items[i] = i
+	}
+	for attempt := 0; ; attempt++ {
+		failed, err := rep.confirm(ctx, groups)
+		if err != nil || len(failed) == 0 || len(peers.Others(ib.x)) == 0 {
+			return err
+		}
+		rep, groups = &replication{ib: ib, method: rep.method, all: map[member.ID]*replicaStream{}}, nil
+		for n, f := range failed {
+			i := items[f]
+			untried := slices.DeleteFunc(ib.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })
+			if len(untried) == 0 || 2*attempt >= maxStandIns {
+				rep.cancel()
+				return op.Unreachable("no second station would take a copy")
+			}
+			group := untried[:min(2, len(untried))]
+			for _, id := range group {
+				if err := resend(rep.to(id), i); err != nil {
+					rep.cancel()
+					return err
+				}
+			}
+			items[n], groups, tried[i] = i, append(groups, group), slices.Concat(tried[i], group)
+		}
+		items = items[:len(failed)]
+	}
+}
+
+// copyHolders returns the other stations that should get a copy of what lies under
+// key: its custodians that are up, and then stand-ins until it is on so many stations.
+func (ib *Inbox) copyHolders(key []byte, down []member.ID, atLeast int) (ids []member.ID) {
+	up := 0
+	for i, id := range ib.roster().Rank(key) {
+		if i >= member.Copies && up >= atLeast {
+			break
+		}
+		if id == ib.self {
+			up++
+		} else if !ib.x.Health.Down(id) && !slices.Contains(down, id) {
+			ids, up = append(ids, id), up+1
+		}
+	}
+	return ids
+}
+
+// standIns returns the other stations in a key's order, those that seem to be up first.
+func (ib *Inbox) standIns(key []byte) []member.ID {
+	var ids []member.ID
+	for _, id := range ib.x.Health.UpFirst(ib.roster().Rank(key)) {
+		if id != ib.self {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
