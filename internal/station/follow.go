@@ -209,6 +209,9 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 
 // sendDown posts a message. An order gets its spans of the rows that travel inline.
 func (d *driver) sendDown(a epoch.SendDown) {
+	if a.Redoes != "" {
+		d.log.Info("a share is done again", "epoch", a.Order.Epoch, "stage", a.Order.Stage, "why", a.Redoes)
+	}
 	if a.Order == nil || a.Order.Stage == epoch.Sort {
 		d.callers[a.To].post(func() (any, error) { return a.Down, nil })
 		return

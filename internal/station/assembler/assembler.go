@@ -390,7 +390,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 			sh.lose("it is far slower than the others")
 			a.fleet.Suspect(sh.owner, now)
 		case !sh.open() || !sh.overdue(now):
-		case sh.early || slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() }):
+		case sh.early || sh.lacksRows():
 			sh.began, sh.sent, sh.moved = now, now, now
 		case sh.awaits != nil && !sh.blamed && !a.fleet.Suspected(sh.owner) && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true

@@ -378,5 +378,9 @@ func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 	if st.kind == epoch.Documents {
 		order.Commits = new(a.Commits)
 	}
-	a.out.Do(epoch.SendDown{To: sh.owner, Flight: a.Flight, Down: epoch.Down{Order: &order}})
+	down := epoch.SendDown{To: sh.owner, Flight: a.Flight, Down: epoch.Down{Order: &order}}
+	if lost := sh.parent; lost != nil && !lost.logged {
+		down.Redoes, lost.logged = lost.why, true
+	}
+	a.out.Do(down)
 }

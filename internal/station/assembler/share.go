@@ -57,6 +57,7 @@ type share struct {
 	stored bool // its segments are on its owner's disk, and in reach
 	lost   bool
 	why    string // it was
+	logged bool   // that reason
 
 	began       epoch.Time // or last had a good reason to wait
 	sent, moved epoch.Time
@@ -211,21 +212,38 @@ func (a *Assembler) replaceLost(now epoch.Time, st, next *stage) {
 	if next == nil {
 		return
 	}
+	var relocated []*input
 	for _, in := range next.inputs {
 		if !in.lost || !in.result.Rows.Held() {
 			continue
 		}
-		pullers := slices.DeleteFunc(slices.Clone(next.all), func(sh *share) bool { return !sh.open() || !slices.Contains(sh.inputs, in) })
-		if len(pullers) > 0 {
+		pulls := func(sh *share) bool { return sh.open() && slices.Contains(sh.inputs, in) }
+		if in.unassigned() && slices.ContainsFunc(next.all, pulls) {
 			a.replace(now, st, in.share, (*share).hasRows)
 		}
-		if !in.locate() {
-			continue
+		if in.locate() {
+			relocated = append(relocated, in)
 		}
-		for _, sh := range pullers {
+	}
+	if relocated == nil {
+		return
+	}
+	// A share is told once it can have all its rows. An order for each input would be 45,000 orders if 180 calls were sorted again for 250 stations.
+	for _, sh := range next.all {
+		if sh.open() && !sh.lacksRows() && slices.ContainsFunc(relocated, func(in *input) bool { return slices.Contains(sh.inputs, in) }) {
 			a.send(now, next, sh)
 		}
 	}
+}
+
+// unassigned reports whether some of a share's rows are lost, and nobody is making them again.
+func (sh *share) unassigned() bool {
+	return sh.lost && !sh.ownsRows() && (sh.parts == nil || slices.ContainsFunc(sh.parts, (*share).unassigned))
+}
+
+// lacksRows reports whether some of the rows that a share pulls are being made again.
+func (sh *share) lacksRows() bool {
+	return slices.ContainsFunc(sh.inputs, func(in *input) bool { return !in.hasRows() })
 }
 
 // locate brings an input's sources up to date once all its rows are somewhere, and reports whether they changed.

@@ -40,6 +40,7 @@ type (
 	SendDown struct {
 		To     member.ID
 		Flight Flight
+		Redoes string // for the log: why the work of an order was taken from another station
 		Down
 	}
 	// CheckDisk waits until all that the station has written is on its disk. It is answered by [DiskChecked].

@@ -124,8 +124,13 @@ func (m *Monitor) LastFrom(id member.ID) Ping {
 func (m *Monitor) InLargeFleet() bool { return len(m.roster().Stations()) > smallFleet }
 
 // down lists the stations that seem to be down.
-func (m *Monitor) down() []member.ID {
-	return slices.DeleteFunc(peers.Others(m.x), func(id member.ID) bool { return !m.x.Health.Down(id) })
+func (m *Monitor) down() (ids []member.ID) {
+	for _, e := range m.roster().Stations() {
+		if e.ID != m.self && m.x.Health.Down(e.ID) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // Loop pings until ctx ends.

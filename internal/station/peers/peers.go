@@ -27,8 +27,10 @@ const (
 )
 
 // Others returns the stations apart from this one.
-func Others(x *exchange.Exchange) (ids []member.ID) {
-	for _, e := range x.Book.Roster().Stations() {
+func Others(x *exchange.Exchange) []member.ID {
+	stations := x.Book.Roster().Stations()
+	ids := make([]member.ID, 0, len(stations))
+	for _, e := range stations {
 		if e.ID != x.Self.ID() {
 			ids = append(ids, e.ID)
 		}
