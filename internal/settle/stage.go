@@ -50,14 +50,24 @@ func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 	}
 	lot := s.NewLot()
 	err := each(ctx, len(runs), func(ctx context.Context, next func() (int, bool)) error {
-		w := s.NewLotWriter(lot)
+		w, unreported := s.NewLotWriter(lot), int64(0)
+		report := func() {
+			op.Report(ctx, op.Progress{Stage: "sorting edits", Unit: "records", Done: done.Add(unreported), Total: total.Load()})
+			unreported = 0
+		}
+		add := func(dot record.Dot, e record.Edit) error {
+			if unreported++; unreported == reportEvery {
+				report()
+			}
+			return w.Add(dot, e)
+		}
 		for i, ok := next(); ok; i, ok = next() {
 			w.Start(runs[i].Hash)
-			if _, _, err := s.readRun(ctx, runs[i], history.ParseRun, w.Add); err != nil {
+			if _, _, err := s.readRun(ctx, runs[i], history.ParseRun, add); err != nil {
 				w.Close()
 				return err
 			}
-			op.Report(ctx, op.Progress{Stage: "sorting edits", Unit: "records", Done: done.Add(int64(runs[i].Edits)), Total: total.Load()})
+			report()
 		}
 		return w.Close()
 	})
@@ -67,6 +77,9 @@ func (s Shop) Stage(ctx context.Context, runs []history.Info) (*Lot, error) {
 	}
 	return lot, nil
 }
+
+// reportEvery is how many edits are sorted between two reports. One run can take a busy station longer than a job may go without a report.
+const reportEvery = 4096
 
 // A LotWriter adds rows to a lot from one goroutine.
 type LotWriter struct {

@@ -69,6 +69,8 @@ type Fleet interface {
 	Suspect(id member.ID, now epoch.Time)
 	// Stalled says more: that the segments which it alone has may be out of reach.
 	Stalled(member.ID)
+	// Moved returns when any job of a station last got somewhere.
+	Moved(member.ID) epoch.Time
 	// Suspected reports whether it should get one only if not even a spared custodian can.
 	Suspected(member.ID) bool
 	// Distance is the round trip to it.
@@ -365,6 +367,9 @@ func (a *Assembler) loseSource(st *stage, from epoch.Source, why string) (news b
 // The long jobs of a busy fleet thus get more.
 const stallPatience = 10 * time.Second
 
+// busyPatience takes its place while other jobs of the same owner move, as the share may only be waiting for the core.
+const busyPatience = 3 * stallPatience
+
 // A share that does move gets movePatience, and rowPatience for each of its rows, or its owner could
 // hold up the lane for ever. Each later owner of the same work gets twice as long as the last.
 const (
@@ -373,14 +378,19 @@ const (
 )
 
 // overdue reports whether a share has stopped moving, or has moved for too long.
-func (sh *share) overdue(now epoch.Time) bool {
+func (a *Assembler) overdue(now epoch.Time, sh *share) bool {
+	patience := stallPatience
+	if moved := a.fleet.Moved(sh.owner); moved > sh.moved && now-moved <= stallPatience {
+		patience = busyPatience
+	}
 	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
-	return now-sh.moved > stallPatience+sh.moved-sh.sent || now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+	return now-sh.moved > patience+sh.moved-sh.sent || now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
 }
 
 // Tick gives up on shares that are overdue. The first time, one that is waiting
 // for rows blames their holder, unless its own owner is suspected. If new rows don't help either, the fault is its own.
-// Whoever is at fault loses its other shares too, as each would cost another wait.
+// Whoever is at fault loses its other shares too, as each would cost another wait. That is not so if the share stands in for a lost one:
+// a fleet that is redoing work is behind already, and each loss would then bring more work, more delays and more losses.
 func (a *Assembler) Tick(now epoch.Time) {
 	for st, sh := range a.shares() {
 		switch {
@@ -389,13 +399,18 @@ func (a *Assembler) Tick(now epoch.Time) {
 		case st.straggles(now, sh):
 			sh.lose("it is far slower than the others")
 			a.fleet.Suspect(sh.owner, now)
-		case !sh.open() || !sh.overdue(now):
+		case !sh.open() || !a.overdue(now, sh):
 		case sh.early || sh.lacksRows():
 			sh.began, sh.sent, sh.moved = now, now, now
 		case sh.awaits != nil && !sh.blamed && !a.fleet.Suspected(sh.owner) && a.loseSource(st, *sh.awaits, "it does not send its rows"):
 			sh.began, sh.sent, sh.moved, sh.blamed = now, now, now, true
-			loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
+			if sh.parent == nil {
+				loseAll(a.stages[:st.kind], sh.awaits.Holder, "it does not send its rows")
+			}
 			a.fleet.Suspect(sh.awaits.Holder, now)
+		case sh.parent != nil:
+			sh.lose("it has stopped getting anywhere")
+			a.fleet.Suspect(sh.owner, now)
 		default:
 			loseAll(a.stages[:], sh.owner, "it has stopped getting anywhere")
 			a.fleet.Suspect(sh.owner, now)

@@ -55,6 +55,7 @@ type world struct {
 	builders map[chunk.Hash]assembler.Builder
 	remade   epoch.Time
 	mending  bool
+	busy     []member.ID // stations whose jobs in other epochs move
 
 	out       epoch.Outbox
 	assembler *assembler.Assembler
@@ -74,6 +75,13 @@ func (w *world) Size() int            { return len(w.Roster) }
 func (w *world) Stalled(id member.ID) { w.stalled = append(w.stalled, id) }
 func (w *world) Mending() bool        { return w.mending }
 func (w *world) Remade() epoch.Time   { return w.remade }
+
+func (w *world) Moved(id member.ID) epoch.Time {
+	if slices.Contains(w.busy, id) {
+		return w.Now
+	}
+	return 0
+}
 
 func (w *world) Built(segment chunk.Hash, by assembler.Builder) { w.builders[segment] = by }
 
@@ -106,6 +114,8 @@ func (w *world) Do(c scenario.Command) bool {
 	case "uncopied":
 		anchor, builder, _ := strings.Cut(c[1], "@")
 		w.Built(segment(anchor, "old").Hash, assembler.Builder{Station: scenario.IDs(builder)[0], Rows: usualRows})
+	case "busy":
+		w.busy = scenario.IDs(c[1])
 	case "remaking":
 		w.remade, w.mending = w.Now, c.Has("published")
 	case "locations":

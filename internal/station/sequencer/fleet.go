@@ -47,6 +47,7 @@ type station struct {
 	up       bool // it is attached, or was until a moment ago
 	joined   epoch.Time
 	left     epoch.Time
+	moved    epoch.Time // when any of its jobs last did
 	ready    bool
 	calls    int
 	suspect  epoch.Time   // until when; 0 if it is not
@@ -65,6 +66,13 @@ func (f *fleet) Order(key []byte) iter.Seq[member.ID] { return f.roster.Order(ke
 func (f *fleet) Size() int { return len(f.succession) }
 
 func (f *fleet) Stalled(id member.ID) { f.stalled = append(f.stalled, id) }
+
+func (f *fleet) Moved(id member.ID) epoch.Time {
+	if st := f.stations[id]; st != nil {
+		return st.moved
+	}
+	return 0
+}
 
 func (f *fleet) Built(segment chunk.Hash, by assembler.Builder) { f.builders[segment] = by }
 

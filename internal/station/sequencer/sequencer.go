@@ -173,7 +173,9 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 	case m.Offer != nil:
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
-		s.moved = s.moved || m.Report.Moved
+		if m.Report.Moved {
+			s.moved, st.moved = true, now
+		}
 		for a := range assemblersOf(s.atWork()) {
 			if a.Name != m.Report.Epoch {
 				continue
