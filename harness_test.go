@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -121,12 +122,18 @@ func (p *testPeer) serve(o ServeOptions) *testPeer {
 	return p
 }
 
+// Ports are taken in turn from a random start, so that no test takes one whose peer is restarting in another.
+var (
+	firstPort  = rand.Int64N(12000)
+	portsTaken atomic.Int64
+)
+
 // listen picks a port below those that the system gives to outgoing
 // connections, one of which could otherwise take it while its peer restarts.
 func listen() (l net.Listener) {
 	err := errors.ErrUnsupported
 	for tries := 0; err != nil && tries < 100; tries++ {
-		l, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20000+rand.N(12000)))
+		l, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20000+(firstPort+portsTaken.Add(1))%12000))
 	}
 	return must(l, err)
 }
