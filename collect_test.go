@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -139,7 +138,7 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	// These are on the roster, and take most of the custody, but fetch nothing.
 	for range 4 {
 		s := f.join("station")
-		s.gate = &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+		s.gate = &gate{Listener: listen()}
 		check(t, s.gate.Close())
 		check(t, s.enlist(s.addr(), ""))
 		check(t, s.spreadRoster(patient))
@@ -158,8 +157,18 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	}
 	founder.shows("", want)
 
+	// Custody goes by the stations' random ids, so the founder's share is three fifths only on average.
+	var foreign int64
+	for _, seg := range must(prolly.Segments(patient, founder.store, founder.workingStation().Head().Top, nil)) {
+		if !founder.workingStation().Custody().InCustody(seg.Anchor) {
+			check(t, prolly.Walk(patient, founder.store, []prolly.Subtree{seg}, nil, nil, func(prolly.Subtree, *prolly.Node) error { foreign++; return nil }))
+		}
+	}
+	if foreign == 0 {
+		t.Fatal("the founder is a custodian of every segment")
+	}
 	f.reopen(small)
-	eventually(t, "the founder handed the rest back", func() bool { return founder.keptChunks() < all*4/5 })
+	eventually(t, "the founder handed the rest back", func() bool { return founder.keptChunks() <= all-foreign })
 	f.drop(f.stations[1])
 	f.drop(f.stations[1])
 	f.stations[1].shows("", want)
