@@ -181,9 +181,19 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 		t.Errorf("all copies, with two stations down: %v", err)
 	}
 	nowhere := prolly.Subtree{Anchor: documents, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
-	if _, err := leader.Verify(WithTimeout(patient, 2*time.Second), forge.with(nowhere), ashore); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), nowhere.Hash.Short()) {
-		t.Errorf("a segment that no station has: %v", err)
-	}
+	// The error names one of the segments that are left. On a busy machine, time may run out before the sound ones are read.
+	amongSound := forge.with(nowhere)
+	eventually(t, "only one segment was left unread", func() bool {
+		_, err := leader.Verify(WithTimeout(patient, 2*time.Second), amongSound, ashore)
+		if !errors.Is(err, ErrUnreachable) {
+			t.Fatalf("a segment that no station has, among sound ones: %v", err)
+		}
+		last := strings.Contains(err.Error(), ": 1 left")
+		if last && !strings.Contains(err.Error(), nowhere.Hash.Short()) {
+			t.Fatalf("the wrong segment is named: %v", err)
+		}
+		return last
+	})
 }
 
 func TestVerifyCommitsNoticesAMadeUpRoot(t *testing.T) {
