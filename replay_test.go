@@ -46,14 +46,40 @@ func (f *fleet) holdsAlone(holder *testPeer, roots ...string) (segments []prolly
 	return segments
 }
 
+func (f *fleet) awaitCheckpoint() {
+	f.awaitAllCopies()
+	eventually(f.t, "the checkpoint reached the head", func() bool { return f.total("tidewater_checkpoint_lag_seconds") == 0 })
+}
+
+// placeBuilder moves to a place in the list the first station from there on that has built part of the head since load.
+// Small epochs go to the custodians that are nearest to the sequencer. That is measured in the
+// handshakes, which a busy machine slows unevenly, and two stations of five may then never build anything.
+func (f *fleet) placeBuilder(place int) {
+	sequencer := f.stations[0]
+	loaded := must(history.LoadRoot(patient, sequencer.store, must(chunk.ParseHash(f.loaded))))
+	built := must(prolly.AddedSegments(patient, sequencer.store, sequencer.workingStation().Head().Top, loaded.Top, func([]byte) bool { return true }))
+	rest := f.stations[place:]
+	at := slices.IndexFunc(rest, func(s *testPeer) bool {
+		return slices.ContainsFunc(built, func(seg prolly.Subtree) bool {
+			return slices.Index(sequencer.x.Builders.Of(seg.Anchor), s.self.ID()) == 0
+		})
+	})
+	if at < 0 || place == 0 && at > 0 {
+		f.t.Fatalf("no station that could be number %d has built anything", place)
+	}
+	rest[0], rest[at] = rest[at], rest[0]
+}
+
 // uncopiedFleet returns a fleet in which one station alone has segments of a large root and of some small ones
 // after it. It also returns the checkpoint and those roots, and what each must hold.
 func uncopiedFleet(t *testing.T, holder int) (f *fleet, roots []string, want [][]string) {
 	t.Parallel()
 	f = newFleet(t, 5, 6)
 	f.load(3000)
-	f.stations[0].rewrite(10, 1)
-	f.awaitAllCopies()
+	f.awaitCheckpoint() // or the next root is built where the last one was
+	f.stations[0].rewrite(100, 1)
+	f.awaitCheckpoint()
+	f.placeBuilder(holder)
 	boat := f.join("boat")
 	must(boat.Keep(patient, Filter{}))
 	f.stations[holder].hoard()
