@@ -78,16 +78,20 @@ func TestABuilderThatIsLostAfterTheVoteCostsOnlyItsShare(t *testing.T) {
 }
 
 func TestABuilderThatIsLostWithTheSequencerCostsOnlyItsShare(t *testing.T) {
-	t.Parallel()
-	w := loaded(1, 9, 2000)
-	play(t, w, func() {
-		w.run(time.Minute)
-		before, after, wait := loseAtTheVote(w, 200, func() []func() { return []func(){w.destroy(w.fleet[7]), w.takeDown(true, w.fleet[0])} })
-		t.Logf("it had built %d of %d segments; %d were built again, in %v", before.segments[7], before.total(), after.total(), wait)
-		if after.total() != before.segments[7] || len(after.sorted.list()) > 0 {
-			t.Errorf("that is not its share, or commits %v were sorted again", after.sorted.list())
-		}
-	})
+	for documents, changed := range map[int]int{1000: 40, 2000: 200, 16_000: 40} {
+		t.Run(fmt.Sprint(documents, " documents"), func(t *testing.T) {
+			t.Parallel()
+			w := loaded(1, 9, documents)
+			play(t, w, func() {
+				w.run(time.Minute)
+				before, after, wait := loseAtTheVote(w, changed, func() []func() { return []func(){w.destroy(w.fleet[7]), w.takeDown(true, w.fleet[0])} })
+				t.Logf("it had built %d of %d segments; %d were built again, in %v", before.segments[7], before.total(), after.total(), wait)
+				if after.total() != before.segments[7] || len(after.sorted.list()) > 0 {
+					t.Errorf("that is not its share, or commits %v were sorted again", after.sorted.list())
+				}
+			})
+		})
+	}
 }
 
 func TestAReplayCostsWhatItsCommitsDidWhateverTheAtlas(t *testing.T) {
