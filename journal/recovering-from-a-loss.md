@@ -74,3 +74,16 @@ The checker's commits are too small for an epoch to be revived. `TestALargeEpoch
 - Urgent jobs were first simply marked as small. That hid them from the tests that count large work done twice.
 - The inherited epochs first made a replay of their root wait 2 s for nothing. `window-wiped` showed it, with 2 to 3 s.
 - The simulator placed large runs by their writer after the stations had stopped doing so, which made sorting seem to need a fetch.
+
+## The tests, checked afterwards
+
+| Changed test | As strict as before? |
+|---|---|
+| `TestAReplayCostsWhatItsCommitsDidWhateverTheAtlas` restarts the standby too | Its limits are the same, but its old fault was left at only one other size. The test of a builder that is lost with the sequencer now has both old sizes too |
+| `stalls` sends the second sort to another station | Yes. Both are still ordered at once |
+| `unpublished-roots` gives up the rebase at the loss | **No.** It passed without the line that drops a rebase when its large epoch fails. A new case fails without it |
+| The mutant that never starts a replay | Yes. It is the same bug, and seed 133 shows it |
+
+Mangled and false `Uncopied` epochs crashed nothing, and made no root. An epoch is named by its logs alone, so one on a false base has the name of a true one.
+What keeps their work apart is that a job's name has the hashes of its old segments. With those taken out, the test fails, as the sums disagree.
+By reading, and not tried: well-formed false rows in such an epoch could reach a later one of the same name. A station can already put those in an offer.

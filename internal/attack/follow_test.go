@@ -142,9 +142,15 @@ func (m *mangler) backup() *epoch.Backup {
 	return maybe(m, epoch.Backup{Base: m.anyRoot(), Epochs: some(m, batch)})
 }
 
+// uncopied may have the name that its base gives it if no offer adds anything. One with a wrong name gets no further than its plan.
+func (m *mangler) uncopied() epoch.Uncopied {
+	base := m.validRoot()
+	return epoch.Uncopied{Name: oneOf(m, m.name(), epoch.NameOf(base, base.Log)), Base: base, Offers: some(m, m.offer), Large: m.flag()}
+}
+
 func (m *mangler) hello() *epoch.Hello {
 	job := func() epoch.Job { return epoch.Job{Epoch: m.name(), Name: m.name(), Anchors: some(m, m.key)} }
-	return &epoch.Hello{Jobs: some(m, job)}
+	return &epoch.Hello{Jobs: some(m, job), Uncopied: some(m, m.uncopied)}
 }
 
 func (m *mangler) source() epoch.Source { return epoch.Source{Holder: m.station(), Name: m.name()} }
@@ -497,6 +503,19 @@ func TestASequencerThatSendsGarbageIsPassedOver(t *testing.T) {
 	}
 }
 
+// greetRestarted restarts a station, and says hello to it before its new term begins.
+func (r *rogue) greetRestarted(first *peer, hello *epoch.Hello) (s *link.Stream) {
+	t := r.f.t
+	first.reopen().serve()
+	eventually(t, "the rogue reached the station", func() bool {
+		var err error
+		s, err = r.Node.Open(t.Context(), first.target(), followMethod)
+		return err == nil && s.Recv(new(epoch.Down)) == nil
+	})
+	check(t, s.Send(epoch.Up{Hello: hello}))
+	return s
+}
+
 // A new sequencer takes up the epochs of the first backup that comes with a hello.
 func TestAMangledBackupMakesNoRoot(t *testing.T) {
 	f, m, ids := stocked(t, 3)
@@ -516,16 +535,9 @@ func TestAMangledBackupMakesNoRoot(t *testing.T) {
 		{Base: history.NewRoot(segmentBits, chunk.Sum(nil), m.root.Log), Epochs: []epoch.Batch{{}}},
 		{Base: m.root, Epochs: []epoch.Batch{{Offers: []epoch.Offer{absent(), absent(), absent()}}, {Carried: []epoch.Offer{absent(), absent()}}}},
 	} {
-		first.reopen().serve()
 		hello := m.hello()
 		hello.Backup = &backup
-		var s *link.Stream
-		eventually(t, "the rogue reached the station", func() bool {
-			var err error
-			s, err = r.Node.Open(t.Context(), first.target(), followMethod)
-			return err == nil && s.Recv(new(epoch.Down)) == nil
-		})
-		check(t, s.Send(epoch.Up{Hello: hello}))
+		s := r.greetRestarted(first, hello)
 		for call := range uint64(5) { // the first may be answered before the backup's epochs have ended
 			check(t, s.Send(epoch.Up{Offer: &epoch.Offer{Call: call}}))
 			if down := outcome(t, s, failing(s, epoch.Missing)); down.Answer == nil || down.Answer.Root != m.root {
