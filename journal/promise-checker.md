@@ -494,3 +494,11 @@ The mutant `replay-nothing` was caught by its first seed, and so was `skip-copie
 | `TestASegmentWithNoCopyLeftIsRebuiltFromTheCommits` accepts a replay | For the promise, yes. Only a lone station's rebuild is still tested |
 | `TestACustodianIsSentOnlyWhatHasChanged` for the test of segments that join | **No.** It covers one edit, and no join or split |
 | The simulator excuses a small epoch that needs a lost builder's segment | **No.** The product is weaker there by design: such calls are offered again |
+
+## Two seeds after the recovery from a loss
+
+Both ran on `429eac9`, side by side on a busy machine, and once each. Seed 61002 passed. **Seed 61001 failed, and that is open.** No answer was wrong, and no commit was lost.
+
+After `total-loss`, four syncs ran until the checker killed them, 92 to 94 s after they began (promise 14). So "Keep a small call that came back from counting as progress" has not cured what seed 60044 showed.
+The sequencer's epochs failed five times a second for over three minutes, with up to 52 calls in one, as no peer had some chunk. The cause is not shown. It may be that a call which waits
+behind all that halving, and has not yet come back once, has no reason to give, and so counts as moving.
