@@ -3,6 +3,7 @@ package settle
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/editblock"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/op"
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
@@ -157,5 +159,16 @@ func TestTheEditsOfOneRecordTakeBoundedMemory(t *testing.T) {
 	groups.Peek()
 	if _, taken, more := groups.TakeEdits(); !more || len(taken) > maxEditBytes>>20 {
 		t.Errorf("it took %d MiB", len(taken))
+	}
+}
+
+// A job that says nothing for ten seconds is given up, and a busy station can take longer than that over one run.
+func TestSortingReportsProgressWithinARun(t *testing.T) {
+	s, empty := newShop(t, 4, 64<<20)
+	var done []int64
+	watched := op.WithProgress(ctx, func(p op.Progress) { done = append(done, p.Done) })
+	must(s.Stage(watched, []history.Info{s.commit(1, empty, every(1, reportEvery+5, deletes)).Info})).Rows.Close()
+	if want := []int64{reportEvery, reportEvery + 5}; !slices.Equal(done, want) {
+		t.Errorf("it reported %v, not %v", done, want)
 	}
 }

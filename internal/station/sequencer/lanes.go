@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -39,6 +40,7 @@ func idOf(o epoch.Offer) callID { return callID{o.Station, o.Via, o.Call} }
 // A call is an offer in hand.
 type call struct {
 	epoch.Offer
+	came      epoch.Time
 	ticket    uint64
 	company   int // the most calls in its epoch, since one failed; 0 for any number
 	conflicts settle.Outcome
@@ -151,7 +153,7 @@ func (s *Sequencer) take(offer epoch.Offer) {
 }
 
 func (s *Sequencer) admit(offer epoch.Offer) *call {
-	c := &call{Offer: offer}
+	c := &call{Offer: offer, came: s.now}
 	if s.calls[idOf(c.Offer)] = c; s.stations[c.From()] != nil {
 		s.stations[c.From()].calls++
 	}
@@ -448,6 +450,24 @@ func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	if s.abandon(l, i); f.onto != nil {
 		s.fail(&s.large, 0, failure) // its root can't be brought up to date
 	}
+	if !l.large {
+		s.thinSmallQueue(failure)
+	}
+}
+
+// cloggedPatience is how long a small call is kept while epochs fail.
+const cloggedPatience = 20 * time.Second
+
+// thinSmallQueue gives back the small calls that have waited too long. If failing calls come faster than halving
+// singles them out, the queue grows without end, and its callers would never hear that they are getting nowhere.
+func (s *Sequencer) thinSmallQueue(failure epoch.Failure) {
+	s.small.queue = slices.DeleteFunc(s.small.queue, func(c *call) bool {
+		late := s.now-c.came > cloggedPatience
+		if late {
+			s.giveBack(c, epoch.Failure{Why: "calls keep failing: " + failure.Why})
+		}
+		return late
+	})
 }
 
 // abandon gives up a lane's epochs from place i on, and puts their calls back at the head of its queue.
