@@ -54,6 +54,13 @@ func (p *Peer) note(key string, value any) {
 
 // Collect implements DB.
 func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
+	if s := p.workingStation(); s != nil {
+		defer s.Custody().HurryCollections()()
+	}
+	return p.collectAndNote(ctx)
+}
+
+func (p *Peer) collectAndNote(ctx context.Context) (CollectResult, error) {
 	l, began := p.limits(), time.Now()
 	// A quarter of the cache is left for what arrives before the next collection.
 	if l.CacheBytes -= l.CacheBytes / 4; p.store.Room() != nil {
@@ -183,7 +190,7 @@ func (p *Peer) collectLoop() {
 	for op.Sleep(p.ctx, upkeepInterval) == nil {
 		s.allowForCustody(p)
 		if began := time.Now(); s.due(p) {
-			result, err := p.Collect(p.ctx)
+			result, err := p.collectAndNote(p.ctx)
 			p.trouble("collection", err)
 			s.last, s.took, s.size, s.failed = time.Now(), time.Since(began), result.DiskBytes, err != nil
 		}
@@ -198,7 +205,7 @@ func (p *Peer) trimCache() {
 	if store := p.store.Stats(); store.ChunksWritten == 0 || !p.outgrown(p.limits(), store.Bytes) {
 		return
 	}
-	if _, err := p.Collect(p.ctx); err != nil {
+	if _, err := p.collectAndNote(p.ctx); err != nil {
 		p.log.Warn("the cache was not trimmed", "error", err)
 	}
 }

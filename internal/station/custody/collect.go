@@ -25,6 +25,7 @@ const maxGrace = 10 * time.Minute
 type collector struct {
 	entrusted atomic.Int64
 	surplus   atomic.Int64 // see Surplus
+	hurried   atomic.Int64 // see HurryCollections
 
 	running op.Turn         // guards what follows
 	times   *chunk.Expiries // see dater
@@ -93,7 +94,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	if err := cu.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
-	pause := cu.pacer(ctx)
+	pause := cu.collectionPacer(ctx)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more
 	}
@@ -112,6 +113,22 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 			return cu.markTrees(ctx, m, slices.AppendSeq(retained, maps.Keys(inv.unnamed)), r)
 		},
 	})
+}
+
+// HurryCollections keeps collections from giving way to calls until done is called. It is for one that
+// an operator is waiting for, which would take five times as long on a station that is never idle.
+func (cu *Custodian) HurryCollections() (done func()) {
+	cu.collector.hurried.Add(1)
+	return func() { cu.collector.hurried.Add(-1) }
+}
+
+func (cu *Custodian) collectionPacer(ctx context.Context) (pause func()) {
+	giveWay := cu.pacer(ctx)
+	return func() {
+		if cu.collector.hurried.Load() == 0 {
+			giveWay()
+		}
+	}
 }
 
 // released is what became of a station's surplus.

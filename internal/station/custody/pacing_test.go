@@ -1,0 +1,31 @@
+package custody
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type neverIdle struct{ Host }
+
+func (neverIdle) ServingCalls() bool { return true }
+
+func TestACollectionGivesWayToCallsUnlessItIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cu := &Custodian{host: neverIdle{}}
+		pause := cu.collectionPacer(t.Context())
+		restAfterAStep := func() time.Duration {
+			time.Sleep(2 * upkeepTurn)
+			began := time.Now()
+			pause()
+			return time.Since(began)
+		}
+		done := cu.HurryCollections()
+		if rest := restAfterAStep(); rest > 0 {
+			t.Errorf("it gave way for %v while it was waited for", rest)
+		}
+		if done(); restAfterAStep() == 0 {
+			t.Error("it did not give way afterwards")
+		}
+	})
+}
