@@ -253,6 +253,7 @@ func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
 // Attached says that a station has a new stream, and may have missed its orders. That is
 // no progress, or a station that breaks its stream at every order would never seem to have stopped.
 // If it no longer has a job that it had built, it has restarted, perhaps on another disk.
+// If it does, and was only taken for down, its segments are in reach again, and nothing need wait for their stand-ins.
 func (a *Assembler) Attached(now epoch.Time, id member.ID, jobs []epoch.Job) {
 	for st, sh := range a.shares() {
 		switch {
@@ -263,7 +264,10 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID, jobs []epoch.Job) {
 				sh.sent, sh.moved = sent, moved
 			}
 		case sh.result != nil && !slices.ContainsFunc(jobs, func(j epoch.Job) bool { return j.Epoch == a.Name && j.Name == sh.name }):
+			sh.away = false
 			sh.lose("it has restarted")
+		case sh.away:
+			sh.away, sh.stored = false, true
 		}
 	}
 	a.advance(now)
@@ -271,6 +275,9 @@ func (a *Assembler) Attached(now epoch.Time, id member.ID, jobs []epoch.Job) {
 
 // Lost says that a station is down.
 func (a *Assembler) Lost(now epoch.Time, id member.ID) {
+	for _, sh := range a.shares() {
+		sh.away = sh.away || sh.owner == id && sh.stored
+	}
 	loseAll(a.stages[:], id, "it is down")
 	a.advance(now)
 }
