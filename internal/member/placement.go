@@ -14,7 +14,7 @@ const (
 	// Copies is the number of custodians of a segment or a run.
 	Copies = 3
 
-	maxWitnesses = 5
+	MaxWitnesses = 5
 )
 
 // placement is the active stations, oldest first, in the form that ranking needs.
@@ -125,9 +125,9 @@ func (r *Roster) Succession() []ID {
 
 func (p placement) witnesses() []ID {
 	if p.sites < 3 {
-		return p.oldest(maxWitnesses, maxWitnesses)
+		return p.oldest(MaxWitnesses, MaxWitnesses)
 	}
-	for n := maxWitnesses; ; n-- {
+	for n := MaxWitnesses; ; n-- {
 		if ids := p.oldest(n, (n-1)/2); len(ids) == n {
 			return ids
 		}

@@ -1,0 +1,22 @@
+package sequencer
+
+import (
+	"testing"
+
+	"tidewater/internal/member"
+)
+
+func TestTheLargerTheFleetTheMoreStationsAreSpared(t *testing.T) {
+	for size, want := range map[int]int{member.SmallFleet: 0, sparedWitnesses - 1: 1, sparedWitnesses: member.MaxWitnesses} {
+		f := fleet{self: member.ID{1}, stations: map[member.ID]*station{}}
+		for i := range size {
+			id := member.ID{byte(i + 1)}
+			f.succession, f.stations[id] = append(f.succession, id), &station{ready: true}
+		}
+		for rank, id := range f.succession {
+			if f.Spared(id) != (rank < want) {
+				t.Errorf("of %d stations, number %d is spared: %t", size, rank, f.Spared(id))
+			}
+		}
+	}
+}
