@@ -3,6 +3,8 @@ package link
 import (
 	"sync"
 	"time"
+
+	"tidewater/internal/member"
 )
 
 const (
@@ -122,7 +124,7 @@ func (w *watch) check() bool {
 		return true
 	}
 	w.count()
-	if time.Duration(w.silent)*tick >= w.patience {
+	if silence := time.Duration(w.silent) * tick; silence >= w.patience && silence >= w.patience+w.slack() {
 		return false
 	}
 	// A receiver that has nothing to say pings too: the sender's own pings may be
@@ -132,6 +134,14 @@ func (w *watch) check() bool {
 	}
 	w.timer.Reset(tick)
 	return true
+}
+
+// slack is what two stations of a large fleet allow each other beyond the usual patience.
+func (w *watch) slack() time.Duration {
+	if w.patience != shorePatience {
+		return 0
+	}
+	return member.Slack(len(w.conn.node.book.Roster().Stations()))
 }
 
 func (w *watch) rest() {

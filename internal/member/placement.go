@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// Copies is the number of custodians of a segment or a run.
 	Copies = 3
-
+	// MaxWitnesses is the most stations that vote on a root.
 	MaxWitnesses = 5
 )
 
@@ -111,6 +112,18 @@ func (r *Roster) Witnesses() []ID { return slices.Clone(r.witnesses) }
 // SmallFleet is the most stations that a fleet may have for its sequencer to work like any other.
 // In a larger one everybody is waiting for that station's core, so it is spared what others can do.
 const SmallFleet = 24
+
+// LargeFleet is the fewest stations of a fleet that gets Slack, and whose witnesses are spared from building.
+const LargeFleet = 100
+
+// Slack is how much longer than usual a station may be silent before it is taken for down. In a large fleet some busy
+// station is silent for a few seconds in every burst, and to do its work again costs far more than to wait.
+func Slack(stations int) time.Duration {
+	if stations < LargeFleet {
+		return 0
+	}
+	return 15 * time.Second
+}
 
 // Succession returns the active stations in the order in which they take over as sequencer: the witnesses, and then the rest by age.
 func (r *Roster) Succession() []ID {

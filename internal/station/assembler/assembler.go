@@ -391,7 +391,8 @@ func (a *Assembler) overdue(now epoch.Time, sh *share) bool {
 		patience = busyPatience
 	}
 	rows := uint64(sh.weight) + min(epoch.Offer{Runs: sh.runs}.Edits(), math.MaxUint32)
-	return now-sh.moved > patience+sh.moved-sh.sent || now-sh.began > (movePatience+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
+	slack := member.Slack(a.fleet.Size())
+	return now-sh.moved > patience+slack+sh.moved-sh.sent || now-sh.began > (movePatience+slack+time.Duration(rows)*rowPatience)<<len(sh.parent.owners())
 }
 
 // Tick gives up on shares that are overdue. The first time, one that is waiting

@@ -56,7 +56,7 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]proll
 				shares[id] = append(shares[id], seg.Hash)
 			}
 		}
-		asking, cancel := context.WithTimeout(ctx, surveyTimeout)
+		asking, cancel := context.WithTimeout(ctx, surveyTimeout+member.Slack(len(cu.roster().Stations())))
 		answers := peers.AskEachFor[holdsRequest, holdsAnswer](asking, cu.x, asked, holdsMethod, func(id member.ID) holdsRequest {
 			return holdsRequest{Segments: shares[id]}
 		})

@@ -122,7 +122,7 @@ func (e *election) leave(id member.ID) {
 // Elect picks the sequencer and the way to it, and keeps streams to the stations that matter.
 func (e *election) Elect(now epoch.Time, own Candidate) {
 	for _, p := range e.asked {
-		if p.open && now-p.heard > heartbeatTimeout {
+		if p.open && now-p.heard > heartbeatTimeout+member.Slack(e.stations) {
 			e.out.Do(epoch.HangUp{To: p.id})
 			e.Broke(now, p.id)
 		}

@@ -107,7 +107,7 @@ func Succession(x *exchange.Exchange) []member.ID {
 
 // Probe makes a call that a station answers at once if it is up, and notes whether it is.
 func Probe[Req, Resp any](ctx context.Context, x *exchange.Exchange, id member.ID, method link.Method, req Req) (Resp, error) {
-	callCtx, cancel := context.WithTimeout(ctx, PingTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, PingTimeout+member.Slack(len(x.Book.Roster().Stations())))
 	defer cancel()
 	answer, err := link.Call[Req, Resp](callCtx, x.Node, link.Target{ID: id}, method, req)
 	if err == nil {

@@ -90,13 +90,10 @@ func (f *fleet) Up(id member.ID) bool { return f.stations[id] != nil && f.statio
 // Attached reports whether a station follows this sequencer.
 func (f *fleet) Attached(id member.ID) bool { return f.stations[id] != nil && f.stations[id].attached }
 
-// sparedWitnesses is the least fleet whose witnesses are spared too, which then costs a twentieth at most.
-// They pass on each new top tree, which can keep a small one so busy that it is taken for down.
-const sparedWitnesses = 20 * member.MaxWitnesses
-
+// Spared includes the witnesses of a large fleet, which are busy passing on each new top tree.
 func (f *fleet) Spared(id member.ID) bool {
 	return !f.stations[id].ready || id == f.self && len(f.succession) > member.SmallFleet ||
-		len(f.succession) >= sparedWitnesses && slices.Contains(f.succession[:member.MaxWitnesses], id)
+		len(f.succession) >= member.LargeFleet && slices.Contains(f.succession[:member.MaxWitnesses], id)
 }
 
 func (f *fleet) Suspected(id member.ID) bool { return f.stations[id].suspect > 0 }

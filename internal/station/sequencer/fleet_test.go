@@ -7,7 +7,7 @@ import (
 )
 
 func TestTheLargerTheFleetTheMoreStationsAreSpared(t *testing.T) {
-	for size, want := range map[int]int{member.SmallFleet: 0, sparedWitnesses - 1: 1, sparedWitnesses: member.MaxWitnesses} {
+	for size, want := range map[int]int{member.SmallFleet: 0, member.LargeFleet - 1: 1, member.LargeFleet: member.MaxWitnesses} {
 		f := fleet{self: member.ID{1}, stations: map[member.ID]*station{}}
 		for i := range size {
 			id := member.ID{byte(i + 1)}
