@@ -51,3 +51,28 @@ func TestACallIsToldOfASequencerThatSaysNothing(t *testing.T) {
 		t.Errorf("after word from the sequencer, the call is told that %s", waiting)
 	}
 }
+
+type manyStations []member.ID
+
+func (s manyStations) Succession() []member.ID          { return s }
+func (s manyStations) Order([]byte) iter.Seq[member.ID] { return slices.Values(s) }
+
+func TestALargeFleetWaitsLongerForItsSequencer(t *testing.T) {
+	for size, patience := range map[int]time.Duration{member.LargeFleet - 1: 8 * time.Second, member.LargeFleet: 23 * time.Second} {
+		var fleet manyStations
+		for i := range size {
+			fleet = append(fleet, member.ID{byte(i + 1)})
+		}
+		in := New(fleet[size-1], new(epoch.Outbox))
+		in.SetRoster(fleet)
+		in.Elect(0, idle{})
+		in.Heard(0, fleet[0], epoch.Heartbeat{Sequencer: fleet[0]})
+		now := epoch.Time(0)
+		for in.Elect(now, idle{}); in.Sequencer() == fleet[0]; in.Elect(now, idle{}) {
+			now += time.Second
+		}
+		if now != patience+time.Second {
+			t.Errorf("a fleet of %d gave up on its sequencer after %v", size, now)
+		}
+	}
+}
