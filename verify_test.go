@@ -181,8 +181,13 @@ func TestVerifyAshoreFailsOverAndChecksCopies(t *testing.T) {
 		t.Errorf("all copies, with two stations down: %v", err)
 	}
 	nowhere := prolly.Subtree{Anchor: documents, Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
-	// The error names one of the segments that are left. On a busy machine, time may run out before the sound ones are read.
 	amongSound := forge.with(nowhere)
+	// The very first call reads all the others, if it has time enough.
+	_, err := leader.Verify(WithTimeout(patient, 10*time.Second), amongSound, ashore)
+	if !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), ": 1 left") || !strings.Contains(err.Error(), nowhere.Hash.Short()) {
+		t.Errorf("a segment that no station has: %v", err)
+	}
+	// The error names one of the segments that are left. On a busy machine, a short time may run out before the sound ones are read.
 	eventually(t, "only one segment was left unread", func() bool {
 		_, err := leader.Verify(WithTimeout(patient, 2*time.Second), amongSound, ashore)
 		if !errors.Is(err, ErrUnreachable) {
