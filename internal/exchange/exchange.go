@@ -54,6 +54,9 @@ func New(self *member.Identity, book *member.Book, node *link.Node, store *chunk
 	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers()}
 }
 
+// Slack is how much longer than usual a station of this fleet waits for another. See [member.Slack].
+func (x *Exchange) Slack() time.Duration { return member.Slack(len(x.Book.Roster().Stations())) }
+
 // Serve starts answering other members.
 func (x *Exchange) Serve(library Library) {
 	x.library = library

@@ -216,7 +216,7 @@ func (j *job) holders(anchor []byte) []member.ID {
 		ids = append(ids, hint)
 	}
 	if anchor == nil {
-		ids, anchor = append(ids, roster.Witnesses()...), self[:]
+		ids, anchor = j.x.topHolders(ids), self[:]
 	} else {
 		ids = append(ids, j.x.Builders.Of(anchor)...)
 	}
@@ -232,6 +232,19 @@ func (j *job) holders(anchor []byte) []member.ID {
 		seen[id] = true
 		return skip
 	}))
+}
+
+// topHolders adds to some hints the likely holders of top trees and logs. Nearly every station has those, and the
+// witnesses have them first. But the busier these are, the more stations would turn to them, so they come last, and the sequencer after them.
+func (x *Exchange) topHolders(hints []member.ID) []member.ID {
+	roster, self := x.Book.Roster(), x.Self.ID()
+	witnesses, first := roster.Witnesses(), min(len(hints), 1)
+	var neighbours []member.ID
+	if len(roster.Stations()) > member.SmallFleet {
+		neighbours = roster.Custodians(self[:])
+	}
+	slices.Reverse(witnesses)
+	return slices.Concat(hints[:first], neighbours, hints[first:], witnesses)
 }
 
 // inTurn asks each subtree's first candidate, all at once; whatever one doesn't

@@ -264,7 +264,7 @@ func (k Kin) Branch(ctx context.Context, root Root, tip Tip) ([]Part, error) {
 
 // Beyond returns the ends of those branches of other that root lacks.
 func (k Kin) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
-	if k.Pedigrees.prove(root.Hash, other.Hash) {
+	if k.Pedigrees.Prove(root.Hash, other.Hash) {
 		return nil, nil
 	}
 	var ends []Tip
@@ -285,7 +285,7 @@ func (k Kin) Beyond(ctx context.Context, root, other Root) ([]Tip, error) {
 
 // Contains is [Root.Contains], with proof.
 func (k Kin) Contains(ctx context.Context, root, other Root) (bool, error) {
-	if k.Pedigrees.prove(root.Hash, other.Hash) {
+	if k.Pedigrees.Prove(root.Hash, other.Hash) {
 		return true, nil
 	}
 	if presumed, err := root.Contains(ctx, k.src, other); !presumed {

@@ -134,7 +134,7 @@ func (ps *Pedigrees) Save(b *chunk.Batch, root chunk.Hash) {
 	}
 }
 
-// prove reports whether root is known to hold all of other.
-func (ps *Pedigrees) prove(root, other chunk.Hash) bool {
+// Prove reports whether root is known to hold all of other.
+func (ps *Pedigrees) Prove(root, other chunk.Hash) bool {
 	return root == other || ps.Of(root).holds(ps.Of(other).Own)
 }

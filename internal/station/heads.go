@@ -59,10 +59,18 @@ func (s *Station) holdLog(ctx context.Context, root history.Root, from ...[32]by
 
 // holdTop makes the store hold a root's chunk, log and top tree.
 func (s *Station) holdTop(ctx context.Context, root history.Root, from member.ID) error {
-	if err := s.holdLog(ctx, root, from); err != nil {
+	if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
 		return err
 	}
-	return s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, from)
+	return s.shop.Reader.RefreshBeside(ctx, history.Tree(s.Head().Top), history.Tree(root.Top), fetch.Top, s.sourcesOfRoots(from)...)
+}
+
+// sourcesOfRoots says whom to ask for a root that a station has named. That is often the sequencer, which can't serve everyone.
+func (s *Station) sourcesOfRoots(from member.ID) [][32]byte {
+	if upstream := s.broadcast.Upstream(); !upstream.IsZero() {
+		return [][32]byte{upstream, from}
+	}
+	return [][32]byte{from}
 }
 
 // holdBase is holdLog for a root known only by its hash. A commit's base is
@@ -93,7 +101,7 @@ next:
 		if slices.Contains(heads, root) {
 			continue
 		}
-		if err := s.holdLog(ctx, root, from); err != nil {
+		if err := s.holdLog(ctx, root, s.sourcesOfRoots(from)...); err != nil {
 			return err
 		}
 		for _, head := range heads {
@@ -150,6 +158,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	s.heads.roots = roots
 	s.heads.mu.Unlock()
 	s.heads.changed.Ring()
+	s.broadcast.Learned(root)
 	return nil
 }
 

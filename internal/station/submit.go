@@ -114,10 +114,10 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 // takeAnswer learns a root, and fails unless that holds all that the request asks for.
 func (s *Station) takeAnswer(ctx context.Context, req request, f epoch.Finish) (runsHeld bool, err error) {
 	root := f.Answer.Root
+	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
 	if f.Answer.Spreading {
 		s.broadcast.AwaitFrames(ctx, root, epoch.SpreadTime)
 	}
-	s.kin.Pedigrees.Add(root.Hash, f.Answer.Pedigree)
 	if err := s.learn(ctx, root, f.Sequencer); err != nil {
 		return false, err
 	}

@@ -5,7 +5,8 @@
 // to the witnesses, with the vote. Every other station follows a witness or
 // another follower, and passes on what comes as it comes.
 //
-// A broadcast only saves time. What a station misses it hears of by a heartbeat, and fetches.
+// A broadcast only saves time. What a station misses it fetches, from the station that it follows if
+// that has it. So even a root whose frames went astray goes down the tree, and not from the sequencer to everyone.
 package broadcast
 
 import (
@@ -72,7 +73,7 @@ type Relay struct {
 	self    member.ID
 	custody *custody.Custodian
 
-	arrived task.Bell // of frames, from upstream or with a vote
+	arrived task.Bell // of frames, from upstream or with a vote, and of new heads
 
 	mu        sync.Mutex
 	followers map[chan bulletin]bool
@@ -130,10 +131,13 @@ func (r *Relay) follow() (bulletins chan bulletin, leave func()) {
 }
 
 // Following reports whether the broadcast reaches this station through another.
-func (r *Relay) Following() bool {
+func (r *Relay) Following() bool { return !r.Upstream().IsZero() }
+
+// Upstream returns the station that this one follows, or zero.
+func (r *Relay) Upstream() member.ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.upstream.IsZero()
+	return r.upstream
 }
 
 func (r *Relay) setUpstream(id member.ID) {
@@ -156,33 +160,35 @@ func (r *Relay) putFrames(frames []chunk.Frame, copies *CopyNews) {
 
 // TakeRoot learns the root of a vote. A station that follows nobody starts its broadcast.
 func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.Root, pedigree history.Pedigree, frames []chunk.Frame, copies *CopyNews) error {
-	starts := !r.Following() && len(frames) > 0
-	if starts {
+	if !r.Following() && len(frames) > 0 {
 		r.passFrames(frames, copies)
 	}
 	r.putFrames(frames, copies)
 	r.kin.Pedigrees.Add(root.Hash, pedigree)
-	err := r.host.Learn(ctx, root, sequencer)
-	if starts && err == nil {
+	return r.host.Learn(ctx, root, sequencer)
+}
+
+// Learned takes a root that the station now holds. One that follows nobody announces it, whether or not it came with a vote.
+func (r *Relay) Learned(root history.Root) {
+	if r.arrived.Ring(); !r.Following() {
 		r.pass(r.bulletinOf(root))
 	}
-	return err
 }
 
 func (r *Relay) bulletinOf(root history.Root) bulletin {
 	return bulletin{Root: &root, Pedigree: r.kin.Pedigrees.Of(root.Hash)}
 }
 
-// AwaitFrames waits for a root that is on its way. Its own chunk comes last.
+// AwaitFrames waits for a root that is on its way, or for a later one. A root's own chunk comes last.
 func (r *Relay) AwaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
-	r.await(ctx, silence, func() bool { return r.x.Store.Has(root.Hash) })
+	ctx, cancel := context.WithTimeout(ctx, longestSpread+2*r.x.Slack())
+	defer cancel()
+	r.await(ctx, silence+r.x.Slack(), func() bool { return r.x.Store.Has(root.Hash) || r.kin.Pedigrees.Prove(r.host.Head().Hash, root.Hash) })
 }
 
 // await waits until done, or until no frames have come for a while. If hundreds
 // of stations gave up on a broadcast that is merely slow, they would swamp the sequencer.
 func (r *Relay) await(ctx context.Context, silence time.Duration, done func() bool) {
-	ctx, cancel := context.WithTimeout(ctx, longestSpread)
-	defer cancel()
 	for arrived := r.arrived.Listen(); !done(); arrived = r.arrived.Listen() {
 		select {
 		case <-arrived:

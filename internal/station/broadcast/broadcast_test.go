@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -29,7 +30,9 @@ func TestARootIsAwaitedForAsLongAsFramesCome(t *testing.T) {
 				}
 			}()
 			began := time.Now()
-			if r.await(t.Context(), silence, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
+			ctx, cancel := context.WithTimeout(t.Context(), longestSpread)
+			defer cancel()
+			if r.await(ctx, silence, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
 				t.Errorf("with %s it waited %v, not %v", name, time.Since(began), c.want)
 			}
 			time.Sleep(time.Minute)

@@ -102,7 +102,7 @@ func (cu *Custodian) fetchTops(ctx context.Context, roots []chunk.Hash) error {
 			}
 			root, err := history.LoadRoot(ctx, cu.reader, h)
 			if err == nil && !cu.store.Has(root.Top) {
-				err = cu.reader.RefreshBeside(ctx, history.Tree(cu.newest().Top), history.Tree(root.Top), fetch.Top, cu.topHint()...)
+				err = cu.reader.RefreshBeside(ctx, history.Tree(cu.newest().Top), history.Tree(root.Top), fetch.Top)
 			}
 			if err != nil {
 				return fmt.Errorf("list the segments of root %s: %w", h.Short(), err)
@@ -150,7 +150,7 @@ func (cu *Custodian) list(ctx context.Context, roots []chunk.Hash, skip func(chu
 		}
 		root, err := history.LoadRoot(ctx, cu.reader, h)
 		if err == nil {
-			err = prolly.Walk(ctx, cu.reader.Source(nil, cu.topHint()...), history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+			err = prolly.Walk(ctx, cu.reader, history.Tree(root.Top), nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
 		}
 		if err != nil {
 			return l, fmt.Errorf("list the segments of root %s: %w", h.Short(), err)

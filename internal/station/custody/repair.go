@@ -19,7 +19,6 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
-	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 )
@@ -236,18 +235,8 @@ func (cu *Custodian) segmentsUnder(ctx context.Context, from fetch.Reader, trees
 		}
 		return sub.Anchor == nil && (sub.Kind != prolly.Leaf || !cu.store.Has(sub.Hash))
 	}
-	err = prolly.Walk(ctx, from.Source(nil, cu.topHint()...), trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
+	err = prolly.Walk(ctx, from, trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
 	return segments, added, err
-}
-
-// topHint says whom to ask for nodes of top trees and logs. Nearly every
-// station has them, and without a hint all would ask the sequencer.
-func (cu *Custodian) topHint() [][32]byte {
-	stations := cu.roster().Stations()
-	if len(stations) <= member.SmallFleet {
-		return nil
-	}
-	return [][32]byte{stations[rand.N(len(stations))].ID, stations[rand.N(len(stations))].ID}
 }
 
 // fetchShare makes the store hold this station's share of a root.

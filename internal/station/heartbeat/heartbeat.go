@@ -213,6 +213,11 @@ func (m *Monitor) broadcastDelay() time.Duration {
 	return epoch.SpreadTime
 }
 
+// expectsFrames reports whether a root that a station has named should come unasked: by the broadcast or, to a witness, with the vote.
+func (m *Monitor) expectsFrames(from member.ID) bool {
+	return m.broadcast.Following() || from == m.host.Sequencer() && slices.Contains(m.roster().Witnesses(), m.self)
+}
+
 // TakePedigrees notes the pedigrees of a ping's heads.
 func (m *Monitor) TakePedigrees(p Ping) {
 	for i, pedigree := range p.Pedigrees[:min(len(p.Pedigrees), len(p.Heads))] {
@@ -246,7 +251,7 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 	if release := m.claim(&m.hearing, from); release != nil {
 		m.tasks.Spawn(func(ctx context.Context) {
 			defer release()
-			if m.broadcast.Following() && len(p.Heads) > 0 {
+			if m.expectsFrames(from) && len(p.Heads) > 0 {
 				m.broadcast.AwaitFrames(ctx, p.Heads[0], m.broadcastDelay())
 			}
 			if err := m.host.Hear(ctx, p.Heads, from); err != nil && ctx.Err() == nil {

@@ -377,5 +377,6 @@ func (w *world) deliver(m epoch.SendDown) {
 			w.Say("answer %d at %s with %s%s%s", c.Call, m.To, scenario.Show(m.Answer.Root), scenario.If(!m.Answer.Fresh, ", not fresh"),
 				scenario.If(len(c.Conflicts) > 0, ", and its conflicts"))
 		}
+		w.Say("source of the root: the %s", map[bool]string{true: "broadcast", false: "sequencer"}[m.Answer.Spreading])
 	}
 }

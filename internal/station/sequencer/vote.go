@@ -40,7 +40,7 @@ func (s *Sequencer) vote() {
 	s.voters, s.inVote, s.due, s.landed = s.due, s.landed, nil, nil
 	s.ballot = &epoch.Vote{Number: s.flights, Root: s.tip}
 	for _, f := range s.inVote {
-		s.ballot.Flights, s.spreadBy = append(s.ballot.Flights, f.number), s.now+epoch.SpreadTime
+		s.ballot.Flights = append(s.ballot.Flights, f.number)
 		s.ballot.Locations = append(s.ballot.Locations, f.assembler.Locations()...)
 		if root := *f.root(); root != s.tip && slices.ContainsFunc(s.inLanes(), func(later *flight) bool { return later.base == root }) {
 			s.ballot.Bases = append(s.ballot.Bases, root)
@@ -63,6 +63,9 @@ func (s *Sequencer) Voted(now epoch.Time, e epoch.Voted) {
 	}
 	ballot, voters, flights := s.ballot, s.voters, s.inVote
 	s.ballot, s.voters, s.inVote = nil, nil, nil
+	if len(flights) > 0 { // counted from now, as the broadcast starts only when the witnesses have the root
+		s.spreadBy = now + epoch.SpreadTime + member.Slack(s.Size())
+	}
 	answers := map[member.ID][]epoch.Settled{}
 	answer := func(spreading bool, calls ...epoch.Settled) epoch.Down {
 		return epoch.Down{Answer: &epoch.Answer{Root: ballot.Root, Pedigree: e.Pedigree, Fresh: e.Fresh, Spreading: spreading, Calls: calls}}
