@@ -1,9 +1,13 @@
 package tidewater
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 )
 
@@ -38,4 +42,36 @@ func TestRootsSpreadByFeedsAlsoOnceAFeederIsLost(t *testing.T) {
 	}
 	check(t, f.stations[feeder].Close())
 	eventually(t, "a root reached all the others unasked", spreads(slices.Delete(slices.Clone(f.stations), feeder, feeder+1)))
+}
+
+// If its followers turned to the sequencer instead, that would have a quarter of a large fleet to serve.
+func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7, 4)
+	f.load(300)
+	var feeder *testPeer
+	eventually(t, "a witness fed the two stations that are none", func() bool {
+		at := slices.IndexFunc(f.stations, func(s *testPeer) bool { return s.usage("feed").Running == 2 })
+		feeder = f.stations[max(at, 0)]
+		return at >= 0
+	})
+	refuse := func(context.Context, *link.Stream) error { return errors.New("no") }
+	feeder.node.Handle(link.Method{Name: "vote"}, refuse)
+	follower := f.stations[6]
+	feed := must(follower.node.Open(t.Context(), link.Target{ID: feeder.self.ID()}, link.Method{Name: "feed", Idle: link.Forever}))
+	defer feed.Close()
+	check(t, feed.CloseSend())
+
+	f.stations[0].commit(put(300))
+	root := f.stations[0].sync().Root
+	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
+	for announced := ""; announced != root; {
+		var bulletin struct {
+			Root history.Root `cbor:"2,keyasint"`
+		}
+		if err := feed.Recv(&bulletin); err != nil {
+			t.Fatalf("the root was never announced: %v", err)
+		}
+		announced = bulletin.Root.Hash.String()
+	}
 }

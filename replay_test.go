@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 )
@@ -341,4 +342,35 @@ func TestAFleetRebuildsWhatAReplayCannotMake(t *testing.T) {
 	if replays, rebuilds := f.total("tidewater_replays_total"), f.total("tidewater_rebuilds_total"); replays == 0 || rebuilds == 0 {
 		t.Errorf("there were %v replays and %v rebuilds", replays, rebuilds)
 	}
+}
+
+// A segment that has split off is built where the old one was. If the builders' names are forgotten
+// before it is copied, a search for its nodes would involve every station and boat, for each few segments.
+func TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 12, 6)
+	f.load(3000)
+	f.awaitCheckpoint()
+	for _, s := range f.stations {
+		s.hoard()
+	}
+	boat := f.join("boat")
+	must(boat.Keep(patient, Filter{}))
+	boat.commit(puts(3000, 6000)...)
+	want, root := boat.all(""), boat.sync().Root
+	stop(boat)
+	if !slices.ContainsFunc(f.stations, func(s *testPeer) bool {
+		return slices.ContainsFunc(f.holdsAlone(s, root), func(seg prolly.Subtree) bool {
+			return slices.Index(s.x.Book.Roster().Rank(seg.Anchor), s.self.ID()) >= member.Copies+2
+		})
+	}) {
+		t.Fatal("every segment is on one of its likely holders")
+	}
+	stop(f.stations...)
+	start(f.stations...)
+	for _, s := range f.stations {
+		link.HandleCall(s.node, link.Method{Name: "seek"}, func(context.Context, member.Member, any) (bool, error) { return false, nil })
+	}
+	f.awaitAllCopies()
+	f.showsAll([]string{root}, [][]string{want})
 }

@@ -116,8 +116,8 @@ const SmallFleet = 24
 // LargeFleet is the fewest stations of a fleet that gets Slack, and whose witnesses are spared from building.
 const LargeFleet = 100
 
-// Slack is how much longer than usual a station may be silent before it is taken for down. In a large fleet some busy
-// station is silent for a few seconds in every burst, and to do its work again costs far more than to wait.
+// Slack is how much longer than usual one station waits for another, before it takes that one for down or its data for lost. In a large
+// fleet some busy station is silent for a few seconds in every burst, and to do its work again costs far more than to wait.
 func Slack(stations int) time.Duration {
 	if stations < LargeFleet {
 		return 0

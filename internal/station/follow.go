@@ -226,7 +226,7 @@ func (d *driver) sendDown(a epoch.SendDown) {
 // holdBasesOf makes the store hold the logs of the roots that the runs build on.
 func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error {
 	for _, h := range history.BasesOf(runs) {
-		if _, err := s.holdBase(op.WithTimeout(ctx, peers.LearnTimeout), h, from...); err != nil {
+		if _, err := s.holdBase(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), h, from...); err != nil {
 			return err
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Station) isUnknownRoot(h chunk.Hash) bool {
 
 // hear learns those of another station's heads that are news.
 func (s *Station) hear(ctx context.Context, roots []history.Root, from member.ID) error {
-	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
+	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
 next:
 	for _, root := range roots {
 		heads := s.heads.list()
@@ -123,7 +123,7 @@ func (s *Station) supersedes(ctx context.Context, a, b history.Root) (bool, erro
 	if a == b {
 		return true, nil
 	}
-	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, peers.LearnTimeout), []chunk.Hash{a.Hash, b.Hash})
+	maximal, err := s.kin.MaximalRoots(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), []chunk.Hash{a.Hash, b.Hash})
 	return len(maximal) == 1 && maximal[0] == a, err
 }
 
@@ -132,7 +132,7 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	if slices.Contains(s.heads.list(), root) {
 		return nil
 	}
-	ctx = op.WithTimeout(ctx, peers.LearnTimeout)
+	ctx = op.WithTimeout(ctx, peers.FetchTimeout(s.x))
 	if err := s.holdTop(ctx, root, from); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (s *Station) followLoop(ctx context.Context) {
 }
 
 func (s *Station) followHead(ctx context.Context) {
-	err := s.db.Advance(op.WithTimeout(ctx, peers.LearnTimeout), s.Head())
+	err := s.db.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head())
 	if err != nil && ctx.Err() == nil && !errors.Is(err, atlas.ErrDiverged) && !errors.Is(err, atlas.ErrForked) {
 		s.log.Warn("can't move this peer's head", "error", err)
 	}
@@ -204,12 +204,12 @@ func (s *Station) followHead(ctx context.Context) {
 func (d *driver) keep(ctx context.Context, a epoch.Keep) {
 	defer d.db.Work()()
 	if a.From != d.self && d.isUnknownRoot(a.Root.Hash) {
-		_ = d.holdTop(op.WithTimeout(ctx, peers.LearnTimeout), a.Root, a.From) // without it, the epochs are done again
+		_ = d.holdTop(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root, a.From) // without it, the epochs are done again
 	}
 }
 
 func (d *driver) compare(ctx context.Context, a epoch.Compare) epoch.Event {
-	ctx, e := op.WithTimeout(ctx, peers.LearnTimeout), epoch.Compared{Tip: a.Tip, Head: a.Head}
+	ctx, e := op.WithTimeout(ctx, peers.FetchTimeout(d.x)), epoch.Compared{Tip: a.Tip, Head: a.Head}
 	held, err := d.supersedes(ctx, a.Tip, a.Head)
 	if err != nil {
 		e.Err = err.Error()

@@ -59,7 +59,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	}
 	directory.NoteCall(s.store, stream.Peer())
 	defer c.background.Wait()
-	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.LearnTimeout))
+	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))
 	defer cancel()
 
 	head := s.Head()
@@ -191,7 +191,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if req.Offer, withdraw, err = s.newOffer(ctx, lot, runs); err != nil {
 		return result, err
 	}
-	if err := upload.Secure(op.WithTimeout(s.ctx, peers.LearnTimeout), runs); err != nil {
+	if err := upload.Secure(op.WithTimeout(s.ctx, peers.FetchTimeout(s.x)), runs); err != nil {
 		withdraw()
 		return result, err
 	}

@@ -93,7 +93,7 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case f := <-w.finished:
 			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
 			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
-			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, peers.LearnTimeout), req, f)
+			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), req, f)
 			if err == nil {
 				return r, nil
 			}
@@ -143,7 +143,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 	for pause := needsDelay; len(needs) > 0 && op.Sleep(ctx, pause) == nil; pause = min(2*pause, maxNeedsPause) {
 		needs = slices.DeleteFunc(needs, func(need history.Root) bool {
 			for _, head := range d.heads.list() {
-				if held, _ := d.kin.Contains(op.WithTimeout(ctx, peers.LearnTimeout), head, need); held {
+				if held, _ := d.kin.Contains(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), head, need); held {
 					return true
 				}
 			}
@@ -159,7 +159,7 @@ func (d *driver) bringInNeeds(ctx context.Context, needs []history.Root) {
 // bringIn has the commits of root that base lacks settled. It gives up if they have to wait.
 func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	defer d.db.Work()()
-	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, peers.LearnTimeout))
+	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, peers.FetchTimeout(d.x)))
 	defer cancel(nil)
 	runs, err := d.runsBeyond(ctx, base, root)
 	if err != nil || len(runs) == 0 {

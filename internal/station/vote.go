@@ -73,7 +73,7 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 
 // askForBallot also saves the heads that the station has beyond the root.
 func (s *Station) askForBallot(ctx context.Context, id member.ID, req voteRequest) (quorum.Ballot, error) {
-	ctx, cancel := context.WithTimeout(ctx, quorum.VoteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, quorum.VoteTimeout+s.x.Slack())
 	defer cancel()
 	ballot, err := link.Call[voteRequest, quorum.Ballot](ctx, s.x.Node, link.Target{ID: id}, voteMethod, req)
 	if err == nil {
@@ -110,7 +110,7 @@ func (s *Station) serveVote(ctx context.Context, from member.Member, req voteReq
 
 // publish puts a root to the vote.
 func (d *driver) publish(ctx context.Context, a epoch.Vote, frames []chunk.Frame) epoch.Event {
-	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.LearnTimeout), a.Root)
+	pedigree := d.kin.Publish(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), a.Root)
 	var copies *broadcast.CopyNews
 	if len(a.Locations) > 0 {
 		copies = &broadcast.CopyNews{Built: builder.HintsOf(a.Locations), Bases: a.Bases}

@@ -432,7 +432,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience:
+	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience+member.Slack(a.fleet.Size()):
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

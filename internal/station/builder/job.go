@@ -50,7 +50,7 @@ type job struct {
 func (b *Builder) beginJob(a epoch.Fetch) *job {
 	j := &job{Builder: b, attempt: a.Attempt, spans: SpansOf(a.Order.Tasks), began: time.Now(), pulled: b.shop.Space.NewSet()}
 	j.Scope = b.tasks.NewScope(b.host.Step, b.db.Work()) // collections spare all that the job writes
-	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.LearnTimeout), func(op.Progress) { j.moved() })
+	j.Ctx = op.WithProgress(op.WithTimeout(j.Ctx, peers.FetchTimeout(b.x)), func(op.Progress) { j.moved() })
 	j.local, j.made = map[epoch.Name]*sheet.Set{}, make(chan made, 1)
 	for _, input := range a.Order.Inputs {
 		for _, from := range input.Sources {

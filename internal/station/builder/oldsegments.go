@@ -107,7 +107,8 @@ func (b *Builder) search(segments []prolly.Subtree, spans index.Selection) (fail
 	if !was.running {
 		b.tasks.Spawn(func(ctx context.Context) {
 			defer b.db.Work()()
-			err := b.fetchOld(op.WithTimeout(ctx, peers.LearnTimeout), b.shop.Reader, segments, spans)
+			b.custody.Locate(ctx, segments) // which is far quicker than a search, and lets the job's own next try succeed
+			err := b.fetchOld(op.WithTimeout(ctx, peers.FetchTimeout(b.x)), b.shop.Reader, segments, spans)
 			b.missing.update(first, func(s *search) {
 				if *s = (search{}); err != nil {
 					s.failed = time.Now()

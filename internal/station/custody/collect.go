@@ -73,7 +73,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		return stats, err
 	}
 	defer cu.collector.running.Unlock()
-	ctx = op.WithTimeout(ctx, fetchTimeout)
+	ctx = op.WithTimeout(ctx, peers.FetchTimeout(cu.x))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
 	inv, err := cu.takeInventory(ctx, slices.Compact(everyone))
 	if err != nil {

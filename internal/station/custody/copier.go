@@ -193,7 +193,9 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 	for i, sh := range shares {
 		if !slices.ContainsFunc(sh.segments, lacks) {
 			continue
-		} else if cu.store.Room() != nil || cu.replay(ctx, sh.Base, sh.Root) != nil {
+		}
+		// Their builder may only be slow, and the sequencer has too much to do to find that out for every custodian.
+		if cu.store.Room() != nil || len(cu.Locate(ctx, sh.segments)) > 0 && cu.replay(ctx, sh.Base, sh.Root) != nil {
 			return false
 		}
 		copyFrom(i)

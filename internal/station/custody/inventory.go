@@ -177,7 +177,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records boo
 	if last, ok := cu.inventory.asked.Load(id); ok {
 		req.Within = time.Since(last.(time.Time)) + time.Minute
 	}
-	callCtx, timeout := op.Wait(op.WithTimeout(ctx, inventoryTimeout))
+	callCtx, timeout := op.Wait(op.WithTimeout(ctx, inventoryTimeout+cu.x.Slack()))
 	defer timeout.End()
 	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
 	if err != nil {

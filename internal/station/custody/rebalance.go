@@ -304,7 +304,7 @@ func (cu *Custodian) HandOn(ctx context.Context) error {
 	defer timeout.End()
 	most, least := 0, -1
 	for {
-		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, fetchTimeout))
+		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)))
 		if err == nil && left == 0 {
 			return nil
 		}

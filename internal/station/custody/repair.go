@@ -29,7 +29,7 @@ const (
 	// rootsAtOnce is how many older roots are fetched together. Each takes a few round trips and little else.
 	rootsAtOnce = 16
 	// maxVainSearches is how many searches may fail in one pass before it makes do with the likely holders.
-	// Each takes fetchTimeout, and a station that refills may hear of hundreds of roots that are being collected.
+	// Each takes a whole timeout, and a station that refills may hear of hundreds of roots that are being collected.
 	maxVainSearches = rootsAtOnce
 	// olderTurn is how long a pass goes on with older roots while a new head waits.
 	olderTurn = 2 * time.Second
@@ -89,12 +89,11 @@ func (cu *Custodian) endPass(p *pass, err error) {
 func (p *pass) run(ctx context.Context) error {
 	c := &p.state
 	if p.depth == thorough {
-		_ = p.repairHeads(ctx) // before the long part; they are checked again after it
-		c.seen, p.gaps = new(hashSet), nil
-		if err := p.audit(ctx); err != nil {
+		if err := p.whileRepairingHeads(ctx, p.audit); err != nil {
 			c.needs(thorough)
 			return err
 		}
+		c.seen = new(hashSet) // the heads are checked again, by the marks that are left
 	}
 	failure := p.repairHeads(ctx)
 	runsErr := p.fetchRuns(ctx, c.runsOf, p.head)
@@ -119,6 +118,22 @@ func (p *pass) run(ctx context.Context) error {
 		return failure // older roots mostly lack the same, so the head is rebuilt first, or the caller told that it can't be
 	}
 	return cmp.Or(failure, p.repairOlder(ctx))
+}
+
+// whileRepairingHeads does some long work. An audit of a busy station takes minutes, and calls can't wait so long for the heads.
+func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Context) error) error {
+	done := make(chan error, 1)
+	go func() { done <- work(ctx) }()
+	for {
+		_ = p.repairHeads(ctx) // the rest of the pass tries again, and reports what fails
+		p.gaps = nil
+		p.vain.Store(0)
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(repairDelay):
+		}
+	}
 }
 
 // inTheWay reports whether a repair queues behind this pass, and will do all its work again.
@@ -283,10 +298,14 @@ func (p *pass) searchAfter(failure error, root chunk.Hash, search func() error) 
 // not get. It first takes all that the likely holders have, so that what is lost holds up nothing else.
 func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
 	lacking, failure = p.fetchFromLikely(ctx, segments)
-	if errors.Is(failure, op.ErrUnreachable) && !errors.Is(failure, exchange.ErrLate) && p.replayHead(ctx, root) {
-		lacking, failure = p.fetchFromLikely(ctx, lacking)
-	}
 	failure = p.searchAfter(failure, root, func() (err error) {
+		lost := len(p.Locate(ctx, lacking))
+		if lost > 0 && !errors.Is(failure, exchange.ErrLate) && p.replayHead(ctx, root) || lost < len(lacking) {
+			if lacking, err = p.fetchFromLikely(ctx, lacking); !errors.Is(err, op.ErrUnreachable) {
+				return err
+			}
+			err = nil
+		}
 		// The search ends at the first batch that fails, so the next pass must begin with another.
 		rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
 		for len(lacking) > 0 && err == nil {

@@ -1,9 +1,14 @@
 package custody
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 )
 
 func TestAPassLeavesOlderRootsToARepairThatQueuesBehindIt(t *testing.T) {
@@ -13,4 +18,25 @@ func TestAPassLeavesOlderRootsToARepairThatQueuesBehindIt(t *testing.T) {
 	if err := (&pass{Custodian: &cu}).repairOlder(t.Context()); err != nil || !cu.state.unfinished() {
 		t.Errorf("the root must stay queued: %v", err)
 	}
+}
+
+type checkpointCounter struct {
+	Host
+	moves *int
+}
+
+func (checkpointCounter) Heads() []history.Root { return nil }
+func (c checkpointCounter) Holds([]chunk.Hash)  { *c.moves++ }
+
+func TestTheHeadsAreSeenToThroughoutALongAudit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, found := checkpointCounter{moves: new(int)}, errors.New("what the audit found")
+		err := (&pass{Custodian: &Custodian{host: host}}).whileRepairingHeads(t.Context(), func(context.Context) error {
+			time.Sleep(time.Minute)
+			return found
+		})
+		if err != found || *host.moves < 60 {
+			t.Errorf("in a minute the heads were seen to %d times, and the audit ended with: %v", *host.moves, err)
+		}
+	})
 }

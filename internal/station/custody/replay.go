@@ -3,10 +3,12 @@ package custody
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -40,40 +42,57 @@ func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error 
 
 // Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
 func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
-	lost, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
+	added, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
+	return cu.Locate(ctx, added), context.Cause(ctx)
+}
+
+// Locate asks which stations have some segments, and returns those that none in reach has. It asks the likely holders first.
+// Any other that has one is noted as its builder, so that readers and copiers go there. That is how a station
+// finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
+func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) (lost []prolly.Subtree) {
+	lost = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
 	asked := peers.Up(cu.x, peers.Others(cu.x)) // a silent station would cost each of a series of replays seconds
-	for _, holders := range []func([]byte) []member.ID{cu.sources, func([]byte) []member.ID { return asked }} {
-		if len(lost) == 0 {
-			break
+	lost, asked = cu.survey(ctx, lost, asked, cu.sources)
+	lost, _ = cu.survey(ctx, lost, asked, func([]byte) []member.ID { return asked })
+	return lost
+}
+
+// survey asks each of some stations about the segments that it may hold. It returns those that none does, and who answered.
+func (cu *Custodian) survey(ctx context.Context, segments []prolly.Subtree, ask []member.ID, holders func(anchor []byte) []member.ID) (_ []prolly.Subtree, answered []member.ID) {
+	places := map[member.ID][]int{}
+	for i, seg := range segments {
+		for _, id := range holders(seg.Anchor) {
+			places[id] = append(places[id], i)
 		}
-		shares := map[member.ID][]chunk.Hash{}
-		for _, seg := range lost {
-			for _, id := range holders(seg.Anchor) {
-				shares[id] = append(shares[id], seg.Hash)
-			}
-		}
-		asking, cancel := context.WithTimeout(ctx, surveyTimeout+member.Slack(len(cu.roster().Stations())))
-		answers := peers.AskEachFor[holdsRequest, holdsAnswer](asking, cu.x, asked, holdsMethod, func(id member.ID) holdsRequest {
-			return holdsRequest{Segments: shares[id]}
-		})
-		cancel()
-		held := map[chunk.Hash]bool{}
-		asked = nil
-		for id, a := range answers {
-			asked = append(asked, id)
-			for _, at := range a.Segments {
-				if at >= 0 && at < len(shares[id]) {
-					held[shares[id][at]] = true
-				}
-			}
-		}
-		lost = slices.DeleteFunc(lost, func(seg prolly.Subtree) bool { return held[seg.Hash] })
 	}
-	return lost, context.Cause(ctx)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+cu.x.Slack())
+	defer cancel()
+	unasked := slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] != nil })
+	ask = slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] == nil })
+	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, ask, holdsMethod, func(id member.ID) (req holdsRequest) {
+		for _, i := range places[id] {
+			req.Segments = append(req.Segments, segments[i].Hash)
+		}
+		return req
+	})
+	held := map[chunk.Hash]bool{}
+	for id, a := range answers {
+		var unexpected [][]byte
+		for _, at := range a.Segments {
+			if at < 0 || at >= len(places[id]) {
+				continue
+			}
+			seg := segments[places[id][at]]
+			if held[seg.Hash] = true; !slices.Contains(cu.sources(seg.Anchor), id) {
+				unexpected = append(unexpected, seg.Anchor)
+			}
+		}
+		cu.x.Builders.Note([]exchange.Built{exchange.NewBuilt(id, unexpected)})
+	}
+	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool { return held[seg.Hash] }), slices.AppendSeq(unasked, maps.Keys(answers))
 }
 
 // WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.

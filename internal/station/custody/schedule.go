@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/station/peers"
 )
 
 const (
@@ -19,7 +20,6 @@ const (
 	repairDelay    = time.Second
 	fullInterval   = 24 * time.Hour
 	maxRepairRetry = 8 * time.Second
-	fetchTimeout   = 5 * time.Second
 )
 
 // A depth says how much a repair pass checks.
@@ -240,7 +240,7 @@ func (cu *Custodian) queueUnlisted() {
 
 // repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
-	timeout := op.AtMost(ctx, fetchTimeout)
+	timeout := op.AtMost(ctx, peers.FetchTimeout(cu.x))
 	ctx, err := cu.state.running.Take(ctx)
 	if err != nil {
 		return err

@@ -250,7 +250,7 @@ type copyReceiver struct {
 func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stalled := time.AfterFunc(copyStall, func() { cancel(op.Unreachable("it stopped sending")) })
+	stalled := time.AfterFunc(copyStall+r.x.Slack(), func() { cancel(op.Unreachable("it stopped sending")) })
 	defer stalled.Stop()
 	stream, err := r.x.Node.Open(ctx, link.Target{ID: r.source}, copyMethod)
 	if err != nil {
@@ -263,7 +263,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 	}
 	for in := new(chunk.Unbundler); ; {
 		var m copied
-		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall)
+		stalled.Reset(max(time.Until(r.deadline), 0) + copyStall + r.x.Slack())
 		if err := stream.Recv(&m); err == io.EOF {
 			return nil
 		} else if stalled.Stop(); err != nil {

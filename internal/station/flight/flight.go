@@ -44,7 +44,7 @@ func (r *Runner) beginFlight(number epoch.Flight) *flight {
 		f.inline[i] = r.shop.Space.NewSet()
 	}
 	f.Scope = r.tasks.NewScope(r.host.Step, r.db.Work()) // collections spare all that the flight writes
-	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.LearnTimeout), f
+	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.FetchTimeout(r.x)), f
 	return f
 }
 

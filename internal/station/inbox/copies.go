@@ -68,7 +68,7 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 			continue
 		}
 		last = time.Now()
-		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.LearnTimeout))
+		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
 		if err != nil {
 			continue // Loop says so
 		}
@@ -90,7 +90,7 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 // CopyRuns relays runs to those of their custodians that lack them, and returns
 // once each is on a second station. It reports which were on all their custodians already.
 func (ib *Inbox) CopyRuns(ctx context.Context, runs []history.Info) (copied map[string]bool, failure error) {
-	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.LearnTimeout), StuckTimeout)
+	ctx, cancel := context.WithTimeout(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)), StuckTimeout)
 	defer cancel()
 	askCtx, stopAsking := context.WithTimeout(ctx, peers.PingTimeout)
 	defer stopAsking()

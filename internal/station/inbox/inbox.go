@@ -198,7 +198,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 func (ib *Inbox) Loop(ctx context.Context) {
 	deliveries, longShots := make(chan struct{}, maxDeliveries), make(chan struct{}, maxLongShots)
 	for task.Await(ctx, inboxInterval, nil, nil) {
-		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.LearnTimeout))
+		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
 		if err != nil {
 			ib.log.Warn("can't read the inbox", "error", err)
 			continue
@@ -221,7 +221,7 @@ func (ib *Inbox) Loop(ctx context.Context) {
 			done := ib.Begin(group)
 			ib.tasks.Spawn(func(ctx context.Context) {
 				defer func() { done(); <-slots }()
-				if err := ib.host.Settle(op.WithTimeout(ctx, peers.LearnTimeout), group); err != nil && ctx.Err() == nil {
+				if err := ib.host.Settle(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)), group); err != nil && ctx.Err() == nil {
 					ib.log.Warn("handed-over commits are not settled yet", "writer", group[0].Writer, "error", err)
 				}
 			})

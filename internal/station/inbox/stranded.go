@@ -36,7 +36,7 @@ func (ib *Inbox) stranded(ctx context.Context, head history.Root, held []chunk.H
 	}
 	// By numbers, a run may seem to be served by another branch than the one that is stranded.
 	for {
-		founded, err := ib.founded(op.WithTimeout(ctx, peers.LearnTimeout), held, runs, needs)
+		founded, err := ib.founded(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)), held, runs, needs)
 		if err != nil {
 			return nil, "", err
 		}
@@ -147,7 +147,7 @@ func (ib *Inbox) settledIn(ctx context.Context, roots []chunk.Hash, tips []histo
 
 // holdBases is HoldBase for roots that may not exist. It waits for all of them together, and returns the failures.
 func (ib *Inbox) holdBases(ctx context.Context, roots []chunk.Hash) map[chunk.Hash]error {
-	ctx, wait := op.Wait(op.WithTimeout(ctx, peers.LearnTimeout))
+	ctx, wait := op.Wait(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
 	defer wait.End()
 	failures := map[chunk.Hash]error{}
 	var mu sync.Mutex

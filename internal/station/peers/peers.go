@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// LearnTimeout is how long a station waits for the top tree or log of a root that it was told of.
-	LearnTimeout = 5 * time.Second
 	// PingTimeout is how long it waits for an answer that another gives at once if it is up.
 	PingTimeout = 5 * time.Second
 	// HeartbeatInterval is how often it asks who is up.
@@ -25,6 +23,9 @@ const (
 	// Over a shorter round trip than Nearby, neither windows nor bytes matter.
 	Nearby = 3 * time.Millisecond
 )
+
+// FetchTimeout is how long a station waits for data from others, such as the top tree of a root, while none of it comes.
+func FetchTimeout(x *exchange.Exchange) time.Duration { return 5*time.Second + x.Slack() }
 
 // Others returns the stations apart from this one.
 func Others(x *exchange.Exchange) []member.ID {
@@ -107,7 +108,7 @@ func Succession(x *exchange.Exchange) []member.ID {
 
 // Probe makes a call that a station answers at once if it is up, and notes whether it is.
 func Probe[Req, Resp any](ctx context.Context, x *exchange.Exchange, id member.ID, method link.Method, req Req) (Resp, error) {
-	callCtx, cancel := context.WithTimeout(ctx, PingTimeout+member.Slack(len(x.Book.Roster().Stations())))
+	callCtx, cancel := context.WithTimeout(ctx, PingTimeout+x.Slack())
 	defer cancel()
 	answer, err := link.Call[Req, Resp](callCtx, x.Node, link.Target{ID: id}, method, req)
 	if err == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// VoteTimeout is how long a driver waits for each ballot.
+	// VoteTimeout is how long a driver waits for each ballot, beyond the fleet's slack.
 	VoteTimeout = 8 * time.Second
 	// askerBytes is how much a vote sends in all to bring a root straight to the
 	// stations that are waiting for it. Beyond that they get it by the broadcast.
