@@ -67,7 +67,8 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
 	for announced := ""; announced != root; {
 		var bulletin struct {
-			Root history.Root `cbor:"2,keyasint"`
+			Root     history.Root     `cbor:"2,keyasint"`
+			Pedigree history.Pedigree `cbor:"3,keyasint"`
 		}
 		if err := feed.Recv(&bulletin); err != nil {
 			t.Fatalf("the root was never announced: %v", err)
