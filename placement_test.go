@@ -1,12 +1,17 @@
 package tidewater
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"tidewater/internal/credit"
 	"tidewater/internal/history"
+	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 // commitLargeAndSmall makes n large runs, each followed by a small one, and returns them all.
@@ -139,5 +144,29 @@ func TestAStationDropsTheRunsThatItPassedOnWithoutWaitingForTheirGrace(t *testin
 	eventually(t, "the run was unshelved", func() bool { taker.collect(); return !taker.holdsRun(run) })
 	if taker.store.Has(run.Hash) {
 		t.Error("the run is still on the disk")
+	}
+}
+
+// Asked for under its writer's key, each large run would be searched for on every station and boat.
+func TestTheCreditOfALargeRunIsReadFromItsOwnCustodians(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 12, 10)
+	boat := f.join("boat")
+	runs := boat.commitLargeAndSmall(6)
+	boat.sync()
+	stop(boat)
+	f.awaitPlaced(runs)
+	reader := f.join("reader")
+	reader.sync()
+	for _, s := range f.stations {
+		link.HandleCall(s.node, link.Method{Name: "seek"}, func(context.Context, member.Member, any) (bool, error) { return false, nil })
+	}
+	tally := credit.Tally{runs[0].Writer: {}}
+	for _, run := range runs {
+		tally[run.Writer][run.First] = 1
+	}
+	finder := credit.Finder{Reader: reader.db.Shop().Reader, FindRuns: reader.db.FindRuns}
+	if credits, err := finder.Find(op.WithTimeout(t.Context(), 20*time.Second), tally); err != nil || credits.Incomplete {
+		t.Errorf("without a search of the fleet, the credits are %+v: %v", credits, err)
 	}
 }

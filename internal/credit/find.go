@@ -158,7 +158,7 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 }
 
 func (f Finder) read(ctx context.Context, info history.Info) (Credit, error) {
-	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Writer[:]), info.Hash)
+	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Key()), info.Hash)
 	if err != nil {
 		return Credit{}, err
 	}
