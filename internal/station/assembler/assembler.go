@@ -188,6 +188,19 @@ func (a *Assembler) Remaking() bool {
 	return a.Remake != nil || a.Published && a.root == nil
 }
 
+// Lacks says why the epoch stands still, if all its jobs that are left are waiting for old segments.
+func (a *Assembler) Lacks() (why string) {
+	for _, sh := range a.shares() {
+		if !sh.open() {
+			continue
+		}
+		if why = sh.lacks; why == "" {
+			break
+		}
+	}
+	return why
+}
+
 // rooted reports whether the root has been made, so that other epochs and readers may be waiting for whatever is left to do.
 func (a *Assembler) rooted() bool { return a.root != nil || a.Published }
 

@@ -109,12 +109,13 @@ const HeartbeatInterval = time.Second
 // Lag is the age of the oldest published root that is not yet wholly on two disks. It is also an action, which shows it.
 type Lag time.Duration
 
-// Queue tells a station that the sequencer is getting somewhere. Large offers are
+// Queue tells a station that the sequencer is getting somewhere, or why its large lane is not. Large offers are
 // numbered as they arrive, so a call's place is its ticket less those served.
 type Queue struct {
 	Served uint64
 	Call   uint64 `cbor:",omitempty"` // that has just been given a ticket
 	Ticket uint64 `cbor:",omitempty"`
+	Stuck  string `cbor:",omitempty"` // holds until the next Queue
 }
 
 // Returned gives back an offer that can't be settled now. The sequencer has forgotten it.

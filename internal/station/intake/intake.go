@@ -59,6 +59,7 @@ type Intake struct {
 	withdrawn map[uint64]*call // whose offers the sequencer still has, and which count towards the station's share
 	served    uint64           // tickets
 	issued    uint64           // likewise, as far as this station has heard
+	stuck     string           // why the sequencer's large lane is getting nowhere
 	heard     epoch.Time
 }
 
@@ -150,7 +151,7 @@ func (c *call) putBack(now epoch.Time, why string, waitsFor []member.ID) {
 func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	switch in.heard = now; {
 	case m.Queue != nil:
-		in.served, in.issued = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket)
+		in.served, in.issued, in.stuck = max(in.served, m.Queue.Served), max(in.issued, m.Queue.Ticket), m.Queue.Stuck
 		if c := in.find(m.Queue.Call, offered); c != nil && m.Queue.Ticket > 0 {
 			c.ticket = m.Queue.Ticket
 		}
@@ -172,7 +173,7 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 
 // Restart has all offers made again, as the stream to the sequencer is new or gone.
 func (in *Intake) Restart(now epoch.Time) {
-	in.heard, in.served, in.issued = now, 0, 0
+	in.heard, in.served, in.issued, in.stuck = now, 0, 0, ""
 	clear(in.withdrawn)
 	for _, c := range in.calls {
 		if c.bring(true); c.state == offered {
@@ -200,6 +201,9 @@ func (in *Intake) Advance(now epoch.Time) {
 			c.why = ""
 		}
 		tell, lane := epoch.Tell{Call: c.offer.Call, Waiting: cmp.Or(c.why, in.trouble(now))}, c.lane()
+		if c.state != answered && (c.ticket > 0 || c.offer.Rows.Held()) {
+			tell.Waiting = cmp.Or(tell.Waiting, in.stuck)
+		}
 		switch {
 		case c.state == offered && c.ticket > in.served:
 			tell.Place = int(c.ticket - in.served)

@@ -27,7 +27,7 @@ import (
 //	relay d 1             has d send this station its offer 1, and "answer a 1 for=d" has a answer that
 //	submit 1              begins a call, which may be "large", "empty", or so "bulky" that it fills the station's share
 //	withdraw 1            ends it
-//	ticket a 1 7          has a give call 1 ticket 7, and "served a 5" say that it has served five
+//	ticket a 1 7          has a give call 1 ticket 7, and "served a 5" say that it has served five; either may add "stuck=why"
 //	return a 1 why=text   has a return the offer; "for=d" says for want of whom
 //	answer a 1 root=12    has a answer the call
 //	unmet 1 why=text      says that the root won't do; "runs-held" that it does hold the call's commits
@@ -97,9 +97,9 @@ func (w *world) Do(c scenario.Command) bool {
 	case "withdraw":
 		w.step(epoch.Withdraw{Call: first})
 	case "ticket":
-		hear(epoch.Down{Queue: &epoch.Queue{Call: second, Ticket: scenario.Number(c[3])}})
+		hear(epoch.Down{Queue: &epoch.Queue{Call: second, Ticket: scenario.Number(c[3]), Stuck: c.Value("stuck")}})
 	case "served":
-		hear(epoch.Down{Queue: &epoch.Queue{Served: second}})
+		hear(epoch.Down{Queue: &epoch.Queue{Served: second, Stuck: c.Value("stuck")}})
 	case "return":
 		hear(epoch.Down{Returned: &epoch.Returned{Call: second, Why: c.Value("why"), WaitsFor: scenario.IDs(c.Value("for"))}})
 	case "answer":

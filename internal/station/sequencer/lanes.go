@@ -179,7 +179,7 @@ func (s *Sequencer) queueLarge(c *call) {
 
 func (s *Sequencer) tellTicket(c *call) {
 	if c.ticket > 0 {
-		s.send(c.Reply(epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket}}))
+		s.send(c.Reply(epoch.Down{Queue: &epoch.Queue{Served: s.served, Call: c.Call, Ticket: c.ticket, Stuck: s.stuck.why}}))
 	}
 }
 
@@ -374,6 +374,7 @@ func (s *Sequencer) moveTip(f *flight) {
 		n := slices.Index(s.large.flights, f.onto) + 1
 		landed, s.large.flights = append(slices.Clone(s.large.flights[:n]), f), s.large.flights[n:]
 		s.trimRecent(f.onto.upTo)
+		s.stuck.waited = 0
 	} else if len(s.large.flights) > 0 {
 		s.recent = append(s.recent, f.taken...)
 		for _, o := range f.taken {

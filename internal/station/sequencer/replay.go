@@ -21,6 +21,10 @@ import (
 // replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
 
+// doubtTime is how long the failure of a replay counts against others. If commits are lost for good, the stations
+// ask again and again, and each plan searches for seconds. An epoch that took that for progress would wait for ever.
+const doubtTime = time.Minute
+
 type replay struct {
 	epoch.Replay
 	askers []member.ID
@@ -85,10 +89,14 @@ func (s *Sequencer) replay() {
 			if s.endReplay(r, ""); r.large && len(r.askers) > 0 {
 				s.remadeRoot = r.Root.Hash
 			}
+			if len(r.askers) > 0 {
+				s.doubtUntil = 0
+			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
 			s.endReplay(r, f.failed().Why)
-		case f != nil && f.assembler == nil:
+			s.doubtUntil = s.now + doubtTime
+		case f != nil && f.assembler == nil && s.now >= s.doubtUntil:
 			s.remade = s.now
 		case f != nil || s.now < r.due:
 		case s.holdsBack(r):

@@ -29,6 +29,7 @@ import (
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	moves E1           says that its job has moved
+//	lacks E1           says that its job has not found an old segment yet
 //	block E1 for=d     says that its job lacks data that only d has
 //	voted fresh        ends the vote; or "stale", "hopeless" if most witnesses didn't answer, or "unsafe"
 //	head 34            has the station learn of a root; each of its commits may have "edits=9"
@@ -41,7 +42,7 @@ import (
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost".
-//	                   The root "-" is the empty one
+//	                   The root "-" is the empty one. A "slow" one is being planned until "no-commits" fails it
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return newWorld(s) })
 }
@@ -64,6 +65,7 @@ type world struct {
 	ending  string                     // the epoch whose indexes have just been built by that command
 	endings map[string]epoch.Assembled // that are held back
 	lost    bool                       // as the last request for a replay said
+	pending *epoch.Flight              // the replay whose plan is slow
 	ballot  epoch.Vote
 	slow    bool // the next comparison
 	compare epoch.Compared
@@ -103,8 +105,14 @@ func (w *world) Do(c scenario.Command) bool {
 	case "copied":
 		w.copied(scenario.IDs(c[1]), scenario.Root(c[2]))
 	case "missed":
-		w.lost = c.Has("lost")
+		if w.lost, w.pending = c.Has("lost"), nil; c.Has("slow") {
+			w.pending = new(epoch.Flight)
+		}
 		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
+	case "no-commits":
+		s.Planned(w.Now, epoch.Planned{Flight: *w.pending, Err: "its commits can't be found"})
+	case "lacks":
+		w.report(w.orders[c[1]+"documents"], epoch.Report{Lacks: "a segment is lost"})
 	case "build":
 		return w.Do(scenario.Command{"documents", c[1]}) && w.Do(scenario.Command{"indexes", c[1]})
 	case "moves":
@@ -236,7 +244,11 @@ func (w *world) carryOut() {
 	for actions := w.out.Take(); len(actions) > 0; actions = append(actions[1:], w.out.Take()...) {
 		switch a := actions[0].(type) {
 		case epoch.Plan:
-			w.sequencer.Planned(w.Now, w.plan(a))
+			if a.Replay != nil && w.pending != nil {
+				*w.pending = a.Flight
+			} else {
+				w.sequencer.Planned(w.Now, w.plan(a))
+			}
 		case epoch.Divide:
 			task := prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "de%d", a.Stage)}}
 			touches := make([]epoch.Bits, len(a.Inputs))
@@ -366,7 +378,9 @@ func (w *world) deliver(m epoch.SendDown) {
 		hello.Backup = m.Backup
 		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)
 	case m.Queue != nil && m.Queue.Ticket > 0:
-		w.Say("ticket %d for call %d", m.Queue.Ticket, m.Queue.Call)
+		w.Say("ticket %d for call %d%s", m.Queue.Ticket, m.Queue.Call, scenario.If(m.Queue.Stuck != "", ", but "+m.Queue.Stuck))
+	case m.Queue != nil && m.Queue.Stuck != "":
+		w.Say("warn %s that %s", m.To, m.Queue.Stuck)
 	case m.Queue != nil:
 		w.Say("tell %s that %d are served", m.To, m.Queue.Served)
 	case m.Returned != nil:

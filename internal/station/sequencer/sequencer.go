@@ -34,6 +34,9 @@
 // The rest are cut again in halves, until those at fault are alone and go back too. The epochs that built on it are cut again.
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
+// A large epoch waits for lost segments before it fails, and so does each of its halves. The calls in that
+// lane keep their places, but are told that it is stuck, so that their callers' timeouts run.
+//
 // # After the vote
 //
 // A root is published while its new segments are on their builders' disks only. Their custodians then
@@ -94,12 +97,14 @@ type term struct {
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
+	stuck
 	voting
 	strays
 	handover
 	checkpoint
 	replays    []*replay
 	remadeRoot chunk.Hash // the last that was made whole again at great cost
+	doubtUntil epoch.Time // a replay has failed, and none has succeeded since
 }
 
 // New returns a sequencer that does not lead.
@@ -221,6 +226,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.mendedBy = now + mendedPatience
 	}
 	s.mends = now < s.mendedBy
+	s.noteStuck()
 	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)
 	}
@@ -240,7 +246,7 @@ func (s *Sequencer) tellProgress() {
 	s.moved, s.told = false, s.now
 	for _, st := range s.listed() {
 		if st.calls > 0 {
-			s.send(st.id, epoch.Down{Queue: &epoch.Queue{Served: s.served}})
+			s.send(st.id, epoch.Down{Queue: &epoch.Queue{Served: s.served, Stuck: s.stuck.why}})
 		}
 	}
 }

@@ -1,0 +1,46 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+// stuckPatience is how long the large lane may wait for lost segments before its calls are told. It is long enough
+// for the loss of a builder to be noticed, because a boat that is told soon takes its call to another station.
+const stuckPatience = 10 * time.Second
+
+// stuck is whether the large lane is only waiting for segments that nobody is making again.
+type stuck struct {
+	waited time.Duration // like that, over all the epochs since one last reached the tip
+	why    string        // as the stations were told; empty if the lane is not stuck
+}
+
+// noteStuck is called at each tick, and tells the stations of any change.
+func (s *Sequencer) noteStuck() {
+	why := s.largeLaneLacks()
+	if s.now-s.remade <= stuckPatience && s.now >= s.doubtUntil {
+		why = "" // they are being made again
+	}
+	if why != "" {
+		s.stuck.waited += epoch.TickInterval
+	}
+	if s.stuck.waited <= stuckPatience+member.Slack(s.Size()) {
+		why = ""
+	}
+	if (why == "") != (s.stuck.why == "") {
+		s.stuck.why = why
+		s.tellProgress()
+	}
+}
+
+// largeLaneLacks says why the lane's oldest unfinished epoch has no old segments to work on, if that is so.
+func (s *Sequencer) largeLaneLacks() string {
+	i := slices.IndexFunc(s.large.flights, func(f *flight) bool { return f.root() == nil })
+	if i < 0 || s.large.flights[i].assembler == nil {
+		return ""
+	}
+	return s.large.flights[i].assembler.Lacks()
+}
