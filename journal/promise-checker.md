@@ -497,7 +497,7 @@ The mutant `replay-nothing` was caught by its first seed, and so was `skip-copie
 
 ## Two seeds after the recovery from a loss
 
-Both ran on `429eac9`, side by side on a busy machine, and once each. Seed 61002 passed. **Seed 61001 failed, and that is open.** No answer was wrong, and no commit was lost.
+Both ran on `429eac9`, side by side on a busy machine, and once each. Seed 61002 passed. **Seed 61001 failed.** No answer was wrong, and no commit was lost.
 
 After `total-loss`, four syncs ran until the checker killed them, 92 to 94 s after they began (promise 14). So "Keep a small call that came back from counting as progress" has not cured what seed 60044 showed.
 The sequencer's epochs failed five times a second for over three minutes, with up to 52 calls in one, as no peer had some chunk. The cause is not shown. It may be that a call which waits
