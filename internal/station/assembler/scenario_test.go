@@ -42,6 +42,7 @@ import (
 //	down ab, up ab, spare ab  lose stations, give them new streams, and mark them as better left alone
 //	restart ab                gives them new streams, on which they list no jobs
 //	distrust ab               marks them as having held up an earlier epoch
+//	still                     shows whether it only waits for old segments
 //	locations                 shows where readers would be told to look
 func TestScenarios(t *testing.T) {
 	scenario.Run(t, func(s *scenario.Script) scenario.Machine { return &world{Script: s, Roster: "abcdefghij"} })
@@ -118,6 +119,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.busy = scenario.IDs(c[1])
 	case "remaking":
 		w.remade, w.mending = w.Now, c.Has("published")
+	case "still":
+		w.Say("still: %v", w.assembler.Lacks() != "")
 	case "locations":
 		for _, at := range w.assembler.Locations() {
 			w.Say("find %s at %s", bytes.Join(at.Anchors, []byte(",")), at.Station)
