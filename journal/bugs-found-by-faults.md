@@ -303,3 +303,30 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 - **Tests:** `TestACallThatIsTriedAgainAndAgainRunsOutOfTime` and `TestASwapThatKeepsFailingRunsOutOfTime`. Without the fix, all three cases were still going after a minute.
 - **The other waits** were read for the same fault. `verify --ashore`, `retire` and the search for bases count only what is newly done. A job's wait for a late segment
   counts nothing, so its share is given to another station. `submit` stops counting at a call's first failure. A refresh repeats a segment's pages only if the link breaks each time.
+
+## Large calls waited for a lost segment, and were told that they were moving
+
+- **Seen:** after `total-loss`, in about one seed of eight, a `sync` outlived its timeout by over 90 s (promise 14). [The seeds](promise-checker.md#the-campaigns-that-found-the-stuck-large-lane).
+- **Why the segment stays lost:** that scenario empties nearly all stores at once, and so destroys every copy of some commits too. Each replay and rebuild
+  ends with "no peer in reach has commits …". Carrying on without them would drop saved edits that a boat at sea may still bring back, so such calls must fail.
+- **Wrong guesses:** three fixes went to the small lane, whose failing epochs fill the log. The epoch at fault logged next to nothing, as it was only waiting.
+- **How it was found:** `checker run --rounds 0 --windows 0 --only total-loss` hung in 6 of 8 runs of three minutes or less. We logged every notice that a boat got, and the sequencer's lanes each second.
+  The boats that we traced heard `Working` throughout, mostly with a place in the queue, so they were in the **large** lane. Small calls are moved there when only a thorough plan can place their commits.
+- **Cause:** a large epoch waits 10 s for a lost segment at each of two custodians. Then it fails, and each half waits as long, so three calls take 100 s.
+  It also waits while segments are being made again, and planning a replay counted as that. The stations kept asking for replays, and each searched for the lost commits for seconds.
+  No call heard of any of this until it had failed alone. A station does say `Waiting` after 45 s without a word from the sequencer, but the small lane kept that talking.
+- **Fix:** the sequencer tells the stations when [the large lane is stuck](../docs/protocol.md#the-stream-to-the-sequencer). And for a minute after a replay has failed, planning another is no reason to wait.
+- **Other options:** failing large epochs at once after such a loss would also fail them for copies that are merely late, which is usual in a busy fleet.
+  Giving their calls back would cost them their places, and start the halving over. Telling changes nothing about what is built.
+- **Tests:** the scenarios `stuck`, `unstuck` and `vain-replays` of the sequencer, and `stuck` of the intake.
+
+| `total-loss` alone, with timeouts of 2 or 4 s | Runs | With a `sync` that hung | The longest `sync` |
+|---|---|---|---|
+| Before | 8 | 6 | killed after 92 or 94 s |
+| With the fix | 16 | none | 39 s |
+| With the fix, but without giving back small calls after 20 s | 6 | none | 44 s |
+
+So giving back small calls (f0b8f90) cured nothing here, and the checker passes without it. It stays, because it bounds another wait: halving takes about 0.4 s for each call that fails,
+and a call may wait for two rounds. The checker's six stations queued up to 58 calls; about 115 would pass the 90 s. It came into play in 5 of the 16 runs.
+
+**Left as it is:** while a segment is lost for good, a large call that doesn't need it still waits behind those that do, 20 s for each half. Its `sync` may exit 3 meanwhile, with its commits handed over.

@@ -500,5 +500,18 @@ The mutant `replay-nothing` was caught by its first seed, and so was `skip-copie
 Both ran on `429eac9`, side by side on a busy machine, and once each. Seed 61002 passed. **Seed 61001 failed.** No answer was wrong, and no commit was lost.
 
 After `total-loss`, four syncs ran until the checker killed them, 92 to 94 s after they began (promise 14). So "Keep a small call that came back from counting as progress" has not cured what seed 60044 showed.
-The sequencer's epochs failed five times a second for over three minutes, with up to 52 calls in one, as no peer had some chunk. The cause is not shown. It may be that a call which waits
-behind all that halving, and has not yet come back once, has no reason to give, and so counts as moving.
+The sequencer's epochs failed five times a second for over three minutes, with up to 52 calls in one, as no peer had some chunk. We guessed that a call which waits
+behind all that halving, and has not yet come back once, has no reason to give, and so counts as moving. That was not the cause.
+
+## The campaigns that found the stuck large lane
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 655c2b9 | The 41 that finished, from 62000 on | **62005, 62013, 62021, 62024, 62049, 62060** |
+| 76fc7ff | 60044, 62005, 62021 and 62024 again | **62005, 62021, 62024** |
+| 76fc7ff | The 22 that finished, from 63000 on | **63044, 63052** |
+| d904235 | 61001, 62005, 62021, 62024, 62049, 62060, 63044 and 63052 again, whole and once each, without an older build | none |
+
+Every failure was of promise 14. No answer was wrong, and nothing was lost. In 62013 a `gc` was paced for 85 s, which 0e9c4ae is meant to fix; that seed was not run at d904235.
+The others were syncs after `total-loss`. Giving back small calls (f0b8f90) didn't cure them, and d904235 [fixes the cause](bugs-found-by-faults.md#large-calls-waited-for-a-lost-segment-and-were-told-that-they-were-moving).
+Its eight seeds had 360 faults and merged 17,014 commits. **They are no full campaign.**
