@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -74,7 +75,7 @@ func (m *machine) sail(ctx context.Context, name string, boats []berth, waves []
 		for _, w := range waves {
 			voyages = append(voyages, c.byWave[w.Name]...)
 		}
-		room := make(chan struct{}, 2) // a large commit takes most of a gigabyte, with its text
+		room := make(chan struct{}, max(2, runtime.GOMAXPROCS(0))) // a large commit takes most of a gigabyte, with its text
 		m.each(boats, func(i int, p *peer) error {
 			if voyages[i].Edits > m.SmallEdits {
 				room <- struct{}{}
