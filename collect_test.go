@@ -405,6 +405,26 @@ func TestASegmentThatWasPartOfAnExpiredOneIsKeptForItsCustodians(t *testing.T) {
 	}
 }
 
+// A repair builds nothing that another station holds, so however long it searches, the others collect as if it were idle.
+func TestARepairHoldsUpNoOtherStationsCollection(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	f.load(10)
+	f.awaitAllCopies()
+	searcher, s := f.stations[0], f.stations[1]
+	s.gate.setShut(true) // it can ask the other, but the other can't fetch from it
+	searcher.retainSegment(prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}, time.Now().Add(time.Hour))
+	searcher.workingStation().Custody().Damaged()
+	stray := chunk.New([]byte("nothing names this"))
+	eventually(t, "a chunk that was put during a search was dropped during the same search", func() bool {
+		began := searcher.db.BusySince()
+		check(t, s.store.Put(stray, chunk.Chunk{}))
+		time.Sleep(2 * brief)
+		s.collectWith(brief)
+		return !s.store.Has(stray.Hash) && searcher.db.BusySince().Equal(began)
+	})
+}
+
 func TestASegmentThatIsDamagedAfterItsRootGotATimeIsMendedAndKept(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2, 6)

@@ -13,20 +13,27 @@ import (
 // holds is what work under way needs a collection to spare. The zero value is empty.
 type holds struct {
 	mu    sync.Mutex
-	work  map[*time.Time]bool // when each piece began
+	work  map[*time.Time]bool // when each piece began, and whether it is a repair
 	roots map[chunk.Hash]int
 }
 
 // Work brackets anything that puts chunks before it writes the note that names
 // them. Until done is called, a collection spares all that is put from now on.
-func (db *DB) Work() (done func()) {
-	h, began := &db.holds, new(time.Now())
+func (db *DB) Work() (done func()) { return db.holds.begin(false) }
+
+// RepairWork is Work that only fetches what a named root or its commits already
+// have. It builds on no head and leaves nothing on another peer, so only this
+// store's chunks need sparing, and BuildingSince leaves it out.
+func (db *DB) RepairWork() (done func()) { return db.holds.begin(true) }
+
+func (h *holds) begin(repair bool) (done func()) {
+	began := new(time.Now())
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.work == nil {
 		h.work = map[*time.Time]bool{}
 	}
-	h.work[began] = true
+	h.work[began] = repair
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -35,13 +42,17 @@ func (db *DB) Work() (done func()) {
 }
 
 // BusySince returns when the oldest Work under way began, or else the present.
-func (db *DB) BusySince() time.Time {
-	h := &db.holds
+func (db *DB) BusySince() time.Time { return db.holds.oldest(true) }
+
+// BuildingSince is BusySince without RepairWork.
+func (db *DB) BuildingSince() time.Time { return db.holds.oldest(false) }
+
+func (h *holds) oldest(withRepairs bool) time.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	oldest := time.Now()
-	for began := range h.work {
-		if began.Before(oldest) {
+	for began, repair := range h.work {
+		if began.Before(oldest) && (withRepairs || !repair) {
 			oldest = *began
 		}
 	}

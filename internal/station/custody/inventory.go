@@ -36,7 +36,7 @@ type inventoryRequest struct {
 
 // A inventoryReport is followed by pages of listedRoot.
 type inventoryReport struct {
-	Busy   time.Duration // how long its oldest work has been under way
+	Busy   time.Duration // how long its oldest work has been under way, repairs aside
 	Heads  []history.Root
 	Tips   []history.Root // that it is working on as sequencer; they may be unknown to any other
 	Wanted []chunk.Hash   // roots to retain
@@ -119,7 +119,7 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 
 // An inventory is what the stations reported.
 type inventory struct {
-	busySince time.Time // all work that began before then has ended
+	busySince time.Time // all work that began before then has ended, repairs aside
 	everyone  bool      // answered
 	behind    bool      // there are roots whose top trees this station could not take in
 	wanted    []chunk.Hash
@@ -254,7 +254,7 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 // ownReport reads how long work has been under way before it reads the roots, so
 // that whatever an epoch has built is accounted for by one or the other.
 func (cu *Custodian) ownReport(ctx context.Context) (r inventoryReport, err error) {
-	r.Busy = time.Since(cu.db.BusySince())
+	r.Busy = time.Since(cu.db.BuildingSince())
 	r.Tips = cu.host.Unpublished()
 	r.Heads = cu.host.Heads()
 	r.Wanted, err = cu.needed(ctx)

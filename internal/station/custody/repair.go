@@ -325,7 +325,7 @@ func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (
 
 // fetchBatch fetches and marks a few segments, and returns those that it could not get.
 func (cu *Custodian) fetchBatch(ctx context.Context, from fetch.Reader, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
-	defer cu.db.Work()()
+	defer cu.db.RepairWork()()
 	segments = slices.SortedFunc(slices.Values(segments), byAnchor)
 	local := fetch.Reader{Store: cu.store}
 	// The inner nodes show which leaves are here already, as parts of older versions.
@@ -371,7 +371,7 @@ func (cu *Custodian) fetchRuns(ctx context.Context, since, head history.Root) er
 	if err != nil || len(want) == 0 {
 		return err
 	}
-	defer cu.db.Work()()
+	defer cu.db.RepairWork()()
 	// What is lost must not keep the rest from being copied.
 	runs, failure := cu.db.FindRuns(ctx, want)
 	failure = cmp.Or(failure, cu.noteElsewhere(want, runs))
