@@ -81,3 +81,26 @@ dirty pages after a failed fsync.
   it for durable. The first pack's first fsync now covers all the folders above it.
 - **A flipped bit in the last header** went unreported if a power cut had also zeroed the mark after it, as the two
   made one hole. A hole is now split where one flip explains its start.
+
+## A pack larger than the reserve
+
+The reserve is a sixteenth of a small disk, but a pack was 64 MiB on any disk. So on a full disk of less than about 900 MiB, the
+live chunks of one pack could be more than the room to move them to. Worse, the rewrite went on until no byte was free and removed
+nothing. The next collection could not even make its first checkpoint. [A flaky test](collection.md#a-full-station-that-failed-to-collect-now-and-then) showed it.
+
+A pack is now finished at half the reserve, which changes nothing for a station's disk of 2 GiB or more. A rewrite begins only if the live
+chunks fit with a quarter to spare: a row of the index is a quarter of a small delta. That refuses a few rewrites that would just have fitted.
+
+Not tried: moving a pack's last megabyte and truncating it, over and over. That would also serve when another program has used up
+the reserve, or the packs come from a larger disk. But recovery relies on no file being truncated, the cut would take the marks that tell
+damage from a torn write, and the file system of the crash tests can't truncate.
+
+## A full disk that was reported late
+
+`TestFullDiskComesAndGoes` was seen to fail about once in 150 runs on a loaded machine. Load alone did not repeat that in 3,400 runs. With
+random delays of up to 6 ms in the disk calls of Pebble's own goroutines, 2 of 600 failed, at the first `Put` after there was room again.
+The disk had refused a write of a compaction, which noticed only once a later checkpoint had begun. Any fault ends that opening of Pebble,
+so the checkpoint failed with the compaction's error.
+
+A checkpoint that meets a full disk now makes its ingest once more, in a new opening, which has no older write outstanding. With the same delays, 0 of 2,400
+failed. The alternative was to do without background compactions, or to wait for them, and then writers would wait too.

@@ -3,6 +3,7 @@ package chunk
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -286,6 +287,12 @@ func (c *collection) compact(ctx context.Context, tight bool) error {
 	})
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
 	for _, p := range sparse {
+		// A rewrite that ran out of room would free nothing, and leave none for the next collection to begin.
+		// The added quarter is for the index and the pack's metadata.
+		if need, free := c.used[p.id]+c.used[p.id]/4, s.Free(); need > free {
+			return fmt.Errorf("%w: rewriting %s needs %d KiB, and %d KiB are left; free some space and try again",
+				ErrDiskFull, p.path, need>>10, free>>10)
+		}
 		moved, err := s.rewritePack(ctx, p, c.dropped, c.pause)
 		if err != nil {
 			return err

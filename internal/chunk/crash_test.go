@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -247,6 +248,123 @@ func TestReserveRefusesChunksOnly(t *testing.T) {
 	}
 	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
 	check(t, s.Put(big, Chunk{}))
+}
+
+// A smallFS is a disk of a fixed size, which the store has to itself.
+type smallFS struct {
+	*faultFS
+	size atomic.Int64
+}
+
+func newSmallFS(size int64) *smallFS {
+	d := new(smallFS)
+	d.size.Store(size)
+	d.faultFS = newFaultFS(func(op, _ string) error {
+		if op == "write" && d.used() > d.size.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return d
+}
+
+func (d *smallFS) used() (total int64) {
+	for _, dir := range []string{testDir, testDir + "/index"} {
+		names, _ := d.List(dir)
+		for _, name := range names {
+			if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
+				total += info.Size()
+			}
+		}
+	}
+	return total
+}
+
+func (d *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	size := d.size.Load()
+	return vfs.DiskUsage{TotalBytes: uint64(size), AvailBytes: uint64(max(size-d.used(), 0))}, nil
+}
+
+// putUpTo puts so many chunks of 64 KiB, or as many as the disk takes, and returns every second one.
+func putUpTo(t *testing.T, s *Store, most int) (half []Chunk) {
+	r := seeded(1)
+	for n := range most {
+		c := New(noise(r, 64<<10))
+		err := s.Put(c, Chunk{})
+		if errors.Is(err, ErrDiskFull) {
+			break
+		}
+		if check(t, err); n%2 == 0 {
+			half = append(half, c)
+		}
+	}
+	return half
+}
+
+func TestTheReserveOfASmallDiskIsEnoughToCollect(t *testing.T) {
+	const size = 16 << 20
+	s := mustOpen(t, newSmallFS(size), roomy)
+	kept := putUpTo(t, s, 1000)
+	if s.Room() == nil {
+		t.Fatal("the disk is not full")
+	}
+	if st, err := s.Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed < size/3 {
+		t.Fatalf("Collect on a full disk: %+v, %v", st, err)
+	}
+	for _, c := range kept {
+		mustGet(t, s, c)
+	}
+}
+
+// A rewrite that fails half way leaves no room even for the checkpoint with which the next collection begins.
+func TestCollectLeavesAPackThatItHasNoRoomToRewrite(t *testing.T) {
+	disk := newSmallFS(1 << 30)
+	s := mustOpen(t, disk, roomy)
+	kept := putUpTo(t, s, 64)
+	check(t, s.Sync())
+	disk.size.Store(disk.used() + 1<<20)
+	if _, err := s.Collect(t.Context(), 0, keepOnly(kept...)); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("with 1 MiB free and 2 MiB to move, Collect returned %v", err)
+	}
+	if _, err := s.Collect(t.Context(), 0, keepOnly(kept[0])); err != nil {
+		t.Fatalf("once there was less to keep: %v", err)
+	}
+	mustGet(t, s, kept[0])
+}
+
+// The disk refuses a write of a compaction, which finds out only when there is room again and a checkpoint has begun.
+func TestACheckpointDoesNotReportTheFullDiskThatACompactionMet(t *testing.T) {
+	var s *Store
+	var compacting, roomAgain atomic.Bool
+	checkpointing := make(chan struct{})
+	disk := newFaultFS(func(op, path string) error {
+		if op != "create" || !strings.HasSuffix(path, ".sst") {
+			return nil
+		}
+		if ofCheckpoint := strings.HasSuffix(path, "incoming.sst"); !ofCheckpoint && !compacting.Swap(true) {
+			<-checkpointing
+			return syscall.ENOSPC
+		} else if ofCheckpoint && roomAgain.Swap(false) {
+			for close(checkpointing); s.index.table.guard.failure() == nil; {
+				runtime.Gosched()
+			}
+		}
+		return nil
+	})
+	s = mustOpen(t, disk, roomy)
+	save := func(head string) {
+		check(t, setMeta(s, "head", head))
+		_, err := s.saveIndex()
+		check(t, err)
+	}
+	for !compacting.Load() {
+		save("old")
+	}
+	roomAgain.Store(true)
+	save("new")
+	if after := mustOpen(t, disk.crash(0, 0), roomy); allMeta(t, after)["head"] != "new" {
+		t.Error("the last checkpoint lost its metadata")
+	}
 }
 
 // The disk fills, again and again, under the index's checkpoints and compactions too.

@@ -40,14 +40,25 @@ func isNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// checkReserve refuses n more bytes if they would eat into the space that is
-// kept for the index, for metadata and for Collect.
+// reserveOf returns the space that is kept for the index, for metadata and for Collect.
+func reserveOf(usage vfs.DiskUsage) uint64 { return min(128<<20, usage.TotalBytes/16) }
+
+// fitPackSize limits a pack to half the reserve, so that Collect can rewrite one on a full disk.
+func fitPackSize(disk vfs.FS, dir string, size int64) int64 {
+	usage, err := disk.GetDiskUsage(dir)
+	if err != nil {
+		return size
+	}
+	return min(size, max(int64(reserveOf(usage)/2), writeSize))
+}
+
+// checkReserve refuses n more bytes if they would eat into the reserve.
 func checkReserve(disk vfs.FS, dir string, n int) error {
 	usage, err := disk.GetDiskUsage(dir)
 	if err != nil {
 		return nil // no way to know; the write itself will tell
 	}
-	if reserve := min(128<<20, usage.TotalBytes/16); usage.AvailBytes < reserve+uint64(n) {
+	if reserve := reserveOf(usage); usage.AvailBytes < reserve+uint64(n) {
 		return fmt.Errorf("%w: %s has %d KiB left, and %d KiB are kept in reserve; free some space and try again",
 			ErrDiskFull, dir, usage.AvailBytes>>10, reserve>>10)
 	}

@@ -101,7 +101,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if s.shelf, err = openShelf(s.disk, dir); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	s.out = &appender{shelf: s.shelf, packSize: l.packSize}
+	s.out = &appender{shelf: s.shelf, packSize: fitPackSize(s.disk, dir, l.packSize)}
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)

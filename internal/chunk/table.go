@@ -173,6 +173,16 @@ func (t *table) scan(from []byte, f func(k, value []byte) (bool, error)) error {
 // Handing Pebble a finished file keeps its failures on the caller's goroutine,
 // and bypasses the commit path, where it would stall or abort.
 func (t *table) ingest(fill func(put func(k, value []byte))) error {
+	err := t.ingestOnce(fill)
+	if errors.Is(err, ErrDiskFull) {
+		// Any fault ends an opening, and this one may be a compaction's, from before there was room
+		// again. The next opening makes no write that began before this call.
+		err = t.ingestOnce(fill)
+	}
+	return err
+}
+
+func (t *table) ingestOnce(fill func(put func(k, value []byte))) error {
 	g, err := t.makeWritable()
 	if err != nil {
 		return err
