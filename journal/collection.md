@@ -62,6 +62,32 @@ store reported `all_copies` after 2.4 s on loopback. An idle station took 1.4% o
 | A test that hung | One lock covered the writers' notes of a whole machine, so a paused peer stopped every commit there | A lock for each note, never waited for | `TestAClaimNeverWaitsForAPausedProcess` |
 | Breaking the code on purpose | The tests of hand-back, retirement and priors passed with the rule removed: the grace, a quick heir and over-fetch hid it | They fail without it | `collect_test.go`, `repair_test.go` |
 
+## A full station that failed to collect, now and then
+
+`TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot` failed in 6 of 520 runs, with three to six runs to a core. Either nothing was
+freed, or the disk ran out during the collection. The first guess was that something else ate the reserve. Nothing did: a print of
+each pack's live bytes showed 5.0 MB in a usual run, and from 6.7 to 10.8 MB in a failed one, with 7.3 MB free. Both began in the same
+way. The other station had been stopped before it had copied its share, and came back while the only holder was down.
+
+**Its search for those segments counted as work under way.** So the collecting station moved its cut-off back by two seconds, and some
+or all of the old roots stayed. A station that refills would hold back every collection in the fleet for as long as one fetch of runs takes.
+The others need to hear only of work that builds on a head or leaves segments with them. A repair's fetches are now `RepairWork`,
+which spares chunks in the station's own store and is not reported. The copier still reports its work: it follows new roots closely.
+
+**It may also really need the root before the head.** With the searches left out, 4 of 400 runs still failed. In those that were traced, it
+had begun an epoch and asked for that root to be retained. That is right, and makes 7 MB live in a pack of 11 MB. The fault was
+then the store's: see [a pack larger than the reserve](storage.md#a-pack-larger-than-the-reserve).
+
+**The test was changed too.** It wrote the station's packs on a large disk and then copied them to the small one, where no rule about
+their size could help. The station now runs on the small disk from the start. The load, the ballast, the wait and the checks are the same.
+
+| Failures | Test as it was | Test as it is |
+|---|---|---|
+| Before | 4 of 400 | 4 of 400 |
+| After | 4 of 400, each refused before it wrote to a pack | 0 of 800 |
+
+The test still fails if a collection stores the top trees that it lacks, which is what it was written for.
+
 ## Not done
 
 - A collection and the daily look at custody list every root ever settled: see [upkeep](upkeep.md).

@@ -153,10 +153,18 @@ func addRoot(t *testing.T, f folder, like chunk.Hash, whole bool) {
 	}
 }
 
+// move moves a stopped peer to another disk.
+func move(t *testing.T, from, to folder) {
+	if err := errors.Join(os.CopyFS(to.dir, os.DirFS(from.dir)), os.RemoveAll(from.dir)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot(t *testing.T) {
 	t.Parallel()
 	disk := smallDisk(t)
-	first, second := newFolder(t, filepath.Join(t.TempDir(), "first")), folder{t, filepath.Join(t.TempDir(), "second")}
+	// The second station writes its packs on the small disk, as their size depends on the disk's.
+	first, second := newFolder(t, filepath.Join(t.TempDir(), "first")), folder{t, filepath.Join(disk, "second")}
 	s1 := first.serve()
 	second.must("", "join", first.must("", "invite", "--role", "station"), "--peer", s1.ready[1])
 	s2 := second.serve()
@@ -173,19 +181,18 @@ func TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot(t *testing.T
 		t.Fatal(err)
 	}
 	addRoot(t, first, head, true)
-	addRoot(t, second, head, false)
-	full := folder{t, filepath.Join(disk, "second")}
-	if err := os.CopyFS(full.dir, os.DirFS(second.dir)); err != nil {
-		t.Fatal(err)
-	}
+	outside := folder{t, filepath.Join(t.TempDir(), "second")} // a store's own goroutines don't see the small disk
+	move(t, second, outside)
+	addRoot(t, outside, head, false)
+	move(t, outside, second)
 	first.serve("--listen", s1.ready[1])
 
 	fill(t, filepath.Join(disk, "ballast"), 7<<20) // less than the reserve
 	time.Sleep(2 * time.Second)                    // until the old roots can expire: their times are in whole seconds
-	if report := full.must("", "gc", "--retention", "1ms", "--json"); strings.Contains(report, `"freed_bytes":0`) {
+	if report := second.must("", "gc", "--retention", "1ms", "--json"); strings.Contains(report, `"freed_bytes":0`) {
 		t.Errorf("nothing was freed: %s", report)
 	}
-	if full.must("", "query") != want {
+	if second.must("", "query") != want {
 		t.Error("the collection changed the records")
 	}
 }
