@@ -71,6 +71,8 @@ The checker's commits are too small for an epoch to be revived. `TestALargeEpoch
 ## Bugs and wrong guesses
 
 - Seed 1871 never settled another call. A replay from the first commit gave way to any that had a better base, and those kept failing for want of its segments. It now gives way only to those asked for at about the same time.
+- A custodian chose a replay's base by its time, in whole seconds, and so sometimes took an older root of the same second. That only cost time, but it failed
+  `TestAFleetRebuildsWhatAReplayCannotMake` in 15 runs of 48. It now takes the one that holds the others, and 48 of 48 pass.
 - Urgent jobs were first simply marked as small. That hid them from the tests that count large work done twice.
 - The inherited epochs first made a replay of their root wait 2 s for nothing. `window-wiped` showed it, with 2 to 3 s.
 - The simulator placed large runs by their writer after the stations had stopped doing so, which made sorting seem to need a fetch.

@@ -223,5 +223,10 @@ func (cu *Custodian) baseFor(ctx context.Context, root history.Root, named dated
 		return cu.db.Empty(), false
 	}
 	base := bases[len(bases)-1]
+	for _, other := range bases { // roots of the same second may be in any order
+		if newer, _ := cu.db.Kin().AtHand().Contains(ctx, other, base); newer {
+			base = other
+		}
+	}
 	return base, isShort(held[slices.IndexFunc(held, func(n history.Named) bool { return n.Hash == base.Hash })], named.Named)
 }
