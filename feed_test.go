@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/station/quorum"
 )
 
 func (p *testPeer) usage(method string) link.Usage {
@@ -74,5 +75,44 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 			t.Fatalf("the root was never announced: %v", err)
 		}
 		announced = bulletin.Root.Hash.String()
+	}
+}
+
+// A busy follower keeps only the last announcement, so an older root would take the place of the head.
+func TestAWitnessDoesNotAnnounceARootThatItLearnsAfterALaterOne(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 4)
+	f.load(50)
+	sequencer, witness := f.stations[0], f.stations[1]
+	old, to := sequencer.workingStation().Head(), link.Target{ID: witness.self.ID()}
+	sequencer.commit(put(50))
+	sequencer.sync()
+	f.awaitAllCopies()
+	feed := must(sequencer.node.Open(t.Context(), to, link.Method{Name: "feed", Idle: link.Forever}))
+	defer feed.Close()
+	check(t, feed.CloseSend())
+	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
+	announced := func() (root history.Root) {
+		for root.Hash.IsZero() {
+			var bulletin struct {
+				Frames   any              `cbor:"1,keyasint,omitempty"`
+				Root     history.Root     `cbor:"2,keyasint,omitzero"`
+				Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
+				Copies   any              `cbor:"4,keyasint,omitempty"`
+			}
+			check(t, feed.Recv(&bulletin))
+			root = bulletin.Root
+		}
+		return root
+	}
+	announced() // the head, with which every feed begins
+
+	late := map[string]any{"Root": old, "Pedigree": history.Pedigree{}, "Frames": nil, "Witnesses": witness.x.Book.Roster().Witnesses(), "Lives": nil}
+	must(link.Call[any, quorum.Ballot](patient, sequencer.node, to, link.Method{Name: "vote"}, late))
+	sequencer.commit(put(51))
+	for newest, root := sequencer.sync().Root, old; root.Hash.String() != newest; {
+		if root = announced(); root == old {
+			t.Fatal("a root was announced after one that holds it")
+		}
 	}
 }

@@ -158,7 +158,9 @@ func (s *Station) learn(ctx context.Context, root history.Root, from member.ID) 
 	s.heads.roots = roots
 	s.heads.mu.Unlock()
 	s.heads.changed.Ring()
-	s.broadcast.Learned(root)
+	if slices.Contains(roots, root) { // or it would take the place of a later root at a busy follower
+		s.broadcast.Learned(root)
+	}
 	return nil
 }
 

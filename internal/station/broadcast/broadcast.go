@@ -168,7 +168,7 @@ func (r *Relay) TakeRoot(ctx context.Context, sequencer member.ID, root history.
 	return r.host.Learn(ctx, root, sequencer)
 }
 
-// Learned takes a root that the station now holds. One that follows nobody announces it, whether or not it came with a vote.
+// Learned takes a root that has become a head. One that follows nobody announces it, whether or not it came with a vote.
 func (r *Relay) Learned(root history.Root) {
 	if r.arrived.Ring(); !r.Following() {
 		r.pass(r.bulletinOf(root))
