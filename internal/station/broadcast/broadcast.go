@@ -181,18 +181,18 @@ func (r *Relay) bulletinOf(root history.Root) bulletin {
 
 // AwaitFrames waits for a root that is on its way, or for a later one. A root's own chunk comes last.
 func (r *Relay) AwaitFrames(ctx context.Context, root history.Root, silence time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, longestSpread+2*r.x.Slack())
-	defer cancel()
-	r.await(ctx, silence+r.x.Slack(), func() bool { return r.x.Store.Has(root.Hash) || r.kin.Pedigrees.Prove(r.host.Head().Hash, root.Hash) })
+	r.await(ctx, silence, r.x.Slack(), func() bool { return r.x.Store.Has(root.Hash) || r.kin.Pedigrees.Prove(r.host.Head().Hash, root.Hash) })
 }
 
 // await waits until done, or until no frames have come for a while. If hundreds
 // of stations gave up on a broadcast that is merely slow, they would swamp the sequencer.
-func (r *Relay) await(ctx context.Context, silence time.Duration, done func() bool) {
+func (r *Relay) await(ctx context.Context, silence, slack time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, longestSpread+2*slack)
+	defer cancel()
 	for arrived := r.arrived.Listen(); !done(); arrived = r.arrived.Listen() {
 		select {
 		case <-arrived:
-		case <-time.After(silence):
+		case <-time.After(silence + slack):
 			return
 		case <-ctx.Done():
 			return

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,15 +8,17 @@ import (
 )
 
 func TestARootIsAwaitedForAsLongAsFramesCome(t *testing.T) {
-	const silence = 3 * time.Second
+	const silence, slack = 3 * time.Second, 15 * time.Second
 	for name, c := range map[string]struct {
 		bulletins, needed int32 // one comes every two seconds
-		want              time.Duration
+		slack, want       time.Duration
 	}{
-		"a slow broadcast":            {5, 5, 10 * time.Second},
-		"no broadcast":                {0, 5, silence},
-		"a broadcast that breaks off": {2, 5, 4*time.Second + silence},
-		"frames of other roots":       {20, 100, longestSpread},
+		"a slow broadcast":            {5, 5, 0, 10 * time.Second},
+		"no broadcast":                {0, 5, 0, silence},
+		"a broadcast that breaks off": {2, 5, 0, 4*time.Second + silence},
+		"frames of other roots":       {20, 100, 0, longestSpread},
+		"no broadcast, with slack":    {0, 5, slack, silence + slack},
+		"other roots, with slack":     {30, 100, slack, longestSpread + 2*slack},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var r Relay
@@ -30,9 +31,7 @@ func TestARootIsAwaitedForAsLongAsFramesCome(t *testing.T) {
 				}
 			}()
 			began := time.Now()
-			ctx, cancel := context.WithTimeout(t.Context(), longestSpread)
-			defer cancel()
-			if r.await(ctx, silence, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
+			if r.await(t.Context(), silence, c.slack, func() bool { return come.Load() >= c.needed }); time.Since(began) != c.want {
 				t.Errorf("with %s it waited %v, not %v", name, time.Since(began), c.want)
 			}
 			time.Sleep(time.Minute)
