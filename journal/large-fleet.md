@@ -22,7 +22,7 @@ are from the stations' logs and the running report, and **the answers were never
 | The sequencer's core was taken for minutes after one station stalled | Each sorted call that was made again sent every job a new order: 45,000 orders | One order, once all of a job's rows are somewhere (655c2b9) |
 | One stall led to more | A sort reported no progress until it ended. A job that only waited for its core counted as stalled, and its station then lost its shares of all epochs | Sorts report progress, a job on a station that moves gets 30 s, and a stand-in that stalls loses only that share (c77afa8) |
 | Published shares were built again although their station was back | Nothing undid the verdict | It is undone when the station attaches with its jobs (9c1f547) |
-| Busy stations were silent for over 4.5 s, and the sequencer was replaced | Hundreds of streams share one core with the network's tunnel | From 100 stations on, every wait for another station is 15 s longer: first the failure detectors (967e0e6), and then fetches, copies and votes |
+| Busy stations were silent for over 4.5 s, and the sequencer was replaced | Hundreds of streams share one core with the network's tunnel | From 100 stations on, most waits for another station are 15 s longer: first the failure detectors (967e0e6), and then fetches, copies and votes |
 | The sequencer and the witnesses were the silent ones, serving walks and searches | See below | Witnesses build nothing (76fc7ff), and top trees go only down the broadcast tree |
 | The fleet was stuck after the restart | See below | A station asks who holds its segments |
 
@@ -34,7 +34,7 @@ These three causes were read from the code afterwards. They fit the profiles, bu
 2. A fetch that got nothing for 1.5 s asked the witnesses too, in their order, and left the slow requests open. So the busier they were, the more they were asked.
 3. A witness whose vote timed out fetched the root, but never announced it. Its 60 followers all turned to the sequencer.
 
-Now the 3 s count from the end of the vote, a witness announces every root that it learns, and a station asks the one that it follows first and the sequencer last.
+Now the 3 s count from the end of the vote, a witness announces every new head, and a station asks the one that it follows before the sequencer.
 Raising the timeouts alone would have hidden this until the top tree grew.
 
 ### Nobody knew where the uncopied segments were
