@@ -45,7 +45,7 @@ func TestPedigreesProveWhatLogsOnlyPresume(t *testing.T) {
 	if held, err := bystander.Contains(ctx, roots[3], roots[2]); held || err == nil {
 		t.Errorf("numbers were taken for proof: %v, %v", held, err)
 	}
-	if bystander.Pedigrees.Prove(roots[0].Hash, roots[3].Hash) || !bystander.Pedigrees.prove(roots[3].Hash, roots[0].Hash) {
+	if bystander.Pedigrees.Prove(roots[0].Hash, roots[3].Hash) || !bystander.Pedigrees.Prove(roots[3].Hash, roots[0].Hash) {
 		t.Error("of two roots in one line, it is not just the later that holds the other")
 	}
 	// It adopts a root that lacks its last one.
