@@ -515,3 +515,32 @@ behind all that halving, and has not yet come back once, has no reason to give, 
 Every failure was of promise 14. No answer was wrong, and nothing was lost. In 62013 a `gc` was paced for 85 s, which 0e9c4ae is meant to fix; that seed was not run at d904235.
 The others were syncs after `total-loss`. Giving back small calls (f0b8f90) didn't cure them, and d904235 [fixes the cause](bugs-found-by-faults.md#large-calls-waited-for-a-lost-segment-and-were-told-that-they-were-moving).
 Its eight seeds had 360 faults and merged 17,014 commits. **They are no full campaign.**
+
+## A separate check of the changes for a large fleet
+
+It was made apart from those changes, from the design, the documents and the diff since `429eac9`. The checker was not altered, and each seed was new and ran once, without an older build.
+
+| Commit | Run | Result |
+|---|---|---|
+| 48dca45 | Seeds 65001 to 65004, whole: 150 faults, 11,774 commits and 47,819 calls | Passed. 52 answers could not be judged |
+| 48dca45 | Seed 65005, with only `blackout` (three) and `window-blackout` (four): 13 replays | Passed |
+| 974a1b6 | Seed 65006, with three rounds, two windows and no trial: 18 faults | Passed |
+
+**This is no full campaign.** Only one seed played `total-loss`, and fleets of six stations never meet the slack or the wider broadcast tree.
+
+Reading the changes found no way to a wrong answer or a lost commit. It did find these:
+
+| Found | Now |
+|---|---|
+| A witness announced a root that it learned after a later one, and a busy follower keeps only the last announcement | Fixed in 1a7364c |
+| For a minute after any replay fails, large calls are told that their lane is stuck although another replay moves | **Open**, as an exception to promise 56. To trust such a replay might bring back the syncs that hung after a total loss |
+| A false answer to `holds` makes its station a builder, whose copies are stored unread | No new power, as any station could already send such hints with a vote |
+| During an audit, heads that can't be mended are tried again after a second, where the pause used to grow to eight. Each try may ask all stations | **Open**, and not measured |
+
+| Changed test | As strict as before? |
+|---|---|
+| The choice of the station that keeps its segments (0aca22e) | Yes. Only the set-up differs, and it still demands segments on one disk |
+| What a founder drops (02063f6) | Yes, and mostly stricter: about two fifths must go, not one |
+| The segment that `verify` names (b858649, ae81499) | Not by the first commit, which tried until it passed. With the second, yes, though the first call has 10 s in place of 2 |
+| Ports in turn (cd2a26f) | Yes. No check changed |
+| The wait for a broadcast (e91217b) | **No.** The test supplied the limit itself, and passed with none in the product. Mended in 5378c6f |
