@@ -46,7 +46,26 @@ A lone survey call took 19.0 s in place of 26.5.
 - **Serving copies takes a quarter of a station's CPU,** as much as building. In a profile of run 2, building took 25%, serving copies 25%, storing them 10% and checking them 14%.
 - **Losing a station costs more.** See [the simulator's figures](simulator.md) and [the checker's](promise-checker.md).
 
+## Thirty minutes of calls
+The runs above have two bursts. With 30, on 26 such stations at `ae81499`, **the backlog and the lag both grew**: from no call without a root at a minute's end to 30,
+and from a lag of 49 s to 118. All 348 answers were right. [docs/scale.md](../docs/scale.md#ten-calls-a-minute-for-30-minutes) has the figures. It is one run, and no profile of the CPU was taken, so the cause is not proved.
+
+- **There was little slack to begin with.** The machines were idle for 35% of the first five minutes, and 22 to 30% after that. A station's CPU stayed at 19 to 22 s a minute, and it sent 180 to 210 MB.
+- **Work was also put off past the end.** The mean station used 664 s of CPU during the calls, and 220 s in the six minutes after them. Most of that came after the copies were made, and is probably their checks.
+- **The same calls touch more segments as the atlas grows.** An epoch of 2 million edits changed 6,060 in the twelfth minute, and 8,944 at the end.
+- **From the 16th minute the stage of the indexes often took 56 to 130 s,** where it had taken 10 to 23. That is also when the lag stayed over a minute. In three epochs the median builder
+  had its rows within 15 s and built in 4, and the last ended 41 to 76 s after it. In four others the median builder waited 70 to 103 s for its rows.
+  The last builder was the same station in 7 of the last 17 large stages. One stage has 46 builds for 25 builders, though no epoch was counted as failed.
+- Stations warned seven times of `no recipes from a custodian`, and of nothing else.
+
+A guess to test first: once copies are 30 s old they stop giving way, and then take the core from the builders that every call is waiting for.
+The lag's bound holds back only new epochs, and goes by the median station. The guess fits the times, but a slow machine would explain some of them too.
+
+The run has a flaw. Survey calls ran out of records to correct in the tenth minute, just before the backlog began, and only added records from then on.
+A better one would spread the corrections over all the bursts. It would also read each root's markers during the calls, so that a short retention could be tried.
+
 ## Wrong guesses
+- **That a burst leaves enough of each minute for its copies.** It did for ten minutes. See above.
 - **That putting copies off only moves work.** We concluded that from [the third copy](third-copy.md). It does only move it, but a burst leaves half of each minute idle, and a job no longer waits for the slower of its link and its partner.
 - **That copies could always give way for 30 s.** A custodian learns that a segment is lost by trying to copy it. So calls that waited for a lost segment kept the copier from finding out. It now sees first to builders that are down.
 - **That a custodian knows a good base for a replay.** It knows only its own share. The sequencer now checks the base too, and falls back on the stations' checkpoints.
