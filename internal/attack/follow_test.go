@@ -258,13 +258,21 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 }
 
 // relay gives every station a run, as the one that took it from a boat would.
-func (r *rogue) relay(run signed) {
+func (r *rogue) relay(run signed) { r.relayWith(run.chunks, &run.Info) }
+
+// relayChunks gives every station a run's chunks without its description, so that no inbox lists the run.
+func (r *rogue) relayChunks(run signed) { r.relayWith(run.chunks, nil) }
+
+func (r *rogue) relayWith(chunks []chunk.Chunk, run *history.Info) {
 	for _, at := range r.f.stations {
 		s := must(r.Node.Open(patient, at.target(), link.Method{Name: "relay"}))
-		for _, c := range run.chunks {
+		for _, c := range chunks {
 			check(r.f.t, s.Queue(map[int]any{1: c.Data}))
 		}
-		check(r.f.t, errors.Join(s.Queue(map[int]any{2: run.Info}), s.CloseSend(), swallow(patient, s), s.Close()))
+		if run != nil {
+			check(r.f.t, s.Queue(map[int]any{2: run}))
+		}
+		check(r.f.t, errors.Join(s.CloseSend(), swallow(patient, s), s.Close()))
 	}
 }
 

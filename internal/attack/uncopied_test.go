@@ -72,8 +72,7 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		m.root = must(r.call(first, r.empty)).Root
 		more := names(fmt.Sprint(i, "-"), 20)
 		run := r.start(r.empty, more...)
-		r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
-		r.relay(run)
+		r.relayChunks(run) // so that only the false epoch could settle it
 		var revived atomic.Bool
 		r.Node.Handle(link.Method{Name: "rows"}, func(ctx context.Context, s *link.Stream) error {
 			revived.Store(true)
@@ -102,6 +101,8 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		if root := first.sync(first).Root; root != m.root.Hash.String() {
 			t.Fatalf("after base %d, the root went from %s to %s", i, m.root.Hash, root)
 		}
+		r.answer("in-hand", []record.Writer{run.Writer}) // or the custodians would settle it themselves
+		r.relay(run)
 		check(t, s.Send(epoch.Up{Offer: &offer}))
 		down := outcome(t, s, failing(s, epoch.Broken))
 		if ids = slices.Concat(ids, more); down.Answer == nil {
