@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/prolly"
+	"tidewater/internal/testnet"
 )
 
 func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
@@ -138,7 +139,7 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 	// These are on the roster, and take most of the custody, but fetch nothing.
 	for range 4 {
 		s := f.join("station")
-		s.gate = &gate{Listener: listen()}
+		s.gate = &gate{Listener: testnet.Listen()}
 		check(t, s.gate.Close())
 		check(t, s.enlist(s.addr(), ""))
 		check(t, s.spreadRoster(patient))

@@ -11,9 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater/internal/testnet"
 )
 
 // These tests run whole peers in one process, each with its own folder and real
@@ -117,25 +118,9 @@ func (p *testPeer) adopt(peer *Peer, err error) {
 }
 
 func (p *testPeer) serve(o ServeOptions) *testPeer {
-	p.gate = &gate{Listener: listen(), conns: map[*gatedConn]bool{}}
+	p.gate = &gate{Listener: testnet.Listen(), conns: map[*gatedConn]bool{}}
 	check(p.t, p.Serve(p.gate, o))
 	return p
-}
-
-// Ports are taken in turn from a random start, so that no test takes one whose peer is restarting in another.
-var (
-	firstPort  = rand.Int64N(12000)
-	portsTaken atomic.Int64
-)
-
-// listen picks a port below those that the system gives to outgoing
-// connections, one of which could otherwise take it while its peer restarts.
-func listen() (l net.Listener) {
-	err := errors.ErrUnsupported
-	for tries := 0; err != nil && tries < 100; tries++ {
-		l, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 20000+(firstPort+portsTaken.Add(1))%12000))
-	}
-	return must(l, err)
 }
 
 func (p *testPeer) addr() string { return p.gate.Addr().String() }

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/testnet"
 )
 
 func TestStationsSettleWhatOnePeerMerges(t *testing.T) {
@@ -83,7 +84,7 @@ func TestPaddingIsBoundedByTheUploadAndByALimit(t *testing.T) {
 	t.Parallel()
 	const firstStep, limit, rest = 12 << 10, 448 << 10, 8 << 10
 	const edits = 400 // enough to be sent the first step at once
-	station, l := &testPeer{t: t, dir: t.TempDir()}, listen()
+	station, l := &testPeer{t: t, dir: t.TempDir()}, testnet.Listen()
 	station.adopt(Init(station.dir, 8, station.options()))
 	// The roster has the long way too, or a boat that dials again would take the short one, over which nothing is padded.
 	addr := delayed(t, l.Addr().String(), 4*time.Millisecond)

@@ -2,10 +2,8 @@ package attack
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -16,6 +14,7 @@ import (
 	"tidewater/internal/atlas"
 	"tidewater/internal/history"
 	"tidewater/internal/sheet"
+	"tidewater/internal/testnet"
 )
 
 const segmentBits = 5
@@ -89,17 +88,16 @@ func (p *peer) adopt(opened *tidewater.Peer, err error) {
 
 // serve listens where the peer did before, if it has.
 func (p *peer) serve() *peer {
-	l, err := net.Listen("tcp", cmp.Or(p.addr, anyAddress()))
-	for tries := 0; err != nil && p.addr == "" && tries < 100; tries++ {
-		l, err = net.Listen("tcp", anyAddress())
+	var l net.Listener
+	if p.addr == "" {
+		l = testnet.Listen()
+	} else {
+		l = must(net.Listen("tcp", p.addr))
 	}
-	p.addr = must(l, err).Addr().String()
+	p.addr = l.Addr().String()
 	check(p.t, p.Serve(l, tidewater.ServeOptions{ManualSync: true}))
 	return p
 }
-
-// anyAddress has a port below those of outgoing connections, one of which could otherwise take it during a restart.
-func anyAddress() string { return fmt.Sprint("127.0.0.1:", 10000+rand.N(10000)) }
 
 func (p *peer) reopen() *peer {
 	check(p.t, p.Close())
