@@ -240,6 +240,17 @@ func swallow(_ context.Context, s *link.Stream) error {
 	return err
 }
 
+// putLarge commits enough new records for a large epoch, in which every station has a share.
+func (p *peer) putLarge(prefix string) (ids []string) {
+	var edits strings.Builder
+	ids = names(prefix, 400)
+	for _, id := range ids {
+		fmt.Fprintf(&edits, `{"op":"put","doc":{"occurrenceID":%q,"note":"%06000d"}}`+"\n", id, 0)
+	}
+	must(p.Commit(patient, strings.NewReader(edits.String()), tidewater.CommitOptions{}))
+	return ids
+}
+
 func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 	owners := map[string]owner{
 		"noise": func(ctx context.Context, s *link.Stream, _ *epoch.Order) error { return endless(ctx, s) },
@@ -276,9 +287,19 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			r.answer("seek", true)
 			r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}, "Runs": nil, "Root": false})
 			var ids []string
-			for !asked.Load() {
+			// A small epoch goes to whoever built the segments last, or else to the custodian whose handshake
+			// was quickest. On a busy machine that may never be the rogue, so the last calls are large.
+			const smallCalls, largeCalls = 25, 3
+			for call := 0; !asked.Load(); call++ {
 				more := names(fmt.Sprint(len(ids), "-"), 60)
-				boat.put(more...)
+				switch {
+				case call < smallCalls:
+					boat.put(more...)
+				case call < smallCalls+largeCalls:
+					more = boat.putLarge(fmt.Sprint(len(ids), "-"))
+				default:
+					t.Fatal("the rogue was given no work")
+				}
 				boat.sync(f.stations[1])
 				ids = append(ids, more...)
 			}
@@ -301,11 +322,7 @@ func TestACallWhoseEpochsKeepFailingRunsOutOfTime(t *testing.T) {
 	for _, s := range f.stations {
 		eventually(t, "the stations met", func() bool { return len(must(s.Status(patient)).Stations) == 3 })
 	}
-	var edits strings.Builder // enough for a large epoch, in which every station has a share
-	for _, id := range names("r", 400) {
-		fmt.Fprintf(&edits, `{"op":"put","doc":{"occurrenceID":%q,"note":"%06000d"}}`+"\n", id, 0)
-	}
-	must(boat.Commit(patient, strings.NewReader(edits.String()), tidewater.CommitOptions{}))
+	boat.putLarge("r")
 	ctx, cancel := context.WithTimeoutCause(tidewater.WithTimeout(patient, 12*time.Second), 2*time.Minute, errors.New("it hangs"))
 	defer cancel()
 	if _, err := boat.Sync(ctx, tidewater.SyncOptions{}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
