@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -219,26 +221,41 @@ func TestACollectionSparesTheCheckpoint(t *testing.T) {
 	sequencer.shows(roots[0], want[0])
 }
 
+// entrusted returns the bytes that the stations have built or copied, even those that they had already.
+func (f *fleet) entrusted() (sum int64) {
+	for _, s := range f.stations {
+		sum += s.workingStation().Custody().Entrusted()
+	}
+	return sum
+}
+
 func TestACustodianIsSentOnlyWhatHasChanged(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, 10)
 	f.load(8000)
 	f.awaitAllCopies()
-	received := func() (sum int64) {
+	// Only the packs count. The store's whole size includes its index, which may be saved at any moment.
+	stored := func() (sum int64) {
 		for _, s := range f.stations {
-			sum += s.store.Stats().Bytes
+			for _, path := range must(filepath.Glob(filepath.Join(s.dir, "store", "*.pack"))) {
+				sum += must(os.Stat(path)).Size()
+			}
 		}
 		return sum
 	}
-	before, copied, fetched := received(), f.total("tidewater_custody_copied_segments_total"), f.total("tidewater_custody_fetched_segments_total")
+	before, entrusted := stored(), f.entrusted()
+	copied, fetched := f.total("tidewater_custody_copied_segments_total"), f.total("tidewater_custody_fetched_segments_total")
 	f.stations[0].commit(patch(1, `"count":1`))
 	f.stations[0].sync()
 	f.awaitAllCopies()
 	if n := f.total("tidewater_custody_copied_segments_total") - copied; n != 2*4 || f.total("tidewater_custody_fetched_segments_total") != fetched {
 		t.Errorf("%v segments were copied, not two copies of a document's four", n)
 	}
-	if grown := received() - before; grown > 64<<10 {
+	if grown := stored() - before; grown <= 0 || grown > 64<<10 {
 		t.Errorf("one edit took %d bytes on the three stations", grown)
+	}
+	if sent := f.entrusted() - entrusted; sent > 64<<10 {
+		t.Errorf("one edit had %d bytes built and copied", sent)
 	}
 }
 
@@ -295,21 +312,15 @@ func TestACustodianIsSentOnlyWhatItLacksOfSegmentsThatJoinOrSplit(t *testing.T) 
 			}
 		}
 	}
-	entrusted := func() (sum int64) {
-		for _, s := range f.stations {
-			sum += s.workingStation().Custody().Entrusted()
-		}
-		return sum
-	}
 	for i, edit := range []string{remove(record), put(record)} {
-		was, fetched := entrusted(), f.total("tidewater_custody_fetched_segments_total")
+		was, fetched := f.entrusted(), f.total("tidewater_custody_fetched_segments_total")
 		s.commit(edit)
 		s.sync()
 		f.awaitAllCopies()
 		if got, want := len(segments()), len(before)-1+i; got != want {
 			t.Fatalf("there are %d segments, not %d", got, want)
 		}
-		if sent := entrusted() - was; sent > 32<<10 || f.total("tidewater_custody_fetched_segments_total") != fetched {
+		if sent := f.entrusted() - was; sent > 32<<10 || f.total("tidewater_custody_fetched_segments_total") != fetched {
 			t.Errorf("edit %d had %d bytes built and copied, or left segments to a repair pass", i, sent)
 		}
 	}
