@@ -158,22 +158,15 @@ func (cu *Custodian) replayHead(ctx context.Context, h chunk.Hash) bool {
 type datedRoot struct {
 	history.Named
 	stamp history.Stamp
-	empty bool
 }
 
 func (cu *Custodian) dated(named history.Named) datedRoot {
-	return datedRoot{named, cu.db.Kin().Pedigrees.Of(named.Hash).Own, named.Hash == cu.db.Empty().Hash}
+	return datedRoot{named, cu.db.Kin().Pedigrees.Of(named.Hash).Own}
 }
 
 // byAge orders roots as they were published, as far as that is known. Their times are in whole seconds.
-// The empty root comes first whatever its time, as it is the costliest base for a replay.
 func byAge(a, b datedRoot) int {
-	switch {
-	case a.empty && !b.empty:
-		return -1
-	case b.empty && !a.empty:
-		return 1
-	case a.stamp.Line == b.stamp.Line && a.stamp.N > 0:
+	if a.stamp.Line == b.stamp.Line && a.stamp.N > 0 {
 		return cmp.Compare(a.stamp.N, b.stamp.N)
 	}
 	return cmp.Compare(a.Time, b.Time)
