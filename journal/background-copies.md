@@ -58,8 +58,14 @@ and from a lag of 49 s to 118. All 348 answers were right. [docs/scale.md](../do
   The last builder was the same station in 7 of the last 17 large stages. One stage has 46 builds for 25 builders, though no epoch was counted as failed.
 - Stations warned seven times of `no recipes from a custodian`, and of nothing else.
 
-A guess to test first: once copies are 30 s old they stop giving way, and then take the core from the builders that every call is waiting for.
-The lag's bound holds back only new epochs, and goes by the median station. The guess fits the times, but a slow machine would explain some of them too.
+**One saturated station set the pace.** From about the 24th minute to the 30th, the station that was most often last had no idle time at all, while another that we sampled was idle for a third of it.
+It sent about half as much again, and had 320 to 390 segments of each stage of the indexes where the other had 220 to 300. Two things keep such a station behind, going by the code:
+
+- Jobs are shared out by rows, and nothing tells the sequencer that a station is short of time. Serving the copies of what it builds is not counted either.
+- Once copies are 30 s old they stop giving way, and then they starve the jobs. A job yields its core after each leaf, so that small calls get through, and a copy yields only when it is preempted.
+  That station took 68 s to build 15,000 rows, at a time when it was sending 5 MB a second.
+
+Letting jobs go first would only move the wait to its copies, as it has no time to spare. The next thing to try is to give less to a station that was last in the stage before. That was not built.
 
 The run has a flaw. Survey calls ran out of records to correct in the tenth minute, just before the backlog began, and only added records from then on.
 A better one would spread the corrections over all the bursts. It would also read each root's markers during the calls, so that a short retention could be tried.
