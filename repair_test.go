@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -409,5 +410,31 @@ func TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots(t *test
 	}
 	if asked.store.Has(older) {
 		t.Error("the repair went on to an older root")
+	}
+}
+
+// A station whose clock was set back retains hundreds of roots that the others have let go. When its share
+// grew, it searched for the segments of one after the other, for 5 s each, before it asked whether they were retained.
+func TestARootThatTheOthersHaveCollectedIsGivenUpWithoutASearch(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	f.load(10)
+	f.awaitAllCopies()
+	keeper, other := f.stations[0], f.stations[1]
+	head, lost := keeper.workingStation().Head(), prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, keeper.store, keeper.store, chunk.Hash{}, []prolly.Subtree{lost})), head.Log)
+	var b chunk.Batch
+	history.Names{Store: other.store}.Set(&b, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Collected: true})
+	check(t, other.store.Apply(&b))
+	searches := other.usage("seek").Calls
+
+	keeper.retainSegment(lost, time.Now().Add(time.Hour))
+	keeper.workingStation().Custody().Damaged()
+	eventually(t, "the root was given up", func() bool {
+		named, _, err := history.Names{Store: keeper.store}.Get(root.Hash)
+		return must(named, err).Collected
+	})
+	if n := other.usage("seek").Calls - searches; n > 0 {
+		t.Errorf("its segment was searched for %d times", n)
 	}
 }

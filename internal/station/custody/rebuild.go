@@ -66,7 +66,7 @@ func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, erro
 	asking.SetLimit(rootsAtOnce)
 	for i, g := range gaps {
 		asking.Go(func() (err error) {
-			if !slices.Contains(wanted, g.root) && errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(g.root)), atlas.ErrCollected) {
+			if !slices.Contains(wanted, g.root) && cu.othersHaveCollected(ctx, g.root) {
 				collected[i], _, err = history.Names{Store: cu.store}.Get(g.root)
 			}
 			return err
@@ -77,6 +77,19 @@ func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, erro
 		return 0, err
 	}
 	return cu.db.GiveUp(collected...)
+}
+
+func (cu *Custodian) othersHaveCollected(ctx context.Context, root chunk.Hash) bool {
+	return errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(root)), atlas.ErrCollected)
+}
+
+// isAbandoned reports whether a root is collected, or will be given up if it has a gap.
+func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
+	if named, _, _ := (history.Names{Store: cu.store}).Get(root); named.Collected {
+		return true
+	}
+	wanted, err := cu.wanted(ctx)
+	return err == nil && !slices.Contains(wanted, root) && cu.othersHaveCollected(ctx, root)
 }
 
 // isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.

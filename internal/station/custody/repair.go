@@ -260,7 +260,7 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 		p.copier.await(ctx, h) // fetching here costs both ends several times as much
 	}
 	segments, added, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
-	failure = p.searchAfter(failure, h, func() (err error) {
+	failure = p.searchAfter(ctx, failure, h, func() (err error) {
 		segments, added, err = p.listLacking(ctx, p.reader, h, true)
 		return err
 	})
@@ -281,11 +281,8 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 }
 
 // searchAfter runs search if the likely holders of part of a root have left a failure, and returns what remains of that.
-func (p *pass) searchAfter(failure error, root chunk.Hash, search func() error) error {
-	if !errors.Is(failure, op.ErrUnreachable) || p.vain.Load() >= maxVainSearches {
-		return failure
-	}
-	if named, _, _ := (history.Names{Store: p.store}).Get(root); named.Collected {
+func (p *pass) searchAfter(ctx context.Context, failure error, root chunk.Hash, search func() error) error {
+	if !errors.Is(failure, op.ErrUnreachable) || p.vain.Load() >= maxVainSearches || p.isAbandoned(ctx, root) {
 		return failure
 	}
 	if failure = search(); failure != nil {
@@ -298,7 +295,7 @@ func (p *pass) searchAfter(failure error, root chunk.Hash, search func() error) 
 // not get. It first takes all that the likely holders have, so that what is lost holds up nothing else.
 func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
 	lacking, failure = p.fetchFromLikely(ctx, segments)
-	failure = p.searchAfter(failure, root, func() (err error) {
+	failure = p.searchAfter(ctx, failure, root, func() (err error) {
 		lost := len(p.Locate(ctx, lacking))
 		if lost > 0 && !errors.Is(failure, exchange.ErrLate) && p.replayHead(ctx, root) || lost < len(lacking) {
 			if lacking, err = p.fetchFromLikely(ctx, lacking); !errors.Is(err, op.ErrUnreachable) {
