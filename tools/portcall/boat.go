@@ -28,6 +28,7 @@ type boat struct {
 	query   survey.Filter
 
 	began, synced time.Time // of its sync
+	onRoot        func()    // if set, called when its sync has succeeded
 }
 
 func (t *boat) answerPath() string { return t.Dir + ".answer" }
@@ -143,6 +144,9 @@ func (b *bench) makeCall(ctx context.Context, t *boat) error {
 	}
 	t.synced = time.Now()
 	t.SyncLink = t.machine.Traffic().Since(traffic)
+	if t.onRoot != nil {
+		t.onRoot()
+	}
 	if err := t.Query(ctx, synced.Root, t.query, answer); err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func TestARunAndItsReuse(t *testing.T) {
 		if r.EarlierWaves != earlier || len(r.Calls) != 2 {
 			t.Fatalf("run %d reports %+v", earlier+1, r)
 		}
+		checkShoreCosts(t, r)
 		for _, c := range r.Calls {
 			if c.Results == 0 || c.Link.Up.Bytes < c.SyncSent || c.Link.Down.Bytes == 0 || c.Floor == 0 {
 				t.Errorf("implausible figures: %+v", c)
@@ -56,7 +57,26 @@ func TestARunAndItsReuse(t *testing.T) {
 	}
 }
 
+func checkShoreCosts(t *testing.T, r savedReport) {
+	t.Helper()
+	w := r.Waves[0]
+	var sent, toBoats int64
+	for _, s := range w.Stations {
+		sent += s.SentBytes
+	}
+	for _, c := range r.Calls {
+		toBoats += c.Link.Down.Bytes
+	}
+	if w.UntilRoot.BetweenStations <= 0 || w.UntilRoot.BetweenStations > w.InAll.BetweenStations || w.UntilRoot.CPU > w.InAll.CPU {
+		t.Errorf("the cost until the root is %+v, and in all %+v", w.UntilRoot, w.InAll)
+	}
+	if w.InAll.BetweenStations > sent-toBoats/2 {
+		t.Errorf("of %d bytes that stations sent, %d went to boats, but %d count as between stations", sent, toBoats, w.InAll.BetweenStations)
+	}
+}
+
 type savedReport struct {
+	Waves        []waveReport
 	EarlierWaves int `json:"earlier_waves"`
 	Calls        []call
 	Periods      []period

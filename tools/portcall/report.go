@@ -41,7 +41,15 @@ type waveReport struct {
 	MachineBusy  float64         `json:"machine_busy"`  // fraction of all cores, during the calls
 	EmulatorCPU  float64         `json:"emulator_cpu_seconds"`
 	Killed       string          `json:"killed,omitempty"`
-	Stations     []stationReport `json:"stations"` // until quiet
+	Stations     []stationReport `json:"stations"`   // until quiet
+	UntilRoot    shoreCost       `json:"until_root"` // until the last large call's sync ended
+	InAll        shoreCost       `json:"in_all"`     // until quiet
+}
+
+// A shoreCost is the work of all stations together, from link up until some moment.
+type shoreCost struct {
+	CPU             float64 `json:"cpu_seconds"`
+	BetweenStations int64   `json:"bytes_between_stations"`
 }
 
 type stationReport struct {

@@ -166,6 +166,10 @@ func (r *report) printShore(w io.Writer) {
 			fmt.Fprintf(w, "; killed %s", wave.Killed)
 		}
 		fmt.Fprintln(w)
+		if wave.UntilRoot != (shoreCost{}) {
+			fmt.Fprintf(w, "  until the last root\t%.1f CPU s and %.0f MB between stations, of %.1f and %.0f in all\n",
+				wave.UntilRoot.CPU, mb(wave.UntilRoot.BetweenStations), wave.InAll.CPU, mb(wave.InAll.BetweenStations))
+		}
 	}
 	if l := r.Load; l != nil {
 		fmt.Fprintf(w, "the load before\t%.0f s, %.0f CPU s, peak %.0f MiB, %.0f bytes a record on all disks\n",

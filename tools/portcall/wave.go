@@ -9,6 +9,7 @@ import (
 	"log"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/tools/internal/fleet"
@@ -43,6 +44,7 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 
 	log.Printf("wave %d: links up", number+1)
 	meter := startMeter(&b.shore)
+	meter.watchBoats(afloat.machines)
 	result, err := b.burst(ctx, boats, meter)
 	if err != nil {
 		return err
@@ -53,7 +55,7 @@ func (b *bench) runWave(ctx context.Context, number int) (err error) {
 	}
 	// The stations' work is counted to its end, before the checks add queries of their own.
 	_, unsettled := b.shore.AwaitReplicated(ctx, b.timeout)
-	result.QuietSeconds, result.Stations = time.Since(meter.start).Seconds(), meter.read()
+	result.QuietSeconds, result.Stations, result.InAll = time.Since(meter.start).Seconds(), meter.read(), meter.cost()
 	b.report.Waves = append(b.report.Waves, result)
 	if err := errors.Join(b.checkAll(ctx, wave, afloat.Fleet, boats), unsettled); err != nil {
 		return err
@@ -139,6 +141,14 @@ func (b *bench) burst(ctx context.Context, boats []*boat, meter *meter) (result 
 
 	machine := readMachine()
 	var calls, killer sync.WaitGroup
+	var roots atomic.Int64
+	for _, t := range boats[:b.Boats] {
+		t.onRoot = func() {
+			if roots.Add(1) == int64(b.Boats) {
+				result.UntilRoot = meter.cost()
+			}
+		}
+	}
 	for i, t := range boats {
 		calls.Go(func() {
 			if t.Small {
