@@ -17,6 +17,7 @@ import (
 // flight to make its own lost segments, and then usually finds that nothing is left to do.
 //
 // Replays run side by side, and one that starts from another's segments waits for them like any epoch.
+// Only large ones run one at a time, in the order in which they were asked for.
 
 // replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
@@ -54,17 +55,24 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 
 func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
 
-// yieldsTo reports whether a replay from scratch should wait for another. Its asker may have lost its disk, and the others
+// yields reports whether a replay is from scratch and should wait for another. Its asker may have lost its disk, and the others
 // know of a shorter way. But it doesn't wait for later ones, which may keep failing for want of its own segments.
-func (r *replay) yieldsTo(other *replay) bool {
-	return !fromScratch(other) && other.asked <= r.asked+replayDelay
+func (s *Sequencer) yields(r *replay) bool {
+	return fromScratch(r) && slices.ContainsFunc(s.replays, func(other *replay) bool { return !fromScratch(other) && other.asked <= r.asked+replayDelay })
 }
 
 // holdsBack reports whether some published epoch, or another large replay, may yet save a replay its work.
 // A small replay doesn't wait for the epochs that have been revived, as they may start from its segments.
 func (s *Sequencer) holdsBack(r *replay) bool {
-	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted }) ||
-		r.large && slices.ContainsFunc(s.replaying(), func(f *flight) bool { return f.large })
+	return slices.ContainsFunc(s.mending, func(f *flight) bool { return r.large || !f.adopted }) || r.large && !s.hasTurn(r)
+}
+
+// hasTurn reports whether no large replay is running, or is waiting ahead of this one. Without that order, those that
+// fail for want of a waiting one's segments would be asked for again, and could take its turn for ever.
+func (s *Sequencer) hasTurn(r *replay) bool {
+	earlier := s.replays[:slices.Index(s.replays, r)]
+	return !slices.ContainsFunc(s.replaying(), func(f *flight) bool { return f.large }) &&
+		!slices.ContainsFunc(earlier, func(other *replay) bool { return other.large && !s.yields(other) })
 }
 
 func (s *Sequencer) isRemembered(seg prolly.Subtree) bool {
@@ -101,7 +109,7 @@ func (s *Sequencer) replay() {
 		case f != nil || s.now < r.due:
 		case s.holdsBack(r):
 			r.due = s.now + epoch.TickInterval
-		case fromScratch(r) && slices.ContainsFunc(s.replays, r.yieldsTo):
+		case s.yields(r):
 			r.due = s.now + replayDelay
 		default:
 			s.flights++
