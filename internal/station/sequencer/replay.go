@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/assembler"
@@ -18,6 +19,9 @@ import (
 //
 // Replays run side by side, and one that starts from another's segments waits for them like any epoch.
 // Only large ones run one at a time, in the order in which they were asked for.
+//
+// Stations that ask for one root share one replay, from the base that one of them named. That station knows only that its own
+// share of the base is whole. So a failure is no answer to those that named other bases, and theirs are tried in turn.
 
 // replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
@@ -28,17 +32,23 @@ const doubtTime = time.Minute
 
 type replay struct {
 	epoch.Replay
-	askers []member.ID
+	askers []asker    // oldest first
 	asked  epoch.Time // first
 	due    epoch.Time
 	large  bool    // as its last plan showed
 	flight *flight // nil until it starts
+	again  bool    // another base has failed, so this one is not exchanged for a better
+}
+
+type asker struct {
+	id   member.ID
+	base history.Root
 }
 
 // askReplay takes a station's request, in place of its last.
 func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 	for _, r := range s.replays {
-		r.askers = slices.DeleteFunc(r.askers, func(id member.ID) bool { return id == from })
+		r.askers = slices.DeleteFunc(r.askers, func(a asker) bool { return a.id == from })
 	}
 	i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.Root == asked.Root })
 	if i < 0 {
@@ -47,10 +57,10 @@ func (s *Sequencer) askReplay(from member.ID, asked epoch.Replay) {
 			s.replays[i].due = s.now + replayDelay
 		}
 	}
-	if r := s.replays[i]; r.flight == nil && fromScratch(r) {
+	if r := s.replays[i]; r.flight == nil && fromScratch(r) && !r.again {
 		r.Base = asked.Base
 	}
-	s.replays[i].askers = append(s.replays[i].askers, from)
+	s.replays[i].askers = append(s.replays[i].askers, asker{from, asked.Base})
 }
 
 func fromScratch(r *replay) bool { return r.Base.Log.IsZero() }
@@ -102,7 +112,7 @@ func (s *Sequencer) replay() {
 			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
-			s.endReplay(r, f.failed().Why)
+			s.failReplay(r, f.failed().Why)
 			s.doubtUntil = s.now + doubtTime
 		case f != nil && f.assembler == nil && s.now >= s.doubtUntil:
 			s.remade = s.now
@@ -154,9 +164,18 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	}
 }
 
+// failReplay answers the stations that named a replay's base. The others go to the back of the queue, with the base of the first.
+func (s *Sequencer) failReplay(r *replay, why string) {
+	others := slices.DeleteFunc(slices.Clone(r.askers), func(a asker) bool { return a.base == r.Base })
+	r.askers = slices.DeleteFunc(r.askers, func(a asker) bool { return a.base != r.Base })
+	if s.endReplay(r, why); len(others) > 0 {
+		s.replays = append(s.replays, &replay{Replay: epoch.Replay{Base: others[0].base, Root: r.Root}, askers: others, asked: s.now, again: true})
+	}
+}
+
 func (s *Sequencer) endReplay(r *replay, err string) {
-	for _, id := range r.askers {
-		s.send(id, epoch.Down{Replayed: &epoch.Replayed{Root: r.Root.Hash, Err: err}})
+	for _, a := range r.askers {
+		s.send(a.id, epoch.Down{Replayed: &epoch.Replayed{Root: r.Root.Hash, Err: err}})
 	}
 	if s.replays = slices.DeleteFunc(s.replays, func(other *replay) bool { return other == r }); r.flight != nil {
 		s.end(r.flight)
