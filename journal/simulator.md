@@ -314,3 +314,36 @@ The columns are five bursts a minute apart (6 fleets of 26 stations, 2 of 250), 
 - The loss of the sequencer first seemed to be mended by the copied roots alone, as no moment in the test fell between a vote and its copies. A change elsewhere moved the moments.
 - A long pull of rows showed no progress in the simulator, so huge backlogs stalled falsely. Once it did, one seed spent ten minutes pulling with idle cores, and seemed stuck. Such pulls now count as work.
 - In the cost model, copies first starved the jobs, and epochs failed under a backlog. That was the model's doing: it put their packets first, and reported progress only after a whole segment.
+
+## Replays that never got their turn
+
+**Problem.** Seed 80286 at `72cd14d` had a call that never ended. Once that was mended, so had seed 95935, for another reason. In both, a run of wiped
+disks had taken every copy of some segments, and a replay that would have made them again was asked for but never run. Both faults were the sequencer's. The simulator and its checks were not changed.
+
+| Seed | Cause | Fix | Scenario |
+|---|---|---|---|
+| 80286 | One large replay runs at a time, and whichever was planned first went next. Two stations asked for replays from a checkpoint that had lost a segment. Each failed after about 24 s and was asked for again, 68 times in all. Four other stations waited for the replay of an older root, which was the way to that segment | Large replays run in the order in which they were asked for | `large-replays` |
+| 95935 | Five stations asked for one root. Three named the empty root as the base, and two named a root of which they had their own shares, but which had lost other segments. The shared replay took that base as the better one, and all five heard of its failure. So the three never got as far as asking for the base itself | A failure answers only those that named the base. The others go to the back of the queue, and their bases are tried in turn | `failed-base` |
+
+Calm begins at 120 s. The head of seed 80286 is now whole again at 281 s, and that of seed 95935 at 150 s.
+
+| Other options | Why not |
+|---|---|
+| A large replay that only waits for old segments holds back no other | That also mends seed 80286, with the head whole at 217 s. But replays that fail in any other way could still take every turn. With both changes the time is the same 217 s, which did not seem worth a second rule |
+| After a failure, the sequencer replays from the first commit unasked | Not tried. A group that is down for a minute would have the whole atlas sorted again, and a custodian asks for that only on better evidence |
+
+**Real stations** run the same sequencer, and choose a base by their own share too, so they had both faults. They also have a way out that the simulator lacks:
+a custodian whose replay fails rebuilds its segments alone from all commits. By the code, the faults would thus have cost them such rebuilds, and a wait of 15 minutes first
+if any station was down. That was not shown with real processes. Package `custody` was not changed.
+
+**What is left.** A large replay still waits for each failing one ahead of it, about 24 s apiece. A station may hear of a failure, and so begin a rebuild, only after
+the other askers' bases have been tried. And if every base that is named has lost segments which nobody asks for, only the rebuild helps. No seed has shown that.
+
+| Code | Seeds | Faults of stations and links | Violations |
+|---|---|---|---|
+| `72cd14d` | 81,000 to 83,499 | 139,109 | None |
+| With the first fix | 81,000 to 95,999 | 828,975 | Seed 95935, which fails at `72cd14d` too |
+| With both (`f89657f`) | 81,000 to 96,999 | 886,511 | None |
+
+The last run also had 1,974,038 faults of single messages and actions. It checked 532,541 roots and 58,831 replays, and 1,134,483 calls were answered.
+Each bug showed in one seed of many thousands, so the 2,500 seeds of the first row say little.
