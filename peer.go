@@ -178,8 +178,10 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	if p.directory = directory.New(p.x); p.isStation() {
 		p.directory.Serve(func() ([]member.Member, error) { return custody.Joined(p.store) })
 	}
+	space := sheet.NewSpace(filepath.Join(dir, "scratch"), sortBytes)
+	space.Generous = p.isStation() // a boat holds its sorted edits until it next calls
 	cfg := atlas.Config{
-		Store: p.store, Space: sheet.NewSpace(filepath.Join(dir, "scratch"), sortBytes), Bits: self.SegmentBits(),
+		Store: p.store, Space: space, Bits: self.SegmentBits(),
 		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(),
 		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}

@@ -205,12 +205,9 @@ func TestSmallSetsMakeNoFile(t *testing.T) {
 	}
 }
 
-func TestRowsThatFitTheBudgetMakeNoFile(t *testing.T) {
+func TestOnlyAGenerousSpaceKeepsFullBuffersInMemory(t *testing.T) {
 	// Each value comes three times. Held once, they fill more than one buffer, and less than half the budget.
 	const values, size = 3 * maxBuffer / 2 >> 12, 1 << 12
-	sp := newSpace(t, 4*maxBuffer)
-	s := sp.NewSet()
-	defer s.Close()
 	var rows []row
 	for i := range values {
 		value := fmt.Append(make([]byte, size), i)
@@ -218,12 +215,18 @@ func TestRowsThatFitTheBudgetMakeNoFile(t *testing.T) {
 			rows = append(rows, row{fmt.Append(nil, prefix, i), value})
 		}
 	}
-	if write(t, s, rows); len(files(sp)) > 0 {
-		t.Error("rows went to disk")
+	for _, generous := range []bool{true, false} {
+		sp := newSpace(t, 4*maxBuffer)
+		sp.Generous = generous
+		s := sp.NewSet()
+		defer s.Close()
+		if write(t, s, rows); (len(files(sp)) == 0) != generous {
+			t.Errorf("a space with Generous %t made %d files", generous, len(files(sp)))
+		}
+		it := s.Read(nil, nil)
+		defer it.Close()
+		expect(t, it, rows)
 	}
-	it := s.Read(nil, nil)
-	defer it.Close()
-	expect(t, it, rows)
 }
 
 func TestReaderOutlivesItsSet(t *testing.T) {

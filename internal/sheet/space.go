@@ -28,6 +28,10 @@ const (
 
 // A Space is a memory budget and a scratch folder that sets share.
 type Space struct {
+	// Generous keeps full buffers in memory while the budget allows. That saves CPU where sets are short-lived,
+	// as a station's are. It must be set before the space is used.
+	Generous bool
+
 	dir    string
 	memory int64
 
@@ -62,7 +66,7 @@ func (sp *Space) mustSpill(size int64) bool {
 
 // canSpare reports whether a full buffer can stay in memory without making the writers' next ones smaller.
 func (sp *Space) canSpare(size int64) bool {
-	return sp.memory-sp.resident.Load()-size >= sp.writers.Load()*maxBuffer
+	return sp.Generous && sp.memory-sp.resident.Load()-size >= sp.writers.Load()*maxBuffer
 }
 
 // admit reserves room for a resident sheet, if it may have it.

@@ -37,6 +37,7 @@ func (b *bench) merge(ctx context.Context) error {
 	}
 	defer store.Close()
 	space := sheet.NewSpace(filepath.Join(b.peer.Dir, "scratch"), 160<<20)
+	space.Generous = true // as on a station
 	db, err := atlas.Open(ctx, atlas.Config{Store: store, Space: space, Bits: self.SegmentBits(), Signer: signer{self}, Ashore: true})
 	if err != nil {
 		return err
