@@ -62,6 +62,10 @@ type peer struct {
 
 func newFleet(t *testing.T, stations int) *fleet {
 	t.Parallel()
+	return startFleet(t, stations)
+}
+
+func startFleet(t *testing.T, stations int) *fleet {
 	founder := &peer{t: t, dir: t.TempDir()}
 	founder.adopt(tidewater.Init(founder.dir, segmentBits, tidewater.Options{}))
 	f := &fleet{t: t, stations: []*peer{founder.serve()}}

@@ -271,41 +271,60 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 	}
 	for name, build := range owners {
 		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, 3)
-			boat, reader := f.join("boat"), f.join("reader")
-			r := f.enlist()
-			asked := r.work(build)
-			// It takes copies as if it were sound.
-			for _, method := range []string{"copy", "relay"} {
-				r.Node.Handle(link.Method{Name: method}, swallow)
-			}
-			for _, method := range []string{"walk", "walk.bulk", "stock"} {
-				r.Node.Handle(link.Method{Name: method}, endless)
-			}
-			r.answer("vote", map[string]any{"Counts": true, "Beyond": []history.Root{{}}, "Stuck": false, "Lives": nil})
-			r.answer("runs", []history.Info{{Writer: record.Writer{1}, First: 1, Last: math.MaxUint64}})
-			r.answer("seek", true)
-			r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}, "Runs": nil, "Root": false})
-			var ids []string
-			// A small epoch goes to whoever built the segments last, or else to the custodian whose handshake
-			// was quickest. On a busy machine that may never be the rogue, so the last calls are large.
-			const smallCalls, largeCalls = 25, 3
-			for call := 0; !asked.Load(); call++ {
-				more := names(fmt.Sprint(len(ids), "-"), 60)
-				switch {
-				case call < smallCalls:
-					boat.put(more...)
-				case call < smallCalls+largeCalls:
-					more = boat.putLarge(fmt.Sprint(len(ids), "-"))
-				default:
-					t.Fatal("the rogue was given no work")
+			t.Parallel()
+			// A small epoch goes to whoever built the segments last, or else to the nearest custodian.
+			// Distance is measured once, so a busy machine can leave the rogue without work in that fleet for good.
+			for range 8 {
+				if callUntilAsked(startFleet(t, 3), build) {
+					return
 				}
-				boat.sync(f.stations[1])
-				ids = append(ids, more...)
 			}
-			reader.holds(reader.sync(f.stations[2]).Root, ids...)
+			t.Fatal("the rogue was given no work")
 		})
 	}
+}
+
+// callUntilAsked enlists a rogue that builds in the given way, makes small calls until it has been given
+// work, and checks their outcome. It reports false if the rogue had none in 25 calls.
+func callUntilAsked(f *fleet, build owner) bool {
+	boat, reader := f.join("boat"), f.join("reader")
+	r := f.enlist()
+	r.awaitPing(f.stations[0])
+	asked := r.work(build)
+	// It takes copies as if it were sound.
+	for _, method := range []string{"copy", "relay"} {
+		r.Node.Handle(link.Method{Name: method}, swallow)
+	}
+	for _, method := range []string{"walk", "walk.bulk", "stock"} {
+		r.Node.Handle(link.Method{Name: method}, endless)
+	}
+	r.answer("vote", map[string]any{"Counts": true, "Beyond": []history.Root{{}}, "Stuck": false, "Lives": nil})
+	r.answer("runs", []history.Info{{Writer: record.Writer{1}, First: 1, Last: math.MaxUint64}})
+	r.answer("seek", true)
+	r.answer("holds", map[string]any{"Segments": []int{-1, math.MaxInt32}, "Runs": nil, "Root": false})
+	var ids []string
+	var wasAsked bool
+	for call := 0; call < 25 && !wasAsked; call++ {
+		more := names(fmt.Sprint(len(ids), "-"), 60)
+		boat.put(more...)
+		boat.sync(f.stations[1])
+		ids, wasAsked = append(ids, more...), asked.Load()
+	}
+	reader.holds(reader.sync(f.stations[2]).Root, ids...)
+	return wasAsked
+}
+
+// awaitPing waits until a station has dialled the rogue. Until then it takes a whole TLS handshake for the distance between them.
+func (r *rogue) awaitPing(from *peer) {
+	var pinged atomic.Bool
+	id := must(r.Node.Connect(patient, from.target())).ID
+	r.Node.Handle(link.Method{Name: "ping"}, func(_ context.Context, s *link.Stream) error {
+		if s.Peer().ID == id {
+			pinged.Store(true)
+		}
+		return s.Send(pingOf(nil))
+	})
+	eventually(r.f.t, "the station pinged the rogue", pinged.Load)
 }
 
 // Each new attempt at such a call is at first getting somewhere, for all that the stations can tell.
