@@ -23,6 +23,12 @@ FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./
 THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
+# The root package's tests with the most stations or records. The race detector makes them many times
+# as costly, and smaller tests take the same code through it. `go test -race -timeout 1h .` races them too.
+TOO_LARGE_TO_RACE = ASmallCallCostsEachStation|InALargeFleetAllCopies|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
+	ALargeEpochThatIsLost|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop
+# The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
+TEST = go test -vet=off -timeout 30m
 # Compiles packages and their tests, and seldom stops to collect garbage.
 COMPILE = GOGC=off GOMEMLIMIT=700MiB go list -export -test -f '{{/* nothing */}}'
 # Large libraries in which the tests spend little time. Without inlining they compile a third faster.
@@ -48,17 +54,18 @@ test-compile:
 
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
-	CGO_ENABLED=1 go test -vet=off -race $(RACED)
-	CGO_ENABLED=1 go test -vet=off -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
+	CGO_ENABLED=1 $(TEST) -race -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
+	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
 
-# These tests run the binary, so the race detector would see only the tool.
+# The tools' tests run the binary, so the race detector would see only the tool.
 test-fleets:
 	@$(MAKE) --no-print-directory test-page
-	go test -vet=off $(FLEETS)
+	$(TEST) $(FLEETS)
+	$(TEST) -run '$(TOO_LARGE_TO_RACE)' .
 
 test-rest:
 	@nice -n 19 $(MAKE) --no-print-directory lint
-	nice -n 19 go test -vet=off $(THE_REST)
+	nice -n 19 $(TEST) $(THE_REST)
 
 # The web page, in a real browser against real peers.
 test-page: test-tools build
