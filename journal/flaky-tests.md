@@ -31,12 +31,14 @@ Accepting any right root was passed over. It would not have caught the second bu
 ## A rogue that got no work
 A small epoch goes to whoever holds the old segments, and then to the nearest custodian. Distance is measured in the handshake, in steps of 20 ms, and
 a busy machine made it anything up to 380 ms. Of the 20 cases that reached the rogue within 41 calls, 18 did so in the first and two in the 21st.
-After 25 small calls the test now makes a large one, in which every station has a share. It fails if three of those don't reach the rogue. One always has.
+The first fix made a large call after 25 small ones, which was [looser](#a-separate-check-of-the-changed-tests). The test now starts another fleet instead, and fails if
+eight miss the rogue. The rogue also waits to be pinged before it attaches. The sequencer has then timed a TCP connection to it, and not only a whole TLS handshake.
 
 ## A replay from the empty root
 Roots without a common sequencer's stamp are ordered by their times, which are in whole seconds. If an atlas was made and loaded within one second, a station
 could take the empty root for the newest base of a replay. That gives the right segments, at the greatest cost, so the rebuild that the test waits for never came.
-The empty root now sorts first. The test is unchanged.
+The fix that stayed is `bf3f086`, which takes the root that holds the others, whichever they are. `05ea5e6` sorted the empty root first, and was reverted
+as a narrower duplicate. The table's 0 of 88 is for that one; with `bf3f086`, [48 of 48 passed](recovering-from-a-loss.md#bugs-and-wrong-guesses). The test is unchanged.
 
 ## One edit that took 270 KB
 The test measured whole stores. The first scrub, 10 s after a store opens, saves its index, which added 246 KB for the chunks of the load. The edit itself takes 24 KB.
@@ -48,6 +50,27 @@ The attack tests drew ports at random from a range that overlapped with that of 
 That this caused the one failure is likely, but was not shown. `internal/testnet` now hands out ports in turn, on a loopback address of each process's own.
 A wrong guess was that a node could finish closing before its listener had: listening again at once worked 20,000 times of 20,000.
 
-## What is left
-The root package has outgrown [its budget](make-test.md). Under the race detector, on two cores of a busy machine, 73 of its tests had ended after 15 minutes, and `go test`
-gives up after ten. The test of a small call's cost with fifteen times the segments took 281 s. With less than two cores to itself, it twice ran out of its two minutes for the copies.
+## A separate check of the changed tests
+Five changed tests were checked apart from the work that changed them, by running the versions before and after against deliberate bugs.
+
+| Commit | Was the test wrong before? | Deliberate bug | Before | After |
+|---|---|---|---|---|
+| `f1114b9` | Yes: it took a right root from an inbox for a false one | A job's name lacks its old segments | Fails | Fails |
+| | | A revived epoch's root becomes the tip | Fails | Fails, as the call can't be settled |
+| `dcd98da` | Yes: it counted the index of the load against one edit | Each batch of marks writes 39 KB more | Fails | Fails |
+| | | A copy doesn't name the old segments | Passes | Fails |
+| `93f77d9` | Yes: it had no end if the rogue got no work | A small job is never given up, and the rogue is far away | Not tried | **Passes** |
+| `f24534b` | Yes: it asked for what [storage.md](../docs/storage.md) rules out, the rewrite of a larger disk's pack | A collection stores the top trees that it lacks | Fails | Fails |
+| `5378c6f` | Yes: it supplied the limit that it tested | The wait has no limit, or no slack for silence | Not tried | Fails for each |
+
+Four are as strict as they were, or stricter. `93f77d9` was looser: the test used to pass only once a small epoch had reached the rogue, and now a large one would do.
+That is required again, and the test fails with that bug. The case that `f24534b` no longer meets is in `TestCollectLeavesAPackThatItHasNoRoomToRewrite`.
+
+Two changes to the product were read for ways to lose data, and none was found.
+
+- **`7d9ec76`, repairs are not reported to other stations.** A station gives up a copy only when its custodians say that they have theirs, or when no retained root has it.
+  Neither depends on the report, and the repairing station still asks for its heads and checkpoint to be retained. So a repair can only miss a root that has expired.
+  Its own collection still spares what it has fetched, which `TestACollectionSparesWhatWorkUnderWayHasPut` now shows. Shelving the fetched runs is still ordinary
+  work, so one slow batch of runs does hold the others' cut-offs back. That costs only space.
+- **`c5ce812`, packs within the reserve.** A refused rewrite touches no pack. The second ingest writes the same keys and values as the first, from a layer that
+  can't change meanwhile, so it does no harm if the first took effect after all. If both fail, the store is as it was after one failure before.
