@@ -14,7 +14,7 @@ build: web
 web:
 	@web/fetch-libraries
 
-# make test has to fit in ten minutes on two cores, much of which goes on compiling. So all but
+# make test aims at ten minutes on two cores, much of which goes on compiling. So all but
 # the race detector share one build of everything, and work that only computes runs at a low
 # priority, in the time that the tests of live peers spend waiting. See journal/make-test.md.
 RACED    = . ./cmd/... $(addprefix ./internal/,api attack chunk control directory exchange fetch link member nodebatch op sheet station) \
