@@ -425,16 +425,37 @@ func TestARootThatTheOthersHaveCollectedIsGivenUpWithoutASearch(t *testing.T) {
 	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, keeper.store, keeper.store, chunk.Hash{}, []prolly.Subtree{lost})), head.Log)
 	var b chunk.Batch
 	history.Names{Store: other.store}.Set(&b, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Collected: true})
-	check(t, other.store.Apply(&b))
+	older := history.NewRoot(head.Bits, chunk.Hash{}, head.Log) // which has no gap, so that no pass fails at it
+	history.Names{Store: other.store}.Set(&b, history.Named{Hash: older.Hash, Version: history.Settled(older.Hash), Collected: true})
+	check(t, errors.Join(other.store.Apply(&b), keeper.store.Put(older.Chunk(), chunk.Chunk{})))
+	keeper.lastHeadAt(older.Hash, time.Now().Add(time.Minute))
 	searches := other.usage("seek").Calls
 
 	keeper.retainSegment(lost, time.Now().Add(time.Hour))
 	keeper.workingStation().Custody().Damaged()
-	eventually(t, "the root was given up", func() bool {
-		named, _, err := history.Names{Store: keeper.store}.Get(root.Hash)
-		return must(named, err).Collected
-	})
+	for _, h := range []chunk.Hash{root.Hash, older.Hash} {
+		eventually(t, "the root, and then the older one, was given up", func() bool {
+			named, _, err := history.Names{Store: keeper.store}.Get(h)
+			return must(named, err).Collected
+		})
+	}
 	if n := other.usage("seek").Calls - searches; n > 0 {
 		t.Errorf("its segment was searched for %d times", n)
 	}
+}
+
+func TestOneWitnessCannotSayThatARootIsCollected(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5, 4)
+	f.awaitAllCopies()
+	root := chunk.Hash{1}
+	for n, s := range f.stations[1:4] {
+		var b chunk.Batch
+		history.Names{Store: s.store}.Set(&b, history.Named{Hash: root, Version: history.Settled(root), Collected: true})
+		check(t, s.store.Apply(&b))
+		if n < 2 && f.stations[0].x.MostHaveCollected(patient, root) {
+			t.Errorf("%d of the four other witnesses were enough", n+1)
+		}
+	}
+	eventually(t, "three were enough", func() bool { return f.stations[0].x.MostHaveCollected(patient, root) })
 }

@@ -212,6 +212,21 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 	return found, err
 }
 
+// MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
+func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool {
+	witnesses := slices.DeleteFunc(x.Book.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
+	needed, ayes, against := len(witnesses)/2+1, 0, 0
+	askAll(ctx, x, targets(witnesses), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, custodianStall, func(_ link.Target, known []history.Named) bool {
+		if len(known) == 1 && known[0].Collected {
+			ayes++
+		} else {
+			against++
+		}
+		return ayes >= needed || against > len(witnesses)-needed
+	})
+	return ayes >= needed
+}
+
 func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.library.Known(ctx, req.Prefix)
 	if err != nil || len(found) > 0 || req.Reach == itself || !x.isStation() {

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,40 +57,67 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool, repl
 	return false, nil
 }
 
+// giveUpCollected gives up those of the roots with gaps that others have collected. If there are any, it gives up the older ones that most witnesses
+// have collected too. A pass blames a missing segment on only one of the roots that have it, so finding the rest would take a pass each.
 func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
+	var roots []history.Named
+	for _, g := range gaps {
+		named, _, err := history.Names{Store: cu.store}.Get(g.root)
+		if err != nil {
+			return 0, err
+		}
+		roots = append(roots, named)
+	}
+	collected, err := cu.needless(ctx, roots, func(ctx context.Context, root chunk.Hash) bool {
+		return errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(root)), atlas.ErrCollected) || cu.x.MostHaveCollected(ctx, root)
+	})
+	if err != nil || len(collected) == 0 {
+		return 0, err
+	}
+	newest := slices.MaxFunc(collected, func(a, b history.Named) int { return cmp.Compare(a.Time, b.Time) })
+	given, err := cu.db.GiveUp(collected...)
+	if err == nil {
+		roots, err = cu.shoreRoots()
+	}
+	if err == nil {
+		collected, err = cu.needless(ctx, slices.DeleteFunc(roots, func(n history.Named) bool { return n.Time > newest.Time }), cu.x.MostHaveCollected)
+	}
+	if err != nil {
+		return given, err
+	}
+	more, err := cu.db.GiveUp(collected...)
+	return given + more, err
+}
+
+// needless returns those of some roots that others have collected, and that this station doesn't know to be wanted.
+func (cu *Custodian) needless(ctx context.Context, roots []history.Named, collected func(context.Context, chunk.Hash) bool) ([]history.Named, error) {
 	wanted, err := cu.wanted(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	collected := make([]history.Named, len(gaps))
+	found := make([]history.Named, len(roots))
 	var asking errgroup.Group
 	asking.SetLimit(rootsAtOnce)
-	for i, g := range gaps {
-		asking.Go(func() (err error) {
-			if !slices.Contains(wanted, g.root) && cu.othersHaveCollected(ctx, g.root) {
-				collected[i], _, err = history.Names{Store: cu.store}.Get(g.root)
+	for i, root := range roots {
+		asking.Go(func() error {
+			if !slices.Contains(wanted, root.Hash) && collected(ctx, root.Hash) {
+				found[i] = root
 			}
-			return err
+			return nil
 		})
 	}
-	err = asking.Wait()
-	if collected = slices.DeleteFunc(collected, func(n history.Named) bool { return n.Hash.IsZero() }); err != nil || len(collected) == 0 {
-		return 0, err
-	}
-	return cu.db.GiveUp(collected...)
+	_ = asking.Wait()
+	return slices.DeleteFunc(found, func(n history.Named) bool { return n.Hash.IsZero() }), nil
 }
 
-func (cu *Custodian) othersHaveCollected(ctx context.Context, root chunk.Hash) bool {
-	return errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(root)), atlas.ErrCollected)
-}
-
-// isAbandoned reports whether a root is collected, or will be given up if it has a gap.
+// isAbandoned reports whether a root is not worth a search. One station's word is not enough for that, as its clock may be wrong.
 func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
-	if named, _, _ := (history.Names{Store: cu.store}).Get(root); named.Collected {
-		return true
+	named, known, _ := history.Names{Store: cu.store}.Get(root)
+	if !known || named.Collected {
+		return known
 	}
-	wanted, err := cu.wanted(ctx)
-	return err == nil && !slices.Contains(wanted, root) && cu.othersHaveCollected(ctx, root)
+	needless, _ := cu.needless(ctx, []history.Named{named}, cu.x.MostHaveCollected)
+	return len(needless) > 0
 }
 
 // isLost reports whether some of a gap is on no station. It asks everyone only if the likely holders don't settle that.
