@@ -304,6 +304,16 @@ Every test that was changed or removed between `8dc221c` and `a0881a8` was read 
 - **The other waits** were read for the same fault. `verify --ashore`, `retire` and the search for bases count only what is newly done. A job's wait for a late segment
   counts nothing, so its share is given to another station. `submit` stops counting at a call's first failure. A refresh repeats a segment's pages only if the link breaks each time.
 
+## A station whose clock had gone back was not whole for minutes
+
+- **Seen:** in seed 66000, a station still said that it was checking its share 90 s after the last fault (promise 17). Nothing was lost, and no answer was wrong.
+- **Cause:** its clock had been set back ten years, so it retained about 200 roots that the others had collected. When another station joined, its share grew, and it tried to fetch that of every root.
+  It searched for 5 s before it asked whether a root was still retained. And a pass blames a missing segment on only one of the roots that share it, so each pass gave up two or three.
+- **How it was found:** the seed was run three times with a build that logged the repair pass's state and its goroutines. One run failed, and all three were slow.
+- **First fix:** ask before searching. The seed still failed in one run of three. That fix also went by the first station to answer, so one with a fast clock could have made the others give up a root that was only late.
+- **Fix:** a search is skipped if most of the other witnesses have collected the root. Once a root with a gap is given up, so are the older ones that most witnesses have collected.
+- **Tests:** `TestARootThatTheOthersHaveCollectedIsGivenUpWithoutASearch` and `TestOneWitnessCannotSayThatARootIsCollected`.
+
 ## Large calls waited for a lost segment, and were told that they were moving
 
 - **Seen:** after `total-loss`, in about one seed of eight, a `sync` outlived its timeout by over 90 s (promise 14). [The seeds](promise-checker.md#the-campaigns-that-found-the-stuck-large-lane).

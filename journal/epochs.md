@@ -68,7 +68,7 @@ later ones had more of the scattered calls and shared the cores with queries. Th
 the stations' disks of 8 GB filled up during the run, and more of them in that fleet. For the same reason neither fleet got to the final check of its root.
 
 ### 250 stations
-[docs/scale.md](../docs/scale.md#250-stations) has the results. The load that had never ended took 513 s, in epochs of 32 million edits, with about 1,100 runs waiting.
+[docs/scale.md](../docs/scale.md#250-stations-with-copies-on-the-boats-path) has the results. The load that had never ended took 513 s, in epochs of 32 million edits, with about 1,100 runs waiting.
 
 In the first two bursts of 100 calls the slowest took 116 s, while the mean station was idle for 60% of the time. A profile of the sequencer showed why. It was saturated, by work that was not its own.
 

@@ -31,3 +31,15 @@ that share 42 bytes and come in random order, and 350-byte values. The budget is
 
 The last is why `Seek` exists: a reader with many spans should keep one iterator, and so its blocks. Nothing larger
 than 40 million rows has been run. The budget covers live rows, not garbage, so the process needs a memory limit too.
+
+## Full buffers stay in memory only on stations
+To save stations' CPU, a writer's full buffer was allowed to stay in memory while the budget had room. That went for boats too, which hold the sorted edits of their pending commits until they call.
+The collector lets the heap grow to five times what is live, so a little more there cost much more at the peak. A benchmark against `f704318` showed it, and heap profiles found it.
+
+    portcall --records 1000000 --stations 3 --boats 1 --earlier 5 --rtt 150ms --restart
+
+| One run each | The boat's live heap, MiB | Its peak in the call, MiB |
+|---|---|---|
+| `f704318` | 54 | 253 |
+| Full buffers stay in memory on every peer | 87 | 438 |
+| Only on stations | | 235 |

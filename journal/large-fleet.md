@@ -60,5 +60,23 @@ The slowest call took 40.0 s at 1fbf72d and 41.6 s with the changes, one run eac
 The run did show that **each station had answered 845 searches in a healthy fleet.** Every `keep` looked up the credits of large runs under the wrong key, and so
 searched all stations and boats for each. Two changes that were right apart had crossed: [placing large runs by themselves](placing-runs.md), and [credits](entry-and-credit.md).
 
+## The rehearsal that passed
+With all of that, a new fleet at `edc8032` loaded its 200 million records in 711 s, took 400 large calls, and lost and regained 25 stations, without any help.
+[docs/scale.md](../docs/scale.md#250-stations) has the figures. In the first eight minutes of the load the sequencer served no walk and no search. It was never replaced.
+
+| One burst of 100 calls, median / worst | s |
+|---|---|
+| Copies on the path, a tenth of the ids random | 79 / 89 |
+| Copies in the background, half of the ids random | 60 / 83 |
+
+These are different fleets and different data, so the comparison is loose. The median gains, but the slowest call hardly does: a quarter of the calls miss the burst's main epoch, and wait for another.
+
+**What this run does not show.** It had 256 machines where the failed one had over 320, and the test network is said to behave worse beyond 256. So we can't say which of the changes was needed.
+Nor were all the stations restarted under a backlog again. That fix is tested only on twelve stations, and by the 25 that came back here.
+
+**Still seen.**
+- Once in the load, a station stalled and lost its shares of a published epoch. That had 43 calls sorted again, as their rows had been let go, and the next epoch's documents took 159 s in place of about 55. It did not spread.
+- With a whole group down, 420 epochs failed in about 90 s, as the calls were halved again and again. Nearly every large call has rows for every group, so they all waited for it.
+
 ## The price
 In a fleet of 100 or more, a station that really hangs or is cut off holds up the calls that need it for 20 s or more. The target is 8. One that is killed is noticed at once, as its connections are reset.
