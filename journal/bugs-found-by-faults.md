@@ -127,7 +127,7 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Seen:** at 151088d, seed 7003: a boat's every sync and query exited 1 for good, with "builds on commits that this root does not hold" (promise 15).
 - **Cause:** a station deferred a writer's later, carried commits. The boat then took all of that writer's commits out of its head,
   though its own built on the earlier ones. Giving up a refused writer had the same flaw.
-  The first fix still shrank the head for a moment where nothing built on them (promise 8), as a reviewer saw.
+  The first fix still shrank the head for a moment where nothing built on them (promise 8), as an independent reading showed.
 - **Tests:** `TestLeavingOutAWriterKeepsWhatOwnCommitsBuildOn`, `TestDeferringACarriedRunDoesNotShrinkTheHead`.
 
 ## A silent coordinator held a call for ever
@@ -247,7 +247,7 @@ With the fix, `checker run --rounds 0 --trials 2 --only clone,clone-split` passe
 used `commit --root` on the other side's settled root, whose branch was shorter than that of its own base. Its pending heads then lacked three commits of the clone.
 
 ## A second review of changed tests
-Every test that was changed or removed between `8dc221c` and `a0881a8` was read by someone who had changed none of them.
+Every test that was changed or removed between `8dc221c` and `a0881a8` was read independently of those changes.
 
 | Test | Finding |
 |---|---|

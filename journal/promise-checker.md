@@ -161,7 +161,7 @@ of seed 20, which these 20 seeds didn't repeat. The query and the `verify` have 
 
 ## An independent campaign, which failed
 
-Run by someone who wrote neither the product nor the checker, as root on one machine of 32 cores, with a load of 30 to 70:
+It was run independently of the authorship of the product and the checker, as root on one machine of 32 cores, with a load of 30 to 70:
 `checker campaign --first 7001 --seeds 56 --parallel 7`, and then `--first 7101 --seeds 52 --parallel 8`. No seed was run twice.
 
 | Commit | Seeds | Faults | Commits merged | Failed |
@@ -205,7 +205,7 @@ The same person reviewed two changes to tests, against builds that were broken o
 
 ## A second independent check, which also failed
 
-Again by someone who wrote neither the product nor the checker. Machine n of ten, with 8 cores each, ran
+This too was run independently of the authorship of both. Machine n of ten, with 8 cores each, ran
 `checker campaign --first $((8001 + 6*n)) --seeds 6 --parallel 2` as root, and then the same from 8101 on a newer commit. No seed was run twice.
 
 | Commit | Seeds | Faults | Commits merged | Calls answered | Records checked | Answers that could not be | Failed |
@@ -544,3 +544,32 @@ Reading the changes found no way to a wrong answer or a lost commit. It did find
 | The segment that `verify` names (b858649, ae81499) | Not by the first commit, which tried until it passed. With the second, yes, though the first call has 10 s in place of 2 |
 | Ports in turn (cd2a26f) | Yes. No check changed |
 | The wait for a broadcast (e91217b) | **No.** The test supplied the limit itself, and passed with none in the product. Mended in 5378c6f |
+
+## The campaign at d53381a, which failed one seed
+
+| Commit | Seeds | Faults | Failed |
+|---|---|---|---|
+| 72cd14d | 66000 to 66019, on one machine | | **66000** (promise 17), [since mended](bugs-found-by-faults.md#a-station-whose-clock-had-gone-back-was-not-whole-for-minutes) |
+| d53381a, with extra logging | 66000, six times, as it had failed about one time in three | | none |
+| d53381a | 67000 to 67059, on 15 machines of eight cores | 2,878 | **67018** (promise 14) |
+| d53381a | 67500 to 67509, of the large profile | 211 | none |
+| d53381a | 68001 and 68002, run independently of the changes | 82 | none |
+
+No answer was wrong, and no commit was lost. The 70 seeds from 67000 on merged 190,874 commits.
+
+**Seed 67018 is open.** After `total-loss`, three syncs were killed 92 to 94 s after they began. That used to happen in one seed of eight, and now did in one of 60.
+This is from the sequencer's log; the calls were not traced, and the seed was not run again.
+
+- Stations were refilling their old roots, and the sequencer ran 463 small replays in one minute. Only three failed.
+- Every replay that moves counts as making the large lane's lost segments again, whichever root it is for. And each one that succeeds ends the minute of doubt that a failure starts.
+  So [the lane](bugs-found-by-faults.md#large-calls-waited-for-a-lost-segment-and-were-told-that-they-were-moving) was probably never said to be stuck.
+- Counting only replays of the head would be wrong, as the head's lost segments are often made by replaying older roots first. A job's report should name the segments that it lacks, so that only
+  a replay which leads to those counts. That could take the place of the minute of doubt.
+
+The last changes were also read independently, which found two faults that cost only time or old trees. Both are open.
+
+- With two of five witnesses silent, asking whether most have collected a root waits 1.5 s for each 16 roots, and gives none up. With 320 old roots, repair stood still for 30 s.
+  `MostHaveCollected` should leave out the witnesses that are down, and say no at once if too few are left.
+- In a fleet of two, "most of the other witnesses" is one station. If its clock has jumped forward, one gap makes the other give up older roots that are whole, unless they are tagged.
+
+The same reading found the test of 88f484b as strict as the one before 93f77d9, taken whole. Its case `silence` alone catches a job that is never overdue less often: in one run of nine, against six.
