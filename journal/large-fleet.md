@@ -30,7 +30,7 @@ are from the stations' logs and the running report, and **the answers were never
 These three causes were read from the code afterwards. They fit the profiles, but were not shown one by one on that fleet.
 
 1. An answer told its station to wait for the broadcast only if the vote had begun under 3 s before. A large root's vote sends megabytes to four witnesses, and takes longer.
-   Each station with a call then fetched the whole top tree from the sequencer: 100 times 3 MB.
+   Each station with a call then fetched the whole top tree from the sequencer: by arithmetic, about 100 times 3 MB.
 2. A fetch that got nothing for 1.5 s asked the witnesses too, in their order, and left the slow requests open. So the busier they were, the more they were asked.
 3. A witness whose vote timed out fetched the root, but never announced it. Its 60 followers all turned to the sequencer.
 
@@ -45,7 +45,7 @@ Then the audit that follows every start kept the repair pass from trying again, 
 | Option | Verdict |
 |---|---|
 | Keep the hints on disk | It doesn't help a station that was down when they were sent, or one that lags until they have expired |
-| Have the sequencer say where segments are, as its survey for a replay finds out | That survey names all the new segments to all stations: about 135 MB from one core, for each request |
+| Have the sequencer say where segments are, as its survey for a replay finds out | That survey names all the new segments to all stations: by arithmetic, up to 135 MB from one core for each request |
 | **A station asks all others about its own missing segments, in one message each** | Chosen. It is the same survey, and whoever is found is noted as a builder. About 1.6 MB for each station, by arithmetic |
 
 A copier now does the same before it asks for a replay, as a slow builder used to cost the sequencer a survey. And the heads are repaired throughout an audit.
