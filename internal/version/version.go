@@ -12,6 +12,10 @@
 //	2027-01-05  shore 2     Custodians fetch new segments after the vote, in place of being shipped them. Replays.
 //	2027-01-05  protocol 2  Stations answer for the directory: names, shared tags and the list of members.
 //	2027-01-05  socket 3    Pending records, revert, names, members and shared tags. Packed answers.
+//	2027-01-05  folder 2    Notes hold any bytes, and lists of any length.
+//	2027-01-05  protocol 3  A boat hands its commits over in as many calls as it takes.
+//	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers.
+//	2027-01-05  socket 4    A part of an answer is an error.
 package version
 
 import (
@@ -21,15 +25,15 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 1
+	Folder = 2
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 2
+	Protocol = 3
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
 	OldestProtocol = 1
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 2
+	Shore = 3
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 3
+	Socket = 4
 )
 
 // build is set by the linker; see the Makefile.
