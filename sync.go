@@ -108,16 +108,14 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 	default:
 		result.Peer = peer.ID.String()
-		setbacks := 0 // each attempt starts from the beginning
+		var furthest op.Furthest[string] // each attempt starts from the beginning
 		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
-			var hopeful atomic.Bool
-			if setbacks < boat.MaxSetbacks {
-				ctx = op.WithProgress(ctx, func(Progress) { advanced(); hopeful.Store(true) })
-			}
+			ctx = op.WithProgress(ctx, func(p Progress) {
+				if furthest.Passes(p.Stage, p.Done) {
+					advanced()
+				}
+			})
 			given, err := p.boat.Swap(ctx, link.Target{ID: peer.ID, Addr: with.Addr})
-			if hopeful.Load() {
-				setbacks++
-			}
 			result.Commits, result.Edits = given.Commits, given.Edits
 			return !errors.Is(err, op.ErrUnreachable), err
 		})

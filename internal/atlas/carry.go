@@ -33,20 +33,24 @@ func (db *DB) Holdings() Holdings {
 
 // Outgoing returns this peer's holdings, sealed, and the runs that make them up.
 func (db *DB) Outgoing(ctx context.Context) (Holdings, []history.Part, error) {
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return Holdings{}, nil, err
-	}
-	h := db.Holdings()
-	if db.open != nil {
-		err = db.seal()
-	}
-	db.writeMu.Unlock()
+	h, err := db.sealedHoldings(ctx)
 	if err != nil {
 		return h, nil, err
 	}
 	_, parts, err := db.aboard(ctx, h, nil)
 	return h, parts, err
+}
+
+// sealedHoldings returns this peer's holdings, all of whose commits are on the shelf.
+func (db *DB) sealedHoldings(ctx context.Context) (Holdings, error) {
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return Holdings{}, err
+	}
+	defer db.writeMu.Unlock()
+	if db.open == nil {
+		return db.Holdings(), nil
+	}
+	return db.Holdings(), db.seal()
 }
 
 // CarriedRuns returns the runs of sealed holdings that have no pending commit.
@@ -243,25 +247,24 @@ func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.
 // atSea is how long a swap waits for anything that neither boat has.
 const atSea = 500 * time.Millisecond
 
+// TakeRuns shelves runs of a parcel, whose chunks are in the store.
+func (db *DB) TakeRuns(ctx context.Context, runs []history.Info) error {
+	return db.Shelve(briefly(ctx), runs)
+}
+
 // Unpack takes a parcel whose chunks are in the store. Its commits join the
 // head if they can be read over its base; the others are carried.
 func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
-	if err := db.Shelve(op.WithTimeout(ctx, atSea), parcel.Runs); err != nil {
+	if err := db.TakeRuns(ctx, parcel.Runs); err != nil {
 		return err
 	}
-	ctx, unlock, err := db.takeBothTurns(ctx)
+	// keepMu holds the base and the store still. Commits go on meanwhile.
+	ctx, err := db.keepMu.Take(ctx)
 	if err != nil {
 		return err
 	}
-	defer unlock()
-	ctx = op.WithTimeout(ctx, atSea)
-	if db.open != nil { // proof is read from the shelf
-		if err := db.seal(); err != nil {
-			return err
-		}
-	}
-	next := db.state
-	base, err := db.base(ctx, next.Head)
+	defer db.keepMu.Unlock()
+	was, err := db.sealedHoldings(ctx) // proof is read from the shelf
 	if err != nil {
 		return err
 	}
@@ -275,32 +278,115 @@ func (db *DB) Unpack(ctx context.Context, parcel Parcel) error {
 		return err
 	}
 
-	checked, ledger := map[chunk.Hash]error{}, history.NewLedger(ctx, db.reader, base)
-	unsettled, _ := db.kin.Lacks(ctx, base, slices.Concat(next.Carried, parcel.Tips)) // if in doubt, they are carried
-	for _, tip := range unsettled {
-		if db.inHead(next.Head, tip) {
+	search := briefly(ctx)
+	a := admission{db: db, head: was.Head, checked: map[chunk.Hash]error{}, unreadable: map[history.Tip]bool{}}
+	lasts, err := a.candidates(search, was.Carried, parcel.Tips)
+	if err != nil {
+		return err
+	}
+	// They are safe aboard from here on, even if there is no time to find out which can be read.
+	if err := db.takeOn(ctx, was.Head, was.Head, history.EndsOf(lasts)); err != nil {
+		return err
+	}
+	if a.admit(search, history.PastFirst(a.withPastAboard(search, lasts))); a.head.Equal(was.Head) {
+		return context.Cause(ctx)
+	}
+	return db.takeOn(ctx, was.Head, a.head, nil)
+}
+
+// takeOn carries more commits, and adds to the head those that joined has over was, an earlier head.
+func (db *DB) takeOn(ctx context.Context, was, joined history.Version, carried []history.Tip) error {
+	ctx, err := db.writeMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.writeMu.Unlock()
+	if db.open != nil {
+		if err := db.seal(); err != nil {
+			return err
+		}
+	}
+	next := db.state
+	if next.Head.Equal(was) {
+		next.Head = joined
+	} else if !joined.Equal(was) && slices.Equal(next.Head.Bases, was.Bases) {
+		next.Head, _ = db.join(Offline(ctx), next.Head, joined) // if that fails, they stay carried
+	}
+	next.Carried = db.outermost(next.Head, slices.Concat(next.Carried, carried))
+	return db.save(new(chunk.Batch), next)
+}
+
+// An admission works out which of the commits aboard can join a sealed head.
+type admission struct {
+	db         *DB
+	head       history.Version
+	checked    map[chunk.Hash]error
+	unreadable map[history.Tip]bool
+	decided    int64
+}
+
+// candidates returns the last part that leads to each of the tips which the head lacks, and which are worth carrying.
+func (a *admission) candidates(ctx context.Context, carried, offered []history.Tip) (lasts []history.Part, err error) {
+	db := a.db
+	base, err := db.base(ctx, a.head)
+	if err != nil {
+		return nil, err
+	}
+	isCarried := map[history.Tip]bool{}
+	for _, t := range carried {
+		isCarried[t] = true
+	}
+	ledger := history.NewLedger(ctx, db.reader, base)
+	unsettled, _ := db.kin.Lacks(ctx, base, slices.Concat(carried, offered)) // if in doubt, they are carried
+	for _, tip := range history.DistinctTips(unsettled) {
+		if db.inHead(a.head, tip) {
 			continue
 		}
-		parts, err := db.carriedParts(ctx, ledger, tip, db.open)
+		parts, err := db.carriedParts(ctx, ledger, tip, nil)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		// A tip without its run is settled already, or was [DB.Missed], or could never be handed over.
 		if len(parts) == 0 {
 			continue
 		}
-		last := parts[len(parts)-1]
-		if !slices.Contains(next.Carried, tip) && (db.shop.CheckEnd(ctx, last) != nil || db.checkBases(ctx, parts, checked) != nil) {
-			continue
-		}
-		if head, ok := db.readableWith(ctx, next.Head, last, checked); ok {
-			next.Head = head
-		} else {
-			next.Carried = append(slices.Clip(next.Carried), tip)
+		if last := parts[len(parts)-1]; isCarried[tip] || db.shop.CheckEnd(ctx, last) == nil && db.checkBases(ctx, parts, a.checked) == nil {
+			lasts = append(lasts, last)
 		}
 	}
-	next.Carried = db.outermost(next.Head, next.Carried)
-	return db.save(new(chunk.Batch), next)
+	return lasts, context.Cause(ctx)
+}
+
+// withPastAboard leaves out the parts whose parents name a commit that this peer has not got, going by numbers.
+func (a *admission) withPastAboard(ctx context.Context, lasts []history.Part) []history.Part {
+	aboard := history.NewPast(ctx, a.db.reader, a.head.With(history.EndsOf(lasts)...))
+	return slices.DeleteFunc(slices.Clone(lasts), func(p history.Part) bool {
+		return slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return aboard.Seq(t.Writer) < t.Seq })
+	})
+}
+
+// admit adds to the head those of the parts that can be read. A try costs as much
+// as reading the whole head, so it tries all at once, and halves them only if that fails.
+func (a *admission) admit(ctx context.Context, lasts []history.Part) {
+	lasts = slices.DeleteFunc(slices.Clone(lasts), func(p history.Part) bool {
+		return a.db.inHead(a.head, p.EndTip()) || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return a.unreadable[t] })
+	})
+	if len(lasts) == 0 || ctx.Err() != nil {
+		return
+	}
+	joined, ok := a.db.readableWith(ctx, a.head, lasts, a.checked)
+	switch {
+	case ok:
+		a.head = joined
+	case len(lasts) == 1:
+		a.unreadable[lasts[0].EndTip()] = true
+	default:
+		a.admit(ctx, lasts[:len(lasts)/2])
+		a.admit(ctx, lasts[len(lasts)/2:])
+		return
+	}
+	a.decided += int64(len(lasts))
+	op.Report(ctx, op.Progress{Stage: "reading swapped commits", Done: a.decided})
 }
 
 // Missed returns the writers of which an unpacked parcel names a commit that this peer has not got,
@@ -326,30 +412,34 @@ func (db *DB) Missed(ctx context.Context, parcel Parcel) (writers []record.Write
 	return writers, nil
 }
 
-// inHead reports whether tip is one of a head's pending commits. The caller holds writeMu.
+// inHead reports whether tip is one of a sealed head's pending commits.
 func (db *DB) inHead(head history.Version, tip history.Tip) bool {
-	leads, _ := db.leadsTo(tip, head.Tip(tip.Writer), db.open)
+	leads, _ := db.leadsTo(tip, head.Tip(tip.Writer), nil)
 	return leads
 }
 
-// outermost returns the carried tips without those that the head or another of them implies. The caller holds writeMu.
+// outermost returns the carried tips without those that a sealed head or another of them implies.
 func (db *DB) outermost(head history.Version, carried []history.Tip) []history.Tip {
 	groups := byWriter(carried)
 	return slices.DeleteFunc(history.DistinctTips(carried), func(t history.Tip) bool {
 		return db.inHead(head, t) || slices.ContainsFunc(groups[t.Writer], func(later history.Tip) bool {
-			leads, _ := db.leadsTo(t, later, db.open)
+			leads, _ := db.leadsTo(t, later, nil)
 			return leads && later != t
 		})
 	})
 }
 
-// readableWith returns head joined with another peer's commit, if that can be
+// readableWith returns head joined with other peers' commits, if that can be
 // read offline and a station would take commits that build on it.
-func (db *DB) readableWith(ctx context.Context, head history.Version, last history.Part, checked map[chunk.Hash]error) (history.Version, bool) {
-	tip := last.EndTip()
-	theirs := last.Parent.With(tip)
+func (db *DB) readableWith(ctx context.Context, head history.Version, lasts []history.Part, checked map[chunk.Hash]error) (history.Version, bool) {
+	pieces := []history.Version{{Tips: history.EndsOf(lasts)}}
+	for _, p := range lasts {
+		pieces = append(pieces, p.Parent)
+	}
+	theirs := history.Union(pieces...)
 	joined, err := history.Join(ctx, db.reader, head, theirs)
-	if err != nil || !slices.Equal(joined.Bases, head.Bases) || joined.Tip(tip.Writer) != tip {
+	if err != nil || !slices.Equal(joined.Bases, head.Bases) ||
+		slices.ContainsFunc(lasts, func(p history.Part) bool { return joined.Tip(p.Writer) != p.EndTip() }) {
 		return head, false
 	}
 	added, err := db.proveJoin(ctx, head, theirs, joined)

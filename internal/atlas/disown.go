@@ -34,31 +34,42 @@ func (db *DB) without(ctx context.Context, head history.Version, goes func(histo
 	return head.With(needed...), nil
 }
 
-// Disown gives up the pending and carried commits of another peer's writer,
-// which stations refuse. It reports false, and keeps them, if this peer wrote them.
-func (db *DB) Disown(ctx context.Context, w record.Writer) (bool, error) {
+// Disown gives up the pending and carried commits of other peers' writers,
+// which stations refuse. It returns those that this peer wrote, and keeps their commits.
+func (db *DB) Disown(ctx context.Context, writers ...record.Writer) (own []record.Writer, err error) {
 	_, parts, err := db.Outgoing(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
+	}
+	goes := map[record.Writer]bool{}
+	for _, w := range writers {
+		goes[w] = true
 	}
 	for _, p := range parts {
-		if p.Writer != w {
+		if !goes[p.Writer] {
 			continue
 		}
-		if run, err := db.loadRun(ctx, p.Info); err != nil || run.Author == db.cfg.Signer.PublicKey() {
-			return false, err
+		if run, err := db.loadRun(ctx, p.Info); err != nil {
+			return nil, err
+		} else if run.Author == db.cfg.Signer.PublicKey() {
+			goes[p.Writer], own = false, append(own, p.Writer)
 		}
 	}
 	if ctx, err = db.writeMu.Take(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
 	defer db.writeMu.Unlock()
-	next, theirs := db.state, func(t history.Tip) bool { return t.Writer == w }
-	if next.Head, err = db.without(ctx, next.Head, theirs); err != nil {
-		return false, err
+	next, theirs := db.state, func(t history.Tip) bool { return goes[t.Writer] }
+	if next.Head, err = db.without(Offline(ctx), next.Head, theirs); err != nil {
+		return nil, err
 	}
 	next.Carried = slices.DeleteFunc(slices.Clone(next.Carried), theirs)
-	return true, db.save(new(chunk.Batch), next)
+	return own, db.save(new(chunk.Batch), next)
+}
+
+// Run reads a run's chunk.
+func (db *DB) Run(ctx context.Context, info history.Info) (*history.Run, error) {
+	return db.loadRun(ctx, info)
 }
 
 func (db *DB) loadRun(ctx context.Context, info history.Info) (*history.Run, error) {

@@ -44,24 +44,17 @@ func notAboard(ctx context.Context, err error) bool {
 type unlessOffline struct{ Network }
 
 func (n unlessOffline) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
-	if IsOffline(ctx) {
-		return errNotAboard
-	}
-	return n.Network.Fetch(ctx, w, got)
+	return askPeers(ctx, func() error { return n.Network.Fetch(ctx, w, got) })
 }
 
-func (n unlessOffline) Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error) {
-	if IsOffline(ctx) {
-		return nil, errNotAboard
-	}
-	return n.Network.Runs(ctx, want)
+func (n unlessOffline) Runs(ctx context.Context, want []history.Stretch) (runs []history.Info, err error) {
+	err = askPeers(ctx, func() (err error) { runs, err = n.Network.Runs(ctx, want); return err })
+	return runs, err
 }
 
-func (n unlessOffline) Locate(ctx context.Context, prefix string) ([]history.Named, error) {
-	if IsOffline(ctx) {
-		return nil, errNotAboard
-	}
-	return n.Network.Locate(ctx, prefix)
+func (n unlessOffline) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	err = askPeers(ctx, func() (err error) { found, err = n.Network.Locate(ctx, prefix); return err })
+	return found, err
 }
 
 // heldStates is states for a store that may lack some of the records. It fetches nothing, and says which it could read.

@@ -116,12 +116,16 @@ func (db *DB) runsFrom(w record.Writer, from uint64) ([]history.Info, error) {
 // them, and lists them on the shelf, durably.
 func (db *DB) Shelve(ctx context.Context, runs []history.Info) error {
 	defer db.Work()()
-	checked, err := db.checkRuns(fetch.ForKeeping(ctx), runs, db.secureRun)
-	if err != nil {
-		return err
+	for _, instalment := range history.Instalments(runs, history.InstalmentBytes) {
+		checked, err := db.checkRuns(fetch.ForKeeping(ctx), instalment, db.secureRun)
+		if err == nil {
+			err = db.ShelveChecked(new(chunk.Batch), checked)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	var b chunk.Batch
-	return db.ShelveChecked(&b, checked)
+	return nil
 }
 
 // checkRuns reads those of the runs that aren't shelved, and returns their true descriptions. It passes each to then.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -26,12 +29,13 @@ type swapHello struct {
 	Roster   []byte
 }
 
-// A swapItem is a chunk, a voucher, or the parcel that the chunks before it belong to.
+// A swapItem is a chunk, a voucher, some runs of a large parcel, or the parcel that the items before it belong to.
 type swapItem struct {
 	Hash    chunk.Hash        `cbor:"1,keyasint,omitzero"`
 	Frame   []byte            `cbor:"2,keyasint,omitempty"`
 	Parcel  *atlas.Parcel     `cbor:"3,keyasint,omitempty"`
 	Voucher *exchange.Voucher `cbor:"4,keyasint,omitempty"`
+	Runs    []history.Info    `cbor:"5,keyasint,omitempty"`
 }
 
 // Serve starts answering other boats.
@@ -76,12 +80,34 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 		if err := stream.Send(len(missed) == 0); err != nil {
 			return err
 		}
-		var whole bool
-		if err := stream.Recv(&whole); err != nil || whole && len(missed) == 0 {
+		if whole, err := awaitWord(ctx, stream); err != nil || whole && len(missed) == 0 {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitWord returns whether the other boat got all that it lacked. Until it knows, it may say how far it has come.
+func awaitWord(ctx context.Context, stream *link.Stream) (whole bool, err error) {
+	for {
+		var word any
+		if err := stream.Recv(&word); err != nil {
+			return false, err
+		}
+		switch word := word.(type) {
+		case bool:
+			return word, nil
+		case uint64:
+			op.Report(ctx, op.Progress{Stage: "waiting for the other boat", Done: int64(word)})
+		default:
+			return false, op.BadInput("the other boat did not say whether it took the commits")
+		}
+	}
+}
+
+// takesInstalments reports whether the other boat knows swapItem.Runs, and words of progress.
+func (b Boat) takesInstalments(stream *link.Stream) bool {
+	return b.X.Node.Versions()[stream.Peer().ID].Protocol >= 3
 }
 
 // greet tells the other boat what not to send, and returns what it holds.
@@ -124,14 +150,24 @@ func (b Boat) trade(ctx context.Context, stream *link.Stream, theirs atlas.Holdi
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	if err := b.DB.Unpack(ctx, parcel); err != nil {
+	var steps atomic.Uint64
+	tells := b.takesInstalments(stream)
+	unpacking := op.WithProgress(ctx, func(p op.Progress) {
+		if op.Report(ctx, p); tells {
+			_ = stream.Send(steps.Add(1)) // the next Send meets any failure again
+		}
+	})
+	if err := b.DB.Unpack(unpacking, parcel); err != nil {
 		return nil, err
 	}
 	return b.DB.Missed(ctx, parcel)
 }
 
 func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.Holdings, given *Given) error {
+	var sent int64
 	parcel, err := b.DB.Pack(ctx, theirs, func(c chunk.Chunk) error {
+		sent += int64(len(c.Data))
+		op.Report(ctx, op.Progress{Stage: "giving commits", Unit: "bytes", Done: sent})
 		return stream.Queue(swapItem{Hash: c.Hash, Frame: chunk.Pack(c, chunk.Chunk{}).Body})
 	})
 	if err != nil {
@@ -150,22 +186,41 @@ func (b Boat) sendParcel(ctx context.Context, stream *link.Stream, theirs atlas.
 			return err
 		}
 	}
+	if b.takesInstalments(stream) {
+		instalments := history.Instalments(parcel.Runs, b.instalmentBytes())
+		for i, runs := range instalments[1:] {
+			if err := stream.Send(swapItem{Runs: runs}); err != nil {
+				return err
+			}
+			op.Report(ctx, op.Progress{Stage: "listing commits", Done: int64(i + 1), Total: int64(len(instalments))})
+		}
+		parcel.Runs = instalments[0]
+	}
 	return stream.Send(swapItem{Parcel: &parcel})
 }
 
 func (b Boat) receiveParcel(ctx context.Context, stream *link.Stream) (atlas.Parcel, error) {
-	for received := int64(0); ; {
+	for received, checked := int64(0), int64(0); ; {
 		var item swapItem
 		if err := stream.Recv(&item); err != nil {
 			return atlas.Parcel{}, err
 		}
 		if item.Parcel != nil {
-			for _, r := range item.Parcel.Runs {
-				if !r.WellFormed() {
-					return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
-				}
-			}
+			item.Runs = item.Parcel.Runs
+		}
+		if slices.ContainsFunc(item.Runs, func(r history.Info) bool { return !r.WellFormed() }) {
+			return atlas.Parcel{}, op.BadInput("the other boat listed a malformed run")
+		}
+		if item.Parcel != nil {
 			return *item.Parcel, nil
+		}
+		if len(item.Runs) > 0 {
+			if err := b.DB.TakeRuns(ctx, item.Runs); err != nil {
+				return atlas.Parcel{}, err
+			}
+			checked += int64(len(item.Runs))
+			op.Report(ctx, op.Progress{Stage: "checking commits", Done: checked})
+			continue
 		}
 		if item.Voucher != nil {
 			if err := b.keepVoucher(item.Voucher); err != nil {

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // A Boat makes one peer's calls.
@@ -32,6 +33,8 @@ type Boat struct {
 	NoWait bool
 	// Prefetcher, unless it is nil, is told where to fetch during the call.
 	Prefetcher *Prefetcher
+	// InstalmentBytes, unless it is zero, takes the place of history.InstalmentBytes.
+	InstalmentBytes int
 }
 
 // Report describes a port call.
@@ -46,6 +49,8 @@ type Report struct {
 type call struct {
 	Boat
 	parts      []history.Part
+	heirs      []history.Part // those of the parts that are only shown, and need not settle
+	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
@@ -63,7 +68,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 	var sum Report
 	for {
 		before := b.DB.Head()
-		report, err := b.call(ctx, first, resuming)
+		report, err := b.handOver(ctx, first, resuming)
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
 		}
@@ -78,25 +83,22 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 	}
 }
 
-func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
-	holdings, parts, err := b.DB.Outgoing(ctx)
-	if err != nil {
-		return report, err
+// newCall returns a call that brings parts, and whose root must hold bases.
+func (b Boat) newCall(bases []chunk.Hash, parts []history.Part, carried map[chunk.Hash]bool, heirs []history.Part) *call {
+	c := &call{Boat: b, parts: slices.Concat(parts, heirs), heirs: heirs}
+	c.hello = exchange.Hello{Bases: bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual, Prefetch: b.Prefetcher != nil}
+	for i, p := range c.parts {
+		c.hello.Runs, c.hello.Edits = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()}), c.hello.Edits+int64(p.Edits)
+		if carried[p.Hash] || i >= len(parts) {
+			c.hello.Carried = append(c.hello.Carried, p.Hash)
+		}
 	}
-	carried, err := b.DB.CarriedRuns(ctx, holdings)
-	if err != nil {
-		return report, err
-	}
-	if b.NoWait = b.NoWait && len(parts) > 0; !b.NoWait {
-		defer b.DB.PrepareRefresh(ctx, holdings.Head)()
-	}
-	c := &call{Boat: b, parts: parts, hello: exchange.Hello{Bases: holdings.Head.Bases, Roster: b.X.Book.Roster().Digest(), Casual: b.Casual}}
-	for _, p := range parts {
-		c.hello.Runs = append(c.hello.Runs, exchange.Listed{Hash: p.Hash, Tip: p.LastTip()})
-		report.Commits, report.Edits = report.Commits+int64(p.To-p.From+1), report.Edits+int64(p.Edits)
-	}
-	c.hello.Edits, c.hello.Carried = report.Edits, carried
-	c.hello.Prefetch = b.Prefetcher != nil
+	c.NoWait = c.NoWait && len(heirs) == 0
+	return c
+}
+
+// run makes attempts until one ends the call, and takes in the roster that comes with the result.
+func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report Report, err error) {
 	err = exchange.Retry(ctx, "sync", func(ctx context.Context, advanced func()) (bool, error) {
 		var err error
 		if report.Station = first; first.IsZero() {
@@ -111,26 +113,26 @@ func (b Boat) call(ctx context.Context, first member.ID, resuming bool) (report 
 		}
 		// A link that broke says nothing against the station, which has what was sent so far.
 		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errGarbled) {
-			b.X.Health.Failed(report.Station)
+			c.X.Health.Failed(report.Station)
 			c.setBack()
 		}
-		if resuming = true; first != b.X.Self.ID() {
+		if resuming = true; first != c.X.Self.ID() {
 			first = member.ID{}
 		}
 		return false, err
 	})
 	switch {
-	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(parts) > 0:
+	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:
 		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
 	case errors.Is(err, op.ErrBadInput):
 		return report, fmt.Errorf("station %s refused the call: %v", report.Station, err)
 	case err != nil:
 		return report, err
-	case b.NoWait && c.handedOver:
+	case c.NoWait && c.handedOver && report.Root.Hash.IsZero():
 		report.Left = true
 		return report, nil
 	}
-	return report, c.finish(ctx, report)
+	return report, c.shareRosters(ctx, report)
 }
 
 // resumePatience is how long a boat tries for a station that has its upload so far.
@@ -201,9 +203,7 @@ func (c *call) why(err error) any {
 	return err
 }
 
-// finish checks the station's result as far as a boat can, and moves the head.
-func (c *call) finish(ctx context.Context, report Report) error {
-	root := report.Root
+func (c *call) shareRosters(ctx context.Context, report Report) error {
 	if len(report.Roster) > 0 {
 		if _, err := c.X.Book.MergeEncoded(report.Roster); err != nil {
 			return err
@@ -213,40 +213,51 @@ func (c *call) finish(ctx context.Context, report Report) error {
 		// This boat knows something that the station doesn't, such as a revocation.
 		_ = c.X.ShareRoster(ctx, link.Target{ID: report.Station})
 	}
+	return nil
+}
+
+// settled checks the station's root as far as a boat can, and returns the commits that it is said to hold.
+func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, err error) {
+	root := report.Root
 	if !root.Valid() || root.Bits != c.DB.Empty().Bits {
-		return fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
+		return nil, fmt.Errorf("station %s answered with something that is no root of this atlas", report.Station)
 	}
 	if err := c.keepVoucher(report.Voucher); err != nil {
-		return err
-	}
-	var refusal error
-	for _, r := range report.Refused {
-		dropped, err := c.DB.Disown(ctx, r.Writer)
-		if err != nil {
-			return err
-		}
-		if c.X.Log.Warn("a station refused commits", "writer", r.Writer, "reason", r.Reason); !dropped {
-			refusal = fmt.Errorf("the commits of writer %s can't be settled: %s", r.Writer, r.Reason)
-		}
-	}
-	if refusal != nil {
-		return refusal
+		return nil, err
 	}
 	left := report.LeftOut()
-	var held []history.Tip
-	for _, p := range c.parts {
+	for _, p := range c.parts[:len(c.parts)-len(c.heirs)] {
+		if left[p.Writer] {
+			continue
+		}
 		tip, err := root.Tip(ctx, c.DB.Shop().Reader, p.Writer)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if tip.Seq < p.To && !left[p.Writer] {
-			return fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
+		if tip.Seq < p.To {
+			return nil, fmt.Errorf("station %s answered with root %s, which lacks commit %d of writer %s", report.Station, root.Hash.Short(), p.To, p.Writer)
 		}
-		if !left[p.Writer] {
-			held = append(held, p.EndTip())
-		}
+		held = append(held, p.EndTip())
 	}
-	return c.DB.AdvanceOnWord(ctx, root, c.hello.Bases, held)
+	// The next call builds on it, and may come to a station that must ask the boat for it.
+	return held, c.X.Store.Put(root.Chunk(), chunk.Chunk{})
+}
+
+// disown gives up the commits that stations refuse. It fails if this peer wrote some of them.
+func (b Boat) disown(ctx context.Context, refused []exchange.Refusal) error {
+	if len(refused) == 0 {
+		return nil
+	}
+	writers := make([]record.Writer, len(refused))
+	for i, r := range refused {
+		writers[i] = r.Writer
+	}
+	b.X.Log.Warn("a station refused commits", "writer", refused[0].Writer, "reason", refused[0].Reason, "runs", len(refused))
+	own, err := b.DB.Disown(ctx, writers...)
+	if err == nil && len(own) > 0 {
+		err = fmt.Errorf("the commits of writer %s can't be settled: %s", own[0], refused[slices.Index(writers, own[0])].Reason)
+	}
+	return err
 }
 
 // stuckNotices is how many times in a row, a second apart, a station may say
