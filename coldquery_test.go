@@ -23,6 +23,7 @@ func TestAColdQueryTakesFewRequestsWhateverTheDepth(t *testing.T) {
 		root := f.stations[0].sync().Root
 		for most, filter := range map[int64]Filter{1: west, 2: {BBox: west.BBox, Species: []string{"Species 3"}, From: "1960"}} {
 			boat := f.join("reader")
+			boat.background.Wait() // Join stops waiting for the directory after a while, and those requests are not the query's
 			before := boat.node.Requests()
 			boat.answers(Query{Filter: filter}, f.stations[0], root)
 			if n := boat.node.Requests() - before; n > most {

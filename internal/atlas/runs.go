@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -190,20 +191,25 @@ func (db *DB) ShelveChecked(b *chunk.Batch, runs []history.Info) error {
 	return err
 }
 
-// HeldRuns returns this peer's runs that overlap the stretches.
+// HeldRuns returns this peer's runs that overlap the stretches, each once.
 func (db *DB) HeldRuns(want []history.Stretch) ([]history.Info, error) {
 	var held []history.Info
-	for _, stretch := range want {
-		if _, open := db.snapshot(); open != nil && open.info.Writer == stretch.Writer && open.info.First <= stretch.To {
+	for _, stretches := range history.JoinByWriter(want) {
+		last := stretches[len(stretches)-1]
+		if _, open := db.snapshot(); open != nil && open.info.Writer == last.Writer && open.info.First <= last.To {
 			if err := db.Seal(); err != nil {
 				return nil, err
 			}
 		}
-		runs, err := db.shelf.Runs(stretch)
+		runs, err := db.shelf.Runs(history.Stretch{Writer: last.Writer, From: stretches[0].From, To: last.To})
 		if err != nil {
 			return nil, err
 		}
-		held = append(held, runs...)
+		for _, run := range runs {
+			if i := sort.Search(len(stretches), func(i int) bool { return stretches[i].To >= run.First }); stretches[i].From <= run.Last {
+				held = append(held, run)
+			}
+		}
 	}
 	return held, nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
@@ -54,7 +55,11 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Ping": pingOf(nil)})
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", joined))))
 	for _, s := range f.stations {
-		check(f.t, r.ShareRoster(patient, s.target()))
+		// One dial has a limit of its own, whatever the caller's patience. Stations try again, and so must the rogue.
+		check(f.t, exchange.Retry(patient, "share the roster", func(ctx context.Context, _ func()) (bool, error) {
+			err := r.ShareRoster(ctx, s.target())
+			return !errors.Is(err, op.ErrUnreachable), err
+		}))
 	}
 	return r
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 )
 
@@ -57,6 +58,17 @@ type Source interface {
 	// Get returns the chunks in the order asked, each checked against its
 	// hash. If it lacks any, the error is a *MissingError.
 	Get(ctx context.Context, hashes []Hash) ([]Chunk, error)
+}
+
+// ErrLargeBatch is the refusal of a Get under WithBatchLimit. The caller should ask for fewer chunks at once.
+var ErrLargeBatch = errors.New("the chunks are too large to read together")
+
+type batchLimitKey struct{}
+
+// WithBatchLimit has a store refuse a Get of several chunks once it has unpacked more than so many bytes.
+// Nobody knows their sizes beforehand, and a few kilobytes on disk may unpack to MaxSize.
+func WithBatchLimit(ctx context.Context, bytes int) context.Context {
+	return context.WithValue(ctx, batchLimitKey{}, bytes)
 }
 
 // A Sink accepts chunks.

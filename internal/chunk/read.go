@@ -71,9 +71,16 @@ func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 	defer buf.release()
 	chunks := make([]Chunk, len(hashes))
 	var missing MissingError
+	room, limited := 0, false
+	if len(hashes) > 1 {
+		room, limited = ctx.Value(batchLimitKey{}).(int)
+	}
 	for i, h := range hashes {
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
+		}
+		if limited && room < 0 {
+			return nil, ErrLargeBatch
 		}
 		err := s.shared(func() (err error) {
 			_, chunks[i], err = s.read(buf, h, nil)
@@ -85,6 +92,7 @@ func (s *Store) Get(ctx context.Context, hashes []Hash) ([]Chunk, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		room -= len(chunks[i].Data)
 	}
 	if missing.Hashes != nil {
 		return nil, &MissingError{Hashes: missing.Hashes, Damaged: missing.Damaged}

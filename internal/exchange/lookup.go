@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func describedBy(station bool, runs []history.Info) []history.Info {
 }
 
 func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsRequest) ([]history.Info, error) {
-	held, err := x.library.HeldRuns(req.Want)
+	held, err := x.heldRuns(ctx, req.Want)
 	if err != nil || req.Reach == itself || !x.isStation() {
 		return held, err
 	}
@@ -93,6 +94,22 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
 	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
 		return nil, notAnswered("them", late)
+	}
+	return held, nil
+}
+
+// heldRuns reads a writer's runs at a time, and stops once they can't fit in an answer.
+func (x *Exchange) heldRuns(ctx context.Context, want []history.Stretch) (held []history.Info, err error) {
+	size := 0
+	for _, stretches := range history.JoinByWriter(want) {
+		runs, err := x.library.HeldRuns(stretches)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, err
+		}
+		if size += len(history.Marshal(runs)); size > link.MaxMessage {
+			return nil, errors.New("the runs of so many commits don't fit in one answer; ask for fewer")
+		}
+		held = append(held, runs...)
 	}
 	return held, nil
 }

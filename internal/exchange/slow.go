@@ -25,10 +25,11 @@ type requests struct {
 	running sync.WaitGroup
 
 	mu         sync.Mutex
-	unanswered map[string]int     // by source
-	slow       map[requestID]bool // that are left open; nil until there has been one
-	ended      chan struct{}      // closed and replaced when any request ends
-	gaveUp     error              // why a station that gathers for this boat last did so
+	unanswered map[string]int      // by source
+	slow       map[requestID]bool  // that are left open; nil until there has been one
+	came       map[chunk.Hash]bool // since then
+	ended      chan struct{}       // closed and replaced when any request ends
+	gaveUp     error               // why a station that gathers for this boat last did so
 }
 
 type requestID struct {
@@ -55,11 +56,22 @@ func (r *requests) anySlow() (any bool) {
 func (r *requests) leaveOpen(id requestID) (first bool) {
 	r.locked(func() {
 		if r.slow == nil {
-			r.slow = map[requestID]bool{}
+			r.slow, r.came = map[requestID]bool{}, map[chunk.Hash]bool{}
 		}
 		first, r.slow[id] = !r.slow[id], true
 	})
 	return first
+}
+
+// isNews notes a node that is now in the store, and reports whether no other request has brought it.
+// What came before any request was slow needs no note, as later requests leave out what the store has.
+func (r *requests) isNews(h chunk.Hash) (news bool) {
+	r.locked(func() {
+		if news = !r.came[h]; r.came != nil {
+			r.came[h] = true
+		}
+	})
+	return news
 }
 
 // awaited lists the sources that have not answered yet.

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/op"
+	"tidewater/internal/prolly"
 )
 
 // answerLate has a station answer its first walk only once it has been asked again, and no other walk.
@@ -96,4 +97,44 @@ func TestAFetchSaysWhetherHoldersDeniedOrHaveNotAnswered(t *testing.T) {
 		neverAnswer(sh.station(id), runsMethod)
 	}
 	says(segment.Hash, late, denied)
+}
+
+func TestANodeThatASlowRequestAndItsSuccessorBothBringIsPassedOnOnce(t *testing.T) {
+	sh := newShore(t, 2, 400, 1, 1)
+	holder, asker := sh.stations[0], sh.stations[1]
+	lost := must(chunk.Open(t.TempDir(), chunk.Options{Small: true}))
+	defer lost.Close()
+	top := must(prolly.EditTop(patient, lost, lost, chunk.Hash{}, sh.segments[1:]))
+	if err := holder.Store.Put(must(chunk.GetOne(patient, lost, top)), chunk.Chunk{}); err != nil {
+		t.Fatal(err)
+	}
+	// The first request is answered once a second has been made, and the second once that answer is in.
+	var asked, came atomic.Int64
+	again, in := make(chan struct{}), make(chan struct{})
+	ctx, cancel := context.WithCancel(patient)
+	defer cancel()
+	holder.Node.Handle(walkMethod, func(request context.Context, s *link.Stream) error {
+		turn := in
+		switch n := asked.Add(1); {
+		case n == 1:
+			turn = again
+		case n == 2:
+			close(again)
+		case came.Load() > 0 && n > 4:
+			cancel()
+		}
+		select {
+		case <-turn:
+		case <-request.Done():
+		}
+		return holder.serveWalk(request, s)
+	})
+	_ = asker.Fetch(ctx, fetch.Want{From: history.Tree(top), Select: documents}, func(c chunk.Chunk) {
+		if c.Hash == top && came.Add(1) == 1 {
+			close(in)
+		}
+	})
+	if came.Load() != 1 {
+		t.Errorf("the top node was passed on %d times", came.Load())
+	}
 }

@@ -229,7 +229,9 @@ func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
 	if err := k.j.x.Store.PutFrame(frame); err != nil && !(k.j.want.Borrow && errors.Is(err, chunk.ErrDiskFull)) {
 		return storeError{err}
 	}
-	k.j.got(c)
+	if k.j.requests.isNews(c.Hash) {
+		k.j.got(c)
+	}
 	return nil
 }
 

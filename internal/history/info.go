@@ -100,6 +100,27 @@ func StretchTo(held uint64, tip Tip) Stretch {
 	return Stretch{Writer: tip.Writer, From: held + 1, To: tip.Seq, End: tip.Hash}
 }
 
+// JoinByWriter returns each writer's stretches in order, with those that overlap joined. They have no End.
+func JoinByWriter(stretches []Stretch) (joined [][]Stretch) {
+	inOrder := func(a, b Stretch) int { return cmp.Or(compareWriters(a.Writer, b.Writer), cmp.Compare(a.From, b.From)) }
+	for _, s := range slices.SortedFunc(slices.Values(stretches), inOrder) {
+		if s.End = (chunk.Hash{}); s.From > s.To {
+			continue
+		}
+		if len(joined) == 0 || joined[len(joined)-1][0].Writer != s.Writer {
+			joined = append(joined, []Stretch{s})
+			continue
+		}
+		own := joined[len(joined)-1]
+		if last := &own[len(own)-1]; s.From <= last.To {
+			last.To = max(last.To, s.To)
+		} else {
+			joined[len(joined)-1] = append(own, s)
+		}
+	}
+	return joined
+}
+
 // A Part is the commits From to To of one run. Parts are needed because a root
 // can be named in mid-run, and because a copied folder seals the same commits
 // into a shorter run.

@@ -3,6 +3,7 @@ package prolly
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater/internal/chunk"
@@ -14,7 +15,7 @@ import (
 // A subtree that both sides hold is not read, unless it is the root of a tree
 // or segment on one side only, where its height is unknown until it is.
 func Diff(ctx context.Context, src chunk.Source, a, b []Subtree, sel Selector, f func(key, av, bv []byte) error) error {
-	d := differ{ctx: ctx, src: src, sel: sel, f: f}
+	d := differ{ctx: ctx, src: src, sel: sel, f: f, width: readBatch}
 	for i, subtrees := range [][]Subtree{a, b} {
 		subtrees, err := inOrder(subtrees)
 		if err != nil {
@@ -38,6 +39,7 @@ type differ struct {
 	sel   Selector
 	f     func(key, av, bv []byte) error
 	sides [2]side
+	width int    // of a window: readBatch, or less among very large nodes
 	point []byte // scratch for asking sel about one key
 }
 
@@ -58,8 +60,8 @@ func (s *side) push(subtrees []Subtree, sel Selector) {
 }
 
 // take fills the window, and returns the key where the rest starts, if any.
-func (s *side) take() (limit []byte) {
-	rest := max(len(s.stack)-readBatch, 0)
+func (s *side) take(width int) (limit []byte) {
+	rest := max(len(s.stack)-width, 0)
 	s.window = append(s.window[:0], s.stack[rest:]...)
 	slices.Reverse(s.window)
 	if s.stack = s.stack[:rest]; rest > 0 {
@@ -73,7 +75,7 @@ func (s *side) take() (limit []byte) {
 // such a subtree could hide only under a taller one, so it has none.
 func (d *differ) step() error {
 	a, b := &d.sides[0], &d.sides[1]
-	limit := lower(a.take(), b.take())
+	limit := lower(a.take(d.width), b.take(d.width))
 	if dropShared(a, b) >= readBatch/4 && limit != nil {
 		// Refill the windows first, for a fuller batch.
 		a.push(a.window, nil)
@@ -89,8 +91,16 @@ func (d *differ) step() error {
 	due := func(s Subtree) bool { return height(s) == tallest && below(s.Span.Lo, limit) }
 	batch := slices.DeleteFunc(slices.Concat(a.window, b.window), func(s Subtree) bool { return !due(s) })
 	chunks, err := read(d.ctx, d.src, batch)
-	if err != nil {
+	if errors.Is(err, chunk.ErrLargeBatch) {
+		a.push(a.window, nil)
+		b.push(b.window, nil)
+		d.width = 1
+		return nil
+	} else if err != nil {
 		return err
+	}
+	if d.width < readBatch && sizeOf(chunks) < batchBytes/4 {
+		d.width *= 2
 	}
 	for i := range d.sides {
 		if chunks, err = d.sides[i].open(due, chunks, d.sel); err != nil {
@@ -101,6 +111,13 @@ func (d *differ) step() error {
 		return nil
 	}
 	return d.emit(limit)
+}
+
+func sizeOf(chunks []chunk.Chunk) (bytes int) {
+	for _, c := range chunks {
+		bytes += len(c.Data)
+	}
+	return bytes
 }
 
 // dropShared removes the subtrees that are in both windows, and counts them.

@@ -90,7 +90,10 @@ func (s Subtree) describes(n *Node) error {
 // readBatch is how many subtrees of a caller's list are read at once.
 const readBatch = 64
 
-// read fetches the chunks of subtrees in one batch.
+// batchBytes is about the most that one batch may unpack. The children of a node of ordinary records take a tenth of that.
+const batchBytes = 32 << 20
+
+// read fetches the chunks of subtrees in one batch. If there are more than two, it may fail with chunk.ErrLargeBatch.
 func read(ctx context.Context, src chunk.Source, subtrees []Subtree) ([]chunk.Chunk, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
@@ -101,6 +104,9 @@ func read(ctx context.Context, src chunk.Source, subtrees []Subtree) ([]chunk.Ch
 	hashes := make([]chunk.Hash, len(subtrees))
 	for i := range subtrees {
 		hashes[i] = subtrees[i].Hash
+	}
+	if len(hashes) > 2 {
+		ctx = chunk.WithBatchLimit(ctx, batchBytes)
 	}
 	return src.Get(ctx, hashes)
 }

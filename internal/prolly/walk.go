@@ -14,7 +14,8 @@ import (
 var SkipChildren = errors.New("skip this node's children")
 
 // Walk visits the selected nodes at and under from: depth first, parents
-// first, in key order. It asks src for all wanted children of a node at once.
+// first, in key order. It asks src for all wanted children of a node at once,
+// or for one at a time if they are very large.
 //
 // enter, if not nil, is asked before a selected subtree is read, those of from
 // included; false skips it. It is asked about a whole batch of siblings before
@@ -47,12 +48,18 @@ func (w *walker) walk(siblings []Subtree) error {
 		}
 	}
 	chunks, err := read(w.ctx, w.src, wanted)
-	if err != nil {
+	singly := errors.Is(err, chunk.ErrLargeBatch)
+	if err != nil && !singly {
 		return err
 	}
 	for i, s := range wanted {
-		n, err := s.Open(chunks[i])
-		if err != nil {
+		if singly {
+			if chunks, err = read(w.ctx, w.src, wanted[i:i+1]); err != nil {
+				return err
+			}
+		}
+		n, err := s.Open(chunks[0])
+		if chunks = chunks[1:]; err != nil {
 			return err
 		}
 		s.Kind, s.Count = n.kind, n.count

@@ -73,6 +73,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		return stats, err
 	}
 	defer cu.collector.running.Unlock()
+	patience := max(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
 	ctx = op.WithTimeout(ctx, peers.FetchTimeout(cu.x))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
 	inv, err := cu.takeInventory(ctx, slices.Compact(everyone))
@@ -94,6 +95,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	if err := cu.expire(ctx, retention+time.Since(inv.busySince), inv.wanted); err != nil {
 		return stats, err
 	}
+	ctx = op.WithTimeout(ctx, patience)
 	pause := cu.collectionPacer(ctx)
 	if cu.store.Free() < cu.store.Stats().Bytes/4 {
 		pause = func() {} // a full disk would cost calls more

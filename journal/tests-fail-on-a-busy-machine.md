@@ -1,0 +1,15 @@
+# Five tests failed on a busy machine
+
+Reproduction: `tests-fail-on-a-busy-machine`. They failed under the race detector at a load of 60 to 100, where a process can stand still for seconds.
+Fourteen copies of three of them on two cores did not fail, so the causes are read from the code and the messages. Two were then made certain.
+No test has more time or fewer checks than it had.
+
+| Test | Cause | Fix | Shown by |
+|---|---|---|---|
+| `TestACollectionFetchesTheTopTreesThatItLacksALevelAtATime` | The product: a station's collection gave up a fetch after 5 s, whatever its caller's timeout | It waits as long as its caller says for the top trees that it can't go on without | `TestACollectionWaitsForATopTreeAsLongAsItsCallerSays` |
+| `TestAFetchOfATopTreeThatIsPartlyLostEnds` | The product: a request that is slow for 1.5 s is left open and made again, and a node that both brought was passed on twice | A fetch passes each node on once | `TestANodeThatASlowRequestAndItsSuccessorBothBringIsPassedOnOnce` |
+| `TestRowsThatAreGarbageMakeNoRoot` | The set-up: the rogue dialled once, and a dial between stations lasts 4.5 s | It dials again within its patience, as stations do | The message, "no answer", has no other source |
+| `TestAColdQueryTakesFewRequestsWhateverTheDepth` | Probably the count: `Join` waits only 2 s for the directory, whose later requests were counted as the query's | The count starts once those have ended | Not made certain. A station that is silent for 6 s would also be asked again |
+| `TestNamesAndSharedTagsReachAStationThatWasAway` | See [the list of members](partial-answer-exits-0.md) | | |
+
+**Cost.** `gc --timeout 1m` on a station that can't get a retained top tree now fails after a minute, and not after 5 s. A fetch with a slow source remembers the hashes that come from then on.
