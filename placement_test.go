@@ -89,6 +89,16 @@ func TestAWritersLargeRunsAreSpreadOverTheStations(t *testing.T) {
 
 func TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns(t *testing.T) {
 	t.Parallel()
+	for range 20 { // placement depends on the stations' random keys
+		if restartsWithoutARunsCustodians(t) {
+			return
+		}
+	}
+	t.Fatal("in every fleet, every large run was on three witnesses")
+}
+
+// restartsWithoutARunsCustodians reports false if its fleet has no run to try that with.
+func restartsWithoutARunsCustodians(t *testing.T) bool {
 	f := newFleet(t, 7, 10)
 	boat := f.join("boat")
 	runs := boat.commitLargeAndSmall(4)
@@ -109,9 +119,10 @@ func TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns(t *testing.T) {
 		s := ofWriter[slices.IndexFunc(ofWriter, func(s *testPeer) bool { return !slices.Contains(down, s) })]
 		s.reopen(Options{})
 		must(s.Repair(patient))
-		return
+		return true
 	}
-	t.Skip("every large run is on three witnesses")
+	stop(f.stations...)
+	return false
 }
 
 func TestAChainOfRunsSettlesFromTheInboxesOfDifferentStations(t *testing.T) {

@@ -13,3 +13,7 @@ No test has more time or fewer checks than it had.
 | `TestNamesAndSharedTagsReachAStationThatWasAway` | See [the list of members](partial-answer-exits-0.md) | | |
 
 **Cost.** `gc --timeout 1m` on a station that can't get a retained top tree now fails after a minute, and not after 5 s. A fetch with a slow source remembers the hashes that come from then on.
+
+## Two tests that skipped by chance
+`TestAReaderCannotMakeAStationDistrustTheOthers` now picks a station that lacks a segment. `TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns`
+starts another fleet if placement gives it no run to try. Both fail where they used to skip.

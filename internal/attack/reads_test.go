@@ -98,13 +98,18 @@ func (r *rogue) ask(at *peer, method string, req any) error {
 
 func TestAReaderCannotMakeAStationDistrustTheOthers(t *testing.T) {
 	f := newFleet(t, 4)
-	r, boat, at := f.rogue("reader"), f.join("boat"), f.stations[3]
+	r, boat := f.rogue("reader"), f.join("boat")
 	boat.put(names("r", 400)...)
 	boat.sync(f.stations[0])
 	root := must(r.call(f.stations[0], r.empty)).Root
+	segments := must(prolly.Segments(patient, r.reader(), root.Top, nil))
+	// One station of the four is no custodian of the first segment.
+	at := f.stations[slices.IndexFunc(f.stations, func(s *peer) bool {
+		return !slices.Contains(r.Book.Roster().Custodians(segments[0].Anchor), must(r.Node.Connect(patient, s.target())).ID)
+	})]
 	id := must(r.Node.Connect(patient, at.target())).ID
 	asked := 0
-	for _, seg := range must(prolly.Segments(patient, r.reader(), root.Top, nil)) {
+	for _, seg := range segments {
 		if slices.Contains(r.Book.Roster().Custodians(seg.Anchor), id) {
 			continue
 		}
@@ -118,7 +123,7 @@ func TestAReaderCannotMakeAStationDistrustTheOthers(t *testing.T) {
 		}
 	}
 	if asked == 0 {
-		t.Skip("the station happens to keep every segment")
+		t.Fatal("the station keeps every segment")
 	}
 }
 
