@@ -172,7 +172,7 @@ func (db *DB) markRuns(ctx context.Context, m Marker) error {
 // markKept keeps what this peer has promised to read offline: the kept queries,
 // at the head and at the other roots in use, and the records under pending edits.
 func (db *DB) markKept(ctx context.Context, m Marker) error {
-	kept, err := db.Kept()
+	kept, err := db.everyKept()
 	if err != nil {
 		return err
 	}

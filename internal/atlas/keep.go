@@ -23,11 +23,21 @@ const (
 func keepKey(f index.Filter) string { return keepPrefix + chunk.Sum(history.Marshal(f)).String() }
 
 // Kept returns the queries that are held for offline use, each with the range that holds it.
-func (db *DB) Kept() (kept []index.Selection, err error) {
+// One that can't be read is left out, as reads are right without it; see everyKept.
+func (db *DB) Kept() ([]index.Selection, error) {
+	kept, err := db.everyKept()
+	return kept, history.SkipUnreadable(err)
+}
+
+// everyKept is Kept for those who let go of whatever is not kept.
+func (db *DB) everyKept() (kept []index.Selection, err error) {
 	err = history.ScanNotes(db.store, keepPrefix, func(_ string, s index.Selection) error {
 		kept = append(kept, s)
 		return nil
 	})
+	if errors.Is(err, history.ErrUnreadableNote) {
+		err = fmt.Errorf("%w; release all kept queries, and keep them again", err)
+	}
 	return kept, err
 }
 
@@ -85,12 +95,12 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 		return 0, err
 	}
 	defer db.keepMu.Unlock()
-	kept, err := db.Kept()
-	if err != nil {
+	var kept []string // by key, so that a note that can't be read can be released too
+	if err := db.store.ScanMeta(keepPrefix, func(key string, _ []byte) error { kept = append(kept, key); return nil }); err != nil {
 		return 0, err
 	}
 	if filter != nil {
-		if kept = slices.DeleteFunc(kept, func(k index.Selection) bool { return keepKey(k.Filter) != keepKey(*filter) }); len(kept) == 0 {
+		if kept = slices.DeleteFunc(kept, func(key string) bool { return key != keepKey(*filter) }); len(kept) == 0 {
 			return 0, op.BadInput("that query is not kept; status lists those that are")
 		}
 	}
@@ -99,8 +109,8 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 	}
 	defer db.Work()()
 	var b chunk.Batch
-	for _, k := range kept {
-		b.Delete(keepKey(k.Filter))
+	for _, key := range kept {
+		b.Delete(key)
 	}
 	if ctx, err = db.writeMu.Take(ctx); err != nil {
 		return 0, err

@@ -189,7 +189,7 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 	for _, h := range lists {
 		var keys [][]byte
 		c, err := chunk.GetOne(ctx, db.store, h)
-		if err != nil || history.Unmarshal(c.Data, &keys) != nil {
+		if err != nil || history.UnmarshalReceived(c.Data, &keys) != nil {
 			continue
 		}
 		for _, key := range keys {

@@ -24,7 +24,7 @@ const keptAtOnce = 8
 
 // refreshKept makes the store hold what is kept as it is in root. old is the head until now.
 func (db *DB) refreshKept(ctx context.Context, old history.Version, root history.Root) error {
-	kept, err := db.Kept()
+	kept, err := db.everyKept()
 	if err != nil || len(kept) == 0 {
 		return err
 	}

@@ -58,8 +58,8 @@ func (b Boat) Remember(station member.ID, addr string) error {
 
 // Recall tells the node the addresses that Remember noted.
 func (b Boat) Recall() error {
-	return history.ScanNotes(b.X.Store, aliasPrefix, func(_ string, t link.Target) error {
+	return history.SkipUnreadable(history.ScanNotes(b.X.Store, aliasPrefix, func(_ string, t link.Target) error {
 		b.X.Node.Alias(t.ID, t.Addr)
 		return nil
-	})
+	}))
 }

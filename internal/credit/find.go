@@ -102,7 +102,8 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 	}
 	var want []history.Stretch
 	for w := range t {
-		if err := history.ScanNotes(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil }); err != nil {
+		err := history.ScanNotes(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil })
+		if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
 			return nil, err
 		}
 		if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -221,6 +222,12 @@ func (d *Directory) serveShare(ctx context.Context, from member.Member, q share)
 			return op.Unreachable("most witnesses don't answer, so it is not known whether the tag %q is free", q.Name)
 		}
 		return nil
+	}
+	if err := atlas.CheckTagName(q.Name, true); err != nil && !q.Root.IsZero() {
+		return e, err
+	}
+	if err := d.load(); err != nil { // the entry that can't be read may be this tag's
+		return e, err
 	}
 	if err := consult(); err != nil {
 		return e, err

@@ -177,7 +177,7 @@ func (x *Exchange) pagesFrom(ctx context.Context, station member.ID, order recip
 		var page numberedPage
 		c, err := chunk.Unpack(frame)
 		if err == nil {
-			err = history.Unmarshal(c.Data, &page)
+			err = history.UnmarshalReceived(c.Data, &page)
 		}
 		if err == nil {
 			err = got(page)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -204,7 +206,7 @@ func (s Shelf) Runs(want Stretch) (runs []Info, err error) {
 	err = s.Store.ScanMetaFrom(prefix, from, func(key string, value []byte) error {
 		var info Info
 		if err := Unmarshal(value, &info); err != nil {
-			return fmt.Errorf("read %s: %w", key, err)
+			return unreadable(key, err)
 		}
 		if info.First <= want.To {
 			runs = append(runs, info)
@@ -228,34 +230,62 @@ func Marshal(note any) []byte {
 	return b
 }
 
-// The options are constants, so this can't fail.
-var noteDecoder, _ = cbor.DecOptions{}.DecMode()
+// The options are constants, so these can't fail. Marshal writes any bytes as text, and
+// lists of any length, so the decoder of notes must take them all.
+var (
+	noteDecoder, _     = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+	receivedDecoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 20}.DecMode()
+)
+
+// ErrUnreadableNote matches a note that is in the store, but is not what its key should hold.
+var ErrUnreadableNote = errors.New("the note can't be read")
+
+func unreadable(key string, err error) error {
+	return fmt.Errorf("%q: %w: %w", key, ErrUnreadableNote, err)
+}
+
+// SkipUnreadable is for a caller of ScanNotes who can do without any one note.
+func SkipUnreadable(err error) error {
+	if errors.Is(err, ErrUnreadableNote) {
+		return nil
+	}
+	return err
+}
 
 // Unmarshal reads what Marshal wrote, and refuses an unknown or missing field. So a field that is
 // added to a note must be tagged omitempty, or else be filled in when a folder is upgraded.
 func Unmarshal(b []byte, note any) error { return wire.Unmarshal(noteDecoder, b, note) }
 
+// UnmarshalReceived is Unmarshal for what another peer may have written. It bounds lists as a link does.
+func UnmarshalReceived(b []byte, v any) error { return wire.Unmarshal(receivedDecoder, b, v) }
+
 // ReadNote reads the note under key.
 func ReadNote[T any](s *chunk.Store, key string) (note T, ok bool, err error) {
 	b, ok, err := s.Meta(key)
-	if ok && err == nil {
-		err = Unmarshal(b, &note)
-	}
 	if err != nil {
 		return note, false, fmt.Errorf("read %s: %w", key, err)
+	} else if !ok {
+		return note, false, nil
+	}
+	if err := Unmarshal(b, &note); err != nil {
+		return *new(T), false, unreadable(key, err)
 	}
 	return note, ok, nil
 }
 
-// ScanNotes calls f for each note whose key starts with prefix, in order.
+// ScanNotes calls f for each note whose key starts with prefix, in order. It goes on past a note
+// that can't be read, and then ends with ErrUnreadableNote, so that a part never passes for all.
 func ScanNotes[T any](s *chunk.Store, prefix string, f func(key string, note T) error) error {
-	return s.ScanMeta(prefix, func(key string, value []byte) error {
+	var skipped error
+	err := s.ScanMeta(prefix, func(key string, value []byte) error {
 		var note T
 		if err := Unmarshal(value, &note); err != nil {
-			return fmt.Errorf("read %s: %w", key, err)
+			skipped = cmp.Or(skipped, unreadable(key, err))
+			return nil
 		}
 		return f(key, note)
 	})
+	return cmp.Or(err, skipped)
 }
 
 // ByWriter returns each writer's runs, by their first numbers.

@@ -38,7 +38,7 @@ func (d description) add(subject, item, label string) {
 // A boat's messages are found where it sends them, too, as it may be only a station that receives them.
 var decoders = map[string]string{
 	"link.Recv": "link", "link.Send": "link", "link.Queue": "link",
-	"history.Unmarshal":   "folder",
+	"history.Unmarshal": "folder", "history.UnmarshalReceived": "folder",
 	"control.readMessage": "socket",
 }
 
@@ -53,15 +53,18 @@ type scanner struct {
 	description
 	aboard   map[*packages.Package]bool // packages boat and directory, and all that they import
 	wrappers map[types.Object]string    // generic functions that pass their type parameters to a decoder
+	types    map[string]types.Type      // of each note and message, by its shape
 }
 
-func describe(t *testing.T, module string) description {
+func describe(t *testing.T, module string) description { return scan(t, module).description }
+
+func scan(t *testing.T, module string) scanner {
 	mode := packages.NeedName | packages.NeedImports | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
 	all, err := packages.Load(&packages.Config{Mode: mode, Dir: module}, ".", "./internal/...")
 	if err != nil || packages.PrintErrors(all) > 0 {
 		t.Fatal("the source can't be loaded: ", err)
 	}
-	s := scanner{description{}, map[*packages.Package]bool{}, map[types.Object]string{}}
+	s := scanner{description{}, map[*packages.Package]bool{}, map[types.Object]string{}, map[string]types.Type{}}
 	boats := slices.DeleteFunc(slices.Clone(all), func(p *packages.Package) bool { return p.Name != "boat" && p.Name != "directory" })
 	packages.Visit(boats, nil, func(p *packages.Package) { s.aboard[p] = true })
 	for known := -1; known != len(s.wrappers); {
@@ -77,7 +80,7 @@ func describe(t *testing.T, module string) description {
 	for item := range s.description["protocol"] {
 		delete(s.description["shore"], item)
 	}
-	return s.description
+	return s
 }
 
 func (s *scanner) declaration(p *packages.Package, decl ast.Decl) {
@@ -136,6 +139,8 @@ func (s *scanner) message(p *packages.Package, within types.Object, subject stri
 	text := shape(t, "", nil)
 	if strings.Contains(text, typeParameter) {
 		s.wrappers[within] = subject
+	} else {
+		s.types[text] = t
 	}
 	if subject == "link" && s.aboard[p] {
 		subject = "protocol"

@@ -11,6 +11,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -170,7 +171,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 		runs = append(runs, r)
 		return nil
 	})
-	if err != nil {
+	if history.SkipUnreadable(err) != nil { // the others are returned with the error
 		return nil, err
 	}
 	ib.kin.Remember(runs)
@@ -189,7 +190,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 		return !stays[r.LastTip()]
 	})
 	if len(runs) < listed {
-		err = ib.store.Apply(&b)
+		err = cmp.Or(ib.store.Apply(&b), err)
 	}
 	return history.Distinct(runs), err
 }

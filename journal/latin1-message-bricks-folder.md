@@ -1,0 +1,21 @@
+# Notes were written that could not be read back
+
+Covers `latin1-message-bricks-folder`, `latin1-keep-stops-all-queries`, `latin1-credit-stops-all-exports`,
+`text-that-is-not-utf8-poisons-peers` and `long-lists-make-notes-unreadable`.
+
+**How it showed.** A commit message in Latin-1 locked a folder for good. Such a text in a kept query, a credit, a claim or a shared tag
+stopped queries, exports or collection, or let a shared tag move. So did a list of over 131,072 tips, which any boat could send.
+
+**Cause.** The encoder of notes writes any bytes as text, and lists of any length. Their decoder kept the library's defaults, which refuse both.
+One such note also ended a scan, and so hid all that came after it.
+
+**Fix.**
+- The decoder takes whatever the encoder writes, so stuck folders open again. What other peers wrote (recipes, lists of pins) is bounded as on a link.
+- A scan goes on past a note that can't be read, and then ends with `ErrUnreadableNote`. Credits, addresses, reads and the inbox's deliveries
+  carry on without it. Whatever lets go of data, or says that all is safe, still fails. `release` removes kept queries without reading them.
+- A station checks the name of a shared tag, and signs none while it can't read its directory.
+
+**Tests.** `TestEveryNoteAndMessageReadsBack` in `internal/version` finds every type in the source, and fills it with bad text, and each list of a note in turn with 131,073 elements.
+`TestAFolderOpensWithTextThatIsNotUTF8` and `TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped` in `internal/atlas`.
+
+**Cost.** None in speed. No bytes change, but earlier builds can't read such notes, which is one reason for folder 2.
