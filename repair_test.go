@@ -417,30 +417,61 @@ func TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots(t *test
 // grew, it searched for the segments of one after the other, for 5 s each, before it asked whether they were retained.
 func TestARootThatTheOthersHaveCollectedIsGivenUpWithoutASearch(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, 2, 4)
+	f := newFleet(t, 3, 4)
 	f.load(10)
 	f.awaitAllCopies()
-	keeper, other := f.stations[0], f.stations[1]
-	head, lost := keeper.workingStation().Head(), prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
-	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, keeper.store, keeper.store, chunk.Hash{}, []prolly.Subtree{lost})), head.Log)
-	var b chunk.Batch
-	history.Names{Store: other.store}.Set(&b, history.Named{Hash: root.Hash, Version: history.Settled(root.Hash), Collected: true})
-	older := history.NewRoot(head.Bits, chunk.Hash{}, head.Log) // which has no gap, so that no pass fails at it
-	history.Names{Store: other.store}.Set(&b, history.Named{Hash: older.Hash, Version: history.Settled(older.Hash), Collected: true})
-	check(t, errors.Join(other.store.Apply(&b), keeper.store.Put(older.Chunk(), chunk.Chunk{})))
-	keeper.lastHeadAt(older.Hash, time.Now().Add(time.Minute))
-	searches := other.usage("seek").Calls
-
-	keeper.retainSegment(lost, time.Now().Add(time.Hour))
-	keeper.workingStation().Custody().Damaged()
-	for _, h := range []chunk.Hash{root.Hash, older.Hash} {
-		eventually(t, "the root, and then the older one, was given up", func() bool {
-			named, _, err := history.Names{Store: keeper.store}.Get(h)
-			return must(named, err).Collected
-		})
-	}
-	if n := other.usage("seek").Calls - searches; n > 0 {
+	keeper, others := f.stations[0], f.stations[1:]
+	searches := func() int64 { return others[0].usage("seek").Calls + others[1].usage("seek").Calls }
+	before := searches()
+	root := keeper.retainWhatOthersHaveCollected(others)
+	eventually(t, "the root was given up", func() bool { return keeper.hasGivenUp(root.String()) })
+	if n := searches() - before; n > 0 {
 		t.Errorf("its segment was searched for %d times", n)
+	}
+}
+
+// retainWhatOthersHaveCollected gives a station a root whose only segment is nowhere, and has it check its share.
+func (p *testPeer) retainWhatOthersHaveCollected(others []*testPeer) chunk.Hash {
+	head, lost := p.workingStation().Head(), prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	root := history.NewRoot(head.Bits, must(prolly.EditTop(patient, p.store, p.store, chunk.Hash{}, []prolly.Subtree{lost})), head.Log)
+	for _, other := range others {
+		other.noteAsGivenUp(root.Hash.String())
+	}
+	p.retainSegment(lost, time.Now().Add(time.Hour))
+	p.workingStation().Custody().Damaged()
+	return root.Hash
+}
+
+// noteAsGivenUp marks a root as collected, and drops none of its chunks.
+func (p *testPeer) noteAsGivenUp(root string) {
+	var b chunk.Batch
+	h := must(chunk.ParseHash(root))
+	history.Names{Store: p.store}.Set(&b, history.Named{Hash: h, Version: history.Settled(h), Collected: true})
+	check(p.t, p.store.Apply(&b))
+}
+
+// hasGivenUp reports whether this peer has marked a root as collected, whatever the others have.
+func (p *testPeer) hasGivenUp(root string) bool {
+	named, _, err := history.Names{Store: p.store}.Get(must(chunk.ParseHash(root)))
+	return must(named, err).Collected
+}
+
+func TestInAFleetOfTwoAFastClockTakesNoRootFromTheOtherStation(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	f.load(10)
+	keeper, fast := f.stations[0], f.stations[1]
+	keeper.rewrite(10, 1)
+	keeper.rewrite(10, 2)
+	f.awaitAllCopies()
+	fast.noteAsGivenUp(f.loaded)
+	gapped := keeper.retainWhatOthersHaveCollected(f.stations[1:])
+	eventually(t, "a repair had dealt with the root that has a gap", func() bool {
+		_, err := keeper.Repair(hasty)
+		return err == nil || strings.Contains(err.Error(), "rebuild root "+gapped.Short())
+	})
+	if keeper.hasGivenUp(f.loaded) || keeper.hasGivenUp(gapped.String()) {
+		t.Error("a root was given up on one station's word")
 	}
 }
 

@@ -213,9 +213,10 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 }
 
 // MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
+// It takes two at least, as one may have a wrong clock.
 func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool {
 	witnesses := slices.DeleteFunc(x.Book.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
-	needed, ayes, against := len(witnesses)/2+1, 0, 0
+	needed, ayes, against := max(len(witnesses)/2+1, 2), 0, 0
 	askAll(ctx, x, targets(witnesses), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, custodianStall, func(_ link.Target, known []history.Named) bool {
 		if len(known) == 1 && known[0].Collected {
 			ayes++

@@ -12,34 +12,23 @@ type hashSet struct {
 	hashes map[chunk.Hash]bool
 }
 
-// add reports whether h is new.
-func (cu *hashSet) add(h chunk.Hash) bool {
-	cu.mu.Lock()
-	defer cu.mu.Unlock()
-	if cu.hashes == nil {
-		cu.hashes = map[chunk.Hash]bool{}
+func (s *hashSet) add(h chunk.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hashes == nil {
+		s.hashes = map[chunk.Hash]bool{}
 	}
-	before := len(cu.hashes)
-	cu.hashes[h] = true
-	return len(cu.hashes) > before
+	s.hashes[h] = true
 }
 
-func (cu *hashSet) has(h chunk.Hash) bool {
-	cu.mu.Lock()
-	defer cu.mu.Unlock()
-	return cu.hashes[h]
+func (s *hashSet) has(h chunk.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hashes[h]
 }
 
-func (cu *hashSet) remove(hashes []chunk.Hash) {
-	cu.mu.Lock()
-	defer cu.mu.Unlock()
-	for _, h := range hashes {
-		delete(cu.hashes, h)
-	}
-}
-
-func (cu *hashSet) len() int {
-	cu.mu.Lock()
-	defer cu.mu.Unlock()
-	return len(cu.hashes)
+func (s *hashSet) len() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.hashes)
 }

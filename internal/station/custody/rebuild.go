@@ -1,20 +1,16 @@
 package custody
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
-	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/peers"
 )
@@ -57,8 +53,7 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool, repl
 	return false, nil
 }
 
-// giveUpCollected gives up those of the roots with gaps that others have collected. If there are any, it gives up the older ones that most witnesses
-// have collected too. A pass blames a missing segment on only one of the roots that have it, so finding the rest would take a pass each.
+// giveUpCollected gives up those of the roots with gaps that most other witnesses have collected.
 func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, error) {
 	var roots []history.Named
 	for _, g := range gaps {
@@ -68,29 +63,15 @@ func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, erro
 		}
 		roots = append(roots, named)
 	}
-	collected, err := cu.needless(ctx, roots, func(ctx context.Context, root chunk.Hash) bool {
-		return errors.Is(cu.db.Explain(ctx, op.ErrUnreachable, history.Settled(root)), atlas.ErrCollected) || cu.x.MostHaveCollected(ctx, root)
-	})
+	collected, err := cu.needless(ctx, roots)
 	if err != nil || len(collected) == 0 {
 		return 0, err
 	}
-	newest := slices.MaxFunc(collected, func(a, b history.Named) int { return cmp.Compare(a.Time, b.Time) })
-	given, err := cu.db.GiveUp(collected...)
-	if err == nil {
-		roots, err = cu.shoreRoots()
-	}
-	if err == nil {
-		collected, err = cu.needless(ctx, slices.DeleteFunc(roots, func(n history.Named) bool { return n.Time > newest.Time }), cu.x.MostHaveCollected)
-	}
-	if err != nil {
-		return given, err
-	}
-	more, err := cu.db.GiveUp(collected...)
-	return given + more, err
+	return cu.db.GiveUp(collected...)
 }
 
-// needless returns those of some roots that others have collected, and that this station doesn't know to be wanted.
-func (cu *Custodian) needless(ctx context.Context, roots []history.Named, collected func(context.Context, chunk.Hash) bool) ([]history.Named, error) {
+// needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.
+func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
 	wanted, err := cu.wanted(ctx)
 	if err != nil {
 		return nil, err
@@ -100,7 +81,7 @@ func (cu *Custodian) needless(ctx context.Context, roots []history.Named, collec
 	asking.SetLimit(rootsAtOnce)
 	for i, root := range roots {
 		asking.Go(func() error {
-			if !slices.Contains(wanted, root.Hash) && collected(ctx, root.Hash) {
+			if !slices.Contains(wanted, root.Hash) && cu.x.MostHaveCollected(ctx, root.Hash) {
 				found[i] = root
 			}
 			return nil
@@ -116,7 +97,7 @@ func (cu *Custodian) isAbandoned(ctx context.Context, root chunk.Hash) bool {
 	if !known || named.Collected {
 		return known
 	}
-	needless, _ := cu.needless(ctx, []history.Named{named}, cu.x.MostHaveCollected)
+	needless, _ := cu.needless(ctx, []history.Named{named})
 	return len(needless) > 0
 }
 

@@ -46,8 +46,15 @@ type pass struct {
 	rosterWas chunk.Hash
 	vain      atomic.Int32 // searches that have failed
 
-	mu   sync.Mutex
-	gaps []gap
+	mu    sync.Mutex
+	gaps  []gap
+	tries map[chunk.Hash]*try // by segment: those under way, and those that failed
+}
+
+// A try is a pass's one attempt at some segments, whichever roots list them.
+type try struct {
+	ended   chan struct{}
+	failure error
 }
 
 // A gap is what a pass could not get of one root.
@@ -126,7 +133,7 @@ func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Contex
 	go func() { done <- work(ctx) }()
 	for {
 		_ = p.repairHeads(ctx) // the rest of the pass tries again, and reports what fails
-		p.gaps = nil
+		p.gaps, p.tries = nil, nil
 		p.vain.Store(0)
 		select {
 		case err := <-done:
@@ -192,15 +199,12 @@ func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 	}
 	if named.Collected {
 		// Only a late commit on that root needs its log, and the boat that made the commit has it too.
-		_, _, _ = p.listLacking(ctx, p.x.Glancing(), h, false)
-		if c.failed.has(h) {
-			c.needs(full) // other roots may have left to this one the segments that they share
+		if l, err := p.listLacking(ctx, p.x.Glancing(), h, false); err == nil {
+			l.noteWhole(c.seen, nil)
 		}
 	} else if err := p.fetchShare(ctx, h); err != nil {
-		c.failed.add(h)
 		return err
 	}
-	c.failed.remove([]chunk.Hash{h})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.queued, h)
@@ -217,41 +221,58 @@ func (cu *Custodian) eachShoreRoot(f func(history.Named) error) error {
 	})
 }
 
-// listLacking makes the store hold a root's chunk and log and, if asked, its top
-// tree. It returns the segments to fetch that no other root has listed, and all that it has added to seen.
-func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash, withTop bool) ([]prolly.Subtree, []chunk.Hash, error) {
+// A shortfall is what a walk of top trees and logs found to be lacking of this station's share.
+type shortfall struct {
+	segments []prolly.Subtree
+	walked   []chunk.Hash
+	parents  map[chunk.Hash]chunk.Hash // of the walked nodes' children
+}
+
+// listLacking makes the store hold a root's chunk and log and, if asked, its top tree. It lists the segments to fetch.
+func (p *pass) listLacking(ctx context.Context, from fetch.Reader, h chunk.Hash, withTop bool) (l shortfall, err error) {
 	root, err := history.LoadRoot(ctx, from, h)
 	if err != nil {
-		return nil, nil, err
+		return l, err
 	}
 	trees := history.Tree(root.Log)
 	if withTop {
 		trees = append(trees, history.Tree(root.Top)...)
 	}
-	segments, added, err := p.segmentsUnder(ctx, from, trees, p.state.seen, func(seg prolly.Subtree) bool {
-		return p.InCustody(seg.Anchor) && !p.HoldsWhole(seg.Hash)
-	})
-	if err != nil {
-		p.state.seen.remove(added)
+	l.parents = map[chunk.Hash]chunk.Hash{}
+	enter := func(sub prolly.Subtree) bool {
+		if sub.Anchor == nil {
+			return !p.state.seen.has(sub.Hash) && (sub.Kind != prolly.Leaf || !p.store.Has(sub.Hash))
+		}
+		if p.InCustody(sub.Anchor) && !p.HoldsWhole(sub.Hash) {
+			l.segments = append(l.segments, sub)
+		}
+		return false
 	}
-	return segments, added, err
+	err = prolly.Walk(ctx, from, trees, nil, enter, func(sub prolly.Subtree, node *prolly.Node) error {
+		l.walked = append(l.walked, sub.Hash)
+		if node.Kind() != prolly.Leaf {
+			for _, child := range node.Children(sub) {
+				l.parents[child.Hash] = sub.Hash
+			}
+		}
+		return nil
+	})
+	return l, err
 }
 
-// segmentsUnder walks top trees and logs, fetching what the store lacks of them,
-// and returns the wanted ones of the segments that they list. It skips the nodes
-// and segments in seen, and adds the other nodes and the wanted segments.
-func (cu *Custodian) segmentsUnder(ctx context.Context, from fetch.Reader, trees []prolly.Subtree, seen *hashSet, wanted func(prolly.Subtree) bool) (segments []prolly.Subtree, added []chunk.Hash, err error) {
-	enter := func(sub prolly.Subtree) bool {
-		if sub.Anchor != nil && !wanted(sub) || !seen.add(sub.Hash) {
-			return false
+// noteWhole adds to seen the nodes of a finished walk that are above none of the segments which are still lacking.
+func (l shortfall) noteWhole(seen *hashSet, lacking []prolly.Subtree) {
+	above := map[chunk.Hash]bool{}
+	for _, seg := range lacking {
+		for h, ok := l.parents[seg.Hash]; ok && !above[h]; h, ok = l.parents[h] {
+			above[h] = true
 		}
-		if added = append(added, sub.Hash); sub.Anchor != nil {
-			segments = append(segments, sub)
-		}
-		return sub.Anchor == nil && (sub.Kind != prolly.Leaf || !cu.store.Has(sub.Hash))
 	}
-	err = prolly.Walk(ctx, from, trees, nil, enter, func(prolly.Subtree, *prolly.Node) error { return nil })
-	return segments, added, err
+	for _, h := range l.walked {
+		if !above[h] {
+			seen.add(h)
+		}
+	}
 }
 
 // fetchShare makes the store hold this station's share of a root.
@@ -259,19 +280,21 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	if !p.urgent {
 		p.copier.await(ctx, h) // fetching here costs both ends several times as much
 	}
-	segments, added, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
+	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {
-		segments, added, err = p.listLacking(ctx, p.reader, h, true)
+		l, err = p.listLacking(ctx, p.reader, h, true)
 		return err
 	})
-	if len(segments) > 0 && h == p.head.Hash {
+	if len(l.segments) > 0 && h == p.head.Hash {
 		p.state.wantInventory(soon) // it has been out of touch, and may have missed whole roots
 	}
-	lacking, err := p.fetchSegments(ctx, h, segments)
+	lacking, err := p.fetchOnce(ctx, h, l.segments)
+	if failure == nil {
+		l.noteWhole(p.state.seen, lacking)
+	}
 	if failure = cmp.Or(failure, err); failure == nil {
 		return nil
 	}
-	p.state.seen.remove(added)
 	if errors.Is(failure, op.ErrUnreachable) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -279,6 +302,42 @@ func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	}
 	return fmt.Errorf("root %s: %w", h.Short(), failure)
 }
+
+// fetchOnce fetches those of a root's segments that this pass has not tried for another root, and
+// waits for the rest. It returns all that are still lacking: a segment is missed by every root that lists it.
+func (p *pass) fetchOnce(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
+	own, tries := &try{ended: make(chan struct{})}, make([]*try, len(segments))
+	var untried []prolly.Subtree
+	p.mu.Lock()
+	if p.tries == nil {
+		p.tries = map[chunk.Hash]*try{}
+	}
+	for i, seg := range segments {
+		if p.tries[seg.Hash] == nil {
+			p.tries[seg.Hash], untried = own, append(untried, seg)
+		}
+		tries[i] = p.tries[seg.Hash]
+	}
+	p.mu.Unlock()
+	own.failure = p.fetchSegments(ctx, root, untried)
+	close(own.ended)
+	if own.failure == nil { // their marks now speak for them
+		p.mu.Lock()
+		for _, seg := range untried {
+			delete(p.tries, seg.Hash)
+		}
+		p.mu.Unlock()
+	}
+	for i, seg := range segments {
+		if <-tries[i].ended; !p.HoldsWhole(seg.Hash) {
+			lacking, failure = append(lacking, seg), cmp.Or(failure, tries[i].failure, errUnmarked)
+		}
+	}
+	slices.SortFunc(lacking, byAnchor)
+	return lacking, failure
+}
+
+var errUnmarked = errors.New("a segment was dropped just after it was fetched")
 
 // searchAfter runs search if the likely holders of part of a root have left a failure, and returns what remains of that.
 func (p *pass) searchAfter(ctx context.Context, failure error, root chunk.Hash, search func() error) error {
@@ -291,11 +350,11 @@ func (p *pass) searchAfter(ctx context.Context, failure error, root chunk.Hash, 
 	return failure
 }
 
-// fetchSegments fetches and marks some segments of a root, and returns those that it could
-// not get. It first takes all that the likely holders have, so that what is lost holds up nothing else.
-func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {
-	lacking, failure = p.fetchFromLikely(ctx, segments)
-	failure = p.searchAfter(ctx, failure, root, func() (err error) {
+// fetchSegments fetches and marks some segments of a root.
+// It first takes all that the likely holders have, so that what is lost holds up nothing else.
+func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []prolly.Subtree) error {
+	lacking, failure := p.fetchFromLikely(ctx, segments)
+	return p.searchAfter(ctx, failure, root, func() (err error) {
 		lost := len(p.Locate(ctx, lacking))
 		if lost > 0 && !errors.Is(failure, exchange.ErrLate) && p.replayHead(ctx, root) || lost < len(lacking) {
 			if lacking, err = p.fetchFromLikely(ctx, lacking); !errors.Is(err, op.ErrUnreachable) {
@@ -313,8 +372,6 @@ func (p *pass) fetchSegments(ctx context.Context, root chunk.Hash, segments []pr
 		}
 		return err
 	})
-	slices.SortFunc(lacking, byAnchor)
-	return lacking, failure
 }
 
 func (p *pass) fetchFromLikely(ctx context.Context, segments []prolly.Subtree) (lacking []prolly.Subtree, failure error) {

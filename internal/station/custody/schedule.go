@@ -37,9 +37,8 @@ type repairState struct {
 	repairs atomic.Int32 // under way, or waiting for their turn
 
 	running  op.Turn      // guards what follows
-	seen     *hashSet     // nodes of top trees and logs that earlier passes dealt with
+	seen     *hashSet     // nodes of top trees and logs under which all of its share is held
 	runsOf   history.Root // its share of this root's runs is held
-	failed   hashSet      // queued roots that a pass has failed at
 	lastFull time.Time
 	missed   map[chunk.Hash]time.Time // since when each root has been incomplete
 
