@@ -229,7 +229,7 @@ func (p *Peer) startStation() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.ctx.Err() == nil {
-		p.station, err = station.Start(p.x, p.db)
+		p.station, err = station.Start(p.x, p.db, p.directory)
 	}
 	return cmp.Or(err, p.ctx.Err())
 }

@@ -10,8 +10,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -70,6 +72,8 @@ type Directory struct {
 	x    *exchange.Exchange
 	load func() error // most commands never need the entries
 
+	caughtUp atomic.Pointer[func() bool] // nil until this peer works as a station
+
 	mu      sync.Mutex
 	entries map[string]Entry
 }
@@ -81,6 +85,18 @@ func New(x *exchange.Exchange) *Directory {
 		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error { d.entries[e.Key] = e; return nil })
 	})
 	return d
+}
+
+// SetCaughtUp gives a station's directory the function behind CaughtUp.
+func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
+
+// CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
+// count towards a majority. An answer asks it before it reads the entries.
+func (d *Directory) CaughtUp() bool {
+	if f := d.caughtUp.Load(); f != nil {
+		return (*f)()
+	}
+	return slices.Equal(d.stations(), []member.ID{d.x.Self.ID()})
 }
 
 func (d *Directory) get(key string) Entry {

@@ -86,6 +86,9 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 	return answer, err
 }
 
+// Pull takes in, durably, all of another station's entries, whether or not either has caught up. It is how a station catches up.
+func (d *Directory) Pull(ctx context.Context, from member.ID) error { return d.exchange(ctx, from) }
+
 // exchange leaves this peer and a station with the same entries.
 func (d *Directory) exchange(ctx context.Context, with member.ID) error {
 	rest, err := d.compare(ctx, with)

@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -56,6 +57,7 @@ type Station struct {
 	builder   *builder.Builder
 	flights   *flight.Runner
 	custody   *custody.Custodian
+	directory *directory.Directory // nil unless the station has been started
 	driver    *driver
 	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
@@ -83,12 +85,14 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 }
 
 // Start runs a station over a peer's database and links, until Close.
-func Start(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
+func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory) (*Station, error) {
 	s, err := Open(x, db)
 	if err != nil {
 		return nil, err
 	}
+	s.directory = names
 	s.resumeLife(s.ctx)
+	names.SetCaughtUp(s.caughtUp)
 	s.driver.start()
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)

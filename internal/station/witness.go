@@ -107,7 +107,13 @@ func (s *Station) witnessLoop(ctx context.Context) {
 	}
 }
 
-func (s *Station) caughtUp() bool { return readWitness(s, (*quorum.Witness).CaughtUp) }
+// caughtUp reports whether the station may vote, count towards a majority, and answer from its head.
+func (s *Station) caughtUp() bool {
+	if s.directory == nil { // it has not been started, so it hears from nobody
+		return len(s.others()) == 0
+	}
+	return readWitness(s, (*quorum.Witness).CaughtUp)
+}
 
 // awaitCaughtUp waits until the station has caught up, for at most d.
 func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {

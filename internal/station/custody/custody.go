@@ -62,6 +62,9 @@ type Host interface {
 	HeadsChanged() <-chan struct{}
 	// Hear takes in another station's heads.
 	Hear(ctx context.Context, heads []history.Root, from member.ID) error
+	// CaughtUp reports whether the station has all that it ever acknowledged, so that it may count towards
+	// a majority. An answer asks it before it reads what it reports. Don't call it with NamesLock held.
+	CaughtUp() bool
 	// NamesLock is held by whoever gives a settled root its name.
 	NamesLock() sync.Locker
 	// HoldTop makes the store hold a root's chunk, log and top tree.

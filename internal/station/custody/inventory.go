@@ -172,6 +172,17 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 	return inv, err
 }
 
+// Pull takes in, durably, all of another station's claims, used tokens and roots, whether or not
+// either has caught up. It is how a station catches up.
+func (cu *Custodian) Pull(ctx context.Context, id member.ID) error {
+	cu.inventory.asked.Delete(id)
+	report, err := cu.askInventory(ctx, id, true)
+	if err == nil && report.unstored {
+		err = chunk.ErrDiskFull
+	}
+	return cmp.Or(err, cu.store.Sync())
+}
+
 func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records bool) (report inventoryReport, err error) {
 	began, req := time.Now(), inventoryRequest{Records: records}
 	if last, ok := cu.inventory.asked.Load(id); ok {
