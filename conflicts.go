@@ -57,11 +57,12 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 	}
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder := newEncoder(out)
+	found := false // the one record that was asked for
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		if q.ID != "" && id != q.ID {
 			return nil
-		} else if state.Crowded() {
+		} else if found = q.ID != ""; state.Crowded() {
 			return p.writeCrowded(ctx, named.Version, id, out, author)
 		}
 		for _, c := range state.Conflicts() {
@@ -78,6 +79,13 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 	}
 	if atlas.IsOffline(ctx) {
 		err = atlas.HeldConflicts(ctx, p.db, named.Version, write)
+		if errors.Is(err, ErrPartial) && found {
+			err = nil
+		} else if errors.Is(err, ErrPartial) && q.ID != "" {
+			if state, getErr := p.db.Get(ctx, named.Version, q.ID); getErr == nil {
+				err = write(index.DocKey(nil, []byte(q.ID)), state)
+			}
+		}
 	} else {
 		_, err = p.db.Query(ctx, named.Version, atlas.Query{Range: index.Conflicts}, write)
 	}

@@ -28,7 +28,7 @@ const outputBytes = 256 << 10
 // cheapCount is how many entries a query may read to give its Total.
 const cheapCount = 250_000
 
-// creditTimeout is how long an answer waits for its credits before it says that they are incomplete.
+// creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
 const creditTimeout = 3 * time.Second
 
 // Query implements DB.
@@ -104,7 +104,10 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 
 func (p *Peer) credits(ctx context.Context, t credit.Tally) (*Credits, error) {
 	finder := credit.Finder{Reader: p.db.Shop().Reader, FindRuns: p.db.FindRuns}
-	return finder.Find(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), t)
+	if !p.online() {
+		ctx = op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout))
+	}
+	return finder.Find(ctx, t)
 }
 
 // explain says so if a read failed because the stations have collected its root, or because a boat is at sea.

@@ -21,7 +21,7 @@ type app struct {
 	timeout time.Duration
 
 	began  bool   // the command line was accepted
-	unseen string // what an answer at sea lacks; it is said last, on stderr
+	unseen string // what an answer lacks; it is said last, on stderr
 }
 
 // operation returns the context of one piece of work. Call done before printing
@@ -50,10 +50,15 @@ func ask[R any](a *app, f func(context.Context, tidewater.DB) (R, error)) (resul
 		return result, err
 	}
 	defer a.close(db)
-	if result, err = f(ctx, db); errors.Is(err, tidewater.ErrPartial) {
+	return f(ctx, db)
+}
+
+// orPart lets a command go on to print a part of its answer. The command then ends with exitUnreachable.
+func (a *app) orPart(err error) error {
+	if errors.Is(err, tidewater.ErrPartial) {
 		a.unseen, err = err.Error(), nil
 	}
-	return result, err
+	return err
 }
 
 // tell is ask for a request without a result.

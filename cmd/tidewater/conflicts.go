@@ -31,9 +31,9 @@ and "yours" if it is. The first 20 lines then have "before": what the field held
 		RunE: func(_ *cobra.Command, args []string) error {
 			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				if q.ID = optionalArg(args, 0); explain || q.ID != "" || isTerminal(a.stdout) {
-					return db.ExplainConflicts(ctx, q, w)
+					return a.orPart(db.ExplainConflicts(ctx, q, w))
 				}
-				return db.Conflicts(ctx, q.Root, w)
+				return a.orPart(db.Conflicts(ctx, q.Root, w))
 			})
 		},
 	}

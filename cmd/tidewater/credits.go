@@ -16,7 +16,8 @@ func (a *app) creditsCommand() *cobra.Command {
 		Use:   "credits [FILTERS]",
 		Short: "List the data sets of the records that match, with licences and citations",
 		Long: `Credits lists the title, licence and citation of each data set that a matching
-record was imported with. Export puts the same into its files.
+record was imported with. Export puts the same into its files. If some may be
+missing, as can happen at sea, credits says so and exits 3.
 
 ` + filterHelp,
 		Example: "  tidewater credits --bbox=2,54,6,57",
@@ -28,6 +29,9 @@ record was imported with. Export puts the same into its files.
 			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.QueryResult, error) {
 				return db.Query(ctx, q, io.Discard)
 			})
+			if err == nil && r.Credits.Incomplete {
+				a.unseen = "Some commits are out of reach, so a data set may be missing."
+			}
 			if err == nil {
 				err = a.report(r.Credits, func(w io.Writer) {
 					for _, line := range r.Credits.Lines() {

@@ -18,7 +18,7 @@ func (a *app) historyCommand() *cobra.Command {
 		Long: `History lists the edits of one record, newest first, each under its commit.
 
 In a large atlas it can't go back beyond the roots that are retained. It then
-says so on stderr, and as "truncated" with --json.
+says so on stderr, and as "truncated" with --json, and exits 3.
 
 ` + atSeaHelp,
 		Example: "  tidewater history haul-7/1",
@@ -27,11 +27,11 @@ says so on stderr, and as "truncated" with --json.
 			h, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.History, error) {
 				return db.History(ctx, args[0], root)
 			})
-			if err != nil {
+			if err = a.orPart(err); err != nil {
 				return err
 			}
 			if h.Truncated {
-				fmt.Fprintln(a.stderr, "Older edits may be left out: the roots that lead to them were collected.")
+				a.unseen = "Older edits may be left out: the roots that lead to them were collected."
 			}
 			return a.report(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}), func(w io.Writer) {
 				for _, c := range h.Changes {

@@ -15,8 +15,9 @@ import (
 	"tidewater/internal/op"
 )
 
-const atSeaHelp = `With no station in reach it answers at once from what is aboard, and says on stderr
-what may be missing. Given both a root and --timeout, it waits for the whole answer.`
+const atSeaHelp = `With no station in reach it answers at once from what is aboard. If that may not be
+all, it says on stderr what is missing, and exits 3. Given both a root and --timeout,
+it waits for the whole answer.`
 
 func (a *app) logCommand() *cobra.Command {
 	var root string
@@ -38,7 +39,7 @@ func (a *app) logCommand() *cobra.Command {
 			commits, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.CommitInfo, error) {
 				return db.Log(ctx, root, limit)
 			})
-			if err != nil {
+			if err = a.orPart(err); err != nil {
 				return err
 			}
 			return a.report(a.withUnseen(object{"commits": list(commits)}), func(w io.Writer) {

@@ -36,10 +36,10 @@ func run(args []string) int {
 	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()
-	if err == nil {
-		if a.unseen != "" {
-			a.note("%s", a.unseen)
-		}
+	if err == nil && a.unseen != "" {
+		a.note("%s", a.unseen)
+		return exitUnreachable
+	} else if err == nil {
 		return exitDone
 	}
 	a.note("tidewater: %v", err)
@@ -68,7 +68,7 @@ Every command works on one peer's folder. Wherever a command takes a root, it
 may be a full hash, a unique prefix of one, or a tag.
 
 Exit status: %d done; %d failed; %d bad input, nothing changed; %d data or peers
-were unreachable within --timeout.`, exitDone, exitFailed, exitBadInput, exitUnreachable),
+were unreachable within --timeout, so that any answer is only a part.`, exitDone, exitFailed, exitBadInput, exitUnreachable),
 		Example: `  tidewater init
   tidewater import records.ndjson
   tidewater query --species "Gadus morhua" --from 2020`,

@@ -18,13 +18,16 @@ func (a *app) membersCommand() *cobra.Command {
 		Short: "List everyone who has joined",
 		Long: `Members lists everyone who has joined, as a table on a terminal, and anywhere else
 as NDJSON: {"peer", "name", "role", "revoked", "called"}. called is when the member
-last joined or synced, as far as the stations that are up know.`,
+last joined or synced, as far as the stations that are up know.
+
+If no station is in reach, or too few witnesses are, it lists those that this peer
+knows of, says so on stderr, and exits 3.`,
 		Example: "  tidewater members",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
 				members, err := db.Members(ctx)
-				if isTerminal(a.stdout) && !a.json {
+				if err = a.orPart(err); isTerminal(a.stdout) && !a.json {
 					return cmp.Or(describeMembers(w, members), err)
 				}
 				for _, m := range members {

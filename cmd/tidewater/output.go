@@ -46,7 +46,7 @@ func (a *app) hint(format string, args ...any) {
 // object is a JSON report that has no type of its own.
 type object map[string]any
 
-// withUnseen adds to a report what its answer lacks, if it was made at sea.
+// withUnseen adds to a report what its answer lacks, if it is only a part.
 func (a *app) withUnseen(report object) object {
 	if a.unseen != "" {
 		report["unseen"] = a.unseen

@@ -37,6 +37,7 @@ func runScripts(t *testing.T, dir string, served bool) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": scriptExits,
+			"part":  scriptPart,
 			"save":  scriptSave,
 			"ids":   scriptIDs,
 			"serve": scriptServe,
@@ -55,6 +56,14 @@ func scriptExits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 	if ts.ReadFile("stdout") != "" || !strings.Contains(ts.ReadFile("stderr"), "tidewater: ") {
 		ts.Fatalf("a failure must print an error on stderr, and nothing on stdout")
+	}
+}
+
+// part ARG... runs tidewater. It may print a part of its answer, but must exit 3 and say what is missing.
+func scriptPart(ts *testscript.TestScript, _ bool, args []string) {
+	var exit *exec.ExitError
+	if err := ts.Exec("tidewater", args...); !errors.As(err, &exit) || exit.ExitCode() != exitUnreachable || ts.ReadFile("stderr") == "" {
+		ts.Fatalf("want exit status 3 and a word on stderr, got %v", err)
 	}
 }
 

@@ -217,8 +217,9 @@ func TestAFailureNeverLooksLikeAnAnswer(t *testing.T) {
 	boat := newSite(t, newBoat(t, station), Options{})
 	boat.post("/api/keep", `{"bbox":"0,49,1,51"}`)
 	must(t, station.Close())
-	for _, path := range []string{"/api/log", "/api/history?id=r0001", "/api/members"} {
-		if answer := boat.get(path); !strings.HasPrefix(answer.Get("unseen").Str, "No station is in reach") {
+	for _, path := range []string{"/api/log?", "/api/history?id=r0001&", "/api/members?"} {
+		boat.do(503, "GET", path, "")
+		if answer := boat.get(path + "partial=true"); !strings.HasPrefix(answer.Get("unseen").Str, "No station is in reach") {
 			t.Errorf("at sea, %s gave %s", path, answer.Raw)
 		}
 	}

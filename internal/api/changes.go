@@ -15,9 +15,20 @@ import (
 
 // The endpoints in this file tell who changed what, and undo it.
 
-// perhapsPartial replies with an answer that may have only what is aboard, and then says so.
-func (r *reply) perhapsPartial(answer map[string]any, err error) error {
-	if errors.Is(err, tidewater.ErrPartial) {
+// A part is an answer that says what it lacks. Only a request that asks for one gets it.
+type part string
+
+func (p part) Error() string { return string(p) }
+func (part) Unwrap() []error { return []error{tidewater.ErrPartial, tidewater.ErrUnreachable} }
+
+// takesPart reports whether err comes with a part of an answer, and the request has asked for that.
+func takesPart(request *http.Request, err error) bool {
+	return errors.Is(err, tidewater.ErrPartial) && request.URL.Query().Get("partial") == "true"
+}
+
+// perhapsPartial replies with an answer that may be only a part, and then says so.
+func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err error) error {
+	if takesPart(request, err) {
 		answer["unseen"], err = err.Error(), nil
 	}
 	return r.result(answer, err)
@@ -32,7 +43,7 @@ func (r *reply) lines(request *http.Request, name string, write func(io.Writer) 
 	var held dwc.Spool
 	defer held.Close()
 	var unseen []byte
-	if err := write(&held); errors.Is(err, tidewater.ErrPartial) {
+	if err := write(&held); takesPart(request, err) {
 		unseen, _ = json.Marshal(err.Error())
 		unseen = append([]byte(`,"unseen":`), unseen...)
 	} else if err != nil {
@@ -65,7 +76,10 @@ func (s *server) history(out *reply, r *http.Request) error {
 		return err
 	}
 	h, err := s.db.History(r.Context(), id, root)
-	return out.perhapsPartial(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
+	if err == nil && h.Truncated {
+		err = part("Older edits may be left out: the roots that lead to them were collected.")
+	}
+	return out.perhapsPartial(r, map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
 }
 
 func (s *server) conflicts(out *reply, r *http.Request) error {
@@ -86,7 +100,7 @@ func (s *server) commits(out *reply, r *http.Request) error {
 		return err
 	}
 	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
-	return out.perhapsPartial(map[string]any{"commits": list(commits)}, err)
+	return out.perhapsPartial(r, map[string]any{"commits": list(commits)}, err)
 }
 
 func (s *server) diff(out *reply, r *http.Request) error {
@@ -123,7 +137,7 @@ func (s *server) tag(out *reply, r *http.Request) error {
 
 func (s *server) members(out *reply, r *http.Request) error {
 	members, err := s.db.Members(r.Context())
-	return out.perhapsPartial(map[string]any{"members": list(members)}, err)
+	return out.perhapsPartial(r, map[string]any{"members": list(members)}, err)
 }
 
 // Without a token any program on the computer may call the API. That must not lend it the atlas key.

@@ -77,5 +77,8 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 func (s *server) credits(out *reply, r *http.Request) error {
 	p := r.URL.Query()
 	res, err := s.db.Query(r.Context(), tidewater.Query{Filter: filterOf(p), Root: p.Get("root"), Count: true, Credits: true}, out)
+	if err == nil && res.Credits.Incomplete && p.Get("partial") != "true" {
+		err = part("Some commits are out of reach, so a data set may be missing.")
+	}
 	return out.result(res.Credits, err)
 }

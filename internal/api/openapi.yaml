@@ -129,7 +129,8 @@ paths:
     get:
       operationId: credits
       summary: The title, licence and citation of each data set that a matching record was imported with.
-      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences]
+      parameters: [*timeout, *root, *species, *taxon, *bbox, *wkt, *from, *to, *min_depth, *max_depth, *id_from, *id_to, *where, *absences,
+        &partial {name: partial, in: query, description: "Take a part of the answer, which says that it is one, in place of 503.", schema: {type: boolean}}]
       responses:
         "200":
           description: The data sets, largest first.
@@ -201,7 +202,7 @@ paths:
     get:
       operationId: history
       summary: Who changed a record, when and how, newest first.
-      parameters: [*timeout, *root, *id]
+      parameters: [*timeout, *root, *id, *partial]
       responses:
         "200":
           description: The changes.
@@ -214,14 +215,14 @@ paths:
                 properties:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
-                  unseen: &unseen {type: string, description: "Present if no station is in reach and the answer may not be whole. It says what is missing."}
+                  unseen: &unseen {type: string, description: "Present if the request has partial=true and the answer may not be whole. It says what is missing."}
         default: *error
   /api/conflicts:
     get:
       operationId: conflicts
       summary: The fields that hold differing concurrent values.
       parameters:
-        [*timeout, *root, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
+        [*timeout, *root, *partial, &limit {name: limit, in: query, description: The most to list., schema: {type: integer, minimum: 1}},
          {name: id, in: query, description: "Only those of this record, each with its value before.", schema: {type: string}}]
       responses:
         "200":
@@ -257,7 +258,7 @@ paths:
     get:
       operationId: log
       summary: The latest commits, newest first. 50 by default.
-      parameters: [*timeout, *root, *limit]
+      parameters: [*timeout, *root, *limit, *partial]
       responses:
         "200":
           description: The commits.
@@ -274,7 +275,7 @@ paths:
       operationId: diff
       summary: The records that differ between two roots.
       parameters:
-        [*timeout, *limit, {name: from, in: query, required: true, schema: {type: string}},
+        [*timeout, *limit, *partial, {name: from, in: query, required: true, schema: {type: string}},
          {name: to, in: query, description: The head by default., schema: {type: string}}]
       responses:
         "200":
@@ -304,7 +305,7 @@ paths:
     get:
       operationId: members
       summary: Everyone who has joined.
-      parameters: [*timeout]
+      parameters: [*timeout, *partial]
       responses:
         "200":
           description: The members.

@@ -36,7 +36,7 @@ func parseQuery(r *http.Request) (url.Values, error) {
 			return nil, op.BadInput("%s has the values %q, and can have only one", name, values)
 		}
 	}
-	if params.Has("absences") {
+	if _, err = boolOf(params, "partial"); err == nil && params.Has("absences") {
 		_, err = index.Absences(params.Get("absences"))
 	}
 	return params, err

@@ -35,7 +35,7 @@ export class Activity {
 
   #log() {
     return panel('Changes', async () => {
-      const answer = await api.get('log');
+      const answer = await api.get('log', { partial: true });
       const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
       const mayWrite = this.status.role !== 'reader';
       const row = c => [when(c.time), author(c), count(c.edits, 'edit'), c.message?.split('\n')[0] ?? '', mayWrite && c.edits ? action('Undo', () => this.#revert(c)) : ''];
@@ -66,7 +66,7 @@ export class Activity {
 
   #members() {
     return panel('Members', async () => {
-      const answer = await api.get('members');
+      const answer = await api.get('members', { partial: true });
       const ashore = this.status.role === 'station';
       const row = m => [`${m.name || 'No name'}${m.yours ? ' (you)' : ''}`, m.revoked ? `${m.role}, revoked` : m.role, m.called ? when(m.called) : '',
         m.peer.slice(0, 12), ashore && !m.revoked && !m.yours ? action('Revoke', () => this.#revoke(m)) : ''];

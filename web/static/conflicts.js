@@ -22,8 +22,9 @@ export class Conflicts {
     const request = ++this.#latest;
     const button = $('#show-conflicts');
     try {
-      const answer = await api.get('conflicts', { limit: pageSize });
-      if (request === this.#latest) Object.assign(button, { hidden: !answer.count, textContent: count(answer.count, 'conflict') });
+      const answer = await api.get('conflicts', { limit: pageSize, partial: true });
+      const label = !answer.unseen ? count(answer.count, 'conflict') : answer.count ? `At least ${count(answer.count, 'conflict')}` : 'Conflicts unknown';
+      if (request === this.#latest) Object.assign(button, { hidden: !answer.count && !answer.unseen, textContent: label });
       if (redraw) await this.#list(answer);
     } catch (error) {
       // Not knowing must not look like having none.
@@ -40,7 +41,7 @@ export class Conflicts {
     const rest = total - conflicts.length;
     $('#conflicts .error').textContent = '';
     $('#conflict-list').replaceChildren(unseen(answer), ...conflicts.map(conflict => this.#card(conflict)),
-      ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : 'No conflicts are left.')] : []);
+      ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : answer.unseen ? 'No record aboard has a conflict.' : 'No conflicts are left.')] : []);
   }
 
   #card({ id, field, values, before, combined }) {

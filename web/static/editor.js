@@ -173,10 +173,10 @@ export class Editor {
 
   async #showHistory() {
     $('#history ol').replaceChildren();
-    const answer = await api.get('history', { id: this.#doc.occurrenceID });
+    const answer = await api.get('history', { id: this.#doc.occurrenceID, partial: true });
     $('#history ol').replaceChildren(...answer.changes.map(change => el('li', {}, el('div', { className: 'id' }, `${author(change)}, ${when(change.time)}`),
       describeEdit(change), change.message ? ` (${change.message.split('\n')[0]})` : '')),
-    el('li', {}, unseen(answer) || (answer.truncated ? 'Older changes may be left out.' : '')));
+    el('li', {}, unseen(answer)));
     $('#history').scrollIntoView({ block: 'nearest' });
   }
 }

@@ -56,11 +56,12 @@ const refresh = editor.onSaved = conflicts.onResolved = activity.onChanged = imp
 };
 peer.onSynced = fetched => fetched ? form.search(form.filter) : refresh();
 
-let head;
+let head, online;
 peer.onStatus = status => {
   [activity.status, results.online] = [status, status.online];
   if (!head && !results.filter) followAddress();
-  if (status.root !== head) conflicts.refresh();
+  if (status.root !== head || status.online !== online) conflicts.refresh(); // a link may make known what was not
+  online = status.online;
   results.noteHead(head = status.root);
 };
 peer.poll();

@@ -16,7 +16,7 @@ export const reports = {
   }),
 
   credits: search => panel('Data sets and licences', async () => {
-    const { datasets, incomplete } = await api.get('credits', search);
+    const { datasets, incomplete } = await api.get('credits', { ...search, partial: true });
     return [el('p', {}, datasets.length ? 'Every download of this search carries these.' : 'No record of this search is known to have been imported with a credit.',
       incomplete ? ' Some may be missing, as no station is in reach.' : ''),
     ...datasets.map(d => el('section', { className: 'conflict' }, el('h3', {}, d.title ?? 'No title'), el('p', { className: 'id' }, count(d.records, 'record')),

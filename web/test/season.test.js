@@ -219,3 +219,23 @@ test('a large atlas opens on its newest records, and Reset goes back to them', {
   await press(page, 'Reset');
   await shows(page, '#summary', /^1?\d,\d00 records.*newest/);
 });
+
+test('conflicts that are not aboard are unknown, until the link is back', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  station.commit(...Array.from({ length: 2000 }, (_, i) => ({ op: 'put', doc: { occurrenceID: `r${i}`, ...cod, individualCount: 1 } })));
+  await station.serve();
+  station.run(['sync']);
+  const tern = await boat('Tern');
+  [station, tern].forEach((peer, i) => peer.run(['patch', 'r9', `individualCount=${2 + i}`]));
+  [station, tern].forEach(peer => peer.run(['sync']));
+  const auk = await boat('Auk');
+  await station.stop();
+  const page = await open(auk.url, laptop);
+  await press(page, 'Conflicts unknown');
+  await shows(page, '#conflict-list .advice', 'No station is in reach');
+  await shows(page, '#conflict-list', 'No record aboard has a conflict.');
+  await picture(page, 'conflicts-unknown');
+  await press(page, 'Close');
+  await station.serve();
+  await shows(page, '#show-conflicts', /^1 conflict/);
+});

@@ -13,7 +13,7 @@ import (
 
 func (j *judge) checkAccounts() {
 	for _, c := range j.calls {
-		if c.Exit == 0 && (c.Args[0] == "log" || c.Args[0] == "history") {
+		if (c.Exit == 0 || j.reports[c].Truncated) && (c.Args[0] == "log" || c.Args[0] == "history") {
 			j.checkListing(c)
 		}
 	}

@@ -183,7 +183,9 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Statuses, "a call never ended", c)
 	case c.Exit > 3 || strings.Contains(c.Stderr, "goroutine "):
 		j.fail(Statuses, "a command crashed", c)
-	case c.Exit != 0 && c.Must != "":
+	case c.Exit != 3 && j.reports[c].Truncated && !c.Older:
+		j.fail(Statuses, "a part of a history doesn't exit 3", c)
+	case c.Exit != 0 && c.Must != "" && !j.reports[c].Truncated: // checkListing judges that
 		j.fail(Available, "a call failed, although "+c.Must, c)
 	case c.Exit == 0 && c.MustNot != "":
 		j.fail(Refuses, "a call succeeded, although "+c.MustNot, c)

@@ -214,6 +214,10 @@ func TestEachLieIsCaught(t *testing.T) {
 		"a history ends early in a small atlas": {Listed, func(s *story) {
 			s.call["history"].Forgetful, s.call["history"].Stdout = true, []string{`{"changes":[{"message":"b"}],"truncated":true}`}
 		}},
+		"a history ends early with exit 0": {Statuses, prints("history", `{"changes":[{"message":"b"}],"truncated":true}`)},
+		"a history ends early for no reason, with exit 3": {Listed, func(s *story) {
+			s.call["history"].Exit, s.call["history"].Stdout = 3, []string{`{"changes":[{"message":"b"}],"truncated":true}`}
+		}},
 		"a history ends early for no reason": {Listed, prints("history", `{"changes":[{"message":"b"}],"truncated":true}`)},
 		"an edit is listed twice":            {Listed, prints("history", `{"changes":[{"message":"b"},{"message":"b"},{"message":"a"}]}`)},
 		"a peer outgrows its memory":         {Bounded, func(s *story) { s.Notes = []history.Note{{Kind: history.Memory, Text: "boat1 701"}} }},

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"testing"
+
+	"tidewater"
+)
+
+// shortDB has only a part of every answer.
+type shortDB struct{ tidewater.DB }
+
+const notAll = part("Some are missing.")
+
+func (shortDB) ExplainConflicts(context.Context, tidewater.ConflictQuery, io.Writer) error {
+	return notAll
+}
+func (shortDB) Diff(context.Context, string, string, io.Writer) error { return notAll }
+func (shortDB) Log(context.Context, string, int) ([]tidewater.CommitInfo, error) {
+	return nil, notAll
+}
+func (shortDB) Members(context.Context) ([]tidewater.MemberInfo, error) { return nil, notAll }
+
+func (shortDB) History(_ context.Context, id, _ string) (tidewater.History, error) {
+	if id == "old" {
+		return tidewater.History{Truncated: true}, nil
+	}
+	return tidewater.History{}, notAll
+}
+
+func (shortDB) Query(context.Context, tidewater.Query, io.Writer) (tidewater.QueryResult, error) {
+	credits := &tidewater.Credits{Incomplete: true}
+	credits.Datasets = list(credits.Datasets)
+	return tidewater.QueryResult{Credits: credits}, nil
+}
+
+func TestAPartOfAnAnswerIs503UnlessItIsAskedFor(t *testing.T) {
+	s := newSite(t, shortDB{}, Options{})
+	for _, path := range []string{"conflicts?", "log?", "diff?from=abcd&", "history?id=a&", "history?id=old&", "members?", "credits?"} {
+		s.do(http.StatusServiceUnavailable, "GET", "/api/"+path, "")
+		s.do(http.StatusServiceUnavailable, "GET", "/api/"+path+"partial=false", "")
+		s.do(http.StatusBadRequest, "GET", "/api/"+path+"partial=yes", "")
+		if answer, _ := s.do(http.StatusOK, "GET", "/api/"+path+"partial=true", ""); answer.Get("unseen").Str == "" && !answer.Get("incomplete").Bool() {
+			t.Errorf("%s doesn't say that it is a part: %s", path, answer)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# A part of an answer exited 0
+
+Covers `partial-answer-exits-0` and `no-conflicts-at-sea`.
+
+**How it showed.** At sea, `conflicts`, `log`, `diff`, `history` and `members` printed what was aboard and exited 0, and HTTP gave 200. The page hid its button
+for conflicts, as when there are none, and `resolve --combine` said that a record had no conflict. Going through the other commands found two more:
+`credits` that were incomplete, and a `history` that was truncated.
+
+**Cause.** The library returned `ErrPartial`, and the one function through which every command asks turned that into success. So did the HTTP handlers.
+
+**Fix.** A command now has to take a part on purpose (`orPart`), and then exits 3 after printing it. HTTP gives 503 unless the request has `partial=true`, as the page's do.
+The page says "Conflicts unknown" or "At least 2 conflicts", and asks again when the link comes or goes. The conflicts of one record that is aboard are a whole answer, and exit 0.
+In port, credits are waited for as long as any other data, and no longer for only 3 s. An export at sea has all its records, so it still exits 0, and says so if a credit may be missing.
+
+**Tests.** `part.txtar` and `season.txtar` in `cmd/tidewater`; `TestAPartOfAnAnswerIs503UnlessItIsAskedFor` in `internal/api`; and, in a browser,
+"conflicts that are not aboard are unknown" in `web/test/season.test.js`. The checker wants exit 3 of a truncated history, and judges its list as before.
+
+**Cost.** Scripts that read these answers at sea must accept exit 3, or add `partial=true`.
