@@ -3,8 +3,10 @@ package tidewater
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -32,7 +34,19 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
-	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRevoked(p.self, id) }); err != nil {
+	known, err := p.directory.Known()
+	if err != nil {
+		return err
+	}
+	err = p.amendRoster(func(r *member.Roster) (*member.Roster, error) {
+		r, err := r.WithRevoked(p.self, id)
+		// Stations bar the tokens that they have noted. A member who never joined may be known only from its calls.
+		if i := slices.IndexFunc(known, func(c directory.Call) bool { return c.Member.ID.String() == id.String() }); i >= 0 && err == nil {
+			return r.WithRevoked(p.self, known[i].Member.Invite)
+		}
+		return r, err
+	})
+	if err != nil {
 		return err
 	}
 	return p.spreadRoster(ctx)

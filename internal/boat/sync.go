@@ -208,6 +208,11 @@ func (c *call) finish(ctx context.Context, report Report) error {
 		if _, err := c.X.Book.MergeEncoded(report.Roster); err != nil {
 			return err
 		}
+		if c.X.Self.Role() != member.Station { // a boat may have been told of a station's rival at sea
+			if err := c.X.Book.Defer(map[member.ID][]byte{report.Station: report.Roster}, 1); err != nil {
+				return err
+			}
+		}
 	}
 	if len(report.Roster) > 0 && !bytes.Equal(c.X.Book.Roster().Encode(), report.Roster) {
 		// This boat knows something that the station doesn't, such as a revocation.

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"slices"
 
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -25,11 +26,28 @@ func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error 
 		if err != nil {
 			return err
 		}
+		if x.Book.Roster().Disputes(answer.News) {
+			if err := x.deferToWitnesses(ctx); err != nil {
+				return err
+			}
+		}
 		if news, err = x.takeRosterNews(answer); news == nil || err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// deferToWitnesses lists, of two stations with one token, the one that most witnesses list.
+func (x *Exchange) deferToWitnesses(ctx context.Context) error {
+	roster, theirs := x.Book.Roster(), map[member.ID][]byte{}
+	witnesses := roster.Witnesses()
+	others := slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return id == x.Self.ID() })
+	askAll(ctx, x, targets(others), rosterNewsMethod, rosterNews{Known: roster.Prints()}, askAllTimeout, func(from link.Target, answer rosterNews) bool {
+		theirs[from.ID] = answer.News
+		return false
+	})
+	return x.Book.Defer(theirs, len(witnesses)/2+1)
 }
 
 func (x *Exchange) serveRosterNews(_ context.Context, _ member.Member, theirs rosterNews) (rosterNews, error) {

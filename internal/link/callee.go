@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
@@ -29,13 +30,26 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 			defer n.noteRequest(c.peer.ID)()
 		}
 		err = h.count(func() error {
-			return n.admission.run(r.Context(), c.peer.ID, h.Method, func() error { return n.runHandler(c, h, w, r) })
+			return n.admission.run(r.Context(), c.peer.ID, h.Method, func() error {
+				if gate := n.gate.Load(); gate != nil {
+					if err := (*gate)(r.Context(), h.Name, c.peer.Member, c.peer.credential); err != nil {
+						return err
+					}
+				}
+				return n.runHandler(c, h, w, r)
+			})
 		})
 	}
 	if err != nil {
 		writeError(w.Header(), err)
 	}
 }
+
+// A Gate says why a caller whom the roster admits must not be served all the same, or nil.
+type Gate func(ctx context.Context, method string, caller member.Member, credential []byte) error
+
+// Guard has every request pass a gate from now on.
+func (n *Node) Guard(g Gate) { n.gate.Store(&g) }
 
 func (n *Node) authorise(p peer, method string) (*handler, error) {
 	if err := n.book.Roster().Admit(p.Member); err != nil && p.ID != n.self.ID() {

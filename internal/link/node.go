@@ -60,6 +60,7 @@ type Node struct {
 	forStations, forOthers *server
 
 	admission admission
+	gate      atomic.Pointer[Gate]
 	handlers  sync.Map   // method name to *handler
 	callers   sync.Map   // member.ID → *requests
 	looping   sync.Mutex // held while connecting to itself

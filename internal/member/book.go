@@ -53,12 +53,16 @@ func (b *Book) Roster() *Roster { return b.page.Load().roster }
 // Roster, or a change in between is missed.
 func (b *Book) Changed() <-chan struct{} { return b.page.Load().turned }
 
-// Merge adds what o knows. A change is durable before it is visible.
+// Merge adds what o knows, but lets no rival take a listed station's place. A change is durable before it is visible.
 func (b *Book) Merge(o *Roster) (changed bool, err error) {
+	return b.change(func(r *Roster) *Roster { return r.withoutRivals(o) })
+}
+
+func (b *Book) change(amend func(*Roster) *Roster) (changed bool, err error) {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	old := b.page.Load()
-	next := old.roster.Merge(o)
+	next := amend(old.roster)
 	if next == old.roster {
 		return false, nil
 	}

@@ -77,8 +77,9 @@ func (r *Roster) list(s *statement) {
 	e := Entry{
 		ID: s.member.ID, Invite: s.key, Addr: s.addr, Site: s.site,
 		Joined: time.Unix(0, s.joined), Version: s.version,
-		Retired: r.has(kindLeave, s.key) || r.has(kindRetire, s.key),
 	}
+	leave := r.statements[slot{kindLeave, s.key}]
+	e.Retired = leave != nil && leave.member.ID == e.ID || r.has(kindRetire, s.key)
 	if _, listed := r.byID[e.ID]; listed {
 		return // one key with two tokens must not count as two copies
 	}
@@ -243,7 +244,7 @@ func (r *Roster) WithStation(i *Identity, addr, site string, now time.Time) (*Ro
 	}
 	old := r.statements[slot{kindEntry, i.member.Invite}]
 	if old != nil && old.member.ID != i.ID() {
-		old = nil
+		return nil, r.Admit(i.member)
 	}
 	next := r
 	if old == nil || old.addr != addr || old.site != site {

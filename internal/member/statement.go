@@ -51,8 +51,8 @@ type statement struct {
 }
 
 // beats is a total order on the statements of a slot, which makes merging
-// commutative and associative. Among entries, a token stays with the member
-// that redeemed it first, and that member's highest version counts.
+// commutative and associative. A member's highest version counts. Between two members
+// of one token the order proves nothing, so a Book doesn't go by it: see rivals.go.
 func (s *statement) beats(o *statement) bool {
 	return s != o && cmp.Or(
 		cmp.Compare(s.redeemed, o.redeemed),

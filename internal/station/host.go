@@ -86,3 +86,7 @@ func (s *Station) Forgot() {
 	s.stepWitness((*quorum.Witness).Forget)
 	s.custody.Forgot()
 }
+
+func (h host) TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error) {
+	return h.s.tokenHolder(ctx, r)
+}

@@ -61,6 +61,7 @@ type Station struct {
 	driver    *driver
 	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
+	doubted   sync.Map // an invite key that no majority has confirmed → when to ask again
 	opened    time.Time
 }
 
@@ -94,6 +95,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory) (*Sta
 	s.resumeLife(s.ctx)
 	names.SetCaughtUp(s.caughtUp)
 	s.driver.start()
+	x.Node.Guard(s.admitCaller)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)

@@ -15,12 +15,29 @@ type Redemption struct {
 }
 
 // Redeem notes a redemption, and returns the first member that this station knows the token to have made.
-func (cu *Custodian) Redeem(r Redemption) (member.ID, error) {
+func (cu *Custodian) Redeem(r Redemption) (Redemption, error) {
 	if err := cu.mergeRedemptions([]Redemption{r}); err != nil {
-		return member.ID{}, err
+		return Redemption{}, err
 	}
-	first, _, err := history.ReadNote[Redemption](cu.store, redemptionPrefix+r.Member.Invite.Hex())
-	return first.Member.ID, err
+	first, _, err := cu.Redeemed(r.Member.Invite)
+	return first, err
+}
+
+// Redeemed returns the member that this station knows a token to have made, if any.
+func (cu *Custodian) Redeemed(invite member.ID) (Redemption, bool, error) {
+	return history.ReadNote[Redemption](cu.store, redemptionPrefix+invite.Hex())
+}
+
+// CorrectRedemption replaces the member that is noted for a token.
+func (cu *Custodian) CorrectRedemption(r Redemption) error {
+	var b chunk.Batch
+	b.Set(redemptionPrefix+r.Member.Invite.Hex(), history.Marshal(r))
+	cu.records.Lock()
+	defer cu.records.Unlock()
+	if err := cu.store.Apply(&b); err != nil {
+		return err
+	}
+	return cu.store.Sync()
 }
 
 func (cu *Custodian) mergeRedemptions(news []Redemption) error {

@@ -44,6 +44,8 @@ type Progress struct {
 type takenRun struct {
 	info   history.Info // complete once its blocks are checked
 	author member.Member
+	// credential is the author's.
+	credential []byte
 }
 
 // NewUpload returns an upload that adds its edits to a lot. It must be closed. A bulk one gives way to small ones.
@@ -112,7 +114,7 @@ func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchan
 	blocks := make(chan chunk.Hash, len(run.Blocks))
 	defer close(blocks)
 	if !settled {
-		taken := &takenRun{author: author}
+		taken := &takenRun{author: author, credential: run.Credential}
 		u.runs, relay = append(u.runs, taken), u.relayTo(run.Key())
 		checkers.Go(func() error { return u.check(ctx, l.Hash, run, blocks, taken) })
 	}

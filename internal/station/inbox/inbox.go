@@ -81,6 +81,8 @@ type Host interface {
 	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
 	// Settle has runs that the store holds settled, and waits for that.
 	Settle(ctx context.Context, runs []history.Info) error
+	// TokenHolder returns the one member that a token has made, which is r's if the token is new.
+	TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error)
 }
 
 // An Inbox is one station's. It is safe for concurrent use.

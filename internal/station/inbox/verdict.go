@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
+	"tidewater/internal/station/custody"
 )
 
 // A boat brings whatever other boats gave it at sea, and may have written on top
@@ -66,16 +67,19 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 	return v, nil
 }
 
-// refuse turns away the runs of revoked members, unless another member's commit builds on them.
+// refuse turns away the runs of those who are no members, unless another member's commit builds on them.
 func (u *Upload) refuse(ctx context.Context, head history.Root, v *Verdict) error {
-	roster := u.ib.roster()
-	needed, err := u.builtOn(ctx, roster, head)
+	outcasts, err := u.outcasts(ctx)
+	if err != nil {
+		return err
+	}
+	needed, err := u.builtOn(ctx, outcasts, head)
 	if err != nil {
 		return err
 	}
 	for _, r := range u.runs {
-		if w := r.info.Writer; roster.Revoked(r.author) && needed[w] < r.info.First {
-			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: "its author has been revoked"})
+		if w := r.info.Writer; outcasts[r.author] != "" && needed[w] < r.info.First {
+			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: outcasts[r.author]})
 		} else {
 			v.Accepted = append(v.Accepted, r.info)
 		}
@@ -83,11 +87,36 @@ func (u *Upload) refuse(ctx context.Context, head history.Root, v *Verdict) erro
 	return nil
 }
 
+// outcasts says of each author why it is no member, or "" if it is one.
+func (u *Upload) outcasts(ctx context.Context) (map[member.Member]string, error) {
+	roster, why := u.ib.roster(), map[member.Member]string{}
+	for _, r := range u.runs {
+		if _, judged := why[r.author]; judged {
+			continue
+		}
+		if roster.Revoked(r.author) {
+			why[r.author] = "its author has been revoked"
+			continue
+		}
+		holder := r.author.ID
+		if _, listed := roster.Station(holder); !listed {
+			var err error
+			if holder, err = u.ib.host.TokenHolder(ctx, custody.Redemption{Member: r.author, Credential: r.credential}); err != nil {
+				return nil, err
+			}
+		}
+		if why[r.author] = ""; holder != r.author.ID || roster.Admit(r.author) != nil {
+			why[r.author] = "its author's token has made another member"
+		}
+	}
+	return why, nil
+}
+
 // builtOn returns each revoked writer's last commit that head lacks, and that is in the past of a current member's run.
-func (u *Upload) builtOn(ctx context.Context, roster *member.Roster, head history.Root) (map[record.Writer]uint64, error) {
+func (u *Upload) builtOn(ctx context.Context, outcasts map[member.Member]string, head history.Root) (map[record.Writer]uint64, error) {
 	revoked := map[record.Writer]bool{}
 	for _, r := range u.runs {
-		revoked[r.info.Writer] = roster.Revoked(r.author)
+		revoked[r.info.Writer] = outcasts[r.author] != ""
 	}
 	var claims []history.Tip
 	for _, r := range u.runs {

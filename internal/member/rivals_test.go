@@ -1,0 +1,69 @@
+package member
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"testing"
+)
+
+func TestARivalCannotDisplaceRetireOrBarAStation(t *testing.T) {
+	founder := found(t)
+	token := must(founder.Invite(Station))
+	honest, rival, outcast := must(Redeem(token)), must(Redeem(token)), invited(founder, Boat)
+	rival.redeemed = 1
+	empty := NewRoster(founder.Atlas())
+	listed := must(empty.WithStation(rival, "rival:1", "", at(0)))
+	revoked := must(empty.WithRevoked(founder, outcast.ID()))
+	for name, attack := range map[string]*Roster{
+		"entry": listed,
+		"leave": must(empty.state(signStatement(empty.atlas, rival.key, kindLeave, rival.credential))),
+		// An invite key can certify any key, such as one that is revoked.
+		"bar": revoked.WithBarred(certify(honest.credential[:grantSize], inviteKeyIn(token), outcast.ID())),
+	} {
+		book := must(OpenBook(t.TempDir(), founder.Atlas()))
+		must(book.Merge(must(empty.WithStation(honest, "honest:1", "", at(1)))))
+		must(book.MergeEncoded(attack.Encode()))
+		if r := book.Roster(); len(r.Stations()) != 1 || r.Stations()[0].ID != honest.ID() || r.Admit(rival.Member()) == nil {
+			t.Errorf("after a rival's %s the stations are %v", name, r.Stations())
+		}
+	}
+}
+
+func inviteKeyIn(token string) ed25519.PrivateKey {
+	b := must(base64.RawURLEncoding.DecodeString(token[len(tokenPrefix):]))
+	return ed25519.NewKeyFromSeed(b[len(b)-ed25519.SeedSize:])
+}
+
+func TestABookThatHeardOfARivalFirstIsPutRight(t *testing.T) {
+	founder := found(t)
+	token := must(founder.Invite(Station))
+	honest, rival, other := must(Redeem(token)), must(Redeem(token)), invited(founder, Station)
+	rival.redeemed = 1
+	both := must(must(NewRoster(founder.Atlas()).WithStation(founder, "f:1", "", at(0))).WithStation(other, "o:1", "", at(0)))
+	right := must(both.WithStation(honest, "honest:1", "", at(1)))
+	misled := func() *Book {
+		book := must(OpenBook(t.TempDir(), founder.Atlas()))
+		must(book.Merge(must(both.WithStation(rival, "rival:1", "", at(0)))))
+		return book
+	}
+	for want, voters := range map[bool][]ID{true: {founder.ID(), other.ID()}, false: {founder.ID(), honest.ID(), rival.ID()}} {
+		book, rosters := misled(), map[ID][]byte{}
+		for _, id := range voters {
+			rosters[id] = right.Encode()
+		}
+		if err := book.Defer(rosters, 2); err != nil || (book.Roster().Digest() == right.Digest()) != want {
+			t.Errorf("on the word of %v the stations are %v (%v)", voters, book.Roster().Stations(), err)
+		}
+	}
+
+	// Revoking the token ends the dispute without a vote.
+	ended, a, b := must(both.WithRevoked(founder, honest.Member().Invite)), misled(), must(OpenBook(t.TempDir(), founder.Atlas()))
+	must(b.Merge(right))
+	must(a.Merge(ended))
+	must(b.Merge(ended))
+	must(a.Merge(b.Roster()))
+	must(b.Merge(a.Roster()))
+	if a.Roster().Digest() != b.Roster().Digest() {
+		t.Error("the rosters still differ")
+	}
+}
