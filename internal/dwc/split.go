@@ -31,6 +31,10 @@ type splitter struct {
 	lines *bufio.Scanner
 	at    place // of the last line read
 	cells []string
+
+	// Of the last row:
+	ended    bool // it has a line end
+	unclosed bool // in a lax dialect, a cell starts with a quote that doesn't close in it
 }
 
 func newSplitter(r io.Reader, file string, d dialect) *splitter {
@@ -63,7 +67,9 @@ func (s *splitter) line() (string, error) {
 	// After a failed read the scanner hands out what it has as if it were a line.
 	if s.lines.Scan() && s.lines.Err() == nil {
 		s.at.n++
-		return s.lines.Text(), nil
+		line := s.lines.Text()
+		s.ended = strings.HasSuffix(line, "\n") || strings.HasSuffix(line, "\r")
+		return line, nil
 	}
 	switch err := s.lines.Err(); {
 	case err == nil:
@@ -85,7 +91,7 @@ func (s *splitter) next() ([]string, place, error) {
 		}
 	}
 	start := s.at
-	s.cells = s.cells[:0]
+	s.cells, s.unclosed = s.cells[:0], false
 	for more := true; more; {
 		var cell string
 		if s.startsQuoted(rest) {
@@ -94,8 +100,11 @@ func (s *splitter) next() ([]string, place, error) {
 				return nil, start, err
 			}
 			rest, more = strings.CutPrefix(rest, s.delimiter)
-		} else if cell, rest, more = strings.Cut(rest, s.delimiter); !more {
-			cell = strings.TrimRight(cell, "\r\n")
+		} else {
+			if cell, rest, more = strings.Cut(rest, s.delimiter); !more {
+				cell = strings.TrimRight(cell, "\r\n")
+			}
+			s.unclosed = s.unclosed || s.lax && strings.HasPrefix(cell, s.quote) && s.closingQuote(cell[len(s.quote):]) < 0
 		}
 		s.cells = append(s.cells, cell)
 	}

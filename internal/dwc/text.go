@@ -56,29 +56,93 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 
 func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
 
-// eachRow calls f with every row that has something in it. If the width is
-// exact, a longer row is refused, as its cells have probably shifted.
+// eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
+// If the width isn't exact, the first row may raise it.
 func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]string, place) error) error {
+	var extra surplus
+	var opened place // the row before, if a cell of it opens a quote that its line doesn't close
 	for {
 		cells, at, err := split.next()
 		switch {
 		case err == io.EOF:
-			return nil
+			return extra.verdict()
 		case err != nil:
 			return err
 		case !slices.ContainsFunc(cells, filled):
 			sum.noteAt(emptyRow, at, "", "")
 			continue
-		case len(cells) < width:
+		case !exact:
+			width, exact = max(width, len(cells)), true
+		}
+		if split.unclosed {
+			opened = at
+		}
+		switch {
+		case len(cells) >= width:
+		case opened.n > 0:
+			return op.BadInput("%v: a quote opens, and its cell seems to go on in the next line; "+
+				"save the file with commas, or with quotes around every cell and heading", opened)
+		case !split.ended:
+			return op.BadInput("%v: the file ends after %d of the row's %d cells; was it cut short? If not, end the line", at, len(cells), width)
+		default:
 			sum.noteAt(shortRow, at, "", "")
-		case exact && slices.ContainsFunc(cells[width:], filled):
-			return op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted",
-				at, len(cells), width, split.delimiter)
+		}
+		if !split.unclosed {
+			opened = place{}
+		}
+		if err := extra.add(cells, width, at, split.delimiter); err != nil {
+			return err
 		}
 		if err := f(cells[:min(width, len(cells))], at); err != nil {
 			return err
 		}
 	}
+}
+
+// A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably
+// shifted the rest. They are harmless only as a habit of the program that wrote the file, and then every row has them.
+type surplus struct {
+	rows, cells int   // how many rows there were, and how many extra cells each had
+	refusal     error // of the first long row
+	doubtful    bool  // the rows so far may all have shifted alike
+}
+
+func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
+	n := max(len(cells)-width, 0)
+	if n > 0 {
+		overflows := slices.ContainsFunc(cells[width:], filled)
+		if s.refusal == nil || overflows {
+			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading",
+				at, len(cells), width, delimiter)
+		}
+		if overflows {
+			return s.refusal
+		}
+	}
+	if s.rows++; s.rows > 1 && n != s.cells {
+		return s.refusal
+	}
+	// A row that has shifted by n had n empty cells at its end, and at least one other. One row alone shows no habit.
+	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && hasSplitNumber(cells))
+	return nil
+}
+
+func (s *surplus) verdict() error {
+	if s.doubtful {
+		return s.refusal
+	}
+	return nil
+}
+
+// hasSplitNumber reports whether two cells could be the halves of a number with a decimal comma.
+func hasSplitNumber(cells []string) bool {
+	digits := func(cell string) bool { return cell != "" && allDigits(cell) }
+	for i := 1; i < len(cells); i++ {
+		if digits(strings.TrimPrefix(cells[i-1], "-")) && digits(cells[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // decodeBOM drops a byte-order mark, and decodes the UTF-16 that one announces.

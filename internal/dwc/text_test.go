@@ -133,3 +133,20 @@ func TestNDJSONValuesAreNeverTouched(t *testing.T) {
 		t.Errorf("got %s, want %s", lines[0], want)
 	}
 }
+
+func TestShiftedSplitAndCutRowsAreRefused(t *testing.T) {
+	const commas, tabs = "occurrenceID,decimalLatitude,decimalLongitude,remarks\n", "occurrenceID\tremarks\tlocality\r\n"
+	for text, want := range map[string]string{
+		commas + "a,55.1,3.2,\nb,55,1,3.2,\n":   "line 3: 5 cells under 4",
+		commas + "a,55,1,3.2,\nb,55.1,3.2,\n":   "line 2: 5 cells under 4",
+		commas + "a,55,1,3.2,\n":                "line 2: 5 cells under 4",
+		commas + "a,55,1,3.2,\nb,56,25,3.2,\n":  "line 2: 5 cells under 4",
+		commas + "a,55.1,3.2,\nb,5":             "line 3: the file ends after 2",
+		tabs + "a\t\"net\ntorn\"\tBergen\r\n":   "line 2: a quote opens",
+		tabs + "a\t\t\"North\nof\nBergen\"\r\n": "line 2: a quote opens",
+	} {
+		refused(t, "a.csv", text, Options{}, want)
+	}
+	got, _ := converted(t, writeFile(t, "a.csv", commas+"a,55.1,3.2,x,\nb,56.1,3.2,,\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","decimalLatitude":55.1,"decimalLongitude":3.2,"remarks":"x"}`, `{"occurrenceID":"b","decimalLatitude":56.1,"decimalLongitude":3.2}`)
+}

@@ -1,0 +1,16 @@
+# Shifted, split and cut rows were imported
+
+Covers `csv-shifted-rows`.
+
+**How it showed.** A latitude `55,1` shifted its row, a quoted line break in a tab-separated file made two records, and a file that was cut in mid-row overwrote
+a good record.
+
+**Cause.** `eachRow` overlooked extra cells that were empty, and only counted short rows.
+
+**Fix.** Extra cells are refused unless every row has the same empty ones. Even then they are refused if there is only one row, or if every row has what may be
+a number split at its decimal comma. In an archive without headings, the first row sets the width. A short row is refused if it or the row before has an
+unclosed quote, or if the file ends in it. A cut inside the very last cell of a row can't be seen, as a file need not end with a line end.
+
+**Test.** `TestShiftedSplitAndCutRowsAreRefused` in `internal/dwc`.
+
+**Cost.** Some untidy files that imported before are now refused, with their line.
