@@ -21,6 +21,7 @@ type row struct {
 	at     place
 	link   string // an archive's <id> or <coreid>, which joins its tables
 	fields object
+	idDate string // the nearest eventDate of its events, which goes into a made id even if the row keeps a date of its own
 }
 
 // A place is where a row came from.

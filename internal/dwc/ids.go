@@ -71,17 +71,17 @@ func (d *identifier) make(r row, key string) (string, error) {
 		d.sum.noteAt(madeID, r.at, idField, scope+":"+key)
 		return scope + ":" + key, nil
 	}
-	id := scope + ":" + fingerprint(o)
+	id := scope + ":" + fingerprint(o, r.idDate)
 	d.sum.noteAt(hashedID, r.at, idField, id)
 	return id, nil
 }
 
 // fingerprint hashes what was seen and on which occasion, and nothing else, so
 // that a correction to any other field finds the same record.
-func fingerprint(o object) string {
+func fingerprint(o object, date string) string {
 	occasion := o.text("eventID")
 	if occasion == "" {
-		occasion = o.text("eventDate") + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
+		occasion = cmp.Or(date, o.text("eventDate")) + "\x00" + o.text("decimalLatitude") + "\x00" + o.text("decimalLongitude")
 	}
 	sum := sha256.Sum256([]byte(o.text("scientificName") + "\x00" + occasion))
 	return hex.EncodeToString(sum[:8])

@@ -151,7 +151,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
-	data, err := src.dataset(rename)
+	data, err := src.dataset(rename, o.Measurements != "")
 	if err != nil {
 		return nil, errors.Join(err, src.Close())
 	}

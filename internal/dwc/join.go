@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,7 @@ const (
 	ownedByRecord = "o" // + occurrenceID, or link in an occurrence core
 	listKey       = "x" // + extension's number + owner: its rows, each followed by a comma
 	usedKey       = "u" // + owner: present once a record has taken the owner's rows
+	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
 	seenKey       = "s" // + id: how often it has come up
 )
 
@@ -61,9 +63,13 @@ func (j *join) run(emit, orphan func(row) error) error {
 		return err
 	}
 	err := j.occurrences.each(j.sum, func(r row) error {
-		owner, link := cmp.Or(r.link, r.fields.text(idField)), ""
+		owner, event := j.keyOf(r)
+		if len(j.extensions) > 0 && j.times(owner) > 1 {
+			owner = inEvent(owner, event)
+		}
+		link := ""
 		if !j.occurrenceCore {
-			owner, link = r.fields.text(idField), eventLink(r)
+			link = event
 		}
 		if j.events == nil && r.fields.has("eventID") && !r.fields.has("eventDate") && !r.fields.has("decimalLatitude") {
 			j.sum.noteAt(eventsElsewhere, r.at, "", "")
@@ -81,7 +87,37 @@ func (j *join) run(emit, orphan func(row) error) error {
 
 func eventLink(r row) string { return cmp.Or(r.link, r.fields.text("eventID")) }
 
+// keyOf returns what names the record that a row is or is about, and the row's event. Either may be empty.
+func (j *join) keyOf(r row) (key, event string) {
+	if j.occurrenceCore {
+		return cmp.Or(r.link, r.fields.text(idField)), r.fields.text("eventID")
+	}
+	return r.fields.text(idField), eventLink(r)
+}
+
+// inEvent makes a key for one of several occurrences with the same id, as when each haul numbers its own.
+func inEvent(key, event string) string { return key + "\x00" + event }
+
+func (j *join) times(key string) int { return len(j.scratch.get(timesKey + key)) }
+
+// countKeys finds the ids that repeat.
+func (j *join) countKeys(r row) error {
+	if key, event := j.keyOf(r); key != "" {
+		for _, key := range []string{key, inEvent(key, event)} {
+			if j.times(key) < 2 {
+				j.scratch.append(timesKey+key, "1")
+			}
+		}
+	}
+	return j.scratch.err
+}
+
 func (j *join) load() error {
+	if len(j.extensions) > 0 {
+		if err := j.occurrences.each(new(Summary), j.countKeys); err != nil {
+			return err
+		}
+	}
 	if j.events != nil {
 		if err := j.events.each(j.sum, j.loadEvent); err != nil {
 			return err
@@ -89,9 +125,9 @@ func (j *join) load() error {
 	}
 	for i, x := range j.extensions {
 		err := x.table.each(j.sum, func(r row) error {
-			owner := j.ownerOf(r)
+			owner, err := j.ownerOf(r)
 			if owner == "" {
-				return nil // for sweep to report
+				return err // or else for sweep to report
 			}
 			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
 				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
@@ -125,16 +161,18 @@ func (j *join) loadEvent(r row) error {
 }
 
 // ownerOf says whom an extension's row belongs to, or "" if to nobody.
-func (j *join) ownerOf(r row) string {
-	switch id, link := r.fields.text(idField), eventLink(r); {
-	case j.occurrenceCore && r.link != "":
-		return ownedByRecord + r.link
-	case id != "":
-		return ownedByRecord + id
-	case link != "":
-		return ownedByEvent + link
+func (j *join) ownerOf(r row) (string, error) {
+	switch key, event := j.keyOf(r); {
+	case key != "" && j.times(key) < 2:
+		return ownedByRecord + key, nil
+	case key != "" && j.times(inEvent(key, event)) == 1:
+		return ownedByRecord + inEvent(key, event), nil
+	case key != "":
+		return "", op.BadInput("%v: several occurrences have the id %q, and no eventID says which this row is about; give each an id of its own", r.at, clip(key, 80))
+	case event != "":
+		return ownedByEvent + event, nil
 	}
-	return ""
+	return "", nil
 }
 
 // complete adds what the row inherits from the event at link and its
@@ -151,6 +189,9 @@ func (j *join) complete(r *row, owner, link string) error {
 	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
+		if r.idDate == "" && !r.fields.has("eventDate") {
+			r.idDate = e.fields.text("eventDate")
+		}
 		r.fields = inherit(r.fields, e.fields, generation > 0)
 		owners = append(owners, ownedByEvent+e.link)
 	}
@@ -221,7 +262,7 @@ func (j *join) trace(link string, at place) error {
 func inherit(o, from object, ancestor bool) object {
 	var has [groups]bool
 	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
-	has[dateGroup] = o.has("eventDate")
+	has[dateGroup] = o.has("eventDate") || !sameDate(o, from)
 	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
 	for _, f := range from {
 		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
@@ -230,6 +271,45 @@ func inherit(o, from object, ancestor bool) object {
 		}
 	}
 	return o
+}
+
+// sameDate reports whether an event's date agrees with as much of year, month and day as o has.
+func sameDate(o, event object) bool {
+	date := event.text("eventDate")
+	start, end, interval := strings.Cut(date, "/")
+	for i, name := range []string{"year", "month", "day"} {
+		own, err := strconv.Atoi(o.text(name))
+		if err != nil {
+			continue
+		}
+		if n, err := strconv.Atoi(event.text(name)); err == nil && n != own {
+			return false
+		}
+		// A day is never traded for a date that is vaguer, such as a cruise's weeks.
+		n, known := datePart(start, i)
+		if known && n != own || date != "" && name == "day" && (!known || interval && !endsOnItsDay(start, end)) {
+			return false
+		}
+	}
+	return true
+}
+
+var calendarDate = regexp.MustCompile(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)
+
+// datePart returns the year (0), month (1) or day (2) that a date is written with.
+func datePart(date string, i int) (n int, known bool) {
+	parts := calendarDate.FindStringSubmatch(date)
+	if parts == nil {
+		return 0, false
+	}
+	n, err := strconv.Atoi(parts[1+i])
+	return n, err == nil
+}
+
+// endsOnItsDay reports whether an interval that starts on a whole day ends on the same one.
+func endsOnItsDay(start, end string) bool {
+	day, _, _ := strings.Cut(strings.Replace(start, " ", "T", 1), "T")
+	return strings.HasPrefix(end, day) || strings.Index(end, ":") == len("15")
 }
 
 const (
@@ -278,7 +358,7 @@ func (j *join) sweep(orphan func(row) error) error {
 	}
 	for _, x := range j.extensions {
 		err := x.table.each(noted, func(r row) error {
-			if owner := j.ownerOf(r); owner == "" || !j.used(owner) {
+			if owner, _ := j.ownerOf(r); owner == "" || !j.used(owner) {
 				j.sum.noteAt(unusedRow, r.at, "", "")
 			}
 			return nil

@@ -144,10 +144,10 @@ func (s *source) seekable() (*io.SectionReader, error) {
 	return held.Reader()
 }
 
-// dataset describes the tables in the source.
-func (s *source) dataset(rename *renamer) (dataset, error) {
+// dataset describes the tables in the source. Unless again is set, they may be good for only one reading.
+func (s *source) dataset(rename *renamer, again bool) (dataset, error) {
 	if s.format != formatArchive {
-		t, err := s.table(rename, checkOccurrences, false)
+		t, err := s.table(rename, checkOccurrences, again)
 		return dataset{occurrences: t}, err
 	}
 	if s.in == nil {

@@ -82,7 +82,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
 			return op.BadInput("%v: a cell is under no heading; the first row must name every column", r.at)
 		}
-		r.fields = r.fields[:0]
+		r = row{at: r.at, fields: r.fields[:0]}
 		for i, cell := range cells[:min(len(cols), len(cells))] {
 			cols[i].add(&r, cell, false, sum)
 		}

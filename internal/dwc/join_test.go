@@ -1,0 +1,39 @@
+package dwc
+
+import (
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func TestAHaulKeepsItsOwnDate(t *testing.T) {
+	for _, c := range []struct{ cruise, haul, want string }{
+		{"2020-12-20/2021-01-15", "2021,1,5", "2021-01-05"},
+		{"2020-12-20/2021-01-15", "2021,,", "2021"},
+		{"2021-01-05/2021-01-15", "2021,1,5", "2021-01-05"},
+		{"2021-01", "2021,1,5", "2021-01-05"},
+		{"2021-01-05T10:00Z", "2021,1,5", "2021-01-05T10:00Z"},
+		{"2021-01-05T10:00/11:00", "2021,1,5", "2021-01-05T10:00/11:00"},
+		{"2021-01-05/2021-01-15", "2021,,", "2021-01-05/2021-01-15"},
+	} {
+		events := writeFile(t, "e.csv", "eventID,parentEventID,eventDate,year,month,day\ncruise,,"+c.cruise+",,,\nhaul,cruise,,"+c.haul+"\n")
+		got, _ := converted(t, writeFile(t, "a.csv", "occurrenceID,eventID\na,haul\n"), Options{Events: events})
+		if date := gjson.Get(got[0], "eventDate").Str; date != c.want {
+			t.Errorf("a haul of %s on a cruise of %s has the date %s", c.haul, c.cruise, date)
+		}
+	}
+}
+
+func TestOccurrencesWithOneIDGetTheirOwnMeasurements(t *testing.T) {
+	const fish = "occurrenceID,eventID\n1,h1\n1,h2\n2,h2\n"
+	measured := func(rows string) Options {
+		return Options{Measurements: writeFile(t, "m.csv", "eventID,occurrenceID,measurementValue\n"+rows)}
+	}
+	got, _ := converted(t, writeFile(t, "a.csv", fish), measured("h1,1,40\nh2,1,12\n,2,7\n"))
+	for i, want := range []string{"[40]", "[12]", "[7]"} {
+		if values := gjson.Get(got[i], "measurements.#.measurementValue").Raw; values != want {
+			t.Errorf("fish %d has the lengths %s, want %s", i, values, want)
+		}
+	}
+	refused(t, "a.csv", fish, measured("h1,1,40\n,1,12\n"), "m.csv, line 3: several occurrences")
+}

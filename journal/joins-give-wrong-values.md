@@ -1,0 +1,16 @@
+# Joins gave a haul its cruise's date, and a fish another's length
+
+Covers `joins-give-wrong-values`.
+
+**How it showed.** A haul with `year`, `month` and `day` got its cruise's `eventDate`. Occurrences that were numbered within each haul got the measurements of
+all with their number.
+
+**Cause.** `inherit` took only an `eventDate` for a date, and `ownerOf` joined on the id alone.
+
+**Fix.** A date is inherited only if it agrees with the row's own parts, and is no vaguer than its own day. Made ids still hash the date that used to be
+inherited, so none changes. A first pass finds the ids that repeat. Their measurements are joined on id and event, and refused if those don't single out one
+occurrence.
+
+**Test.** `TestAHaulKeepsItsOwnDate` and `TestOccurrencesWithOneIDGetTheirOwnMeasurements` in `internal/dwc`.
+
+**Cost.** With measurements or other extensions, the table of occurrences is read twice, and a stream of them is spooled first.
