@@ -2,8 +2,10 @@ package dwc
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/xml"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/url"
@@ -120,8 +122,10 @@ func readMetadata(files fs.FS, eml string) dataset {
 		Licensed prose   `xml:"dataset>licensed"`
 		Citation prose   `xml:"additionalMetadata>metadata>gbif>citation"`
 	}
-	if readXML(files, eml, &doc) != nil {
+	if !exists(files, eml) {
 		return dataset{}
+	} else if err := readXML(files, eml, &doc); err != nil {
+		return dataset{unreadable: fmt.Errorf("%s: %w", eml, err)}
 	}
 	return dataset{name: packageName(doc.ID), credit: tidewater.Credit{
 		Title: string(append(doc.Titles, "")[0]), Licence: string(cmp.Or(doc.Rights, doc.Licensed)), Citation: string(doc.Citation),
@@ -168,13 +172,23 @@ func packageName(id string) string {
 	return name
 }
 
+// maxXML bounds a file of XML that is read whole.
+const maxXML = 16 << 20
+
 func readXML(files fs.FS, name string, v any) error {
 	f, err := files.Open(name)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	d := xml.NewDecoder(decodeBOM(bufio.NewReader(io.LimitReader(f, 16<<20))))
+	// A zip's checksum is checked at the end of the file, which the decoder doesn't reach.
+	text, err := io.ReadAll(io.LimitReader(f, maxXML+1))
+	if err != nil {
+		return err
+	} else if len(text) > maxXML {
+		return fmt.Errorf("it has more than %d MiB", maxXML>>20)
+	}
+	d := xml.NewDecoder(decodeBOM(bufio.NewReader(bytes.NewReader(text))))
 	d.CharsetReader = func(label string, r io.Reader) (io.Reader, error) {
 		if strings.HasPrefix(strings.ToUpper(label), "UTF") { // decoded already, by its byte-order mark
 			return r, nil

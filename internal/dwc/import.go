@@ -152,6 +152,10 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
 	data, err := src.dataset(rename, o.Measurements != "")
+	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
+		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
+			"(if this copy was imported before and got ids made, their part before the colon is the name to give)", src.name, data.unreadable)
+	}
 	if err != nil {
 		return nil, errors.Join(err, src.Close())
 	}

@@ -15,6 +15,7 @@ import (
 type dataset struct {
 	name        string           // from its metadata, if it has any
 	credit      tidewater.Credit // likewise
+	unreadable  error            // why its metadata gave neither
 	occurrences table
 	events      table // may be nil
 	extensions  []extension

@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -172,7 +174,33 @@ func (s *source) unzip(advice string) (*zip.Reader, error) {
 	if err != nil {
 		return nil, op.BadInput("%s: %w; %s", s.name, err, advice)
 	}
+	for _, f := range files.File {
+		if !namedAlike(content, f) {
+			return nil, op.BadInput("%s is damaged: its list of files doesn't match %q; get another copy", s.name, clip(f.Name, 80))
+		}
+	}
 	return files, nil
+}
+
+// namedAlike reports whether a file of a zip has the same name in its own header as in the zip's directory.
+// No checksum covers names, and a file that may be missing, such as eml.xml, would seem so if its name were damaged.
+func namedAlike(content io.ReaderAt, f *zip.File) bool {
+	const fixed, lengthsAt = 30, 26 // a header is so many bytes, then the name, then extras
+	end, err := f.DataOffset()
+	for _, extras := range []int{256, math.MaxUint16} {
+		before := make([]byte, max(0, min(end, int64(fixed+len(f.Name)+extras))))
+		if err == nil {
+			_, err = content.ReadAt(before, end-int64(len(before)))
+		}
+		for at := len(before) - fixed - len(f.Name); at >= 0 && err == nil; at-- {
+			h := before[at:]
+			name, rest := int(binary.LittleEndian.Uint16(h[lengthsAt:])), int(binary.LittleEndian.Uint16(h[lengthsAt+2:]))
+			if string(h[:4]) == "PK\x03\x04" && fixed+name+rest == len(h) {
+				return string(h[fixed:][:name]) == f.Name
+			}
+		}
+	}
+	return false
 }
 
 // table returns the source as one table. Unless again is set, that may be good

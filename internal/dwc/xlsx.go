@@ -3,6 +3,7 @@ package dwc
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"io"
 	"io/fs"
 	"math"
@@ -146,9 +147,10 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 	return book, err
 }
 
+// exists is true also of a file that is there and can't be read.
 func exists(files fs.FS, name string) bool {
 	_, err := fs.Stat(files, name)
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrInvalid)
 }
 
 func (t workbookTable) dateStyles() (map[int]bool, error) {
