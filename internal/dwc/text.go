@@ -39,9 +39,7 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	if err := t.check(t.file, cols); err != nil {
 		return err
 	}
-	// R and pandas put row numbers in an unnamed first column. Kept, they would
-	// change every record after an inserted row.
-	numbered := cols[0].name == "column1" && strings.TrimSpace(headings[0]) == ""
+	numbered := hasRowNumbers(cols, headings)
 	var r row
 	return eachRow(split, len(cols), true, sum, func(cells []string, at place) error {
 		r = row{at: at, fields: r.fields[:0]}
@@ -52,6 +50,12 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 		}
 		return f(r)
 	})
+}
+
+// hasRowNumbers reports whether the first column is unnamed. R and pandas put row numbers there.
+// Kept, they would change every record after an inserted row.
+func hasRowNumbers(cols []column, headings []string) bool {
+	return cols[0].name == "column1" && !filled(headings[0])
 }
 
 func filled(cell string) bool { return strings.TrimSpace(cell) != "" }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 
 	"tidewater/internal/op"
 )
@@ -39,15 +41,56 @@ type richText struct {
 	Pieces []string `xml:"r>t"`
 }
 
-func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
+func (t richText) String() string {
+	var b strings.Builder
+	for _, piece := range append([]string{t.Whole}, t.Pieces...) {
+		b.WriteString(unescapeCell(piece))
+	}
+	return b.String()
+}
+
+var cellEscapes = regexp.MustCompile(`(_x[0-9A-Fa-f]{4}_)+`)
+
+// unescapeCell decodes what XML can't hold, which is written as units of UTF-16: _x000D_ is a carriage return.
+func unescapeCell(text string) string {
+	if !strings.Contains(text, "_x") {
+		return text
+	}
+	return cellEscapes.ReplaceAllStringFunc(text, func(escapes string) string {
+		var units []uint16
+		for ; escapes != ""; escapes = escapes[len("_x000D_"):] {
+			unit, _ := strconv.ParseUint(escapes[2:6], 16, 16) // the pattern has checked it
+			units = append(units, uint16(unit))
+		}
+		return string(utf16.Decode(units))
+	})
+}
 
 type sheetCell struct {
-	Ref    string   `xml:"r,attr"` // such as "B7"
-	Type   string   `xml:"t,attr"`
-	Style  int      `xml:"s,attr"`
-	Value  string   `xml:"v"`
-	Inline richText `xml:"is"`
+	Ref     string    `xml:"r,attr"` // such as "B7"
+	Type    string    `xml:"t,attr"`
+	Style   int       `xml:"s,attr"`
+	Value   string    `xml:"v"`
+	Inline  richText  `xml:"is"`
+	Formula *struct{} `xml:"f"`
 }
+
+// uncomputed reports whether the cell is a formula whose result wasn't saved. Only text can be an empty result.
+func (c sheetCell) uncomputed() bool {
+	return c.Formula != nil && c.Value == "" && c.Type != "str" && c.Type != "inlineStr"
+}
+
+// noResult stands for such a cell. No text of a cell is like it, as XML has only valid UTF-8.
+const noResult = "\xff"
+
+// A numberStyle is what a number is shown as.
+type numberStyle byte
+
+const (
+	asNumber numberStyle = iota
+	asDate               // or a time of day
+	asDuration
+)
 
 type sheetRow struct {
 	Number int64       `xml:"r,attr"`
@@ -58,7 +101,7 @@ type sheetRow struct {
 type workbook struct {
 	sheetFile string
 	strings   []string
-	dates     map[int]bool // the styles that show a number as a date or a time
+	styles    []numberStyle
 	dayZero   time.Time
 }
 
@@ -68,6 +111,7 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		return err
 	}
 	var cols []column
+	var numbered bool
 	r := row{at: place{file: t.file, unit: "row"}}
 	err = eachElement(t, book.sheetFile, "row", func(raw sheetRow) error {
 		r.at.n = cmp.Or(raw.Number, r.at.n+1)
@@ -77,15 +121,23 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", r.at)
 		case !slices.ContainsFunc(cells, filled):
 			return nil
+		case cols == nil && slices.Contains(cells, noResult):
+			return refuseFormula(r.at, "a heading")
 		case cols == nil:
 			cols = t.rename.columns(t.file, cells, sum)
+			numbered = hasRowNumbers(cols, cells)
 			return t.check(t.file, cols)
 		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
 			return op.BadInput("%v: a cell is under no heading; the first row must name every column", r.at)
 		}
 		r = row{at: r.at, fields: r.fields[:0]}
 		for i, cell := range cells[:min(len(cols), len(cells))] {
-			cols[i].add(&r, cell, false, sum)
+			if cell == noResult && cols[i].name != "" {
+				return refuseFormula(r.at, clip(cols[i].name, 80))
+			}
+			if i > 0 || !numbered || !allDigits(cell) {
+				cols[i].add(&r, cell, false, sum)
+			}
 		}
 		return f(r)
 	})
@@ -93,6 +145,10 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		return op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
 	}
 	return err
+}
+
+func refuseFormula(at place, what string) error {
+	return op.BadInput("%v: %s is a formula whose result was not saved; open the workbook in a spreadsheet and save it again", at, what)
 }
 
 func (t workbookTable) open(sum *Summary) (workbook, error) {
@@ -133,7 +189,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 		return book, op.BadInput("%s has no sheet %q; choose one of %q", t.file, t.sheet, names)
 	}
 	var err error
-	if book.dates, err = t.dateStyles(); err != nil || !exists(t.files, "xl/sharedStrings.xml") {
+	if book.styles, err = t.numberStyles(); err != nil || !exists(t.files, "xl/sharedStrings.xml") {
 		return book, err
 	}
 	size := 0
@@ -153,7 +209,7 @@ func exists(files fs.FS, name string) bool {
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrInvalid)
 }
 
-func (t workbookTable) dateStyles() (map[int]bool, error) {
+func (t workbookTable) numberStyles() ([]numberStyle, error) {
 	type format struct {
 		ID   int    `xml:"numFmtId,attr"`
 		Code string `xml:"formatCode,attr"`
@@ -165,15 +221,28 @@ func (t workbookTable) dateStyles() (map[int]bool, error) {
 	if err := readXML(t.files, "xl/styles.xml", &styles); err != nil && exists(t.files, "xl/styles.xml") {
 		return nil, op.BadInput("%s: its styles: %w", t.file, err)
 	}
-	literal, own := regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].`), map[int]bool{}
+	literal, elapsed := regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].`), regexp.MustCompile(`(?i)^\[(h+|m+|s+)\]$`)
+	own := map[int]numberStyle{}
 	for _, f := range styles.Own {
-		own[f.ID] = strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS")
+		switch own[f.ID] = asNumber; {
+		case slices.ContainsFunc(literal.FindAllString(f.Code, -1), elapsed.MatchString):
+			own[f.ID] = asDuration
+		case strings.ContainsAny(literal.ReplaceAllString(f.Code, ""), "dmyhsDMYHS"):
+			own[f.ID] = asDate
+		}
 	}
-	dates := map[int]bool{}
-	for i, f := range styles.Cells { // the ranges are the standard's own formats for dates and times
-		dates[i] = own[f.ID] || f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58
+	all := make([]numberStyle, len(styles.Cells))
+	for i, f := range styles.Cells { // the numbers are those of the standard's own formats
+		switch style, isOwn := own[f.ID]; {
+		case isOwn:
+			all[i] = style
+		case f.ID == 46:
+			all[i] = asDuration
+		case f.ID >= 14 && f.ID <= 22 || f.ID >= 27 && f.ID <= 36 || f.ID >= 45 && f.ID <= 47 || f.ID >= 50 && f.ID <= 58:
+			all[i] = asDate
+		}
 	}
-	return dates, nil
+	return all, nil
 }
 
 // eachElement streams the elements with a name out of one of the workbook's files.
@@ -213,18 +282,28 @@ func (b workbook) cells(r sheetRow) (cells []string, ok bool) {
 		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
 			return nil, false
 		}
-		text := c.Value
+		text, style := c.Value, asNumber
+		if c.Style >= 0 && c.Style < len(b.styles) {
+			style = b.styles[c.Style]
+		}
 		switch n, err := strconv.ParseFloat(c.Value, 64); {
+		case c.uncomputed():
+			text = noResult
+		case c.Type == "str":
+			text = unescapeCell(text)
 		case c.Type == "inlineStr":
 			text = c.Inline.String()
+		case text == "":
 		case c.Type == "s" && !(err == nil && n >= 0 && n < float64(len(b.strings))):
 			return nil, false
 		case c.Type == "s":
 			text = b.strings[int(n)]
 		case c.Type == "b":
-			text = strconv.FormatBool(n != 0)
+			text = strconv.FormatBool(n != 0 || text == "true")
 		case err != nil || c.Type != "" && c.Type != "n":
-		case b.dates[c.Style] && n >= 0 && n < 3e6:
+		case style == asDuration && math.Abs(n) < 3e6:
+			text = duration(n)
+		case style == asDate && n >= 0 && n < 3e6:
 			text = b.date(n)
 		case !allDigits(text): // Excel keeps 15 digits, and writes 55.1 as 55.100000000000001
 			n, _ = strconv.ParseFloat(strconv.FormatFloat(n, 'g', 15, 64), 64)
@@ -238,11 +317,27 @@ func (b workbook) cells(r sheetRow) (cells []string, ok bool) {
 // date spells a number of days in ISO 8601.
 func (b workbook) date(days float64) string {
 	at := time.Unix(b.dayZero.Unix()+int64(math.Round(days*86400)), 0).UTC()
+	day := at.Format(time.DateOnly)
+	// The format counts a 29 February 1900, which never was. It stays, for the summary to report.
+	if day == "1900-02-28" {
+		day = "1900-02-29"
+	} else if day < "1900-02-28" {
+		day = at.AddDate(0, 0, 1).Format(time.DateOnly)
+	}
 	switch {
 	case days < 1:
 		return at.Format(time.TimeOnly)
 	case days == math.Trunc(days):
-		return at.Format(time.DateOnly)
+		return day
 	}
-	return at.Format("2006-01-02T15:04:05")
+	return day + "T" + at.Format(time.TimeOnly)
+}
+
+// duration spells a number of days as hours, minutes and seconds.
+func duration(days float64) string {
+	sign, seconds := "", int64(math.Round(days*86400))
+	if seconds < 0 {
+		sign, seconds = "-", -seconds
+	}
+	return fmt.Sprintf("%s%02d:%02d:%02d", sign, seconds/3600, seconds/60%60, seconds%60)
 }
