@@ -55,7 +55,8 @@ func (d *identifier) make(r row, key string) (string, error) {
 	o := r.fields
 	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
 	if scope == "" {
-		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made", r.at)
+		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+
+			" (if the file was imported before, give the part of its ids before the colon)", r.at)
 	}
 	if len(d.options.IDColumns) > 0 {
 		parts := make([]string, len(d.options.IDColumns))
@@ -89,19 +90,23 @@ func fingerprint(o object, date string) string {
 
 // nameFromPath names a data set after its file, less extensions and version.
 // Half the world's files are called occurrence.csv, so those take their
-// folder's name too.
-func nameFromPath(path string) string {
+// folder's name too. An upload's name is no path on this machine, so without a folder of its own it then gives none.
+func nameFromPath(path string, upload bool) string {
 	if path == "-" {
 		return ""
 	}
-	if abs, err := filepath.Abs(path); err == nil {
+	if abs, err := filepath.Abs(path); err == nil && !upload {
 		path = abs
 	}
 	suffixes := regexp.MustCompile(`(?i)([-_]v[\d.]+?)?(\.(csv|tsv|txt|zip|parquet|ndjson|jsonl|json|geojson|xlsx))?(\.gz)?$`)
 	name := suffixes.ReplaceAllString(filepath.Base(path), "")
 	switch strings.ToLower(name) {
 	case "occurrence", "occurrences", "data", "dwca", "":
-		name = filepath.Base(filepath.Dir(path)) + "/" + name
+		folder := filepath.Base(filepath.Dir(path))
+		if folder == "." || folder == ".." {
+			return ""
+		}
+		name = folder + "/" + name
 	}
 	return toUTF8(name)
 }

@@ -174,7 +174,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	defer memory.close()
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path)), scratch: memory, sum: sum},
+		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path), o.Name != ""), scratch: memory, sum: sum},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error

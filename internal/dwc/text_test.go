@@ -150,3 +150,19 @@ func TestShiftedSplitAndCutRowsAreRefused(t *testing.T) {
 	got, _ := converted(t, writeFile(t, "a.csv", commas+"a,55.1,3.2,x,\nb,56.1,3.2,,\n"), Options{})
 	wantRecords(t, got, `{"occurrenceID":"a","decimalLatitude":55.1,"decimalLongitude":3.2,"remarks":"x"}`, `{"occurrenceID":"b","decimalLatitude":56.1,"decimalLongitude":3.2}`)
 }
+
+func TestAnUploadsIDsDoNotDependOnTheWorkingFolder(t *testing.T) {
+	upload := func(name, dataset string) (string, error) {
+		var out strings.Builder
+		_, err := Convert(t.Context(), "-", Options{Name: name, Dataset: dataset, Stdin: strings.NewReader("id,scientificName\n1,Cod\n")}, &out)
+		return gjson.Get(out.String(), idField).Str, err
+	}
+	if id, err := upload("occurrence.csv", ""); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "--dataset") {
+		t.Errorf("a file with a common name got the id %q, %v", id, err)
+	}
+	for want, given := range map[string][2]string{"home/data:1": {"data.csv", "home/data"}, "trawl:1": {"trawl.csv"}, "2020/data:1": {"2020/data.csv"}} {
+		if id, err := upload(given[0], given[1]); id != want {
+			t.Errorf("%q got the id %q, %v", given, id, err)
+		}
+	}
+}
