@@ -151,7 +151,11 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
-	data, err := src.dataset(rename)
+	data, err := src.dataset(rename, o.Measurements != "")
+	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
+		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
+			"(if this copy was imported before and got ids made, their part before the colon is the name to give)", src.name, data.unreadable)
+	}
 	if err != nil {
 		return nil, errors.Join(err, src.Close())
 	}
@@ -170,7 +174,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	defer memory.close()
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path)), scratch: memory, sum: sum},
+		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path), o.Name != ""), scratch: memory, sum: sum},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error
