@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -85,6 +86,9 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 	}
 	return answer, err
 }
+
+// Pull takes in, durably, all of another station's entries, whether or not either has caught up. It is how a station catches up.
+func (d *Directory) Pull(ctx context.Context, from member.ID) error { return d.exchange(ctx, from) }
 
 // exchange leaves this peer and a station with the same entries.
 func (d *Directory) exchange(ctx context.Context, with member.ID) error {
@@ -221,6 +225,12 @@ func (d *Directory) serveShare(ctx context.Context, from member.Member, q share)
 			return op.Unreachable("most witnesses don't answer, so it is not known whether the tag %q is free", q.Name)
 		}
 		return nil
+	}
+	if err := atlas.CheckTagName(q.Name, true); err != nil && !q.Root.IsZero() {
+		return e, err
+	}
+	if err := d.load(); err != nil { // the entry that can't be read may be this tag's
+		return e, err
 	}
 	if err := consult(); err != nil {
 		return e, err
