@@ -198,6 +198,26 @@ func TestABrokenRefreshResumes(t *testing.T) {
 	boat.answers(Query{}, station, result.Root)
 }
 
+func TestARefreshWhoseRecipesNeverGetThroughFetchesLeavesInstead(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	f.load(100)
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, Filter{}))
+	must(station.Import(patient, sightings(100, 200), ImportOptions{}))
+	station.node.Handle(link.Method{Name: "recipes", Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
+		_, _ = s.Write([]byte{100, 0}) // the start of a page
+		_ = s.Flush()
+		time.Sleep(50 * time.Millisecond) // if that doesn't get through first, the boat asks once more
+		station.gate.setShut(true)
+		station.gate.setShut(false)
+		return nil
+	})
+	root := boat.sync().Root
+	f.cutOff(true)
+	boat.answers(Query{}, station, root)
+}
+
 func TestABrokenHandOverResumes(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 8)

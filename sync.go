@@ -106,6 +106,8 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}
+	case o.NoWait:
+		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
 	default:
 		result.Peer = peer.ID.String()
 		var furthest op.Furthest[string] // each attempt starts from the beginning
@@ -151,7 +153,9 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 		return member.Member{Role: member.Station}, err
 	}
 	err = exchange.Retry(ctx, "reach "+with.Addr, func(ctx context.Context, _ func()) (bool, error) {
-		peer, err = p.node.Connect(ctx, with)
+		if peer, err = p.node.Connect(ctx, with); err == nil && peer.Role != member.Station && p.node.IsStationAddress(with.Addr) {
+			err = op.Unreachable("that is a station's address, but %s %s answers there", peer.Role, peer.ID)
+		}
 		return !errors.Is(err, op.ErrUnreachable), err
 	})
 	if err == nil && peer.Role == member.Station {

@@ -18,11 +18,14 @@ func TestACallBehindOneThatWaitsForPeersEndsByItsOwnTimeout(t *testing.T) {
 		return err
 	}
 	ctx, cancel := context.WithCancel(patient)
-	ahead := make(chan error, 2)
-	defer func() { cancel(); <-ahead; <-ahead }()
+	ahead := make(chan error, 3)
+	defer func() { cancel(); <-ahead; <-ahead; <-ahead }()
 	go func() { ahead <- commit(ctx, patch(1, `"count":1`)) }() // of a record that is not aboard
-	eventually(t, "a put gave up behind the patch", func() bool {
-		return errors.Is(commit(hasty, put(1000)), ErrUnreachable) || len(ahead) > 0
+	go func() { _, err := boat.Keep(ctx, west); ahead <- err }()
+	eventually(t, "a collection gave up behind the keep", func() bool {
+		check(t, commit(hasty, put(1000))) // which waits for neither
+		_, err := boat.Collect(hasty)
+		return errors.Is(err, ErrUnreachable) || len(ahead) > 0
 	})
 	go func() { _, err := boat.Sync(ctx, SyncOptions{}); ahead <- err }()
 	eventually(t, "a sync queued behind it", func() bool { return boat.syncer.progress.Load() != nil || len(ahead) > 0 })

@@ -32,7 +32,7 @@ can't be fetched, sync says so and still exits 0.
 With --no-wait, sync exits 0 as soon as the commits are safe ashore, where they
 settle without this peer. The head stays pending until the next sync. With
 filters too, it first fetches their data as it is at that head. With no commits
-to hand over, it syncs as usual.
+to hand over, it syncs as usual. It is refused with a boat as --peer.
 
 ` + filterHelp,
 		Example: `  tidewater sync

@@ -34,6 +34,18 @@ type Policy struct {
 
 // Collect frees the disk of chunks that nothing retains; see Expire.
 func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error) {
+	if db.cfg.Ashore {
+		return db.collect(ctx, p)
+	}
+	// A boat marks with writes locked out, so it fetches before that, if it must.
+	stats, err := db.collect(Offline(ctx), p)
+	if errors.Is(err, op.ErrUnreachable) && db.fetchPriors(briefly(ctx), db.Head()) == nil {
+		return db.collect(Offline(ctx), p)
+	}
+	return stats, err
+}
+
+func (db *DB) collect(ctx context.Context, p Policy) (chunk.CollectStats, error) {
 	// A boat relies on leaves that it has merely read, from the moment that it
 	// keeps or edits their records. So neither may happen between mark and drop.
 	// A station that loses that race fetches them again.
@@ -108,7 +120,7 @@ func (db *DB) markRoots(ctx context.Context, m Marker) (shore, own []history.Roo
 			case err != nil:
 				return err
 			case named.Collected || h != named.Hash:
-			case named.MadeOf != nil || len(head.Bases) > 1 && slices.Contains(head.Bases, h):
+			case named.MergedHere() || len(head.Bases) > 1 && slices.Contains(head.Bases, h):
 				own = append(own, root)
 			default:
 				shore = append(shore, root)
@@ -211,6 +223,7 @@ func (db *DB) markPriors(ctx context.Context, m Marker) error {
 		return err
 	}
 	defer v.close()
+	v.heldOnly = true
 	keepKeys := func(keys prolly.Keys) error { return m.selected(ctx, v.base, index.Selection{Keys: keys}) }
 	for _, list := range pins {
 		var keys prolly.Keys

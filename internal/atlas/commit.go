@@ -47,22 +47,15 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		}
 	}
 
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return Written{}, err
-	}
-	defer db.writeMu.Unlock()
 	defer db.Work()()
-	if f.parent = db.state.Head; parent != nil {
-		f.parent = *parent
-	}
 	w := Written{Lines: f.in.byID.Rows()}
-	if err = f.fold(ctx); err == nil {
-		err = askFirst(ctx, db, f.parent, f.in)
+	unlock, err := f.takeTurn(ctx, parent)
+	if err != nil {
+		return w, err
 	}
+	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case err != nil:
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
@@ -84,7 +77,7 @@ func (db *DB) mayWrite(message string) error {
 	return nil
 }
 
-// prepareParent makes sure that the head will be readable once it holds a commit on parent.
+// prepareParent moves the head to those bases of parent that are newer than its own.
 func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 	for _, h := range parent.Bases {
 		if err := db.CheckBase(ctx, h); err != nil {
@@ -94,7 +87,7 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
-			if err = db.vouch(ctx, h); err == nil {
+			if err = db.vouchBase(ctx, maximal[i]); err == nil {
 				err = db.Advance(ctx, maximal[i])
 			}
 		}

@@ -27,6 +27,8 @@ type folder struct {
 	in     *input
 	parent history.Version
 
+	folded, read bool // on parent; and that took reading it
+
 	view   func() (*view, error) // of the parent
 	bad    firstBadLine
 	unsure []unsureEdit
@@ -42,6 +44,21 @@ type unsureEdit struct {
 	lineEdit
 	firstLine uint64
 	firstOp   record.Op
+}
+
+// foldOn folds the input afresh, unless what it did before still stands. A boat
+// always reads again, as it counts on the records being aboard, and may have collected them.
+func (f *folder) foldOn(ctx context.Context, parent history.Version) error {
+	stands := f.folded && (!f.read || f.db.cfg.Ashore && f.parent.Equal(parent))
+	if f.parent = parent; stands {
+		return nil
+	}
+	f.in.amends.Close()
+	f.in.amends, f.in.edits, f.in.bytes = f.db.cfg.Space.NewSet(), 0, 0
+	f.unsure, f.size, f.bad = nil, 0, firstBadLine{}
+	err := f.fold(ctx)
+	f.folded = err == nil
+	return err
 }
 
 func (f *folder) fold(ctx context.Context) error {
@@ -60,8 +77,11 @@ func (f *folder) fold(ctx context.Context) error {
 		err = f.check(checkCtx, f.unsure)
 	}
 	err = cmp.Or(checks.Wait(), err, f.amends.Close())
-	if f.in.byID.Close(); opened != nil {
+	if f.read = opened != nil; f.read {
 		opened.close()
+	}
+	if notAboard(ctx, err) {
+		return err // an earlier line may turn out bad
 	}
 	return cmp.Or(f.bad.get(), err)
 }
@@ -148,17 +168,30 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	if len(edits) == 0 {
 		return nil
 	}
-	states, err := f.states(ctx, edits)
+	v, err := f.view()
+	if err != nil {
+		return err
+	}
+	keys := make([][]byte, len(edits))
+	for i, e := range edits {
+		keys[i] = e.key
+	}
+	// No state is kept, as it may be far larger than its edit.
+	priors := make([]struct{ live, outgrown, crowded bool }, len(edits))
+	err = v.visit(ctx, keys, func(i int, state record.State) {
+		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
+		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
+	})
 	if err != nil {
 		return err
 	}
 	for i, e := range edits {
-		switch state := states[i]; {
-		case e.firstOp != record.Put && !state.Live():
+		switch prior := priors[i]; {
+		case e.firstOp != record.Put && !prior.live:
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
-		case e.Op == record.Patch && outgrows(state, e.Edit):
+		case prior.outgrown:
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
-		case e.Op == record.Patch && state.Crowded():
+		case e.Op == record.Patch && prior.crowded:
 			if err := f.holdShares(ctx, e.key); err != nil {
 				return err
 			}
@@ -168,18 +201,6 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		}
 	}
 	return nil
-}
-
-func (f *folder) states(ctx context.Context, edits []unsureEdit) ([]record.State, error) {
-	v, err := f.view()
-	if err != nil {
-		return nil, err
-	}
-	keys := make([][]byte, len(edits))
-	for i, e := range edits {
-		keys[i] = e.key
-	}
-	return v.states(ctx, keys)
 }
 
 // holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.

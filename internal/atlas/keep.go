@@ -112,14 +112,13 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 	for _, key := range kept {
 		b.Delete(key)
 	}
-	if ctx, err = db.writeMu.Take(ctx); err != nil {
-		return 0, err
-	}
-	defer db.writeMu.Unlock()
-	if err := db.pin(ctx, &b); err != nil {
-		return 0, err
-	}
-	return len(kept), db.persist(&b)
+	err = db.inWriteTurn(ctx, func(ctx context.Context) error {
+		if err := db.pin(ctx, &b); err != nil {
+			return err
+		}
+		return db.persist(&b)
+	}, func(ctx context.Context) error { return db.fetchPriors(ctx, db.Head()) })
+	return len(kept), err
 }
 
 // ErrDiverged matches an Advance to a root that lacks some of the head's settled commits.
@@ -169,22 +168,39 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if len(bases) > 1 {
 		return fmt.Errorf("root %s %w", root.Hash.Short(), ErrDiverged)
 	}
-	inTurn, err := db.writeMu.Take(ctx)
-	if err != nil {
+	prove := func(ctx context.Context) error {
+		s, open := db.snapshot()
+		_, err := db.astray(ctx, root, history.WithoutTips(s.Head.Tips, held), open)
 		return err
 	}
-	err = db.checkBranches(inTurn, root, held)
-	if db.writeMu.Unlock(); err != nil {
+	if err := db.inWriteTurn(ctx, func(ctx context.Context) error { return db.checkBranches(ctx, root, held) }, prove); err != nil {
 		return err
 	}
 	if err := db.refreshKept(ctx, old, root); err != nil {
 		return err
 	}
+	return db.inWriteTurn(ctx, func(ctx context.Context) error { return db.moveBase(ctx, old, root, held) }, func(ctx context.Context) error {
+		if err := prove(ctx); err != nil {
+			return err
+		}
+		head, err := db.headOn(ctx, db.Head(), old, root)
+		if err != nil || db.cfg.Ashore {
+			return err
+		}
+		return db.fetchPriors(ctx, head)
+	})
+}
 
-	if ctx, err = db.writeMu.Take(ctx); err != nil {
-		return err
+// headOn returns head with root under it. root holds the bases of was, an earlier head.
+func (db *DB) headOn(ctx context.Context, head, was history.Version, root history.Root) (history.Version, error) {
+	if slices.Equal(head.Bases, was.Bases) {
+		return history.Join(ctx, db.reader, head, history.Settled(root.Hash))
 	}
-	defer db.writeMu.Unlock()
+	return db.join(ctx, head, history.Settled(root.Hash)) // a commit has brought another base meanwhile
+}
+
+// moveBase saves the head with root under it. The caller holds writeMu.
+func (db *DB) moveBase(ctx context.Context, old history.Version, root history.Root, held []history.Tip) error {
 	next, err := db.advanced(ctx, old, root, held)
 	if err != nil {
 		return err
@@ -192,7 +208,7 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	var b chunk.Batch
 	if named, ok, err := db.names.Get(root.Hash); err != nil {
 		return err
-	} else if !ok || named.MadeOf != nil || named.Collected {
+	} else if !ok || named.MergedHere() || named.Collected {
 		db.names.AddRoot(&b, root.Hash)
 	}
 	if err := db.names.Renew(&b, old.Bases...); err != nil {
@@ -216,10 +232,11 @@ func (db *DB) advanced(ctx context.Context, was history.Version, root history.Ro
 		return next, err
 	}
 	next.Earlier = append([]chunk.Hash{old.Top}, next.Earlier[:min(len(next.Earlier), earlierBases-1)]...)
-	if slices.Equal(next.Head.Bases, was.Bases) {
-		next.Head, err = history.Join(ctx, db.reader, next.Head, history.Settled(root.Hash))
-	} else if err = db.seal(); err == nil { // a commit has brought another base meanwhile
-		next.Head, err = db.join(ctx, next.Head, history.Settled(root.Hash))
+	if !slices.Equal(next.Head.Bases, was.Bases) {
+		err = db.seal()
+	}
+	if err == nil {
+		next.Head, err = db.headOn(ctx, next.Head, was, root)
 	}
 	if err != nil {
 		return next, err

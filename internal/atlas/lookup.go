@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,6 +37,61 @@ func (db *DB) baseStates(ctx context.Context, base history.Root, keys prolly.Key
 	states := make([]record.State, len(keys))
 	_, err := db.find(ctx, base, keys, func(i int, state []byte) { states[i] = bytes.Clone(state) })
 	return states, err
+}
+
+// maxHeldStates bounds the states that a stateQueue has in memory. A record may be far larger than an edit of it.
+const maxHeldStates = 32 << 20
+
+// A stateQueue is the base's states of some documents, to be taken in order. It must be closed.
+type stateQueue struct {
+	keys    prolly.Keys
+	states  []record.State
+	spilled *sheet.Set
+	it      *sheet.Iter
+}
+
+// queueStates is baseStates in bounded memory.
+func (db *DB) queueStates(ctx context.Context, base history.Root, keys prolly.Keys) (*stateQueue, error) {
+	q := &stateQueue{keys: keys, states: make([]record.State, len(keys))}
+	var w *sheet.Writer
+	var size int
+	var spillErr error
+	_, err := db.find(ctx, base, keys, func(i int, state []byte) {
+		if size += len(state); size <= maxHeldStates {
+			q.states[i] = bytes.Clone(state)
+			return
+		}
+		if w == nil {
+			q.spilled = db.cfg.Space.NewSet()
+			w = q.spilled.NewWriter()
+		}
+		spillErr = cmp.Or(spillErr, w.Add(keys[i], state))
+	})
+	if w != nil {
+		err = cmp.Or(err, spillErr, w.Close())
+		q.it = q.spilled.Read(nil, nil)
+	}
+	return q, err
+}
+
+// take returns the next state, which is valid until the next call.
+func (q *stateQueue) take() (record.State, error) {
+	key, state := q.keys[0], q.states[0]
+	q.keys, q.states = q.keys[1:], q.states[1:]
+	if state != nil || q.it == nil {
+		return state, nil
+	}
+	if q.it.Seek(key, append(slices.Clip(key), 0)); q.it.Next() {
+		state = q.it.Value()
+	}
+	return state, q.it.Err()
+}
+
+func (q *stateQueue) close() {
+	if q.it != nil {
+		q.it.Close()
+		q.spilled.Close()
+	}
 }
 
 // find passes f the state of each keys[i] that base has. It returns, in order,
@@ -209,29 +265,52 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
 	return v.eachEdited(nil, func(batch []edited) error {
 		keys := keysNeedingBase(batch)
-		var crowded prolly.Keys
-		places, err := v.db.find(ctx, v.base, keys, func(i int, state []byte) {
-			if record.State(state).Crowded() {
-				crowded = append(crowded, keys[i])
+		places, err := v.priorPlaces(ctx, keys)
+		if v.heldOnly && notAboard(ctx, err) {
+			if keys, _, err = v.db.heldKeys(ctx, v.base, keys); err == nil {
+				places, err = v.priorPlaces(ctx, settle.SortKeys(keys))
 			}
-		})
+		}
 		if err != nil || len(places) == 0 {
 			return err
 		}
-		for _, key := range crowded {
-			err := v.db.shop.EachStoredShare(ctx, v.base, index.ID(key), func(place []byte, _ record.Share) error {
-				places = append(places, bytes.Clone(place))
-				return nil
-			})
-			if err != nil {
-				return err
-			}
-		}
-		if len(crowded) > 0 {
-			places = settle.SortKeys(places)
-		}
 		return f(places)
 	})
+}
+
+// priorPlaces reads the base's state of some documents, with the shares of those that are crowded. It returns the keys that it read.
+func (v *view) priorPlaces(ctx context.Context, keys prolly.Keys) (prolly.Keys, error) {
+	var crowded prolly.Keys
+	places, err := v.db.find(ctx, v.base, keys, func(i int, state []byte) {
+		if record.State(state).Crowded() {
+			crowded = append(crowded, keys[i])
+		}
+	})
+	if err != nil || len(crowded) == 0 {
+		return places, err
+	}
+	for _, key := range crowded {
+		err := v.db.shop.EachStoredShare(ctx, v.base, index.ID(key), func(place []byte, _ record.Share) error {
+			places = append(places, bytes.Clone(place))
+			return nil
+		})
+		if err != nil && !(v.heldOnly && notAboard(ctx, err)) {
+			return nil, err
+		}
+	}
+	return settle.SortKeys(places), nil
+}
+
+// heldKeys returns, in no order, the documents that the store alone can look up in base. lacked has those whose own leaves it lacks.
+func (db *DB) heldKeys(ctx context.Context, base history.Root, keys prolly.Keys) (readable, lacked prolly.Keys, err error) {
+	if readable, lacked, err = db.splitHeld(ctx, base, keys); err != nil {
+		return nil, nil, err
+	}
+	hints, err := db.hints(ctx, base, lacked)
+	if err == nil {
+		err = db.readKeys(ctx, base, hints, func(place, _ []byte) { readable = append(readable, index.DocKey(nil, index.ID(place))) })
+	}
+	return readable, lacked, err
 }
 
 // putPins stores a list of keys, and returns its chunk.
@@ -247,6 +326,7 @@ func (db *DB) pin(ctx context.Context, b *chunk.Batch) error {
 		return err
 	}
 	defer v.close()
+	v.heldOnly = true
 	var lists []chunk.Hash
 	err = v.eachPrior(ctx, func(places prolly.Keys) error {
 		c, err := db.putPins(places)

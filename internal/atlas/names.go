@@ -96,6 +96,8 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 		// No other version stands for a root that joins two branches of a writer.
 		if named = (history.Named{Hash: root.Hash, Version: history.Settled(root.Hash)}); log == root.Log {
 			named.MadeOf = &madeOf
+		} else {
+			named.Hearsay = true
 		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false

@@ -60,14 +60,7 @@ func (n unlessOffline) Locate(ctx context.Context, prefix string) (found []histo
 // heldStates is states for a store that may lack some of the records. It fetches nothing, and says which it could read.
 func (v *view) heldStates(ctx context.Context, keys prolly.Keys) (states []record.State, held []bool, err error) {
 	ctx = Offline(ctx)
-	readable, lacked, err := v.db.splitHeld(ctx, v.base, keys)
-	if err != nil {
-		return nil, nil, err
-	}
-	hints, err := v.db.hints(ctx, v.base, lacked)
-	if err == nil {
-		err = v.db.readKeys(ctx, v.base, hints, func(place, _ []byte) { readable = append(readable, index.DocKey(nil, index.ID(place))) })
-	}
+	readable, lacked, err := v.db.heldKeys(ctx, v.base, keys)
 	if err == nil && len(lacked) > 0 {
 		err = v.eachEdited(lacked, func(batch []edited) error {
 			for _, e := range batch {

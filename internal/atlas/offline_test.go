@@ -270,7 +270,7 @@ func TestCommitsThatNeitherBoatCanReadAreStillCarried(t *testing.T) {
 	_, boats := port(t, 2)
 	from, to := boats[0], boats[1]
 	// This put is concurrent with the whole base, and nothing aboard says whether that has the id.
-	must(from.Commit(ctx, lines(put("unheard of", "")), new(history.Settled(from.Empty().Hash)), ""))
+	from.putUnchecked("unheard of", history.Settled(from.Empty().Hash))
 	if got, err := from.ask(from.Head(), Query{Filter: west}); !errors.Is(err, op.ErrUnreachable) {
 		t.Errorf("without the record's prior state: %d records, %v", len(got), err)
 	}

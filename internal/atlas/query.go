@@ -255,8 +255,11 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 			return 0, 0, err
 		}
 		sure = sure && len(lacked) == 0
+		for _, s := range lacked {
+			extents[i].Entries += s.Count // at most
+		}
 	}
-	if !sure && !db.reader.Alone() {
+	if !sure && !db.reader.Alone() && !db.mergedHere(base.Hash) {
 		var err error
 		if extents, err = db.cfg.Network.Estimate(ctx, base.Top, selections); err != nil {
 			return 0, 0, err
@@ -268,6 +271,19 @@ func (db *DB) smallest(ctx context.Context, base history.Root, filter index.Filt
 		return cmp.Compare(a.Entries+perSegment*a.Segments, b.Entries+perSegment*b.Segments)
 	})
 	return ranges[slices.Index(extents, least)], least.Entries, nil
+}
+
+// mergedHere reports whether this peer made a root, whose top tree no station may have.
+func (db *DB) mergedHere(root chunk.Hash) bool {
+	named, known, _ := db.names.Get(root)
+	if known {
+		return named.MergedHere()
+	}
+	db.merged.Range(func(_, merged any) bool {
+		known = merged.(history.Root).Hash == root
+		return !known
+	})
+	return known
 }
 
 // warmLeaves is how many cached leaves are worth an extra round trip.

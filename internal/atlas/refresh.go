@@ -75,8 +75,11 @@ func (db *DB) rebuild(ctx context.Context, old history.Version, root history.Roo
 	if order.Known, err = db.heldBy(ctx, root, base, old.Tips); err != nil {
 		return err
 	}
-	own, release, err := db.ownEntries(ctx, order.Known, kept)
-	if err != nil {
+	// Recipes only save bytes. What the boat lacks of its old base, the shore may have collected.
+	own, release, err := db.ownEntries(Offline(ctx), order.Known, kept)
+	if errors.Is(err, op.ErrUnreachable) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer release()
@@ -183,7 +186,7 @@ func (db *DB) PrepareRefresh(ctx context.Context, head history.Version) (end fun
 			return
 		}
 		// Advance meets any failure again, and reports it.
-		if _, release, err := db.ownEntries(ctx, head, kept); err == nil {
+		if _, release, err := db.ownEntries(Offline(ctx), head, kept); err == nil {
 			<-ctx.Done()
 			release()
 		}

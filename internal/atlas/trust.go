@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -57,6 +58,33 @@ func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
 		}
 	}
 	return op.Unreachable("no station in reach has settled root %s, so its records can't be trusted", h.Short())
+}
+
+// vouchBase is vouch for a root that is to be a base of the head. The head then lets go of the
+// commits that it holds, and no sync hands them over, so it isn't enough that this peer merged it.
+func (db *DB) vouchBase(ctx context.Context, root history.Root) error {
+	named, known, err := db.names.Get(root.Hash)
+	if err != nil || !known {
+		return cmp.Or(err, db.vouch(ctx, root.Hash))
+	}
+	doubted := named.Hearsay
+	for _, t := range db.Holdings().Tips() { // an earlier build listed its merges without that mark
+		if held, err := root.Tip(ctx, db.reader, t.Writer); err != nil {
+			return err
+		} else if held.Seq >= t.Seq && !db.cfg.Ashore && named.MadeOf == nil {
+			doubted = true
+		}
+	}
+	if !doubted || slices.Contains(db.Head().Bases, root.Hash) {
+		return nil
+	}
+	if !db.reader.Alone() {
+		claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), root.Hash.String())
+		if slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root.Hash && !c.MergedHere() }) {
+			return nil
+		}
+	}
+	return op.Unreachable("root %s was merged on this peer, and no station in reach has settled it; sync, and try again", root.Hash.Short())
 }
 
 // confirm checks what a claim's hash leaves open, and returns the claim as far as it is true.

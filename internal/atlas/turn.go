@@ -13,17 +13,28 @@ import (
 
 const (
 	// offlineTries is how often a step is tried on the store alone. On a busy station the head may
-	// move on during every fetch, so later tries may ask for the rest, but hardly wait for it.
+	// move on during every fetch, so later tries ask for the rest, of peers that have just answered.
 	offlineTries = 3
 	maxTries     = offlineTries + 3
 )
 
-// inWriteTurn runs step under writeMu. If that finds something out of reach, it must have changed nothing
-// that counts. fetch is then run without writeMu, to bring what step needs at the present head, and step again.
-func (db *DB) inWriteTurn(ctx context.Context, step, fetch func(context.Context) error) error {
+// takeWriteTurn takes writeMu, and returns once step has succeeded under it. If step finds something out of
+// reach, fetch is run without writeMu, to bring what step needs at the present head, and then step again.
+func (db *DB) takeWriteTurn(ctx context.Context, step, fetch func(context.Context) error) error {
 	for try := 1; ; try++ {
-		err := db.tryInWriteTurn(ctx, try, step)
-		if !errors.Is(err, errMustFetch) {
+		inTurn, err := db.writeMu.Take(ctx)
+		if err != nil {
+			return err
+		}
+		if try <= offlineTries {
+			inTurn = Offline(inTurn)
+		} else {
+			inTurn = op.WithTimeout(inTurn, op.AtMost(inTurn, atSea<<(2*(try-offlineTries-1))))
+		}
+		if err = step(inTurn); err == nil {
+			return nil
+		}
+		if db.writeMu.Unlock(); !errors.Is(err, op.ErrUnreachable) || try == maxTries {
 			return err
 		}
 		if err := fetch(ctx); err != nil {
@@ -32,21 +43,11 @@ func (db *DB) inWriteTurn(ctx context.Context, step, fetch func(context.Context)
 	}
 }
 
-var errMustFetch = errors.New("something must be fetched first")
-
-func (db *DB) tryInWriteTurn(ctx context.Context, try int, step func(context.Context) error) error {
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return err
-	}
-	defer db.writeMu.Unlock()
-	if try <= offlineTries {
-		ctx = Offline(ctx)
-	} else {
-		ctx = op.WithTimeout(ctx, op.AtMost(ctx, atSea<<(try-offlineTries-1)))
-	}
-	if err = step(ctx); errors.Is(err, op.ErrUnreachable) && try < maxTries {
-		return errMustFetch
+// inWriteTurn is takeWriteTurn for a step that is all of the work.
+func (db *DB) inWriteTurn(ctx context.Context, step, fetch func(context.Context) error) error {
+	err := db.takeWriteTurn(ctx, step, fetch)
+	if err == nil {
+		db.writeMu.Unlock()
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -66,5 +67,35 @@ func TestASwapWaitsForOtherPeersOnceAndLetsPutsGoOn(t *testing.T) {
 	swap(giver, taker)
 	if carried := len(taker.Holdings().Carried); carried != days || requests.Load() != 1 {
 		t.Errorf("%d of %d commits are carried, after %d requests in vain", carried, days, requests.Load())
+	}
+}
+
+func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
+	station, boats := port(t, 1)
+	boat := boats[0]
+	boat.offline.Store(false)
+	old := boat.Head()
+	requests := watchTurn(t, boat)
+	fetches := func(what string, f func()) {
+		before := requests.Load()
+		if f(); requests.Load() == before {
+			t.Errorf("%s fetched nothing, so this shows nothing", what)
+		}
+	}
+	far := boat.farOff()
+	fetches("a patch", func() { boat.commit(patch(far, `"x":1`)) })
+	station.commit(patch(far, `"y":1`))
+	fetches("a move of the base", func() { check(t, boat.Advance(ctx, station.settle())) })
+	fetches("a commit on an older root", func() { must(boat.Commit(ctx, lines(put(boat.farOff(), "")), &old, "")) })
+	boat.offline.Store(true)
+	agrees(t, boat, station, west)
+}
+
+func TestTheFirstBadLineIsNamedThoughItsRecordMustBeFetched(t *testing.T) {
+	_, boats := port(t, 1)
+	boats[0].offline.Store(false)
+	_, err := boats[0].Commit(ctx, lines(patch("none", `"x":1`), remove(idOf(1)), patch(idOf(1), `"x":1`)), nil, "")
+	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "line 1") {
+		t.Errorf("the commit ended with: %v", err)
 	}
 }

@@ -30,6 +30,8 @@ type view struct {
 	tombstones []prolly.Selector
 	// conflicts is set if conflicts are wanted. Otherwise a state may lack what a pending import displaces.
 	conflicts bool
+	// heldOnly has an offline eachPrior leave out the records that the store lacks.
+	heldOnly bool
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -84,6 +86,7 @@ type edited struct {
 	// needsBase is false if what the document shows doesn't depend on its state
 	// in the base, which is why a put or an import can be made and read offline.
 	needsBase bool
+	replaced  bool // so that no further edit can make it need the base
 }
 
 // eachEdited passes f the documents with pending edits, in order, in batches.
@@ -196,7 +199,7 @@ func (v *view) edited(groups *settle.Groups, sets []*sheet.Set) (e edited, size 
 		next := append(slices.Clip(key), 0)
 		onlyDeleted = !slices.ContainsFunc(v.tombstones, func(sel prolly.Selector) bool { return sel.Overlaps(key, next) })
 	}
-	e = edited{key: bytes.Clone(key), sets: sets, needsBase: !replaced && !onlyDeleted}
+	e = edited{key: bytes.Clone(key), sets: sets, needsBase: !replaced && !onlyDeleted, replaced: replaced}
 	if pieces > 1 {
 		return e, lookupBytes, nil
 	}
@@ -228,14 +231,17 @@ func (v *view) eachState(ctx context.Context, only prolly.Keys, f func(edited, r
 	}
 	update := v.batch.NewUpdater()
 	err := v.eachEdited(only, func(batch []edited) error {
-		priors, err := v.db.baseStates(ctx, v.base, keysNeedingBase(batch))
+		priors, err := v.db.queueStates(ctx, v.base, keysNeedingBase(batch))
+		defer priors.close()
 		if err != nil {
 			return err
 		}
 		for _, e := range batch {
 			var prior record.State
 			if e.needsBase {
-				prior, priors = priors[0], priors[1:]
+				if prior, err = priors.take(); err != nil {
+					return err
+				}
 			}
 			state, err := v.apply(ctx, update, e, prior)
 			if err == nil {
@@ -271,33 +277,37 @@ func (v *view) apply(ctx context.Context, update settle.Updater, e edited, prior
 // states returns the states of the documents with the given keys, which must ascend.
 func (v *view) states(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
 	states := make([]record.State, len(keys))
-	if len(keys) == 0 {
-		return states, nil
+	if err := v.visit(ctx, keys, func(i int, state record.State) { states[i] = bytes.Clone(state) }); err != nil {
+		return nil, err
 	}
+	return states, nil
+}
+
+// visit passes f, in no order, the state of each keys[i] that was ever written. It is valid during the call.
+func (v *view) visit(ctx context.Context, keys prolly.Keys, f func(i int, state record.State)) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	pending := make([]bool, len(keys))
 	err := v.overlay(ctx, keys, func(key []byte, state record.State) error {
-		i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare)
-		states[i] = bytes.Clone(state)
+		if i, _ := slices.BinarySearchFunc(keys, key, bytes.Compare); state != nil {
+			pending[i] = true
+			f(i, state)
+		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var rest prolly.Keys
+	var places []int
 	for i, key := range keys {
-		if states[i] == nil {
-			rest = append(rest, key)
+		if !pending[i] {
+			rest, places = append(rest, key), append(places, i)
 		}
 	}
-	settled, err := v.db.baseStates(ctx, v.base, rest)
-	if err != nil {
-		return nil, err
-	}
-	for i := range states {
-		if states[i] == nil {
-			states[i], settled = settled[0], settled[1:]
-		}
-	}
-	return states, nil
+	_, err = v.db.find(ctx, v.base, rest, func(i int, state []byte) { f(places[i], state) })
+	return err
 }
 
 // Get returns a record's state at a version: nil if it was never written.

@@ -226,6 +226,10 @@ func TestAPeerMergesTwoBranchesAsStationsDo(t *testing.T) {
 	}
 	merged := must(twin.Merge(patient, []string{first, second}))
 	twin.disputes(merged, "first", "second")
+	if _, err := twin.Commit(patient, strings.NewReader(putLine("x")), tidewater.CommitOptions{Parent: merged}); err == nil || must(twin.Status(patient)).Root != second {
+		t.Errorf("the head took a merge that is not settled for its base: %v", err)
+	}
+	twin.sync(at)
 	must(twin.Commit(patient, strings.NewReader(putLine("later")), tidewater.CommitOptions{Parent: merged}))
 	root := twin.sync(at).Root
 	twin.holds(root, "shared", "later")

@@ -55,10 +55,22 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
 	handedOver bool
+	lost       bool // no station has some commits of the bases
+	furthest   op.Furthest[uploadTo]
 	hopeful    bool   // it has got somewhere since its last setback
 	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
 	waiting    string // what the station last said the call was waiting for
 }
+
+// An uploadTo is the attempts whose steps can be compared: those at one station, with the same runs left to take.
+type uploadTo struct {
+	station member.ID
+	settled int
+}
+
+var errBaseLost = errors.New("this peer's root holds commits that no station has, as when the stations have been restored from a backup, " +
+	"so nothing that builds on it can settle. If another boat made those commits, sync again while that boat is in port and serving. " +
+	"Otherwise save this peer's edits with pending --edits, join in a new folder, and commit them there")
 
 // Sync hands over the pending and carried commits, waits for a root that holds
 // them, and moves the head there. first, unless it is zero, is the station to
@@ -122,6 +134,8 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		return false, err
 	})
 	switch {
+	case errors.Is(err, op.ErrUnreachable) && c.lost:
+		return report, errBaseLost
 	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:
 		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
 	case errors.Is(err, op.ErrBadInput):
@@ -343,7 +357,8 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		// Sending the same commits again is no progress, and neither is yet another try
 		// that has not failed so far, or a call that can't settle would never end.
-		if n.Working && (settling || !repeated) && c.setbacks < MaxSetbacks {
+		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
+		if n.Working && further && (settling || !repeated) && c.setbacks < MaxSetbacks {
 			advanced()
 			c.hopeful = true
 		}
@@ -354,8 +369,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			stuck = 0
 		}
 		if n.HandedOver {
-			c.handedOver, settling = true, true
+			c.handedOver, c.lost, settling = true, false, true
 		}
+		c.lost = c.lost || n.Lost
 		if n.Place > 0 {
 			op.Report(ctx, op.Progress{Stage: fmt.Sprintf("waiting ashore, number %d in the queue", n.Place)})
 		} else if settling && n.Working {

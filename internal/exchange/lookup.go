@@ -72,6 +72,31 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 	return runs, err
 }
 
+// NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat in reach has them.
+func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) bool {
+	held, err := x.library.HeldRuns(want)
+	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
+		return false
+	}
+	found, _ := x.findRuns(ctx, want, everyone)
+	if want = history.Uncovered(want, found); len(want) == 0 {
+		return false
+	}
+	// That search passes over a station that fails.
+	var others []link.Target
+	for _, s := range x.Book.Roster().Stations() {
+		if s.ID != x.Self.ID() {
+			others = append(others, link.Target{ID: s.ID})
+		}
+	}
+	answers := 0
+	askAll(ctx, x, others, runsMethod, runsRequest{Want: want, Reach: itself}, askAllTimeout, func(_ link.Target, runs []history.Info) bool {
+		found, answers = append(found, wellFormed(runs)...), answers+1
+		return false
+	})
+	return answers == len(others) && len(history.Uncovered(want, found)) > 0
+}
+
 func wellFormed(runs []history.Info) []history.Info {
 	return slices.DeleteFunc(runs, func(r history.Info) bool { return !r.WellFormed() })
 }

@@ -55,6 +55,9 @@ type Notice struct {
 	Padding    []byte        `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
 	Place      int           `cbor:"8,keyasint,omitempty"` // in the shore's queue, from 1, while the call waits its turn
 	Head       *history.Root `cbor:"9,keyasint,omitempty"` // the station's, for a boat that prefetches
+	// From protocol 3 on:
+	Steps int64 `cbor:"10,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
+	Lost  bool  `cbor:"11,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 }
 
 // Held is what need not be sent.

@@ -7,8 +7,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/nodebatch"
 	"tidewater/internal/op"
@@ -24,6 +26,8 @@ const (
 	// pageStall is how long a boat waits for a page before it fetches nodes instead.
 	pageStall    = 3 * holderStall
 	maxPageBytes = 32 << 20
+	// maxVainRebuilds is how often the link may break in mid-recipe with no segment done. A recipe starts afresh, while a walk resumes.
+	maxVainRebuilds = 2
 )
 
 // Rebuild implements atlas.Network. If the link breaks, it carries on with the
@@ -33,12 +37,14 @@ func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.S
 	if err != nil {
 		return err
 	}
+	var furthest op.Furthest[chunk.Hash]
+	vain := 0
 	return Retry(ctx, "rebuild the changed segments", func(ctx context.Context, advanced func()) (bool, error) {
 		station, err := x.Nearest(ctx)
 		if err != nil {
 			return IsRefusal(err), err
 		}
-		r := &rebuild{x: x, order: order, sel: sel, own: own, done: make([]bool, len(order.Segments))}
+		r := &rebuild{x: x, order: order, sel: sel, own: own, furthest: &furthest, done: make([]bool, len(order.Segments))}
 		err = r.run(ctx, link.Target{ID: station}, advanced)
 		order.Segments = nil
 		for i, done := range r.done {
@@ -46,8 +52,13 @@ func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.S
 				order.Segments = append(order.Segments, r.order.Segments[i])
 			}
 		}
+		if len(order.Segments) < len(r.done) {
+			vain = 0
+		} else if r.begun.Load() {
+			vain++
+		}
 		_, answered := errors.AsType[*link.RemoteError](err)
-		if cut := !answered && errors.Is(err, op.ErrUnreachable); len(order.Segments) > 0 && (cut || ctx.Err() != nil) {
+		if cut := !answered && errors.Is(err, op.ErrUnreachable); len(order.Segments) > 0 && (cut && vain < maxVainRebuilds || ctx.Err() != nil) {
 			return false, err
 		}
 		if len(order.Segments) > 0 {
@@ -63,6 +74,9 @@ type rebuild struct {
 	order recipe.Order
 	sel   prolly.Selector
 	own   *sheet.Set
+
+	furthest *op.Furthest[chunk.Hash] // pages of each new segment, in any request of the order
+	begun    atomic.Bool              // something of a recipe has come
 
 	mu    sync.Mutex
 	done  []bool
@@ -92,7 +106,7 @@ func (r *rebuild) run(outer context.Context, station link.Target, advanced func(
 	}
 	stalled := time.AfterFunc(pageStall, func() { cancel(errNoPages) })
 	defer stalled.Stop()
-	next := pageReceiver(&watchedReader{Stream: s, moved: func() { stalled.Reset(pageStall) }})
+	next := pageReceiver(&watchedReader{Stream: s, moved: func() { r.begun.Store(true); stalled.Reset(pageStall) }})
 	for {
 		page, err := next()
 		switch {
@@ -114,11 +128,12 @@ func (r *rebuild) run(outer context.Context, station link.Target, advanced func(
 // follow builds some of the segments. A first page starts a recipe afresh, as
 // when another custodian has taken it over.
 func (r *rebuild) follow(ctx context.Context, pages <-chan numberedPage, advanced func()) {
-	builders := map[uint64]*recipe.Builder{}
+	builders, followed := map[uint64]*recipe.Builder{}, map[uint64]int64{}
 	drop := func(segment uint64) {
 		if b := builders[segment]; b != nil {
 			b.Close()
 			delete(builders, segment)
+			delete(followed, segment)
 		}
 	}
 	for page := range pages {
@@ -129,7 +144,8 @@ func (r *rebuild) follow(ctx context.Context, pages <-chan numberedPage, advance
 		}
 		b := builders[page.Segment]
 		if b != nil {
-			if err = b.Follow(page.Page); err == nil {
+			followed[page.Segment]++
+			if err = b.Follow(page.Page); err == nil && r.furthest.Passes(r.order.Segments[page.Segment].New.Hash, followed[page.Segment]) {
 				advanced()
 			}
 		}

@@ -93,23 +93,28 @@ type source struct {
 	hint [][32]byte
 }
 
+// maxRefetches bounds how often a batch is fetched again. A read holds nothing against
+// a collection, which may drop some of the batch while the rest is on its way.
+const maxRefetches = 8
+
 func (s source) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, error) {
-	chunks, err := s.Store.Get(ctx, hashes)
-	missing, ok := errors.AsType[*chunk.MissingError](err)
-	if !ok {
-		return chunks, err
+	for fetches := 0; ; fetches++ {
+		chunks, err := s.Store.Get(ctx, hashes)
+		missing, ok := errors.AsType[*chunk.MissingError](err)
+		if !ok || fetches > maxRefetches {
+			return chunks, err
+		}
+		if s.Alone() {
+			return nil, noCopy(missing)
+		}
+		w := Chunks(s.key, missing.Hashes...)
+		w.Hint = s.hint
+		if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
+			return s.getBorrowing(ctx, hashes, w)
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	if s.Alone() {
-		return nil, noCopy(missing)
-	}
-	w := Chunks(s.key, missing.Hashes...)
-	w.Hint = s.hint
-	if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
-		return s.getBorrowing(ctx, hashes, w)
-	} else if err != nil {
-		return nil, err
-	}
-	return s.Store.Get(ctx, hashes)
 }
 
 // Lend implements chunk.Lender.

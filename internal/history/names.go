@@ -90,9 +90,13 @@ type Named struct {
 	MadeOf    *Version `cbor:",omitempty"`
 	Time      int64    // Unix seconds when this peer first knew it or, if later, when it stopped being a head
 	Collected bool     `cbor:",omitempty"` // a settled root whose trees were given up
-	// Hearsay marks an answer that came from a peer other than a station.
+	// Hearsay marks an answer that came from a peer other than a station. It also marks
+	// a root that this peer merged by itself from both branches of a fork, which has no MadeOf.
 	Hearsay bool `cbor:",omitempty"`
 }
+
+// MergedHere reports whether a listed root is one that this peer merged, and not one that the shore has settled.
+func (n Named) MergedHere() bool { return n.MadeOf != nil || n.Hearsay }
 
 // Names lists the settled roots and unions that a store knows. Commits are found on the [Shelf].
 type Names struct{ Store *chunk.Store }

@@ -185,6 +185,19 @@ func (n *Node) Alias(id member.ID, addr string) {
 	n.aliases[id] = all[max(len(all)-maxAliases, 0):]
 }
 
+// IsStationAddress reports whether the roster has a station at addr, or one of its stations has answered there.
+func (n *Node) IsStationAddress(addr string) bool {
+	stations := n.book.Roster().Stations()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, s := range stations {
+		if s.Addr == addr || slices.Contains(n.aliases[s.ID], addr) {
+			return true
+		}
+	}
+	return false
+}
+
 // addresses lists where a target may be.
 func (n *Node) addresses(to Target) ([]string, error) {
 	listed, _ := n.book.Roster().Station(to.ID)

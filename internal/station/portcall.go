@@ -76,9 +76,14 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		_ = c.sendLog(ctx, head)
 		c.background.Go(func() { c.pad(ctx) })
 		for op.Sleep(ctx, noticeInterval) == nil {
-			if c.Moved.Swap(false) {
-				_ = stream.Send(exchange.Notice{Working: true})
+			if !c.Moved.Swap(false) {
+				continue
 			}
+			notice := exchange.Notice{Working: true}
+			if c.speaks(3) {
+				notice.Steps = c.Steps.Load()
+			}
+			_ = stream.Send(notice)
 		}
 	})
 	result, err := c.settle(ctx, head, held.Settled)
@@ -202,8 +207,12 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		defer sub.cancel() // nobody else is waiting for it
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	if err := c.stream.Send(exchange.Notice{HandedOver: v.Stranded == nil && len(v.Refused) == 0, Working: true}); err != nil {
+	taken, listed := v.Stranded == nil && len(v.Refused) == 0, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
+	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true}); err != nil {
 		return result, err
+	}
+	if !listed && req.trusted {
+		c.background.Go(func() { c.watchBases(ctx, taken) })
 	}
 	answer, err := c.await(ctx, sub)
 	if err = cmp.Or(v.Stranded, err); err != nil {

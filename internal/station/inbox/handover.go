@@ -39,6 +39,12 @@ type Upload struct {
 type Progress struct {
 	Moved    atomic.Bool  // since the boat was last told so
 	Received atomic.Int64 // bytes
+	Steps    atomic.Int64 // pieces taken, and blocks checked
+}
+
+func (p *Progress) step(n int) {
+	p.Steps.Add(int64(n))
+	p.Moved.Store(true)
 }
 
 type takenRun struct {
@@ -79,7 +85,7 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
-	u.Moved.Store(true)
+	u.step(1)
 	u.Received.Add(int64(len(p.Data)))
 	if len(p.Data) == 0 {
 		c, err = chunk.GetOne(ctx, u.ib.store, h)
@@ -168,7 +174,7 @@ func (u *Upload) check(ctx context.Context, h chunk.Hash, run *history.Run, bloc
 		} else if err != nil {
 			return err
 		}
-		u.Moved.Store(true)
+		u.step(n)
 		checked += n
 	}
 	if checked < len(run.Blocks) {

@@ -1,0 +1,142 @@
+package atlas
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// takeTurn takes writeMu once the edits are folded on parent, or on the head if
+// that is nil, and the store holds all that committing them and reading them takes.
+func (f *folder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
+	db := f.db
+	// seal returns the head, with the journal sealed.
+	ready := func(ctx context.Context, seal func() (history.Version, error)) error {
+		s, open := db.snapshot()
+		on := s.Head
+		if parent != nil {
+			on = *parent
+		}
+		if err := f.foldOn(ctx, on); err != nil || on.Equal(s.Head) {
+			return err
+		}
+		if open != nil && open.version().Equal(on) {
+			return f.holdPriors(ctx, s.Head, s.Head)
+		}
+		head, err := seal()
+		if err != nil {
+			return err
+		}
+		joined, err := db.join(ctx, head, on)
+		if err != nil {
+			return err
+		}
+		return f.holdPriors(ctx, head, joined)
+	}
+	fetch := func(ctx context.Context) error {
+		return ready(ctx, func() (history.Version, error) {
+			h, err := db.sealedHoldings(ctx)
+			return h.Head, err
+		})
+	}
+	if ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords {
+		if err := fetch(ctx); err != nil {
+			return nil, err
+		}
+		if err := askFirst(ctx, db, f.parent, f.in); err != nil {
+			return nil, err
+		}
+	}
+	err = db.takeWriteTurn(ctx, func(ctx context.Context) error {
+		return ready(ctx, func() (history.Version, error) {
+			if db.open == nil {
+				return db.state.Head, nil
+			}
+			return db.state.Head, db.seal()
+		})
+	}, fetch)
+	f.in.byID.Close()
+	return db.writeMu.Unlock, err
+}
+
+// holdPriors makes sure that a boat can read joined, which is head with the
+// parent added, once the edits are in it. Every query reads all pending edits.
+func (f *folder) holdPriors(ctx context.Context, head, joined history.Version) (err error) {
+	if f.db.cfg.Ashore {
+		return nil
+	}
+	defer func() {
+		if errors.Is(err, op.ErrUnreachable) {
+			err = op.Unreachable("a commit on that root needs its records as they are at this peer's head, and they are not aboard; "+
+				"commit on the head, or try again in port: %w", err)
+		}
+	}()
+	v, err := f.db.view(ctx, joined)
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	if !slices.Equal(joined.Bases, head.Bases) {
+		kept, err := f.db.Kept()
+		for _, k := range kept {
+			if err == nil {
+				err = f.db.reader.Ensure(ctx, fetch.Want{From: history.Tree(v.base.Top), Select: k})
+			}
+		}
+		if f.db.refreshes.Add(1); err != nil {
+			return err
+		}
+	}
+	if !joined.Equal(head) {
+		if err := v.eachPrior(ctx, func(prolly.Keys) error { return nil }); err != nil {
+			return err
+		}
+	}
+	holding, err := history.NewPast(ctx, f.db.reader, f.parent).HasRoot(v.base.Hash)
+	if err != nil {
+		return err
+	}
+	var keys prolly.Keys
+	err = f.in.each(func(e record.Edit) error {
+		if !holding || e.Op == record.Patch {
+			keys = append(keys, index.DocKey(nil, e.ID))
+		}
+		if len(keys) < lookupKeys {
+			return nil
+		}
+		batch := keys
+		keys = nil
+		return v.holdBaseOf(ctx, batch)
+	})
+	if err != nil {
+		return err
+	}
+	return v.holdBaseOf(ctx, keys)
+}
+
+// holdBaseOf fetches the base's state of those of the documents that no pending edit has replaced.
+func (v *view) holdBaseOf(ctx context.Context, keys prolly.Keys) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	keys = settle.SortKeys(keys)
+	replaced := map[string]bool{}
+	err := v.eachEdited(keys, func(batch []edited) error {
+		for _, e := range batch {
+			replaced[string(e.key)] = e.replaced
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = v.priorPlaces(ctx, slices.DeleteFunc(keys, func(key []byte) bool { return replaced[string(key)] }))
+	}
+	return err
+}

@@ -1,0 +1,14 @@
+# A put waited behind a command that was waiting for the network
+
+**Reproduction:** `put-fails-behind-a-waiting-patch`.
+
+**How it showed.** At sea, a `put` exited 3 while a `patch` waited for a record that was not aboard.
+
+**Cause.** Commits, moves of the base, `release` and `gc` fetched records while they held the write turn.
+
+**Fix.** Under the turn they read only the store (`atlas/turn.go`). If that lacks something they let go, fetch it, and try again. If the head has outrun three
+such fetches, as it can on a busy station, the rest is asked for under the turn, but waited for only 0.5, 2 and then 8 s, and only of peers that have just answered.
+
+**Tests.** `TestNoCommandFetchesRecordsWhileItLocksOutPuts` in `internal/atlas`.
+
+**Cost.** A commit whose records must be fetched checks its edits up to three times. So, twice, does one on a boat that patches or deletes ten records or more and asks first.
