@@ -65,6 +65,9 @@ type PendingRecord struct {
 
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
+	if err := p.awaitHead(ctx); err != nil {
+		return err
+	}
 	m, err := index.Compile(index.Filter(f))
 	if err != nil {
 		return err

@@ -104,7 +104,7 @@ func (p *Peer) withStation(f func(*station.Station) error) error {
 		return f(s)
 	}
 	defer p.upkeep.idle.Unlock()
-	s, err := station.Open(p.x, p.db)
+	s, err := station.Open(p.x, p.db, p.directory, &p.memo)
 	if err != nil {
 		return err
 	}

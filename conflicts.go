@@ -146,6 +146,9 @@ func newConflict(id string, c record.Conflict, author func(record.Dot) Author) C
 
 // Resolve implements DB.
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return CommitResult{}, err
+	}
 	head := p.db.Head()
 	found := false
 	err := p.db.EachConflict(ctx, head, r.ID, func(field string, _ record.Value) error {

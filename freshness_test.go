@@ -140,7 +140,8 @@ func TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired(t *testing.T) {
 
 	reboot(s...)
 	start(s[:2]...)
-	s[1].doubts(s[0], s[2])
+	s[1].waitsFor(s[2])
+	s[0].waitsFor(s[2])
 	check(t, s[0].Retire(patient, s[2].self.ID().String()))
 	awaitCaughtUp(s[:2]...)
 	s[1].syncsFresh(1)

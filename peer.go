@@ -51,16 +51,19 @@ type Options struct {
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
 type Peer struct {
-	options   Options
-	log       *slog.Logger
-	self      *member.Identity
-	book      *member.Book
-	store     *chunk.Store
-	node      *link.Node
-	x         *exchange.Exchange
-	db        *atlas.DB
-	boat      boat.Boat
-	directory *directory.Directory
+	options    Options
+	log        *slog.Logger
+	self       *member.Identity
+	book       *member.Book
+	store      *chunk.Store
+	node       *link.Node
+	x          *exchange.Exchange
+	db         *atlas.DB
+	boat       boat.Boat
+	directory  *directory.Directory
+	memo       station.Memo // of a station
+	catchingUp op.Turn
+	level      atomic.Pointer[member.Roster] // under which a station at rest last found its head fit to use
 
 	ctx        context.Context // ends with Close
 	stop       context.CancelFunc
@@ -89,7 +92,11 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return open(dir, self, o)
+	p, err := open(dir, self, o)
+	if err == nil {
+		p.memo.Found(self.ID())
+	}
+	return p, err
 }
 
 // Join sets up dir as a new member, through the station at addr. It copies no records.
@@ -162,11 +169,22 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 			err = errors.Join(err, p.Close())
 		}
 	}()
+	var changes uint64
+	if p.isStation() {
+		if changes, err = p.memo.CountChanges(p.store); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.upgrade(dir); err != nil {
 		return nil, err
 	}
 	if p.book, err = member.OpenBook(dir, self.Atlas()); err != nil {
 		return nil, err
+	}
+	if p.isStation() {
+		if err := p.memo.Open(dir, self.ID(), changes, p.book); err != nil {
+			return nil, err
+		}
 	}
 	if roster := p.book.Roster(); self.HoldsAtlasKey() && p.isStation() && len(roster.Stations())+len(roster.Former()) == 0 {
 		if err := p.enlist("", ""); err != nil {
@@ -182,7 +200,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	space.Generous = p.isStation() // a boat holds its sorted edits until it next calls
 	cfg := atlas.Config{
 		Store: p.store, Space: space, Bits: self.SegmentBits(),
-		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(),
+		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.awaitHead,
 		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	if self.Role() >= member.Boat {
@@ -229,9 +247,31 @@ func (p *Peer) startStation() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.station == nil && p.ctx.Err() == nil {
-		p.station, err = station.Start(p.x, p.db, p.directory)
+		p.station, err = station.Start(p.x, p.db, p.directory, &p.memo)
 	}
 	return cmp.Or(err, p.ctx.Err())
+}
+
+// awaitHead holds up whatever uses the head of a station that may have an old or empty disk, until it has caught up.
+func (p *Peer) awaitHead(ctx context.Context) error {
+	if !p.isStation() {
+		return nil
+	}
+	if s := p.workingStation(); s != nil {
+		return s.AwaitHead(ctx)
+	}
+	if p.isOnlyStation() || p.level.Load() == p.book.Roster() {
+		return nil
+	}
+	ctx, err := p.catchingUp.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer p.catchingUp.Unlock()
+	if err = p.withStation(func(s *station.Station) error { return s.AwaitHead(ctx) }); err == nil {
+		p.level.Store(p.book.Roster())
+	}
+	return err
 }
 
 // workingStation returns nil unless this peer is working as a station.
@@ -256,6 +296,9 @@ func (p *Peer) Close() (err error) {
 		p.background.Wait()
 		if p.db != nil {
 			err = errors.Join(err, p.db.Close())
+		}
+		if p.workingStation() == nil && p.store.Stats().MetaLost > 0 {
+			p.memo.Erase() // the next start may not find the loss again
 		}
 		err = errors.Join(err, p.store.Close())
 	})

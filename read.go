@@ -255,12 +255,18 @@ const typicalRecordBytes = 130
 
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return Size{}, err
+	}
 	records, aboard, err := p.db.Measure(ctx, index.Filter(f))
 	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.
 func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return KeepResult{}, err
+	}
 	tally := credit.Tally{}
 	version, records, err := p.db.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {

@@ -36,6 +36,9 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}
+	if err := p.awaitHead(ctx); err != nil {
+		return RevertResult{}, err
+	}
 	ctx = p.offlineIfAtSea(ctx, o.Root)
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Written

@@ -96,6 +96,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		defer caller.Prefetcher.Close()
 	}
 	peer, err := p.partner(ctx, with)
+	if err == nil && peer.ID == p.self.ID() {
+		err = p.awaitHead(ctx)
+	}
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:

@@ -175,6 +175,9 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 
 // recompute has the stations settle all commits again, and waits for that root.
 func (p *Peer) recompute(ctx context.Context) (SyncResult, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return SyncResult{}, err
+	}
 	if !p.isStation() {
 		return SyncResult{}, op.BadInput("this peer is a %s; run recompute on a station", p.self.Role())
 	}

@@ -50,6 +50,9 @@ func (p *Peer) noteWrite() {
 // Import implements DB. The only station of an atlas also settles the records,
 // so that they are indexed; on any other peer they wait for a sync.
 func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return ImportResult{}, err
+	}
 	w, err := p.db.Import(askIf(ctx, o.Ask), records, atlas.ImportOptions{Message: o.Message, Replace: o.Replace, DryRun: o.DryRun})
 	if err != nil {
 		return ImportResult{}, err

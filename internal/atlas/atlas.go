@@ -50,6 +50,8 @@ type Config struct {
 	NoteDir string
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
+	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.
+	AwaitHead func(context.Context) error
 	// Now is the clock by which commits are dated; nil for the system's. It may be wrong.
 	Now func() time.Time
 }
@@ -110,6 +112,9 @@ const stateKey = "head"
 func Open(ctx context.Context, cfg Config) (*DB, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.AwaitHead == nil {
+		cfg.AwaitHead = func(context.Context) error { return nil }
 	}
 	if cfg.Network != nil {
 		cfg.Network = unlessOffline{cfg.Network}

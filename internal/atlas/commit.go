@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +39,21 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	}
 	f := folder{db: db, in: newInput(db.cfg.Space)}
 	defer f.in.close()
-	if err := f.in.read(ctx, edits, parseEdit); err != nil {
+	var reads atomic.Bool // a put reads nothing
+	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := parseEdit(p, line, text)
+		if e.Op != record.Put && !reads.Load() {
+			reads.Store(true)
+		}
+		return e, err
+	}
+	if err := f.in.read(ctx, edits, parse); err != nil {
 		return Written{}, err
+	}
+	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return Written{}, err
+		}
 	}
 	if parent != nil {
 		if err := db.prepareParent(ctx, *parent); err != nil {

@@ -135,6 +135,9 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 		named, err := db.Resolve(ctx, ref)
 		return named, func() {}, err
 	}
+	if err := db.cfg.AwaitHead(ctx); err != nil {
+		return history.Named{}, func() {}, err
+	}
 	head, release := db.holdHead()
 	named, err := db.Name(ctx, head)
 	return named, release, err
@@ -143,6 +146,11 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
+	if ref == "" {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return history.Named{}, err
+		}
+	}
 	head, err := db.Name(ctx, db.Head())
 	if ref == "" || err != nil {
 		return head, err

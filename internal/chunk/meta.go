@@ -74,7 +74,8 @@ func (s *Store) apply(b *Batch) error {
 	}
 	defer s.out.mu.Unlock()
 	s.out.ordinal++
-	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), b.body)
+	body, changes := s.counter.count(b.body, changes)
+	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), body)
 	s.out.add(rec)
 	s.out.add(rec) // no other peer has a copy to mend it from
 	s.index.apply(changes)

@@ -58,6 +58,8 @@ type Store struct {
 	out   *appender // its mu also orders changes to the index as their records are ordered
 	index *index
 
+	counter *counter // nil unless Count was called
+
 	saving   sync.Mutex    // held for a checkpoint
 	savedIn  atomic.Uint32 // the pack of the last checkpoint
 	savedAt  int64         // and its offset
@@ -144,7 +146,7 @@ func (s *Store) release() error {
 
 // Sync makes everything that was put or applied before the call durable.
 // If it fails, it may be called again.
-func (s *Store) Sync() error { return s.shared(s.out.sync) }
+func (s *Store) Sync() error { return s.shared(s.sync) }
 
 // Stats returns the store's size and counters.
 func (s *Store) Stats() Stats {

@@ -18,6 +18,7 @@ const rosterFile = "roster"
 type Book struct {
 	path    string
 	writing sync.Mutex
+	saved   func(*Roster) // guarded by writing
 	page    atomic.Pointer[page]
 }
 
@@ -53,6 +54,13 @@ func (b *Book) Roster() *Roster { return b.page.Load().roster }
 // Roster, or a change in between is missed.
 func (b *Book) Changed() <-chan struct{} { return b.page.Load().turned }
 
+// OnSave has f called with each new roster, when that is durable and before it is visible.
+func (b *Book) OnSave(f func(*Roster)) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	b.saved = f
+}
+
 // Merge adds what o knows. A change is durable before it is visible.
 func (b *Book) Merge(o *Roster) (changed bool, err error) {
 	b.writing.Lock()
@@ -64,6 +72,9 @@ func (b *Book) Merge(o *Roster) (changed bool, err error) {
 	}
 	if err := writeFile(b.path, slices.Concat(next.atlas[:], next.Encode())); err != nil {
 		return false, err
+	}
+	if b.saved != nil {
+		b.saved(next)
 	}
 	b.page.Store(&page{next, make(chan struct{})})
 	close(old.turned)

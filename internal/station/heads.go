@@ -188,9 +188,10 @@ func (s *Station) headsWith(ctx context.Context, root history.Root) (roots []his
 // followLoop keeps this peer's own head on the station's.
 func (s *Station) followLoop(ctx context.Context) {
 	for {
-		changed := s.heads.changed.Listen()
+		changed, heard := s.heads.changed.Listen(), s.witness.heard.Listen()
 		s.followHead(ctx)
-		if !task.Await(ctx, 5*time.Second, changed, nil) {
+		s.headIsLevel(ctx) // while the roots that it goes by are still retained
+		if !task.Await(ctx, 5*time.Second, changed, heard) {
 			return
 		}
 	}

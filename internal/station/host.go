@@ -83,6 +83,7 @@ func (s *Station) Custody() *custody.Custodian { return s.custody }
 // Forgot tells the station that its store has lost notes, so that it must do
 // all that it does after a start: it may be on an old disk.
 func (s *Station) Forgot() {
+	s.witness.pulled.Clear()
 	s.stepWitness((*quorum.Witness).Forget)
 	s.custody.Forgot()
 }

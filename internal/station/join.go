@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
-	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
 )
 
@@ -25,6 +24,9 @@ const redeemPatience = 2 * time.Second
 // serveJoin gives a new member the roster and the head.
 func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(new(bool)); err != nil {
+		return err
+	}
+	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
 		return err
 	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
@@ -45,7 +47,6 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
 	directory.NoteCall(s.store, r.Member)
-	s.awaitCaughtUp(ctx, quorum.VoteWait)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
 }

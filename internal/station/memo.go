@@ -5,53 +5,151 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/station/quorum"
 )
 
-// A memo is the file that holds a quorum.Memo. It is in volatile storage outside
-// the folder, where no backup or restore reaches, and a reboot loses it.
+// acknowledged is the prefixes of the notes that others rely on a station to keep: its heads, claims,
+// used tokens and inbox, the members' names and shared tags, and the list of roots.
+var acknowledged = []string{"station/", "directory/", "name/"}
+
+// A Memo is the proof that a station's disk is not an old one. It is in volatile storage outside the folder, where no
+// backup or restore reaches, and a reboot loses it. It has a quorum.Memo, says how often the store's notes have changed, and
+// has a copy of the roster beside it. Both are brought up to date before a change is acknowledged, also in a folder at rest.
 //
 // A missing memo only costs catching up, so failures are not reported.
-type memo struct {
+type Memo struct {
 	path string // empty if the system has no volatile storage
+
+	mu     sync.Mutex
+	text   memoText
+	saved  bool // the file holds text
+	roster bool // the copy of the roster is up to date
 }
 
-func (m memo) write(content quorum.Memo) {
-	if m.path == "" {
-		return
+type memoText struct {
+	quorum.Memo
+	Changes uint64 `cbor:",omitempty"`
+	Folder  string `cbor:",omitempty"`
+}
+
+// Open finds the memo of the station in dir, and erases it unless the store bears it out. It gives
+// an older roster back what that has lost. changes is what CountChanges returned.
+func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Book) error {
+	if atlas.VolatileDir() == "" {
+		return nil
 	}
-	text, draft := history.Marshal(content), m.path+".new"
-	if os.MkdirAll(filepath.Dir(m.path), 0o700) != nil || os.WriteFile(draft, text, 0o600) != nil || os.Rename(draft, m.path) != nil {
-		m.erase() // it would vouch for a folder that lacks these heads
+	folder, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(atlas.VolatileDir(), "witness-"+self.Hex())
+	var text memoText
+	b, err := os.ReadFile(path)
+	held := err == nil && history.Unmarshal(b, &text) == nil
+	if held {
+		encoded, _ := os.ReadFile(path + rosterSuffix)
+		known, err := book.Roster().MergeEncoded(encoded)
+		// A copy in another place may be an experiment, which must not be drawn into the fleet.
+		if err == nil && text.Folder == folder {
+			if _, err := book.Merge(known); err != nil {
+				return err
+			}
+		}
+		held = err == nil && book.Roster().Merge(known) == book.Roster() && changes >= text.Changes
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.path, m.saved = path, held
+	if m.text = (memoText{text.Memo, max(changes, m.text.Changes), folder}); !held {
+		m.eraseLocked()
+	}
+	m.copyRoster(book.Roster())
+	book.OnSave(func(r *member.Roster) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.copyRoster(r)
+	})
+	return nil
+}
+
+const rosterSuffix = ".roster"
+
+// CountChanges ties the memo to a store that has just been opened, and returns how often its notes have changed so far.
+func (m *Memo) CountChanges(store *chunk.Store) (uint64, error) {
+	return store.Count(acknowledged, func(changes uint64) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if changes > m.text.Changes {
+			if m.text.Changes = changes; m.saved {
+				m.writeLocked()
+			}
+		}
+	})
+}
+
+// Found vouches for the disk of the station that has just created its atlas, and so can't have forgotten anything.
+func (m *Memo) Found(self member.ID) {
+	m.write(quorum.Memo{Standing: quorum.Standing{Served: []member.ID{self}, Lives: quorum.Lives{self: time.Now().UnixNano()}, Intact: true}})
+}
+
+func (m *Memo) changes() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.text.Changes
+}
+
+func (m *Memo) copyRoster(r *member.Roster) {
+	if m.roster = replaceFile(m.path+rosterSuffix, r.Encode()); !m.roster {
+		m.eraseLocked()
 	}
 }
 
-func (m memo) erase() {
-	if m.path != "" {
+func replaceFile(path string, content []byte) (ok bool) {
+	draft := path + ".new"
+	return os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(draft, content, 0o600) == nil && os.Rename(draft, path) == nil
+}
+
+func (m *Memo) write(content quorum.Memo) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.text.Memo = content; m.roster {
+		m.writeLocked()
+		_ = os.Chtimes(m.path+rosterSuffix, time.Time{}, time.Now()) // or it would be tidied away
+	}
+}
+
+func (m *Memo) writeLocked() {
+	if m.saved = replaceFile(m.path, history.Marshal(m.text)); !m.saved {
+		m.eraseLocked() // it would vouch for a folder that lacks what has changed
+	}
+}
+
+// Erase gives up the proof.
+func (m *Memo) Erase() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.eraseLocked()
+}
+
+func (m *Memo) eraseLocked() {
+	if m.saved = false; m.path != "" {
 		_ = os.Remove(m.path)
 	}
 }
 
-func (m memo) read() (text quorum.Memo, ok bool) {
-	b, err := os.ReadFile(m.path)
-	return text, err == nil && history.Unmarshal(b, &text) == nil
-}
-
-// resumeLife starts the witness with its memo, and tells it whether the folder bears that out.
-func (s *Station) resumeLife(ctx context.Context) {
-	w := &s.witness
-	if dir := atlas.VolatileDir(); dir != "" {
-		w.memo.path = filepath.Join(dir, "witness-"+s.self.Hex())
-	}
-	text, ok := w.memo.read()
-	held := ok && s.headsHold(ctx, text.Heads)
-	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
-		return m.Start(now, time.Now().UnixNano(), text, held)
-	})
+// recallMemo returns what the memo says, and whether the folder bears that out.
+func (s *Station) recallMemo(ctx context.Context) (text quorum.Memo, held bool) {
+	s.memo.mu.Lock()
+	text, held = s.memo.text.Memo, s.memo.saved
+	s.memo.mu.Unlock()
+	return text, held && s.store.Stats().MetaLost == 0 && s.headsHold(ctx, text.Heads)
 }
 
 // headsHold reports whether each root is in some head.

@@ -57,6 +57,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
 		return err
 	}
+	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
+		return err
+	}
 	directory.NoteCall(s.store, stream.Peer())
 	defer c.background.Wait()
 	ctx, cancel := context.WithCancel(op.WithTimeout(ctx, 2*peers.FetchTimeout(s.x)))

@@ -57,7 +57,8 @@ type Station struct {
 	builder   *builder.Builder
 	flights   *flight.Runner
 	custody   *custody.Custodian
-	directory *directory.Directory // nil unless the station has been started
+	directory *directory.Directory
+	memo      *Memo
 	driver    *driver
 	scheduler *task.Scheduler
 	leases    sync.Map // member.ID → when its last call ended
@@ -65,8 +66,8 @@ type Station struct {
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
-func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
-	s := &Station{x: x, db: db, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID()}
+func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *Memo) (*Station, error) {
+	s := &Station{x: x, db: db, directory: names, memo: memo, shop: db.Shop(), kin: db.Kin(), store: x.Store, log: x.Log, self: x.Self.ID()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
@@ -85,12 +86,11 @@ func Open(x *exchange.Exchange, db *atlas.DB) (*Station, error) {
 }
 
 // Start runs a station over a peer's database and links, until Close.
-func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory) (*Station, error) {
-	s, err := Open(x, db)
+func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *Memo) (*Station, error) {
+	s, err := Open(x, db, names, memo)
 	if err != nil {
 		return nil, err
 	}
-	s.directory = names
 	s.resumeLife(s.ctx)
 	names.SetCaughtUp(s.caughtUp)
 	s.driver.start()

@@ -47,6 +47,10 @@ func (s *Station) Status(ctx context.Context) Status {
 	if !caughtUp {
 		wait("%s", s.whyNotCaughtUp())
 	}
+	if missing := readWitness(s, (*quorum.Witness).Missing); len(missing) > 0 {
+		wait("no sync is fresh, as most witnesses were retired out of reach and may alone have the newest root; "+
+			"start those of %v that can be started, and revoke any that is lost for good", missing)
+	}
 	if !peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) {
 		wait("most witnesses are down, so no sync is fresh and nothing is collected")
 	}
@@ -87,7 +91,7 @@ func (s *Station) whyNotCaughtUp() string {
 	if len(awaited) == 0 {
 		return "this station is catching up with the witnesses"
 	}
-	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v, and syncs that need its vote are not fresh; "+
+	return fmt.Sprintf("this station can't be sure that it knows the newest root until it hears from %v; "+
 		"start those stations, or retire any that is lost for good", awaited)
 }
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/heartbeat"
@@ -16,15 +19,21 @@ import (
 
 var recallMethod = link.Method{Name: "recall", MaxBytes: 1 << 20}
 
+const pastKey = "station/witnesses"
+
 // witness does the I/O of a quorum.Witness, which makes all the decisions.
 type witness struct {
 	rescheduled task.Bell // the machine's deadline has changed
 	heard       task.Bell // a hearing has ended
+	started     atomic.Bool
+	behind      atomic.Bool // there may be a note under behindKey
+	pulled      sync.Map    // member.ID → pulled
 
 	mu      sync.Mutex // held for an event and its actions
 	machine *quorum.Witness
-	roster  *member.Roster // the last that the machine was told of
-	memo    memo
+	roster  *member.Roster       // the last that the machine was told of
+	forgot  bool                 // a life has begun, and the station has yet to catch up in it
+	unsaved *quorum.Past         // that the disk has failed to take
 	calls   []context.CancelFunc // of the present hearing
 	votes   uint64
 	ballots map[uint64]chan<- quorum.Ballot // for the votes that wait
@@ -32,13 +41,16 @@ type witness struct {
 
 // A recollection is a station's answer to one that is catching up.
 type recollection struct {
-	Witnesses []member.ID
-	Standing  quorum.Standing
-	Ping      heartbeat.Ping // for its heads and roster
+	quorum.Recollection
+	Changes uint64         // how often its records have changed
+	Ping    heartbeat.Ping // for its heads and roster
 }
 
 func (w *witness) init(s *Station) {
-	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst}, quorum.Roster{})
+	past, _, _ := history.ReadNote[quorum.Past](s.store, pastKey) // without it, the others' must do
+	_, behind, _ := s.store.Meta(behindKey)
+	w.behind.Store(behind)
+	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst}, quorum.Roster{})
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
@@ -50,15 +62,24 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 	now, deadline := time.Since(s.opened), w.machine.Deadline()
 	var actions []quorum.Action
 	if roster := s.roster(); roster != w.roster {
-		others := slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
-		w.roster, actions = roster, w.machine.SetRoster(now, quorum.Roster{Witnesses: roster.Witnesses(), Others: others})
+		w.roster, actions = roster, w.machine.SetRoster(now, s.quorumRoster(roster))
 	}
 	for _, action := range append(actions, event(w.machine, now)...) {
 		switch a := action.(type) {
 		case quorum.SaveMemo:
-			w.memo.write(a.Memo)
+			if w.forgot {
+				w.behind.Store(true)
+				w.forgot = s.saveNote(behindKey, a.Memo.Heads) != nil
+			}
+			if !w.forgot {
+				s.memo.write(a.Memo)
+			}
 		case quorum.EraseMemo:
-			w.memo.erase()
+			w.forgot = true
+			s.memo.Erase()
+		case quorum.SavePast:
+			w.unsaved = &a.Past
+			_ = s.savePast() // serveRecall tries again
 		case quorum.Recall:
 			ctx, cancel := context.WithCancel(s.ctx)
 			w.calls = append(w.calls, cancel)
@@ -79,6 +100,40 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 	}
 }
 
+func (s *Station) quorumRoster(roster *member.Roster) quorum.Roster {
+	r := quorum.Roster{Witnesses: roster.Witnesses()}
+	r.Others = slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
+	for _, e := range roster.Former() {
+		r.Retired = append(r.Retired, e.ID)
+	}
+	return r
+}
+
+func (s *Station) saveNote(key string, value any) error {
+	var b chunk.Batch
+	b.Set(key, history.Marshal(value))
+	return s.persist(&b)
+}
+
+// savePast saves the witness's past, unless the disk has it. The caller holds the witness's mu.
+func (s *Station) savePast() (err error) {
+	if w := &s.witness; w.unsaved != nil {
+		if err = s.saveNote(pastKey, *w.unsaved); err == nil {
+			w.unsaved = nil
+		}
+	}
+	return err
+}
+
+// resumeLife starts the witness with its memo.
+func (s *Station) resumeLife(ctx context.Context) {
+	text, held := s.recallMemo(ctx)
+	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
+		return m.Start(now, time.Now().UnixNano(), text, held)
+	})
+	s.witness.started.Store(true)
+}
+
 // readWitness returns something that the machine knows, under the present roster.
 func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action {
@@ -88,11 +143,11 @@ func readWitness[T any](s *Station, read func(*quorum.Witness) T) (value T) {
 	return value
 }
 
-// startWitness returns when the first hearing has ended, however it went.
+// startWitness returns when the first hearing has ended, however it went, or has long been fetching.
 func (s *Station) startWitness() {
 	heard := s.witness.heard.Listen()
 	s.spawn(s.witnessLoop)
-	<-heard
+	task.Await(s.ctx, 2*peers.PingTimeout+s.x.Slack(), heard, nil)
 	s.stepWitness((*quorum.Witness).Retry) // the first often only makes the others' lives known
 }
 
@@ -107,26 +162,7 @@ func (s *Station) witnessLoop(ctx context.Context) {
 	}
 }
 
-// caughtUp reports whether the station may vote, count towards a majority, and answer from its head.
-func (s *Station) caughtUp() bool {
-	if s.directory == nil { // it has not been started, so it hears from nobody
-		return len(s.others()) == 0
-	}
-	return readWitness(s, (*quorum.Witness).CaughtUp)
-}
-
-// awaitCaughtUp waits until the station has caught up, for at most d.
-func (s *Station) awaitCaughtUp(ctx context.Context, d time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	for {
-		if heard := s.witness.heard.Listen(); s.caughtUp() || !task.Await(ctx, d, heard, nil) {
-			return
-		}
-	}
-}
-
-// recall asks one station what it knows, and saves its roster and heads.
+// recall asks one station what it knows, and saves its roster, its heads and, if the call says so, its records.
 func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 	var known quorum.Recollection
 	answer, err := peers.Probe[quorum.Lives, recollection](ctx, s.x, call.To, recallMethod, call.Lives)
@@ -134,9 +170,12 @@ func (s *Station) recall(ctx context.Context, call quorum.Recall) {
 		err = s.heartbeat.MatchRoster(ctx, call.To, answer.Ping.Roster)
 	}
 	if err == nil {
-		known = quorum.Recollection{Witnesses: answer.Witnesses, Standing: answer.Standing}
+		known = answer.Recollection
 		s.heartbeat.TakePedigrees(answer.Ping)
 		err = s.hear(ctx, answer.Ping.Heads, call.To)
+	}
+	if err == nil && call.Records {
+		err = s.pullRecords(ctx, call.To, answer.Ping, answer.Changes)
 	}
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Recalled(now, call, known, err == nil)
@@ -149,6 +188,9 @@ func (s *Station) serveRecall(_ context.Context, _ member.Member, lives quorum.L
 		known, actions = m.Recollect(now, lives)
 		return actions
 	})
-	// The heads are read last, so that they are no older than what is claimed for them.
-	return recollection{known.Witnesses, known.Standing, s.heartbeat.OwnPing()}, nil
+	s.witness.mu.Lock()
+	err := s.savePast() // the asker relies on this station to tell of the present witnesses from now on
+	s.witness.mu.Unlock()
+	// The heads and records are read last, so that they are no older than what is claimed for them.
+	return recollection{known, s.memo.changes(), s.heartbeat.OwnPing()}, err
 }

@@ -31,6 +31,8 @@ type station struct {
 	calls  uint64      // numbered so far
 	busy   time.Duration
 
+	pasts       []savedPast
+	memoPasts   int          // how many of them the memo vouches for
 	checkpoints []savedHeads // of which it has found that it has its share
 }
 

@@ -45,6 +45,7 @@ func (st *station) goBack(to time.Duration) {
 			it.copies--
 		}
 	}
+	st.pasts = slices.DeleteFunc(st.pasts, func(p savedPast) bool { return p.at >= to })
 	later := func(s savedHeads) bool { return s.at >= to }
 	st.saved, st.checkpoints = slices.DeleteFunc(st.saved, later), slices.DeleteFunc(st.checkpoints, later)
 	if len(st.saved) > 0 {

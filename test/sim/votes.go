@@ -15,12 +15,24 @@ const heartbeatInterval = time.Second
 
 func (p *process) seemsDown(id member.ID) bool { return !p.inReach(p.w.station(id)) }
 
+type savedPast struct {
+	at time.Duration
+	quorum.Past
+}
+
+func (st *station) past() quorum.Past {
+	if len(st.pasts) == 0 {
+		return quorum.Past{}
+	}
+	return st.pasts[len(st.pasts)-1].Past
+}
+
 func (p *process) startWitness() {
 	upFirst := func(ids []member.ID) []member.ID {
 		return append(slices.DeleteFunc(slices.Clone(ids), p.seemsDown), ids...)
 	}
-	p.witness = quorum.NewWitness(quorum.Config{Self: p.id, Heads: func() []history.Root { return p.heads }, UpFirst: upFirst}, p.roster.forQuorum(p.id))
-	held := !slices.ContainsFunc(p.memo.Heads, func(root history.Root) bool { return !p.knows(root) })
+	p.witness = quorum.NewWitness(quorum.Config{Self: p.id, Past: p.past(), Heads: func() []history.Root { return p.heads }, UpFirst: upFirst}, p.roster.forQuorum(p.id))
+	held := len(p.pasts) >= p.memoPasts && !slices.ContainsFunc(p.memo.Heads, func(root history.Root) bool { return !p.knows(root) })
 	p.witnessDoes(p.witness.Start(0, int64(p.w.now)+1, p.memo, held))
 }
 
@@ -29,9 +41,12 @@ func (p *process) witnessDoes(actions []quorum.Action) {
 		p.w.record(p.station, ">", action)
 		switch a := action.(type) {
 		case quorum.SaveMemo:
-			p.memo = a.Memo
+			p.memo, p.memoPasts = a.Memo, len(p.pasts)
 		case quorum.EraseMemo:
 			p.memo = quorum.Memo{}
+		case quorum.SavePast:
+			p.pasts = append(p.pasts, savedPast{p.w.now, a.Past})
+			p.memoPasts = len(p.pasts)
 		case quorum.Recall:
 			p.recall(a)
 		case quorum.Cast:

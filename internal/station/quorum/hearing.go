@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// retryInterval is the pause after a hearing that did not suffice.
 	retryInterval = 250 * time.Millisecond
+	// idleRetryInterval is the pause of a station that has caught up, but has yet to hear the end of a change of the witnesses.
+	idleRetryInterval = 2 * time.Second
 	// linger is how long the rest may take to answer once enough have. They may know of a root that was never fresh.
 	linger = time.Second
 	// askAllUpTo is the most other stations that a hearing asks all of. In a larger fleet it asks the witnesses and three more.
@@ -20,26 +23,38 @@ const (
 type Recollection struct {
 	Witnesses []member.ID
 	Standing  Standing
+	Past      Past
 }
 
 // A hearing is one attempt to catch up.
 type hearing struct {
 	self    member.ID
-	roster  Roster                 // as it was when the hearing began
-	pending []member.ID            // those whose calls have not ended
-	answers map[member.ID]Standing // of those whose heads were saved, and this station's own when the hearing began
-	endAt   time.Duration          // Never until the answers are enough
-	void    bool                   // the witnesses have changed or a life has begun since it began
+	roster  Roster                     // as it was when the hearing began
+	pending []member.ID                // those whose calls have not ended
+	answers map[member.ID]Recollection // of those whose heads were saved, and this station's own when the hearing began
+	endAt   time.Duration              // Never until the answers are enough
+	void    bool                       // the witnesses have changed or a life has begun since it began
+}
+
+// A verdict is what the answers so far come to.
+type verdict struct {
+	enough  bool
+	awaited []member.ID // if not, who has yet to answer
+	askAll  bool        // all of some set have answered and too few remember, so every station must answer
 }
 
 // Recollect answers another station's [Recall]. The driver carries out the actions, then reads its heads, and then replies.
 func (w *Witness) Recollect(now time.Duration, known Lives) (Recollection, []Action) {
 	w.meet(now, known)
-	return Recollection{w.roster.Witnesses, w.standing.clone()}, w.flush()
+	return w.recollection(), w.flush()
 }
 
-// Recalled ends a call. The answer is zero if none came, and saved says that the heads that came with it are on disk.
-// An answer that is late or repeated only tells of lives.
+func (w *Witness) recollection() Recollection {
+	return Recollection{w.roster.Witnesses, w.standing.clone(), w.past}
+}
+
+// Recalled ends a call. The answer is zero if none came, and saved says that the heads that came with it are on disk,
+// and the records too if the call asked for them. An answer that is late or repeated only tells of lives.
 func (w *Witness) Recalled(now time.Duration, call Recall, answer Recollection, saved bool) []Action {
 	w.meet(now, answer.Standing.Lives)
 	h := w.hearing
@@ -47,8 +62,8 @@ func (w *Witness) Recalled(now time.Duration, call Recall, answer Recollection, 
 		return w.flush()
 	}
 	if saved && slices.Equal(answer.Witnesses, h.roster.Witnesses) {
-		h.answers[call.To] = answer.Standing
-		if _, enough := h.awaited(false); enough {
+		h.answers[call.To] = answer
+		if h.judge(false).enough {
 			h.endAt = min(h.endAt, now+linger)
 		}
 	}
@@ -62,12 +77,14 @@ func (w *Witness) Recalled(now time.Duration, call Recall, answer Recollection, 
 func (w *Witness) beginHearing(now time.Duration) {
 	self := w.config.Self
 	w.hearings++
-	w.hearing = &hearing{self: self, roster: w.roster, pending: w.toAsk(), answers: map[member.ID]Standing{self: w.standing.clone()}, endAt: Never}
-	w.retryAt = Never // unless something changes meanwhile
-	for _, id := range w.hearing.pending {
-		w.do(Recall{w.hearings, id, w.Lives()})
+	h := &hearing{self: self, roster: w.roster, pending: w.toAsk(), answers: map[member.ID]Recollection{self: w.recollection()}, endAt: Never}
+	w.hearing, w.retryAt = h, Never // unless something changes meanwhile
+	// If it needs nobody's answer, it has all the records that it must.
+	records := !w.standing.Trusts(w.roster) || len(h.leaders()) == 0 && slices.Contains(w.roster.Witnesses, self)
+	for _, id := range h.pending {
+		w.do(Recall{w.hearings, id, w.Lives(), records || slices.Contains(w.roster.Retired, id)})
 	}
-	if len(w.hearing.pending) == 0 {
+	if len(h.pending) == 0 {
 		w.endHearing(now)
 	}
 }
@@ -75,96 +92,139 @@ func (w *Witness) beginHearing(now time.Duration) {
 // toAsk lists the witnesses, past and present, and others that may know more.
 func (w *Witness) toAsk() []member.ID {
 	others := w.roster.Others
-	if len(others) > askAllUpTo {
+	if len(others) > askAllUpTo && !w.last.askAll {
 		others = w.config.UpFirst(others)[:member.Copies]
 	}
-	ids := sorted(others, w.roster.Witnesses, w.standing.Served, w.awaited)
+	ids := sorted(others, w.roster.Witnesses, w.standing.Served, w.last.awaited)
+	if slices.Contains(w.roster.Witnesses, w.config.Self) {
+		ids = sorted(ids, w.past.InForce, slices.Concat(w.past.Since...), w.Missing())
+	}
 	remove(&ids, w.config.Self)
 	return ids
 }
 
 func (w *Witness) endHearing(now time.Duration) {
 	h := w.hearing
-	awaited, enough := h.awaited(true)
-	w.hearing, w.awaited, w.caughtUp = nil, awaited, enough && !h.void
-	switch {
-	case !w.caughtUp:
+	w.hearing, w.last = nil, h.judge(true)
+	if w.caughtUp = w.last.enough && !h.void; !w.caughtUp {
 		w.retryAt = min(w.retryAt, now+retryInterval)
-	case slices.Contains(w.roster.Witnesses, h.self):
-		w.standing.Served = w.roster.Witnesses
-		w.saveMemo()
-	default:
-		w.standing.Served = nil
-		w.do(EraseMemo{})
+		w.intact = !h.void && w.standing.Intact || w.intact
+		w.do(EndHearing{})
+		return
 	}
-	w.do(EndHearing{w.caughtUp})
+	isWitness := slices.Contains(w.roster.Witnesses, h.self)
+	if isWitness || len(h.leaders()) > 0 {
+		w.setPast(h.past())
+	}
+	if !slices.Equal(w.standing.Served, w.roster.Witnesses) {
+		w.standing.Heard = nil
+	}
+	if isWitness && !w.standing.Intact && !h.covered(w.roster.Witnesses) {
+		w.standing.Heard = sorted(w.roster.Others, w.roster.Witnesses)
+	}
+	if w.standing.Served = nil; isWitness {
+		w.standing.Served = w.roster.Witnesses
+	}
+	w.standing.Intact, w.intact = true, true
+	w.retryAt = min(w.retryAt, now+idleRetryInterval)
+	w.saveMemo()
+	w.do(EndHearing{CaughtUp: true})
 }
 
-// awaited reports whether the answers are enough, and if not, who has yet to
-// answer. With final, nobody else will, and hearing from all of a set covers it.
-func (h *hearing) awaited(final bool) (ids []member.ID, enough bool) {
-	witnesses, own := h.roster.Witnesses, h.answers[h.self]
-	earlier, led := h.earlier()
+// judge says whether the answers are enough. With final, nobody else will answer, and hearing from every station covers any set.
+func (h *hearing) judge(final bool) (v verdict) {
+	witnesses, own, led := h.roster.Witnesses, h.answers[h.self].Standing, len(h.leaders()) > 0
 	if !slices.Contains(witnesses, h.self) {
 		// It has no vote. If it had one, it goes on telling of that until a witness has caught up.
-		ids = h.silent(witnesses)
-		return ids, led || own.Served == nil && len(witnesses)-len(ids) >= Majority(len(witnesses))
+		v.enough = own.Trusts(h.roster) && (led || own.Served == nil) || led && h.covered(witnesses)
+		v.awaited = h.silent(witnesses)
+		return v
 	}
 	var sets [][]member.ID
-	if own.Served == nil {
+	if !own.Intact {
 		sets = append(sets, witnesses)
 	}
 	if !led {
-		sets = append(sets, earlier...)
+		sets = append(sets, h.earlier()...)
 	}
-	enough = true
+	v.enough = true
 	for _, set := range sets {
+		if h.covered(set) {
+			continue
+		}
 		silent := h.silent(set)
-		inEveryMajority := count(set, h.remembers) > len(set)-Majority(len(set))
-		if !inEveryMajority && !(final && len(silent) == 0 && h.steady(set)) {
-			ids, enough = append(ids, silent...), false
+		if len(silent) == 0 {
+			silent, v.askAll = h.silent(h.roster.Others), true
+		}
+		if !final || len(silent) > 0 || !h.steady(set) {
+			v.awaited, v.enough = append(v.awaited, silent...), false
 		}
 	}
-	return sorted(ids), enough
+	if silent := h.silent(own.strangers(h.roster)); len(silent) > 0 && !h.covered(witnesses) {
+		v.awaited, v.enough = append(v.awaited, silent...), false
+	}
+	v.awaited = sorted(v.awaited)
+	return v
 }
 
-// earlier returns the earlier sets of witnesses that the answers tell of, in no
-// order, and whether any answer is from a witness that has caught up with the present set.
-func (h *hearing) earlier() (sets [][]member.ID, led bool) {
-	for id, answer := range h.answers {
-		if slices.Equal(answer.Served, h.roster.Witnesses) {
-			led = led || h.remembers(id)
-		} else if answer.Served != nil {
-			sets = append(sets, answer.Served)
+// covered reports whether so many of a set have answered and remember that one of them was in any majority.
+func (h *hearing) covered(set []member.ID) bool {
+	present := slices.Equal(set, h.roster.Witnesses)
+	return count(set, func(id member.ID) bool {
+		return h.remembers(id) && !(present && len(h.answers[id].Standing.strangers(h.roster)) > 0)
+	}) > len(set)-Majority(len(set))
+}
+
+// leaders returns the answers of the witnesses that have caught up with the present set.
+func (h *hearing) leaders() (leaders []Recollection) {
+	own := h.answers[h.self].Past
+	for _, id := range h.roster.Witnesses {
+		answer := h.answers[id]
+		// Witnesses may change and change back. One that missed all that has not caught up with it.
+		missed := len(own.Since) > 0 && answer.Past.Term <= own.Term && slices.Contains(h.roster.Witnesses, h.self)
+		if slices.Equal(answer.Standing.Served, h.roster.Witnesses) && len(answer.Past.Since) == 0 && h.remembers(id) && !missed {
+			leaders = append(leaders, answer)
 		}
 	}
-	return sets, led
+	return leaders
 }
 
 // remembers reports whether a station says that it has forgotten nothing, and nobody knows of a later life.
 func (h *hearing) remembers(id member.ID) bool {
-	claim := h.answers[id]
+	claim := h.answers[id].Standing
 	for _, other := range h.answers {
-		if other.Lives[id] > claim.Lives[id] {
+		if other.Standing.Lives[id] > claim.Lives[id] {
 			return false
 		}
 	}
-	return claim.Served != nil
+	return claim.Intact
 }
 
-// silent lists those of a set that have not answered. To retire a station is to say that it needn't.
+// silent lists those of a set that have not answered, apart from the retired.
 func (h *hearing) silent(set []member.ID) []member.ID {
 	return slices.DeleteFunc(slices.Clone(set), func(id member.ID) bool {
-		_, heard := h.answers[id]
-		return heard || !slices.Contains(h.roster.Others, id)
+		return h.heard(id) || !slices.Contains(h.roster.Others, id)
 	})
+}
+
+func (h *hearing) heard(id member.ID) bool {
+	_, ok := h.answers[id]
+	return ok
+}
+
+// inOrder returns the answers in an order that doesn't depend on the map's.
+func (h *hearing) inOrder() (answers []Recollection) {
+	for _, id := range slices.SortedFunc(maps.Keys(h.answers), member.ID.Compare) {
+		answers = append(answers, h.answers[id])
+	}
+	return answers
 }
 
 // steady reports whether no witness in a set began a life during the hearing. One that
 // did may have passed the last copy of a root to another that had already answered.
 func (h *hearing) steady(set []member.ID) bool {
-	before := h.answers[h.self].Lives
+	before := h.answers[h.self].Standing.Lives
 	return !slices.ContainsFunc(set, func(id member.ID) bool {
-		return slices.Contains(h.roster.Witnesses, id) && h.answers[id].Lives[id] != before[id]
+		return slices.Contains(h.roster.Witnesses, id) && h.answers[id].Standing.Lives[id] != before[id]
 	})
 }

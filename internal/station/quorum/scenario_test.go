@@ -2,6 +2,7 @@ package quorum_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,8 @@ import (
 //	wipe a          stops a station and empties its disk
 //	forget a        tells a running station that its disk has lost something
 //	retire a de     has a retire d and e, and "join a f" has it admit f; rosters spread with recalls
+//	revoke a de     has a revoke retired stations
+//	reorder a fgabc has a put the stations in another order, and so change the witnesses as a new site does
 //	hold ab cd      delays what a and b send to c and d, until "release ab cd", or "release" for all
 //	repeat          delivers every answer twice from now on
 //	unreadable a    makes these stations' heads, and no others, impossible to fetch after a recall
@@ -90,6 +93,7 @@ func describe(o quorum.Outcome) string {
 
 type disk struct {
 	heads  []history.Root
+	past   quorum.Past
 	roster int // an index of fleet.rosters
 }
 
@@ -105,12 +109,18 @@ func (d *disk) save(roots ...history.Root) {
 	}
 }
 
+// A memo vouches for no disk that has lost a note.
+type memo struct {
+	quorum.Memo
+	past quorum.Past
+}
+
 type station struct {
 	id member.ID
 	disk
-	memo       quorum.Memo
+	memo       memo
 	backupDisk disk
-	backupMemo quorum.Memo
+	backupMemo memo
 
 	witness *quorum.Witness // nil while it is stopped
 	casts   map[uint64]func(quorum.Ballot)
@@ -135,6 +145,7 @@ type fleet struct {
 	repeat   bool
 	traced   string
 	unread   string
+	revoked  string
 	votes    uint64
 	fresh    history.Root // all that has been called fresh
 }
@@ -180,15 +191,15 @@ func (f *fleet) command(verb, who, arg string) {
 func (f *fleet) stationCommand(verb string, s *station, arg string) {
 	switch verb {
 	case "start":
-		config := quorum.Config{Self: s.id, Heads: func() []history.Root { return s.heads }, UpFirst: slices.Clone[[]member.ID]}
+		config := quorum.Config{Self: s.id, Past: s.past, Heads: func() []history.Root { return s.heads }, UpFirst: slices.Clone[[]member.ID]}
 		s.witness, s.casts, s.said = quorum.NewWitness(config, f.rosterOf(s)), map[uint64]func(quorum.Ballot){}, ""
 		f.clock += int64(time.Hour)
-		held := !slices.ContainsFunc(s.memo.Heads, func(root history.Root) bool { return !s.holds(root) })
-		f.do(s, s.witness.Start(f.now, f.clock, s.memo, held))
+		held := reflect.DeepEqual(s.past, s.memo.past) && !slices.ContainsFunc(s.memo.Heads, func(root history.Root) bool { return !s.holds(root) })
+		f.do(s, s.witness.Start(f.now, f.clock, s.memo.Memo, held))
 	case "stop":
 		s.witness = nil
 	case "reboot":
-		s.witness, s.memo = nil, quorum.Memo{}
+		s.witness, s.memo = nil, memo{}
 	case "backup":
 		s.backupDisk, s.backupMemo = s.disk, s.memo
 	case "restore":
@@ -196,12 +207,18 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 	case "switch-back":
 		s.witness, s.disk, s.memo = nil, s.backupDisk, s.backupMemo
 	case "wipe":
-		s.witness, s.heads = nil, nil
+		s.witness, s.heads, s.past = nil, nil, quorum.Past{}
 	case "forget":
 		s.said = ""
 		f.do(s, s.witness.Forget(f.now))
-	case "retire", "join":
+	case "revoke":
+		f.revoked += arg
+		f.do(s, s.witness.SetRoster(f.now, f.rosterOf(s)))
+	case "retire", "join", "reorder":
 		roster := f.rosters[len(f.rosters)-1] + arg
+		if verb == "reorder" {
+			roster = arg
+		}
 		if verb == "retire" {
 			roster = names(slices.DeleteFunc(ids(roster), func(id member.ID) bool { return strings.Contains(arg, names(id)) })...)
 		}
@@ -226,7 +243,8 @@ func (f *fleet) rosterOf(s *station) quorum.Roster {
 	all := f.rosters[s.roster]
 	others := ids(strings.ReplaceAll(all, names(s.id), ""))
 	slices.Reverse(others) // so that the first of them are not the witnesses
-	return quorum.Roster{Witnesses: ids(all[:min(5, len(all))]), Others: others}
+	retired := slices.DeleteFunc(ids(strings.Join(f.rosters[:s.roster], "")), func(id member.ID) bool { return strings.Contains(all+f.revoked, names(id)) })
+	return quorum.Roster{Witnesses: ids(all[:min(5, len(all))]), Others: others, Retired: retired}
 }
 
 func (f *fleet) learnRoster(s *station, roster int) {
@@ -284,10 +302,12 @@ func (f *fleet) do(s *station, actions []quorum.Action) {
 		switch a := action.(type) {
 		case quorum.SaveMemo:
 			f.trace(s, "saves a memo of {%s}", digits(a.Memo.Heads...))
-			s.memo = a.Memo
+			s.memo = memo{a.Memo, s.past}
 		case quorum.EraseMemo:
 			f.trace(s, "erases its memo")
-			s.memo = quorum.Memo{}
+			s.memo = memo{}
+		case quorum.SavePast:
+			s.past, s.memo.past = a.Past, a.Past
 		case quorum.Recall:
 			f.trace(s, "asks %s", names(a.To))
 			f.recall(s, f.station(a.To), a)

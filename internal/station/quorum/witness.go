@@ -25,6 +25,7 @@ func Majority(n int) int { return n/2 + 1 }
 type Roster struct {
 	Witnesses []member.ID // in the same order on every station
 	Others    []member.ID // the other stations that have not retired, in the order in which to turn to them
+	Retired   []member.ID // those that have, unless they are revoked, and so can never be heard again
 }
 
 // Lives gives the number of each witness's latest known life.
@@ -32,18 +33,35 @@ type Lives map[member.ID]int64
 
 // A Standing is what a station knows of itself as a witness.
 type Standing struct {
-	// Served is the witnesses as they were when it last caught up as one of them. It is nil if it may have forgotten.
+	// Served is the witnesses as they were when it last caught up as one of them. It is nil if it may have forgotten, or has no vote.
 	Served []member.ID
 	Lives  Lives // its own too
+	// Intact says that it has caught up in this life, with a vote or without.
+	Intact bool `cbor:",omitempty"`
+	// Heard is all the stations on its roster, if it caught up by hearing them all while too few remembered. That roster may have been an old one.
+	Heard []member.ID `cbor:",omitempty"`
 }
 
-// A Memo is what a witness keeps in volatile storage, to prove after a restart that its disk is not an old one.
+// strangers lists the witnesses that may have known it in a time that it has forgotten.
+func (s Standing) strangers(r Roster) []member.ID {
+	return slices.DeleteFunc(slices.Clone(r.Witnesses), func(id member.ID) bool { return s.Heard == nil || slices.Contains(s.Heard, id) })
+}
+
+// Trusts reports whether a station of this standing has no reason to take its disk for an old one.
+func (s Standing) Trusts(r Roster) bool { return s.Intact && len(s.strangers(r)) == 0 }
+
+// Current reports whether it has also caught up with the present witnesses, if it is one.
+func (s Standing) Current(self member.ID, r Roster) bool {
+	return s.Trusts(r) && (slices.Equal(s.Served, r.Witnesses) || !slices.Contains(r.Witnesses, self))
+}
+
+// A Memo is what a station keeps in volatile storage, to prove after a restart that its disk is not an old one.
 type Memo struct {
 	Standing Standing
 	Heads    []history.Root
 }
 
-// An Action is something that the driver must do: [SaveMemo], [EraseMemo], [Recall], [EndHearing] or [Cast].
+// An Action is something that the driver must do: [SaveMemo], [EraseMemo], [SavePast], [Recall], [EndHearing] or [Cast].
 type Action interface{ action() }
 
 // SaveMemo replaces the memo. If that fails, the driver must erase the old one.
@@ -52,12 +70,16 @@ type SaveMemo struct{ Memo Memo }
 // EraseMemo removes the memo.
 type EraseMemo struct{}
 
+// SavePast replaces the past on the disk, durably.
+type SavePast struct{ Past Past }
+
 // Recall asks a station what it knows. The driver must end it with a call of
 // [Witness.Recalled] on the same Witness, and not on that of a later start.
 type Recall struct {
 	Hearing uint64
 	To      member.ID
 	Lives   Lives
+	Records bool // save, beside its roster and heads, all else that stations keep for each other
 }
 
 // EndHearing says that the calls of the present hearing may be abandoned.
@@ -71,6 +93,7 @@ type Cast struct {
 
 func (SaveMemo) action()   {}
 func (EraseMemo) action()  {}
+func (SavePast) action()   {}
 func (Recall) action()     {}
 func (EndHearing) action() {}
 func (Cast) action()       {}
@@ -78,6 +101,8 @@ func (Cast) action()       {}
 // Config ties a witness to its station. Its functions only read memory.
 type Config struct {
 	Self member.ID
+	// Past is what was last saved on this disk.
+	Past Past
 	// Heads returns the station's heads, all of which are on its disk.
 	Heads func() []history.Root
 	// UpFirst returns ids with those that seem to be down or slow moved to the end.
@@ -94,13 +119,15 @@ type Witness struct {
 	clock  int64 // what the wall clock read at time zero
 
 	standing Standing
+	past     Past
+	intact   bool          // no hearing since this start has found fault with the standing, and one has ended
 	caughtUp bool          // with the present witnesses, since this start
 	since    time.Duration // when it began to catch up
 
 	hearing  *hearing // nil between hearings
 	hearings uint64
 	retryAt  time.Duration // when the next hearing may begin
-	awaited  []member.ID   // whom the last hearing failed to hear from
+	last     verdict       // of the last hearing
 
 	votes   []heldVote // oldest first
 	actions []Action   // of the present event
@@ -115,7 +142,7 @@ type heldVote struct {
 
 // NewWitness returns a witness that has not started. Until [Witness.Start], its only event may be [Witness.SetRoster].
 func NewWitness(config Config, roster Roster) *Witness {
-	return &Witness{config: config, roster: roster, standing: Standing{Lives: Lives{}}}
+	return &Witness{config: config, roster: roster, past: config.Past, standing: Standing{Lives: Lives{}}}
 }
 
 // Start goes on with the life in the memo if the disk bears it out, and otherwise begins a new life.
@@ -130,6 +157,7 @@ func (w *Witness) Start(now time.Duration, clock int64, memo Memo, held bool) []
 	} else {
 		w.beginLife(now, life)
 	}
+	w.noteWitnesses()
 	return w.flush()
 }
 
@@ -147,7 +175,9 @@ func (w *Witness) SetRoster(now time.Duration, roster Roster) []Action {
 		}
 		w.doubt()
 	}
-	w.roster, w.retryAt = roster, now
+	if w.roster, w.retryAt = roster, now; w.life() != 0 {
+		w.noteWitnesses()
+	}
 	return w.flush()
 }
 
@@ -174,7 +204,7 @@ func (w *Witness) Tick(now time.Duration) []Action {
 	if w.hearing != nil && now >= w.hearing.endAt {
 		w.endHearing(now)
 	}
-	if w.hearing == nil && !w.caughtUp && now >= w.retryAt {
+	if w.hearing == nil && w.listening() && now >= w.retryAt {
 		w.beginHearing(now)
 	}
 	w.castVotes(now)
@@ -194,7 +224,7 @@ func (w *Witness) Deadline() time.Duration {
 	at := Never
 	if w.hearing != nil {
 		at = w.hearing.endAt
-	} else if !w.caughtUp {
+	} else if w.listening() {
 		at = w.retryAt
 	}
 	if len(w.votes) > 0 {
@@ -206,8 +236,18 @@ func (w *Witness) Deadline() time.Duration {
 // CaughtUp reports whether the station has caught up with the present witnesses.
 func (w *Witness) CaughtUp() bool { return w.caughtUp }
 
+// Intact reports whether it has all that it ever acknowledged. That follows from CaughtUp, and outlasts a change of the witnesses.
+func (w *Witness) Intact() bool { return w.intact && w.standing.Trusts(w.roster) }
+
+// listening reports whether there is cause for another hearing.
+func (w *Witness) listening() bool { return !w.caughtUp || len(w.past.Since) > 0 || w.owes() }
+
+func (w *Witness) owes() bool {
+	return len(w.past.Owed) > 0 && slices.Contains(w.roster.Witnesses, w.config.Self)
+}
+
 // Awaited lists the stations that the last hearing needed and did not hear from.
-func (w *Witness) Awaited() []member.ID { return slices.Clone(w.awaited) }
+func (w *Witness) Awaited() []member.ID { return slices.Clone(w.last.awaited) }
 
 // Lives returns the lives that this station knows of.
 func (w *Witness) Lives() Lives { return maps.Clone(w.standing.Lives) }
@@ -217,7 +257,7 @@ func (w *Witness) life() int64 { return w.standing.Lives[w.config.Self] }
 // beginLife gives up all claim to remember, in a life later than after.
 func (w *Witness) beginLife(now time.Duration, after int64) {
 	w.standing.Lives[w.config.Self] = max(w.clock+int64(now), after+1)
-	w.standing.Served, w.since, w.retryAt = nil, now, now
+	w.standing, w.intact, w.since, w.retryAt = Standing{Lives: w.standing.Lives}, false, now, now
 	w.doubt()
 	w.do(EraseMemo{})
 }
@@ -252,16 +292,16 @@ func (w *Witness) castVotes(now time.Duration) {
 		w.votes = w.votes[1:]
 		w.saveMemo()
 		w.do(Cast{vote.id, Ballot{
-			Counts: w.caughtUp && slices.Equal(vote.witnesses, w.roster.Witnesses),
-			Stuck:  !w.caughtUp && now-w.since > StuckAfter,
+			Counts: w.caughtUp && !w.owes() && slices.Equal(vote.witnesses, w.roster.Witnesses),
+			Stuck:  !w.caughtUp && now-w.since > StuckAfter || w.owes(),
 			Lives:  w.Lives(),
 		}})
 	}
 }
 
-// saveMemo does nothing for a witness that may have forgotten, as it has nothing to prove.
+// saveMemo does nothing for a station that may have forgotten, as it has nothing to prove.
 func (w *Witness) saveMemo() {
-	if w.standing.Served != nil {
+	if w.standing.Intact {
 		w.do(SaveMemo{Memo{w.standing.clone(), w.config.Heads()}})
 	}
 }
@@ -273,7 +313,10 @@ func (w *Witness) flush() (actions []Action) {
 	return actions
 }
 
-func (s Standing) clone() Standing { return Standing{s.Served, maps.Clone(s.Lives)} }
+func (s Standing) clone() Standing {
+	s.Lives = maps.Clone(s.Lives)
+	return s
+}
 
 // sorted returns a new slice with each ID of the lists once, in order.
 func sorted(lists ...[]member.ID) []member.ID {
