@@ -23,9 +23,8 @@ const (
 	crs84          = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
 	schemaType     = "application/schema+json"
 
-	defaultPage  = 1000
-	maxPage      = 10000
-	schemaSample = 100_000 // records that the schema is drawn from
+	defaultPage = 1000
+	maxPage     = 10000
 )
 
 type link struct {
@@ -250,6 +249,7 @@ type schemaOf struct {
 
 // schema describes the features' properties. Without it GDAL guesses them from
 // the first ten records, and silently drops or rounds whatever differs later.
+// So it is drawn from all of them: one data set follows another, and each has fields of its own.
 func (s *server) schema(out *reply, r *http.Request) error {
 	q, err := featureQuery(r.URL.Query())
 	if err != nil {
@@ -260,19 +260,15 @@ func (s *server) schema(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q.Root, q.Limit, q.Count = head.Root, schemaSample, false
+	q.Root, q.Limit, q.Count = head.Root, 0, false
 	key := fmt.Sprintf("%#v", q)
 	known := s.lastSchema.Load()
 	if known == nil || known.key != key {
-		a, err := dwc.Ask(r.Context(), s.db, q, dwc.NDJSON)
+		names, types, err := dwc.AskTypes(r.Context(), s.db, q)
 		if err != nil {
 			return err
 		}
-		defer a.Close()
-		known = &schemaOf{key: key}
-		if known.text, err = featureSchema(a); err != nil {
-			return err
-		}
+		known = &schemaOf{key, featureSchema(names, types)}
 		s.lastSchema.Store(known)
 	}
 	out.header.Set("Content-Type", schemaType)
@@ -280,8 +276,7 @@ func (s *server) schema(out *reply, r *http.Request) error {
 	return err
 }
 
-func featureSchema(a *dwc.Answer) ([]byte, error) {
-	names, types, err := a.Types()
+func featureSchema(names, types []string) []byte {
 	properties := make([]string, len(names)) // in order, which a map wouldn't keep
 	for i, name := range names {
 		quoted, _ := json.Marshal(name) // a string can't fail
@@ -289,5 +284,5 @@ func featureSchema(a *dwc.Answer) ([]byte, error) {
 	}
 	return fmt.Appendf(nil, `{"$schema":"https://json-schema.org/draft/2019-09/schema","type":"object","properties":{`+
 		`"type":{"type":"string","enum":["Feature"]},"properties":{"type":"object","properties":{%s}}}}`+"\n",
-		strings.Join(properties, ",")), err
+		strings.Join(properties, ","))
 }

@@ -2,8 +2,10 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -227,4 +229,26 @@ func TestExamples(t *testing.T) {
 			}
 		})
 	}
+}
+
+// longLayer answers every query with many records, of which only the last has a status.
+type longLayer struct{ tidewater.DB }
+
+func (l longLayer) Query(ctx context.Context, q tidewater.Query, w io.Writer) (tidewater.QueryResult, error) {
+	if q.Count {
+		return l.DB.Query(ctx, q, w)
+	}
+	const plain = 100_000
+	lines := strings.Repeat(`{"occurrenceID":"a"}`+"\n", plain)
+	if q.Limit == 0 || q.Limit > plain {
+		lines += `{"occurrenceID":"b","occurrenceStatus":"absent"}` + "\n"
+	}
+	_, err := io.Copy(w, struct{ io.Reader }{strings.NewReader(lines)}) // in pieces that end within lines
+	return tidewater.QueryResult{}, err
+}
+
+func TestTheSchemaHasFieldsThatComeLate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, longLayer{newStation(t, 1)}, Options{})
+	want(t, s.get(collectionPath+"/schema"), "properties.properties.properties.occurrenceStatus.type", `"string"`)
 }

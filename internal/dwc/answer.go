@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/csv"
@@ -236,31 +237,56 @@ func (s schema) ordered(lead []string) []string {
 	return append(first, rest...)
 }
 
-// columns reads the answer through to find its columns. Those asked for are
-// there even if empty, so that a script never meets a file without them.
+// columns reads the answer through to find its columns.
 func (a *Answer) columns() ([]string, schema, error) {
 	s := schema{}
 	err := a.objects(func(o object) error { s.add(o); return nil })
-	wanted := a.query.Fields
+	return s.columns(a.query.Fields), s, err
+}
+
+// columns adds the wanted columns even if they are empty, so that a script never meets a file without them, and lists all.
+func (s schema) columns(wanted []string) []string {
 	if len(wanted) == 0 && len(s) == 0 {
 		wanted = leadingFields()
 	}
 	for _, name := range wanted {
 		s[name] |= 0
 	}
-	return s.ordered(append(slices.Clone(wanted), leadingFields()...)), s, err
+	return s.ordered(append(slices.Clone(wanted), leadingFields()...))
 }
 
-// Types returns the JSON Schema type that holds all of each field's values:
+// AskTypes returns the JSON Schema type that holds all of each field's values in a query's answer:
 // "number", "boolean", or "string" for anything else. None is "integer", which
-// GDAL takes for 32 bits, and which the next record's depth may not be.
-func (a *Answer) Types() (names []string, types []string, err error) {
-	names, shapes, err := a.columns()
+// GDAL takes for 32 bits, and which the next record's depth may not be. It doesn't hold the answer.
+func AskTypes(ctx context.Context, db tidewater.DB, q tidewater.Query) (names []string, types []string, err error) {
+	w := &schemaWriter{schema: schema{}}
+	if _, err := db.Query(ctx, q, w); err != nil {
+		return nil, nil, err
+	}
+	names = w.schema.columns(q.Fields)
 	words := map[shape]string{hasInteger: "number", hasDecimal: "number", hasBool: "boolean"}
 	for _, name := range names {
-		types = append(types, cmp.Or(words[columnType(shapes[name])], "string"))
+		types = append(types, cmp.Or(words[columnType(w.schema[name])], "string"))
 	}
-	return names, types, err
+	return names, types, nil
+}
+
+// A schemaWriter adds each line of NDJSON to a schema.
+type schemaWriter struct {
+	schema schema
+	line   []byte // so far
+	fields object
+}
+
+func (w *schemaWriter) Write(b []byte) (int, error) {
+	for part := range bytes.Lines(b) {
+		if w.line = append(w.line, part...); part[len(part)-1] == '\n' {
+			w.fields = parseObject(w.fields, string(w.line[:len(w.line)-1]))
+			w.schema.add(w.fields)
+			w.line = w.line[:0]
+		}
+	}
+	return len(b), nil
 }
 
 // A grid lays objects out under fixed columns.
