@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/tidwall/gjson"
 
@@ -44,8 +43,8 @@ func AskChecklist(ctx context.Context, db tidewater.DB, f tidewater.Filter, root
 			return nil
 		}
 		key := NameCount{Name: name.Str}
-		if byYear && usableDate(o.get("eventDate")) {
-			key.Year, _ = strconv.Atoi(o.text("eventDate")[:4])
+		if year, ok := index.Year(dateText(o.get("eventDate"))); byYear && ok {
+			key.Year = year
 		}
 		line := cmp.Or(lines[key], key)
 		if line.Records++; index.IsAbsence([]byte(o.text("occurrenceStatus")), []byte(o.text("individualCount"))) {

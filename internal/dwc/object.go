@@ -86,8 +86,10 @@ func (o object) number(name string) (float64, bool) {
 
 // usableDate says whether a search by time could match this JSON value. It
 // asks the database's own reader, so that a summary can't disagree with a query.
-func usableDate(value string) bool {
-	return index.IsDate(record.Text{Bytes: []byte(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)), Quoted: strings.HasPrefix(value, `"`)})
+func usableDate(value string) bool { return index.IsDate(dateText(value)) }
+
+func dateText(value string) record.Text {
+	return record.Text{Bytes: []byte(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)), Quoted: strings.HasPrefix(value, `"`)}
 }
 
 // plain returns a JSON string's content, and any other value as it is.

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tidewater/internal/op"
@@ -22,6 +23,9 @@ type condition struct {
 	number   *decimal // if the text is one, and wasn't quoted
 	date     *instant // likewise; a year is both
 }
+
+// dateFields are the standard's fields that hold dates.
+var dateFields = []string{"eventDate", "dateIdentified", "georeferencedDate", "measurementDeterminedDate", "relationshipEstablishedDate", "modified"}
 
 var (
 	conditionSyntax = regexp.MustCompile(`(?s)^\s*("[^"]+"|'[^']+'|[^=<>]*?)(\s*)(!=|<=|>=|=|<|>)(.*)$`)
@@ -58,7 +62,9 @@ func parseCondition(text string) (c condition, err error) {
 		c.number = &d
 	}
 	if t, ok := parseInstant(c.text); ok {
-		c.date = &t
+		if c.date = &t; c.orders() && slices.Contains(dateFields, field) {
+			c.number = nil // or 20200304 would be later than 2025
+		}
 	}
 	switch {
 	case strings.IndexAny(value, "=<>") == 0:
@@ -119,5 +125,5 @@ func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
 		t, ok := parseInstant(text)
 		return t.compare(*c.date), ok
 	}
-	return bytes.Compare(text, c.text), isString && c.number == nil
+	return bytes.Compare(text, c.text), isString && c.number == nil && c.date == nil
 }
