@@ -111,11 +111,30 @@ func around(b orb.Bound) rectangle {
 	return (&box{west: edge(b.Min[0]), south: edge(b.Min[1]), east: edge(b.Max[0]), north: edge(b.Max[1])}).region()[0]
 }
 
-// contains includes outer edges. Floating point decides only within the bounds,
+// contains includes edges, also those of holes. Floating point decides only within the bounds,
 // so a match is always in the region.
 func (s *shape) contains(p *position) bool {
 	for i, r := range s.bounds {
-		if r.contains(p.x, p.y) && planar.PolygonContains(s.polygons[i], orb.Point{p.longitude.float(), p.latitude.float()}) {
+		if !r.contains(p.x, p.y) {
+			continue
+		}
+		at := orb.Point{p.longitude.float(), p.latitude.float()}
+		if planar.PolygonContains(s.polygons[i], at) || slices.ContainsFunc(s.polygons[i], func(r orb.Ring) bool { return onEdge(r, at) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// edgeWidth is more than the rounding of decimal degrees to floating point can move a point off a slanting edge. It is 0.1 µm.
+const edgeWidth = 1e-12
+
+func onEdge(r orb.Ring, p orb.Point) bool {
+	for i := 1; i < len(r); i++ {
+		a, b := r[i-1], r[i]
+		// Rounding keeps order, so an edge's own bounds need no slack.
+		if min(a[1], b[1]) <= p[1] && p[1] <= max(a[1], b[1]) && min(a[0], b[0]) <= p[0] && p[0] <= max(a[0], b[0]) &&
+			planar.DistanceFromSegmentSquared(a, b, p) <= edgeWidth*edgeWidth {
 			return true
 		}
 	}

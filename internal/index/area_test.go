@@ -1,0 +1,18 @@
+package index
+
+import "testing"
+
+func TestEveryEdgeOfAPolygonIsInside(t *testing.T) {
+	const holed, slanting = "POLYGON((0 0,10 0,10 10,0 10,0 0),(2 2,4 2,4 4,2 4,2 2))", "POLYGON((0 0,1 3,0 3,0 0))"
+	for _, c := range []struct {
+		wkt, longitude, latitude string
+		want                     bool
+	}{
+		{holed, "2", "3", true}, {holed, "4", "4", true}, {holed, "2.000000001", "3", false},
+		{slanting, "0.1", "0.3", true}, {slanting, "0.7", "2.1", true}, {slanting, "0.100000001", "0.3", false},
+	} {
+		if compile(t, Filter{WKT: c.wkt}).Match([]byte("a"), stateOf(t, at(c.longitude, c.latitude))) != c.want {
+			t.Errorf("%s %s in %s: want %v", c.longitude, c.latitude, c.wkt, c.want)
+		}
+	}
+}
