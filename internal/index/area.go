@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,8 +72,15 @@ type shape struct {
 // selects by the one rectangle around them all.
 const maxRectangles = 32
 
+var polygonal = regexp.MustCompile(`^(?i:(MULTI)?POLYGON)`)
+
 func parseShape(text string) (*shape, error) {
-	geometry, err := wkt.Unmarshal(strings.Join(strings.Fields(text), " "))
+	text = strings.Join(strings.Fields(text), " ")
+	// The parser takes quadratic time over nested collections, and can't be stopped.
+	if !polygonal.MatchString(text) {
+		return nil, op.BadInput("the WKT has no area; give a POLYGON or MULTIPOLYGON of longitude latitude pairs")
+	}
+	geometry, err := wkt.Unmarshal(text)
 	if err != nil {
 		return nil, op.BadInput("reading the WKT: %v; give a POLYGON or MULTIPOLYGON of longitude latitude pairs", err)
 	}

@@ -1,6 +1,9 @@
 package index
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestEveryEdgeOfAPolygonIsInside(t *testing.T) {
 	const holed, slanting = "POLYGON((0 0,10 0,10 10,0 10,0 0),(2 2,4 2,4 4,2 4,2 2))", "POLYGON((0 0,1 3,0 3,0 0))"
@@ -14,5 +17,17 @@ func TestEveryEdgeOfAPolygonIsInside(t *testing.T) {
 		if compile(t, Filter{WKT: c.wkt}).Match([]byte("a"), stateOf(t, at(c.longitude, c.latitude))) != c.want {
 			t.Errorf("%s %s in %s: want %v", c.longitude, c.latitude, c.wkt, c.want)
 		}
+	}
+}
+
+func TestACollectionIsRefusedWithoutBeingParsed(t *testing.T) {
+	nested := strings.Repeat("GEOMETRYCOLLECTION(", 1000) + "POINT(1 2)" + strings.Repeat(")", 1000)
+	allocations := testing.AllocsPerRun(1, func() {
+		if _, err := Compile(Filter{WKT: nested}); err == nil {
+			t.Error("a collection was accepted")
+		}
+	})
+	if allocations > 500 {
+		t.Errorf("refusing 1,000 nested collections took %v allocations", allocations)
 	}
 }

@@ -1,0 +1,13 @@
+# A nested WKT filter held a core
+
+Covers `nested-wkt-holds-a-core-for-hours`.
+
+**How it showed.** 8 MB of `GEOMETRYCOLLECTION(` from a reader kept a station busy for hours.
+
+**Cause.** The text was parsed before its kind was looked at, and the parser reads the rest again at each level.
+
+**Fix.** Text that does not start with `POLYGON` or `MULTIPOLYGON` is refused before it is parsed. Nothing else was ever accepted.
+
+**Test.** `TestACollectionIsRefusedWithoutBeingParsed` in `internal/index`.
+
+**Cost.** None.
