@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 
 // A parquetTable is a Parquet or GeoParquet file. Nested columns become nested JSON.
 type parquetTable struct {
+	ctx     context.Context // ends the check of its pages, which makes no rows
 	file    string
 	content *io.SectionReader
 	rename  *renamer
@@ -39,7 +41,10 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 			err = op.BadInput("%s is damaged after row %d: %v", t.file, at.n, p)
 		}
 	}()
-	if err := checkParquetSizes(t.content); err != nil {
+	batch, err := checkParquetSizes(t.ctx, t.content)
+	if t.ctx.Err() != nil {
+		return context.Cause(t.ctx)
+	} else if err != nil {
 		return op.BadInput("%s: %w", t.file, err)
 	}
 	file, err := parquet.OpenFile(t.content, t.content.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
@@ -59,7 +64,7 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	}
 	var r row
 	var values assembler
-	return eachParquetRow(file, &at, func(flat parquet.Row) error {
+	return eachParquetRow(file, batch, &at, func(flat parquet.Row) error {
 		r = row{at: at, fields: r.fields[:0]}
 		values.reset(flat)
 		for i, c := range top {
@@ -82,10 +87,10 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	})
 }
 
-func eachParquetRow(file *parquet.File, at *place, f func(parquet.Row) error) error {
+func eachParquetRow(file *parquet.File, atOnce int, at *place, f func(parquet.Row) error) error {
 	rows := parquet.NewReader(file)
 	defer rows.Close()
-	batch := make([]parquet.Row, 64)
+	batch := make([]parquet.Row, atOnce)
 	for {
 		n, err := rows.ReadRows(batch)
 		for _, flat := range batch[:n] {

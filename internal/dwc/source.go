@@ -32,6 +32,7 @@ const (
 
 // A source is an open input, its gzip layer removed.
 type source struct {
+	ctx    context.Context
 	name   string
 	format string
 	file   *os.File // if the content is this file's own bytes, at any offset
@@ -43,7 +44,7 @@ type source struct {
 // openSource opens a file, an unpacked archive, or stdin for "-". An empty
 // format is guessed. A name, if given, is that of the file that stdin holds.
 func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
-	s := &source{name: path}
+	s := &source{ctx: ctx, name: path}
 	in := &meter{Reader: stdin, ctx: ctx, progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if path == "-" {
 		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
@@ -220,7 +221,7 @@ func (s *source) table(rename *renamer, check func(string, []column) error, agai
 			return nil, fmt.Errorf("reading %s: %w", s.name, err)
 		}
 		if s.format == formatParquet {
-			return parquetTable{s.name, content, rename, check}, nil
+			return parquetTable{s.ctx, s.name, content, rename, check}, nil
 		}
 		open = func() (io.ReadCloser, error) {
 			return io.NopCloser(io.NewSectionReader(content, 0, content.Size())), nil

@@ -1,0 +1,82 @@
+package dwc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+type encodedRow struct {
+	ID     string   `parquet:"occurrenceID,dict"`
+	Name   string   `parquet:"scientificName,delta"`
+	Count  int64    `parquet:"individualCount,delta"`
+	Remark *string  `parquet:"remark"`
+	Alive  bool     `parquet:"alive"`
+	Tags   []string `parquet:"tags,list"`
+}
+
+func encodedFile(t *testing.T, n int, options ...parquet.WriterOption) []byte {
+	var rows []encodedRow
+	for i := range n {
+		rows = append(rows, encodedRow{fmt.Sprint(i), fmt.Sprint("Gadus ", i*i), int64(i * i % 1000), nil, i%3 == 0, strings.Split("abcd"[:i%5], "")})
+	}
+	var out bytes.Buffer
+	must(t, parquet.Write(&out, rows, options...))
+	return out.Bytes()
+}
+
+func TestEveryCodecAndVersionOfPageIsRead(t *testing.T) {
+	want, _ := converted(t, writeFile(t, "a.parquet", string(encodedFile(t, 700))), Options{})
+	for _, codec := range []compress.Codec{&parquet.Uncompressed, &parquet.Snappy, &parquet.Gzip, &parquet.Brotli, &parquet.Zstd, &parquet.Lz4Raw} {
+		for version := 1; version <= 2; version++ {
+			file := encodedFile(t, 700, parquet.Compression(codec), parquet.DataPageVersion(version), parquet.PageBufferSize(1024), parquet.MaxRowsPerRowGroup(400))
+			got, _ := converted(t, writeFile(t, "a.parquet", string(file)), Options{})
+			wantRecords(t, got, want...)
+		}
+	}
+}
+
+// overwritePage replaces the start of a column's first page of data, and drops its checksum, as many writers do.
+func overwritePage(t *testing.T, data []byte, column int, start []byte) string {
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	must(t, err)
+	page := data[file.Metadata().RowGroups[0].Columns[column].MetaData.DataPageOffset:]
+	var h format.PageHeader
+	n, err := readThrift(bytes.NewReader(page), 0, int64(len(page)), &h)
+	must(t, err)
+	body, sum := page[n:][:h.CompressedPageSize], binary.AppendVarint(nil, int64(h.CRC))
+	clear(body)
+	copy(body, start)
+	copy(page[bytes.Index(page[:n], sum):], strings.Repeat("\x80", len(sum)-1)+"\x00")
+	return string(data)
+}
+
+func refusedCheaply(t *testing.T, name, content, want string) {
+	t.Helper()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	refused(t, name, content, Options{}, want)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 150<<20 {
+		t.Errorf("%d bytes that are refused with %q took %d MiB", len(content), want, (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
+}
+
+func TestAPageCannotHoldMoreThanItClaims(t *testing.T) {
+	const many = 200_000_000
+	run, deltas := binary.AppendUvarint(nil, many<<1), binary.AppendUvarint([]byte{0x80, 1, 4}, many)
+	for column, start := range map[int][]byte{0: append([]byte{5}, run...), 1: deltas, 2: deltas, 5: append([]byte{6, 0, 0, 0}, run...)} {
+		refusedCheaply(t, "a.parquet", overwritePage(t, encodedFile(t, 30, parquet.DataPageVersion(1)), column, start), "more than it claims")
+	}
+}
+
+func TestAnLZ4PageThatCannotBeUnpackedIsRefused(t *testing.T) {
+	file := encodedFile(t, 30, parquet.DataPageVersion(1), parquet.Compression(&parquet.Lz4Raw))
+	refusedCheaply(t, "a.parquet", overwritePage(t, file, 0, []byte{0x0f, 0xff, 0xff}), "can't be unpacked")
+}

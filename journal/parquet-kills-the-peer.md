@@ -1,0 +1,16 @@
+# A small Parquet file killed the peer
+
+Covers `parquet-kills-the-peer`, `parquet-run-length-exhausts-memory`.
+
+**How it showed.** A damaged LZ4 page, or a run of 2^31 dictionary indexes in a file of 477 bytes, ended the serving peer for lack of memory.
+
+**Cause.** Only the sizes in pages' headers were checked, and the library goes by the pages' contents.
+
+**Fix.** Each page is first unpacked into a buffer of the size that it claims, whatever its codec. Its runs of levels, indexes and booleans and its lists of
+differences must have no more values than it claims. The pages that are open at once, the values in one row, the nesting of the schema and the footer's lists
+are bounded too, and fewer rows are read at once if they are large.
+
+**Test.** `TestAPageCannotHoldMoreThanItClaims` and `TestAnLZ4PageThatCannotBeUnpackedIsRefused` in `internal/dwc`. `TestEveryCodecAndVersionOfPageIsRead` shows
+that sound files pass.
+
+**Cost.** Every page is unpacked twice. A file whose row groups need over 384 MiB at once is refused.
