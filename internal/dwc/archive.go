@@ -268,13 +268,18 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 		}
 		width = max(width, len(headings))
 	}
-	cols := t.rename.columns(name, t.names(), sum)
+	cols, err := t.rename.columns(name, t.names(), sum)
+	if err != nil {
+		return err
+	}
 	link := cmp.Or(t.ID, t.CoreID, &metaField{})
 	var r row
 	return eachRow(split, width, t.HeaderLines > 0, sum, func(cells []string, at place) error {
 		r = row{at: at, link: toUTF8(link.of(cells)), fields: r.fields[:0]}
 		for i, col := range cols {
-			col.add(&r, t.Fields[i].of(cells), split.delimiter == ";", sum)
+			if err := col.add(&r, t.Fields[i].of(cells), split.delimiter == ";", sum); err != nil {
+				return err
+			}
 		}
 		return f(r)
 	})

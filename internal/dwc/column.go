@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/charmap"
+
+	"tidewater/internal/op"
 )
 
 // A table is a file of rows, in any format.
@@ -21,6 +23,7 @@ type row struct {
 	at     place
 	link   string // an archive's <id> or <coreid>, which joins its tables
 	fields object
+	size   int    // of the fields that its cells have made
 	idDate string // the nearest eventDate of its events, which goes into a made id even if the row keeps a date of its own
 }
 
@@ -54,12 +57,15 @@ func (r *renamer) lookup(name string) (to string, ok bool) {
 }
 
 // columns gives every heading a distinct field name that a record may have.
-func (r *renamer) columns(file string, headings []string, sum *Summary) []column {
+func (r *renamer) columns(file string, headings []string, sum *Summary) ([]column, error) {
 	cols := make([]column, len(headings))
-	taken := map[string]bool{}
+	taken, size := map[string]int{}, 0
 	for _, heading := range headings { // a mapped column wins its name
+		if size += len(heading); size > maxCell || len(headings) > maxFields {
+			return nil, op.BadInput("%s: its headings are too many, or too long", file)
+		}
 		if to := r.mapping[strings.TrimSpace(heading)]; to != "" {
-			taken[to] = true
+			taken[to] = 1
 		}
 	}
 	for i, heading := range headings {
@@ -74,10 +80,11 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) []column
 		}
 		cols[i] = column{name, kindOf(name)}
 	}
-	return cols
+	return cols, nil
 }
 
-func freeName(name string, index int, taken map[string]bool) string {
+// freeName notes in taken the last number that each name has been tried with.
+func freeName(name string, index int, taken map[string]int) string {
 	switch {
 	case name == "":
 		name = fmt.Sprintf("column%d", index+1)
@@ -85,10 +92,11 @@ func freeName(name string, index int, taken map[string]bool) string {
 		name = "source" + name
 	}
 	free := name
-	for n := 2; taken[free]; n++ {
-		free = fmt.Sprintf("%s_%d", name, n)
+	for taken[free] > 0 {
+		taken[name]++
+		free = fmt.Sprintf("%s_%d", name, taken[name])
 	}
-	taken[free] = true
+	taken[free] = 1
 	return free
 }
 
@@ -98,10 +106,12 @@ func hasColumn(cols []column, names ...string) bool {
 
 // add appends the cell to the row as this column's field, unless it is empty.
 // With decimalComma, "1,5" is a number.
-func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) {
+func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) error {
 	cell = strings.TrimSpace(cell)
 	if c.name == "" || cell == "" || cell == `\N` || cell == "NA" && c.kind != code {
-		return
+		return nil
+	} else if len(cell) > maxCell {
+		return tooLarge(r.at)
 	}
 	if !utf8.ValidString(cell) {
 		cell = toUTF8(cell)
@@ -111,7 +121,7 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) {
 	switch c.kind {
 	case numeric:
 		if cell == "NaN" {
-			return
+			return nil
 		}
 		// No coordinate reaches a thousand, so a comma in one is never a separator of thousands.
 		if value = number(cell, decimalComma || strings.HasPrefix(c.name, "decimalL")); value != "" {
@@ -135,6 +145,15 @@ func (c column) add(r *row, cell string, decimalComma bool, sum *Summary) {
 		value = quoted(cell)
 	}
 	r.fields = append(r.fields, field{c.name, value})
+	// A file can use one text in any number of cells, so its own size is no bound.
+	if r.size += len(c.name) + len(value); r.size > maxRow {
+		return tooLarge(r.at)
+	}
+	return nil
+}
+
+func tooLarge(at place) error {
+	return op.BadInput("%v: the record has too many bytes, and may have 1 MiB; --map COLUMN= leaves a column out", at)
 }
 
 // compact puts valid JSON on one line.

@@ -2,8 +2,11 @@ package dwc
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 
 	"tidewater"
 )
@@ -48,4 +51,38 @@ func TestADamagedZipIsReadRightOrRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATextThatIsUsedManyTimesTakesLittleMemory(t *testing.T) {
+	const uses = 200
+	text := strings.Repeat("a", 1<<20)
+	book := func(rows string) string {
+		return zipped(t, map[string]string{
+			workbookFile:                 `<workbook><sheets><sheet name="a" id="a"/></sheets></workbook>`,
+			"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Target="a.xml"/></Relationships>`,
+			"xl/sharedStrings.xml":       `<sst><si><t>` + text + `</t></si><si><t>occurrenceID</t></si></sst>`,
+			"xl/a.xml":                   `<worksheet>` + rows + `</worksheet>`,
+		})
+	}
+	long, short := `<row>`+strings.Repeat(`<c t="s"><v>0</v></c>`, uses)+`</row>`, `<row>`+strings.Repeat(`<c t="s"><v>1</v></c>`, uses)+`</row>`
+	refusedCheaply(t, "a.xlsx", book(short+long), "row 2: the record has too many bytes")
+	refusedCheaply(t, "a.xlsx", book(long), "headings")
+	refusedCheaply(t, "a.xlsx", book(strings.Repeat("<a>", 1000)), "nested too deeply")
+
+	core := `<archive><core rowType="Occurrence"><files><location>o.txt</location></files><id index="0"/>`
+	refusedCheaply(t, "a.zip", zipped(t, map[string]string{
+		"meta.xml": core + strings.Repeat(`<field index="1" term="x"/>`, uses) + `</core></archive>`, "o.txt": "1," + text + "\n",
+	}), "line 1: the record has too many bytes")
+	refusedCheaply(t, "a.zip", zipped(t, map[string]string{
+		"meta.xml": core + `</core><extension rowType="x"><files><location>x.txt</location></files><coreid index="0"/><field term="x" default="` + text + `"/></extension></archive>`,
+		"o.txt":    "1\n", "x.txt": strings.Repeat("1\n", uses),
+	}), "the record has too many bytes")
+
+	type tagged struct {
+		ID   string   `parquet:"occurrenceID"`
+		Tags []string `parquet:"tags,dict"`
+	}
+	var file strings.Builder
+	must(t, parquet.Write(&file, []tagged{{"a", slices.Repeat([]string{text}, uses)}}))
+	refusedCheaply(t, "a.parquet", file.String(), "row 1: the record has too many bytes")
 }

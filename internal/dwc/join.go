@@ -2,6 +2,7 @@ package dwc
 
 import (
 	"cmp"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strconv"
@@ -50,6 +51,7 @@ type join struct {
 
 	lineage   []event // of the last occurrence, which the next usually shares
 	lineageOf string
+	added     [1 << 12]int // to the lists whose keys hash alike, since one of them was measured
 }
 
 type event struct {
@@ -133,14 +135,25 @@ func (j *join) load() error {
 			if link, ok := strings.CutPrefix(owner, ownedByEvent); ok && !r.fields.has("eventID") {
 				r.fields = r.fields.set("eventID", quoted(link)) // says that the row is about more than this record
 			}
-			j.scratch.append(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",")
-			return j.scratch.err
+			return j.addToList(list(i, owner), string(r.fields.without(idField).appendJSON(nil))+",", r.at)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addToList refuses a list that no record could hold. To look at its length each time would take quadratic time.
+func (j *join) addToList(key, item string, at place) error {
+	j.scratch.append(key, item)
+	added := &j.added[crc32.ChecksumIEEE([]byte(key))%uint32(len(j.added))]
+	if *added += len(item); *added > maxCell {
+		if *added = 0; len(j.scratch.get(key)) > maxCell {
+			return tooLarge(at)
+		}
+	}
+	return j.scratch.err
 }
 
 func list(extension int, owner string) string { return listKey + strconv.Itoa(extension) + owner }
@@ -196,10 +209,14 @@ func (j *join) complete(r *row, owner, link string) error {
 		r.fields = inherit(r.fields, e.fields, generation > 0)
 		owners = append(owners, ownedByEvent+e.link)
 	}
+	size := 0
 	for i, x := range j.extensions {
 		var rows strings.Builder
 		for _, o := range owners {
-			rows.WriteString(j.scratch.get(list(i, o)))
+			n, _ := rows.WriteString(j.scratch.get(list(i, o)))
+			if size += n; size > maxRow {
+				return tooLarge(r.at)
+			}
 		}
 		if rows.Len() > 0 {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
@@ -239,12 +256,15 @@ func (j *join) trace(link string, at place) error {
 		return nil
 	}
 	j.lineage, j.lineageOf = j.lineage[:0], link
-	for link != "" {
+	for size := 0; link != ""; {
 		if len(j.lineage) == maxGenerations {
 			return op.BadInput("%v: the parentEventID of event %q leads round in a circle", at, link)
 		}
 		e := event{link: link}
 		if text := j.scratch.get(eventKey + link); text != "" {
+			if size += len(text); size > maxRow {
+				return tooLarge(at)
+			}
 			e.fields = parseObject(object{}, text)
 		}
 		j.lineage = append(j.lineage, e)
@@ -265,9 +285,10 @@ func inherit(o, from object, ancestor bool) object {
 	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
 	has[dateGroup] = o.has("eventDate") || !sameDate(o, from)
 	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
+	taken := o.names()
 	for _, f := range from {
 		identifies := slices.Contains([]string{"eventID", "parentEventID", "eventType", "type"}, f.name)
-		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && !o.has(f.name) {
+		if f.name != idField && f.name != "id" && !(ancestor && identifies) && !has[groupOf(f.name)] && !taken(f.name) {
 			o = append(o, f)
 		}
 	}

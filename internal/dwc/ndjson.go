@@ -133,7 +133,10 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		return op.BadInput("%v: not a JSON object in UTF-8; NDJSON has one whole record on each line", r.at)
 	}
 	all := parseObject(r.fields, line)
-	r.fields = all[:0]
+	if r.fields = all[:0]; len(all) > maxFields {
+		return tooLarge(r.at)
+	}
+	seen := make(map[string]bool, len(all))
 	for _, f := range all {
 		if to, ok := t.rename.lookup(f.name); ok {
 			if f.name = to; to == "" {
@@ -143,10 +146,10 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		if strings.HasPrefix(f.name, "_") {
 			return op.BadInput("%v: the name %q is reserved; rename it with --map %[2]s=NAME", r.at, f.name)
 		}
-		if r.fields.has(f.name) {
+		if seen[f.name] {
 			return op.BadInput("%v: the field %q comes twice", r.at, f.name)
 		}
-		r.fields = append(r.fields, f)
+		r.fields, seen[f.name] = append(r.fields, f), true
 	}
 	return nil
 }

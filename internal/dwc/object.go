@@ -127,3 +127,15 @@ func appendQuoted(dst []byte, s string) []byte {
 	}
 	return append(append(dst, s[start:]...), '"')
 }
+
+// names returns o.has, for asking about many names: it doesn't go through a long object each time.
+func (o object) names() func(name string) bool {
+	if len(o) < 256 {
+		return o.has
+	}
+	set := make(map[string]bool, len(o))
+	for _, f := range o {
+		set[f.name] = true
+	}
+	return func(name string) bool { return set[name] }
+}

@@ -1,6 +1,7 @@
 package dwc
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -58,7 +59,10 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	}
 	geo, _ := file.Lookup("geo")
 	geometry := slices.Index(names, geometryColumn(geo))
-	cols := t.rename.columns(t.file, names, sum)
+	cols, err := t.rename.columns(t.file, names, sum)
+	if err != nil {
+		return err
+	}
 	if err := t.check(t.file, cols); err != nil {
 		return err
 	}
@@ -68,20 +72,28 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 		r = row{at: at, fields: r.fields[:0]}
 		values.reset(flat)
 		for i, c := range top {
-			if i == geometry && c.Leaf() {
+			if i == geometry && c.Leaf() || cols[i].name == "" {
 				continue
 			}
 			// Text is read as in a CSV file, and so is what a standard term holds as another type.
 			switch value := values.field(c); {
-			case value == "null" || value == "[]" || cols[i].name == "":
+			case values.size > maxRow:
+				return tooLarge(at)
+			case value == "null" || value == "[]":
 			case value[0] == '"':
-				cols[i].add(&r, plain(value), false, sum)
+				if err := cols[i].add(&r, plain(value), false, sum); err != nil {
+					return err
+				}
 			default:
 				r.fields = append(r.fields, field{cols[i].name, value})
 			}
 		}
 		if geometry >= 0 && top[geometry].Leaf() && cols[geometry].name != "" {
-			r.fields = addGeometry(r.fields, values.take(top[geometry]).ByteArray())
+			shape := values.take(top[geometry]).ByteArray()
+			if len(shape) > maxRow {
+				return tooLarge(at)
+			}
+			r.fields = addGeometry(r.fields, shape)
 		}
 		return f(r)
 	})
@@ -122,9 +134,15 @@ func geometryColumn(geo string) string {
 	return name
 }
 
+const maxCollections = 1000
+
 // addGeometry fills in the position or the footprint, if the record has none.
 func addGeometry(o object, data []byte) object {
-	shape, err := wkb.Unmarshal(data)
+	// The library recurses into each collection, and makes room for members that it may not have.
+	shape, err := orb.Geometry(nil), wkb.ErrNotWKB
+	if bytes.Count(data, []byte("\x01\x07\x00\x00"))+bytes.Count(data, []byte("\x00\x00\x00\x07")) <= maxCollections {
+		shape, err = wkb.Unmarshal(data)
+	}
 	point, isPoint := shape.(orb.Point)
 	switch {
 	case len(data) == 0:
@@ -145,10 +163,11 @@ func addGeometry(o object, data []byte) object {
 // values, which lose the logical types and the order of fields.
 type assembler struct {
 	rest [][]parquet.Value // by leaf: the values not yet taken
+	size int               // of the row so far. One value of a dictionary may be in it any number of times
 }
 
 func (a *assembler) reset(flat parquet.Row) {
-	a.rest = a.rest[:0]
+	a.rest, a.size = a.rest[:0], 0
 	for _, values := range flat.Range {
 		a.rest = append(a.rest, values)
 	}
@@ -194,8 +213,17 @@ func (a *assembler) field(c *parquet.Column) string {
 }
 
 func (a *assembler) item(c *parquet.Column) string {
-	if c.Leaf() {
-		return scalar(a.take(c), c.Type().LogicalType())
+	if a.size += len(c.Name()); c.Leaf() {
+		v := a.take(c)
+		if kind := v.Kind(); (kind == parquet.ByteArray || kind == parquet.FixedLenByteArray) && len(v.ByteArray()) > maxCell {
+			a.size += maxRow
+		}
+		if a.size > maxRow {
+			return "null"
+		}
+		value := scalar(v, c.Type().LogicalType())
+		a.size += len(value)
+		return value
 	}
 	// A list is a group around a repeated group around its element; a map is
 	// one around repeated pairs.

@@ -10,9 +10,13 @@ import (
 	"tidewater/internal/op"
 )
 
-// maxRow bounds one row, so that an unclosed quote can't fill memory. It is
-// above the limit on a record, as columns may be left out.
-const maxRow = 4 << 20
+// These bound one row, so that neither an unclosed quote nor a file that unpacks a thousandfold
+// can fill memory. They are above the limits on a record, as columns may be left out.
+const (
+	maxRow    = 4 << 20
+	maxCell   = 4 << 20
+	maxFields = 1 << 18
+)
 
 // A dialect says how a text file is cut into cells.
 type dialect struct {
@@ -92,7 +96,7 @@ func (s *splitter) next() ([]string, place, error) {
 	}
 	start := s.at
 	s.cells, s.unclosed = s.cells[:0], false
-	for more := true; more; {
+	for more, size := true, 0; more; {
 		var cell string
 		if s.startsQuoted(rest) {
 			var err error
@@ -107,6 +111,9 @@ func (s *splitter) next() ([]string, place, error) {
 			s.unclosed = s.unclosed || s.lax && strings.HasPrefix(cell, s.quote) && s.closingQuote(cell[len(s.quote):]) < 0
 		}
 		s.cells = append(s.cells, cell)
+		if size += len(cell); size > maxRow || len(s.cells) > maxFields {
+			return nil, start, tooLarge(start)
+		}
 	}
 	return s.cells, start, nil
 }
@@ -148,7 +155,7 @@ func (s *splitter) quotedCell(text string) (cell, rest string, err error) {
 	end := s.closingQuote(text)
 	for ; end < 0; end = s.closingQuote(text) {
 		earlier.WriteString(text)
-		if text, err = s.line(); err == io.EOF || earlier.Len() > maxRow {
+		if text, err = s.line(); err == io.EOF || earlier.Len() > maxCell {
 			return "", "", op.BadInput("%v: a quote opens and never closes", start)
 		} else if err != nil {
 			return "", "", err

@@ -35,7 +35,10 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	} else if err != nil {
 		return err
 	}
-	cols := t.rename.columns(t.file, headings, sum)
+	cols, err := t.rename.columns(t.file, headings, sum)
+	if err != nil {
+		return err
+	}
 	if err := t.check(t.file, cols); err != nil {
 		return err
 	}
@@ -45,7 +48,9 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 		r = row{at: at, fields: r.fields[:0]}
 		for i, cell := range cells {
 			if i > 0 || !numbered || !allDigits(cell) {
-				cols[i].add(&r, cell, split.delimiter == ";", sum)
+				if err := cols[i].add(&r, cell, split.delimiter == ";", sum); err != nil {
+					return err
+				}
 			}
 		}
 		return f(r)

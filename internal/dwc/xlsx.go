@@ -124,7 +124,9 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		case cols == nil && slices.Contains(cells, noResult):
 			return refuseFormula(r.at, "a heading")
 		case cols == nil:
-			cols = t.rename.columns(t.file, cells, sum)
+			if cols, err = t.rename.columns(t.file, cells, sum); err != nil {
+				return err
+			}
 			numbered = hasRowNumbers(cols, cells)
 			return t.check(t.file, cols)
 		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
@@ -136,7 +138,9 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 				return refuseFormula(r.at, clip(cols[i].name, 80))
 			}
 			if i > 0 || !numbered || !allDigits(cell) {
-				cols[i].add(&r, cell, false, sum)
+				if err := cols[i].add(&r, cell, false, sum); err != nil {
+					return err
+				}
 			}
 		}
 		return f(r)
@@ -253,8 +257,8 @@ func eachElement[T any](t workbookTable, file, name string, f func(T) error) err
 	}
 	defer in.Close()
 	limited := &io.LimitedReader{R: in}
-	for d := xml.NewDecoder(limited); ; {
-		limited.N = maxRow // a longer element ends as bad XML
+	for d, depth := xml.NewDecoder(limited), 0; ; {
+		limited.N = maxCell // a longer element ends as bad XML
 		token, err := d.Token()
 		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
 			var element T
@@ -263,6 +267,12 @@ func eachElement[T any](t workbookTable, file, name string, f func(T) error) err
 					return err
 				}
 			}
+		} else if ok {
+			if depth++; depth > maxNesting { // the decoder holds every open element
+				err = errors.New("its elements are nested too deeply")
+			}
+		} else if _, ok := token.(xml.EndElement); ok {
+			depth--
 		}
 		if err == io.EOF {
 			return nil
