@@ -2,9 +2,12 @@ package index
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"tidewater/internal/op"
 	"tidewater/internal/record"
@@ -37,27 +40,55 @@ var (
 	placeholder = regexp.MustCompile(`^(?i:gen|spp?|cf|aff)\.`)
 	// Authorship may begin at any word with a bracket, a year, an initial, or a particle such as "van".
 	authorship = regexp.MustCompile(`^([(\[]|(1[789]|20)\d\d\b|\p{Lu}\pL*\.|(?i:(d'|(de|den|der|du|da|di|la|le|van|von) )))`)
-	// After a genus, a word is an author only if a year or a second author follows: "Gadus Morhua" is a species.
-	genusAuthor = regexp.MustCompile(`^(\p{Lu}\S* (&|et |\d{4})|\S+, ?\d{4})`)
-	// After a species, a capital is enough.
-	speciesAuthor = regexp.MustCompile(`^(\p{Lu}\S*\p{Ll}|\S+[,.]|\S+ (&|et |\d{4}))`)
+	// A word is an author if a second author, or a comma and a year, follows it; or if it is an initial.
+	namedAuthor = regexp.MustCompile(`^(\S+ (&|(?i:et) )|\S+, ?\d{4}|\pL\.)`)
+	// A year alone may follow an author or a name.
+	beforeYear = regexp.MustCompile(`^\S+ \d{4}`)
+	// After a species, a capital is enough. After a genus it is not: "Gadus Morhua" is a species.
+	speciesAuthor = regexp.MustCompile(`^(\p{Lu}\S*\p{Ll}|\S+[,.]|\S+ \d{4})`)
 )
+
+// wellKnownAuthors named much of the sea's life, and are often cited without a year. Names that honour them have other endings.
+var wellKnownAuthors = strings.Fields(`linnaeus linné linne lamarck cuvier valenciennes lacepède lacepede bleeker günther gunther
+	gmelin pallas fabricius müller muller montagu pennant risso rafinesque walbaum bloch forsskål forsskal leach sars krøyer kroyer
+	verrill dall sowerby reeve gray agassiz ehrenberg haeckel dana darwin lütken lutken malmgren mcintosh stimpson rathbun agardh kützing kutzing`)
 
 func parseTaxon(name string) (taxon, error) {
 	words := nameWords(name)
 	if len(words) == 0 {
 		return nil, op.BadInput("the taxon is empty; give a name, such as Gadidae")
 	}
+	const lookAhead = 3 // words, which is all that the patterns need
 	for i := 1; i < len(words); i++ {
-		rest, author := strings.Join(words[i:], " "), speciesAuthor
-		if i == 1 {
-			author = genusAuthor
-		}
-		if !placeholder.MatchString(rest) && (authorship.MatchString(rest) || author.MatchString(rest)) {
+		rest := strings.Join(words[i:min(i+lookAhead, len(words))], " ")
+		switch {
+		case placeholder.MatchString(rest):
+		case authorship.MatchString(rest), namedAuthor.MatchString(rest), slices.Contains(wellKnownAuthors, strings.ToLower(words[i])),
+			i > 1 && speciesAuthor.MatchString(rest),
+			beforeYear.MatchString(rest) && (isCapitalised(words[i]) || !isCapitalised(words[0])): // but "Gadus morhua 1758" shows by its case
 			return words[:i], nil
 		}
 	}
 	return words, nil
+}
+
+func isCapitalised(word string) bool {
+	first, _ := utf8.DecodeRuneInString(word)
+	return unicode.IsUpper(first) && word != strings.ToUpper(word)
+}
+
+// TaxonDoubts says how each of a filter's taxa was read whose last word may be an author's name as well as part of the taxon's.
+func TaxonDoubts(f Filter) (doubts []string) {
+	for _, name := range f.Taxon {
+		t, err := parseTaxon(name)
+		if err != nil || len(t) < 2 || len(t) < len(nameWords(name)) || slices.ContainsFunc(t, placeholder.MatchString) {
+			continue
+		}
+		if last := t[len(t)-1]; isCapitalised(last) || len(t) > 2 && !isCapitalised(t[0]) {
+			doubts = append(doubts, fmt.Sprintf("%q is read as part of the name %q; if it is the author, leave it out or add the year", last, strings.Join(t, " ")))
+		}
+	}
+	return doubts
 }
 
 func (t taxon) begins(name []byte) bool {
