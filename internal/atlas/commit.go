@@ -172,9 +172,10 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 	var block []record.Edit
 	var arena []byte
 	var done int64
+	var apart bool // the block must start a commit
 	flush := func() {
-		if len(drafts) == 0 || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
-			drafts = append(drafts, new(draft))
+		if len(drafts) == 0 || apart || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
+			drafts, apart = append(drafts, new(draft)), false
 		}
 		d, hash, full := drafts[len(drafts)-1], new(chunk.Hash), block
 		d.blocks, d.edits = append(d.blocks, hash), d.edits+uint64(len(full))
@@ -185,7 +186,7 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		block, arena, done = make([]record.Edit, 0, len(full)), nil, done+int64(len(full))
 		op.Report(ctx, op.Progress{Stage: "saving", Unit: "records", Done: done, Total: in.edits})
 	}
-	err := in.each(func(e record.Edit) error {
+	add := func(e record.Edit) error {
 		if len(arena)+e.Size() > blockBytes && len(block) > 0 {
 			if flush(); workCtx.Err() != nil {
 				return context.Cause(workCtx)
@@ -199,6 +200,21 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		e, err := record.DecodeEdit(arena[start:])
 		block = append(block, e)
 		return err
+	}
+	err := in.each(func(e record.Edit) error {
+		if !importing || e.TooLarge() == nil {
+			return add(e)
+		}
+		for i, part := range e.Split() {
+			if i > 0 { // a commit has one edit of a record
+				flush()
+				apart = true
+			}
+			if err := add(part); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		flush()

@@ -102,6 +102,7 @@ type importer struct {
 
 	view    func() (*view, error) // of the head
 	blind   atomic.Bool           // records are out of reach
+	large   sync.Map              // line → the error of a record that is more than one edit may write
 	authors sync.Map              // writer → func() (own bool, err error)
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
@@ -305,6 +306,9 @@ func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 
 // decide counts a row, amends its line, and notes its entry in the log. The caller holds mu.
 func (m *importer) decide(r *importRow) (err error) {
+	if err := m.checkLarge(r); err != nil {
+		return err
+	}
 	id, entry := index.ID(r.key), importEntry{flags: entryHeld, digest: r.digest, writer: r.before.writer}
 	if r.surplus {
 		// A delete leaves no conflict, so it must be sure to hide nothing of another member's.
@@ -333,6 +337,21 @@ func (m *importer) decide(r *importRow) (err error) {
 	}
 	var buf [importEntrySize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
+}
+
+// checkLarge lets a record that merges have made too large for one edit be restored, where there is none.
+// Patches write most of it, and those would replace others' values without a conflict.
+func (m *importer) checkLarge(r *importRow) error {
+	large, ok := m.large.Load(r.line)
+	switch {
+	case !ok || r.surplus || r.same || m.Replace:
+		return nil
+	case r.unchecked:
+		return op.Unreachable("line %d: %v, unless it is known to be new; import it with a station in reach", r.line, large)
+	case r.live || r.others || r.before.exists():
+		return op.BadInput("line %d: %w, unless it is new or you give --replace", r.line, large.(error))
+	}
+	return nil
 }
 
 func (m *importer) count(r *importRow) {

@@ -45,9 +45,14 @@ func (m *importer) parse(p *lineParser, line uint64, text []byte) (record.Edit, 
 		text = text[len(RepeatPrefix)-1:]
 		text[0] = '{'
 	}
-	e, err := p.Doc(text)
+	e, err := p.LargeDoc(text)
 	if err != nil {
 		return e, err
+	}
+	if len(text) > record.MaxSize {
+		if err := e.TooLarge(); err != nil {
+			m.large.Store(line, err)
+		}
 	}
 	if !m.Replace {
 		e.Op = record.Import

@@ -20,7 +20,8 @@ import (
 
 const (
 	pieceBytes   = 512 << 10
-	maxLineBytes = 8 * record.MaxSize // a record, with room for whitespace
+	maxLineBytes = 2 * record.MaxShown // a merged record, with room for whitespace
+	longPiece    = 4 * record.MaxSize  // one that is parsed alone
 )
 
 // A parseFunc returns the edit of a line, and leaves in p the key and row under which to sort it.
@@ -147,7 +148,7 @@ func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc) error {
 	var parsed atomic.Int64
 	pieces := make(chan piece)
 	g, workCtx := errgroup.WithContext(ctx)
-	worker := func() (err error) {
+	worker := func(pieces <-chan piece) (err error) {
 		p := pieceParser{parse: parse, pieces: in.pieces.NewWriter(), byID: in.byID.NewWriter()}
 		defer func() { err = cmp.Or(err, p.pieces.Close(), p.byID.Close()) }()
 		for next := range pieces {
@@ -161,9 +162,15 @@ func (in *input) read(ctx context.Context, r io.Reader, parse parseFunc) error {
 	}
 	workers := 0
 	err := cutLines(r, func(before uint64, text []byte) error {
+		if len(text) > longPiece { // or every worker would keep buffers of that size
+			alone := make(chan piece, 1)
+			alone <- piece{before, text}
+			close(alone)
+			return cmp.Or(worker(alone), bad.get())
+		}
 		if workers < op.Workers() {
 			workers++
-			g.Go(worker)
+			g.Go(func() error { return worker(pieces) })
 		}
 		select {
 		case pieces <- piece{before, text}:
@@ -219,7 +226,7 @@ func cutLines(r io.Reader, f func(before uint64, text []byte) error) error {
 	var before uint64
 	var rest []byte
 	for size := 2 << 10; ; size = min(8*size, pieceBytes) {
-		buf := append(make([]byte, 0, len(rest)+size), rest...)
+		buf := append(make([]byte, 0, len(rest)+max(size, len(rest)/2)), rest...)
 		var readErr error
 		for len(buf) < cap(buf) && readErr == nil {
 			var n int

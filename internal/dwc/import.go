@@ -15,6 +15,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // The limits of a record, checked here so that the error can name the row.
@@ -284,7 +285,7 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 		return op.BadInput("%v: the id has %d bytes, and may have %d", r.at, len(id), maxID)
 	}
 	fields := r.fields.set(idField, quoted(toUTF8(id)))
-	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord {
+	if rw.line = fields.appendJSON(rw.line[:0]); len(rw.line) > maxRecord && !restorable(fields, id) {
 		return op.BadInput("%v: the record has %d bytes, and may have 1 MiB; --map COLUMN= leaves a column out", r.at, len(rw.line))
 	}
 	if rw.ids.options.sample && len(rw.sum.Sample) < sampleSize {
@@ -303,6 +304,18 @@ func (rw *recordWriter) write(r row, id string, repeat bool) error {
 	}
 	_, err := rw.w.Write(rw.line)
 	return err
+}
+
+// restorable reports whether a record that is too large for one edit could have been merged from several.
+func restorable(fields object, id string) bool {
+	size := 0
+	for _, f := range fields {
+		if size += len(f.name) + len(f.value); size > record.MaxShown+maxRecord || len(f.value) > maxRecord/2 &&
+			len(object{{idField, quoted(id)}, f}.appendJSON(nil)) > maxRecord {
+			return false
+		}
+	}
+	return true
 }
 
 // madeDate returns the eventDate to give a record that lacks one, if any. A record

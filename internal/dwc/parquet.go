@@ -71,13 +71,16 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	return eachParquetRow(file, batch, &at, func(flat parquet.Row) error {
 		r = row{at: at, fields: r.fields[:0]}
 		values.reset(flat)
+		size := 0
 		for i, c := range top {
 			if i == geometry && c.Leaf() || cols[i].name == "" {
 				continue
 			}
 			// Text is read as in a CSV file, and so is what a standard term holds as another type.
-			switch value := values.field(c); {
-			case values.size > maxRow:
+			values.size = 0
+			value := values.field(c)
+			switch size += values.size; {
+			case values.size > maxCell || size > maxRow:
 				return tooLarge(at)
 			case value == "null" || value == "[]":
 			case value[0] == '"':
@@ -163,11 +166,11 @@ func addGeometry(o object, data []byte) object {
 // values, which lose the logical types and the order of fields.
 type assembler struct {
 	rest [][]parquet.Value // by leaf: the values not yet taken
-	size int               // of the row so far. One value of a dictionary may be in it any number of times
+	size int               // of the field so far. One value of a dictionary may be in it any number of times
 }
 
 func (a *assembler) reset(flat parquet.Row) {
-	a.rest, a.size = a.rest[:0], 0
+	a.rest = a.rest[:0]
 	for _, values := range flat.Range {
 		a.rest = append(a.rest, values)
 	}
@@ -216,9 +219,9 @@ func (a *assembler) item(c *parquet.Column) string {
 	if a.size += len(c.Name()); c.Leaf() {
 		v := a.take(c)
 		if kind := v.Kind(); (kind == parquet.ByteArray || kind == parquet.FixedLenByteArray) && len(v.ByteArray()) > maxCell {
-			a.size += maxRow
+			a.size += len(v.ByteArray())
 		}
-		if a.size > maxRow {
+		if a.size > maxCell {
 			return "null"
 		}
 		value := scalar(v, c.Type().LogicalType())

@@ -8,12 +8,13 @@ import (
 	"strings"
 
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // These bound one row, so that neither an unclosed quote nor a file that unpacks a thousandfold
 // can fill memory. They are above the limits on a record, as columns may be left out.
 const (
-	maxRow    = 4 << 20
+	maxRow    = 2 * record.MaxShown // as CSV doubles quotes
 	maxCell   = 4 << 20
 	maxFields = 1 << 18
 )

@@ -129,10 +129,11 @@ func checkID(id []byte) error {
 	return nil
 }
 
+// No stored byte grows to this many in JSON, so most edits need no count.
+const maxGrowth = 32
+
 // checkSize measures the edit as a compact record, with unset fields as null.
 func (e Edit) checkSize() error {
-	// No stored byte grows to this many in JSON, so most edits need no count.
-	const maxGrowth = 32
 	if (len(e.ID)+len(e.Fields))*maxGrowth < MaxSize {
 		return nil
 	}

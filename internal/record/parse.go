@@ -17,6 +17,7 @@ type Parser struct {
 	order   []int   // indexes of given, by name; kept, as the next line is usually alike
 	scratch []byte  // decoded names and ids, and compacted values
 	fields  []byte
+	large   bool // leave the size to LargeDoc
 }
 
 type given struct {
@@ -271,7 +272,7 @@ func (p *Parser) finish(o Op, id []byte) (Edit, error) {
 	}
 	e := Edit{Op: o, ID: id, Fields: p.fields}
 	// An edit can be longer than its line only by the ":null" of each unset name.
-	if len(p.in)+len(p.given)*len(":null") > MaxSize {
+	if !p.large && len(p.in)+len(p.given)*len(":null") > MaxSize {
 		if err := e.checkSize(); err != nil {
 			return Edit{}, err
 		}
