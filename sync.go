@@ -100,7 +100,10 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	case err != nil:
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
-		if result, err = p.portCall(ctx, caller, peer.ID); err == nil {
+		if result, err = p.portCall(ctx, caller, peer.ID); err == nil && result.Settled {
+			result, err = p.finishImports(ctx, caller, peer.ID, result)
+		}
+		if err == nil {
 			finish()
 			p.claimTags(ctx)
 			p.noteVersions()
@@ -178,6 +181,20 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
+}
+
+// finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
+func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
+	w, err := p.db.RemoveSpareCopies(ctx)
+	if err != nil || w.Root.IsZero() {
+		return first, err
+	}
+	caller.Prefetcher = nil // it serves one call
+	result, err := p.portCall(ctx, caller, station)
+	result.Commits, result.Edits = result.Commits+first.Commits, result.Edits+first.Edits
+	result.Conflicts, result.ConflictIDs = result.Conflicts+first.Conflicts, append(first.ConflictIDs, result.ConflictIDs...)
+	result.ConflictIDs = result.ConflictIDs[:min(len(result.ConflictIDs), 100)]
+	return result, err
 }
 
 // syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.

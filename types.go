@@ -156,7 +156,7 @@ type ImportResult struct {
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
-	// NotRemoved counts such records that were out of reach. The next import removes them.
+	// NotRemoved counts such records that were out of reach. The next sync with a station removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
 }
 
@@ -165,7 +165,7 @@ type ImportCounts struct {
 	New       int64 `json:"new"`
 	Changed   int64 `json:"changed"`
 	Unchanged int64 `json:"unchanged"` // shown already, or as this peer last imported them
-	Contested int64 `json:"contested"` // changed where other members have written: any differences are conflicts
+	Contested int64 `json:"contested"` // changed where another member has written, or this one has edited: any differences are conflicts
 }
 
 // Conflict is one field of one record with differing concurrent values. A

@@ -33,9 +33,10 @@ all of them or none. A summary on stderr says which records lack a usable place 
 date, and what else was odd.
 
 Rows that you have imported before are left out, and corrected ones replace your
-earlier import. If another member has a different record with the same id, the
-import is refused; at sea, where that can't be seen, the differences become
-conflicts. docs/formats.md has the details.`,
+earlier import. Where anyone has edited the record since, the differences become
+conflicts. If another member has a different record with the same id, the import is
+refused; at sea, where that can't be seen, the differences become conflicts too.
+docs/formats.md has the details.`,
 		Example: `  tidewater import dwca-nsbs-v1.6.zip
   tidewater import occurrence.csv --events event.csv --dry-run
   tidewater import log.csv --dataset skua-2025 --map species=scientificName --map lat=decimalLatitude`,
@@ -109,17 +110,17 @@ func describeImport(r tidewater.ImportResult, how tidewater.ImportOptions) strin
 	} else {
 		text += fmt.Sprintf(": %s new, %s changed, %s unchanged.", humanize.Comma(r.New), humanize.Comma(r.Changed), humanize.Comma(r.Unchanged))
 		if r.Contested > 0 {
-			text += fmt.Sprintf("\nOther members have written to %s of the changed. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
+			text += fmt.Sprintf("\nOther members have written to %s of the changed, or you have edited them. The differences become conflicts: see `tidewater conflicts`.", humanize.Comma(r.Contested))
 		}
 		if r.Unchanged > 0 && !how.Replace {
-			text += "\nEdits and deletions since a row was last imported stay; --replace would undo them."
+			text += "\nEdits and deletions since an unchanged row was last imported stay; --replace would undo them."
 		}
 	}
 	if r.Removed > 0 {
 		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before, which deletes %s.", count(r.Removed, "record"))
 	}
 	if r.NotRemoved > 0 {
-		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. To delete %s, import it again with a station in reach, or give --replace.", count(r.NotRemoved, "record"))
+		text += fmt.Sprintf("\nThe file has fewer copies of some rows than before. The next sync with a station deletes %s, unless edited; --replace would do so now.", count(r.NotRemoved, "record"))
 	}
 	return text
 }

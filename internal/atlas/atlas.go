@@ -95,6 +95,7 @@ type state struct {
 	Head    history.Version
 	Carried []history.Tip // aboard, but not readable over the head's base; a forked writer may have several
 	Own     own
+	Imports own          `cbor:",omitzero"` // the same for imports, which have a writer to themselves
 	Earlier []chunk.Hash // top trees of the last few bases, whose leaves the cache may hold
 }
 

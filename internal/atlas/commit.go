@@ -113,14 +113,18 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
-	run, err := db.startRun(ctx, parent)
+	last := db.state.Own
+	if m != nil {
+		last = m.lastCommit()
+	}
+	run, err := db.startRunAfter(ctx, parent, last)
 	if err != nil {
 		return chunk.Hash{}, err
 	}
 	var b chunk.Batch
 	var drafts []*draft
 	g, workCtx := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil); return err })
+	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil && !m.undoing); return err })
 	if m != nil {
 		g.Go(func() error { return m.updateLog(workCtx, &b, run.Writer()) })
 	}
@@ -143,6 +147,12 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		run.First, run.Prev, run.Parent = tip.Seq+1, tip.Hash, parent.With(tip)
 	}
 	next, err := db.withCommit(ctx, parent, run.Nonce, tip)
+	if m != nil {
+		if !m.undoing {
+			next.Imports = next.Own
+		}
+		next.Own = db.state.Own
+	}
 	if err == nil {
 		err = db.save(&b, next)
 	}

@@ -197,5 +197,6 @@ func (db *DB) checkBranches(ctx context.Context, root history.Root, held []histo
 	}
 	// The next commit starts a new writer, or this one might add to its branch as fast as that is handed over.
 	db.continuity.claim(db.state.Own.Tip)
+	db.continuity.claim(db.state.Imports.Tip)
 	return fmt.Errorf("root %s %w of writer %s than this peer does; sync again", root.Hash.Short(), ErrForked, astray[0].Writer)
 }

@@ -31,6 +31,9 @@ import (
 // their records. And every other row is written as a record.Import, which turns
 // other members' values into conflicts. Looking records up, where that can be
 // done, only adds to this: it counts, saves writes, and refuses an id that is taken.
+//
+// A record.Import replaces values by their writer. So imports have a writer that makes
+// nothing else, and the member's own edits become conflicts just as another's do.
 
 // importTimeout is how long an import waits for records before it goes on without them.
 const importTimeout = 3 * time.Second
@@ -47,7 +50,7 @@ type Imported struct {
 	Written
 	New, Changed, Unchanged int64
 	Unchecked               int64 // written without reaching the record
-	Contested               int64 // changed, and other members have values there
+	Contested               int64 // changed, and the record has values that no import of this member wrote
 	Removed                 int64 // copies that the input no longer has
 	NotRemoved              int64 // those that were out of reach
 }
@@ -58,13 +61,53 @@ func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (I
 	if err := db.mayWrite(o.Message); err != nil && !o.DryRun {
 		return Imported{}, err
 	}
-	m := &importer{db: db, ImportOptions: o, in: newInput(db.cfg.Space), entries: db.cfg.Space.NewSet()}
-	m.credit, _ = credit.Parse(o.Message)
-	defer m.in.close()
-	defer m.entries.Close()
+	m := db.newImporter(o)
+	defer m.close()
 	if err := m.in.read(ctx, records, m.parse); err != nil {
 		return Imported{}, err
 	}
+	return m.run(ctx, m.eachBatch)
+}
+
+// RemoveSpareCopies deletes the records of those copies of rows that earlier imports
+// had to leave, as far as they are in reach now and nobody has edited them.
+func (db *DB) RemoveSpareCopies(ctx context.Context) (Imported, error) {
+	if _, some, err := db.store.Meta(spareCopiesKey); err != nil || !some {
+		return Imported{}, err
+	}
+	m := db.newImporter(ImportOptions{Message: "Remove the copies of rows that an import at sea no longer had"})
+	defer m.close()
+	m.sweeping = true
+	return m.run(ctx, m.eachSpare)
+}
+
+// A rowSource passes batches of rows to check.
+type rowSource func(ctx context.Context, check func([]importRow)) error
+
+func (db *DB) newImporter(o ImportOptions) *importer {
+	m := &importer{db: db, ImportOptions: o, in: newInput(db.cfg.Space), entries: db.cfg.Space.NewSet(), replaced: db.cfg.Space.NewSet()}
+	m.credit, _ = credit.Parse(o.Message)
+	return m
+}
+
+func (m *importer) close() {
+	m.in.close()
+	m.entries.Close()
+	m.replaced.Close()
+}
+
+// lastCommit returns the commit whose writer is to go on. A revert restores
+// values that no later import may replace unasked, so it has a writer of its own.
+func (m *importer) lastCommit() own {
+	if m.undoing {
+		return own{}
+	}
+	return m.db.state.Imports
+}
+
+// run decides the rows, and commits those that count.
+func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
+	db := m.db
 	ctx, err := db.writeMu.Take(ctx)
 	if err != nil {
 		return Imported{}, err
@@ -75,18 +118,23 @@ func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (I
 		return Imported{}, err
 	}
 	m.sum.Lines = m.in.byID.Rows()
-	switch err = m.plan(ctx); {
-	case err != nil || o.DryRun:
+	switch err = m.plan(ctx, rows); {
+	case err != nil || m.DryRun:
 	case m.sum.Edits > 0:
 		m.in.edits = m.sum.Edits
 		if err = askFirst(ctx, db, db.state.Head, m.in); err == nil {
-			m.sum.Root, err = db.commitLarge(ctx, db.state.Head, o.Message, m.in, m)
+			m.sum.Root, err = db.commitLarge(ctx, db.state.Head, m.Message, m.in, m)
 		}
 	case m.entries.Rows() > 0:
 		var b chunk.Batch
 		if err = m.updateLog(ctx, &b, record.Writer{}); err == nil {
 			err = db.persist(&b)
 		}
+	}
+	if err == nil && m.sweeping && m.sum.NotRemoved == 0 {
+		var b chunk.Batch
+		b.Delete(spareCopiesKey)
+		_ = db.store.Apply(&b) // else the log is merely read once more
 	}
 	return m.sum, err
 }
@@ -99,6 +147,10 @@ type importer struct {
 	log     importLog
 	credit  credit.Credit
 	entries *sheet.Set // id → its new entry in the log
+	// replaced maps a line to its id and its record's fields, where those are what a put left of the earlier import.
+	replaced *sheet.Set
+	sweeping bool // its rows are the log's spare copies
+	undoing  bool // it only brings the log's new entries to the revert of an import
 
 	view    func() (*view, error) // of the head
 	blind   atomic.Bool           // records are out of reach
@@ -107,11 +159,12 @@ type importer struct {
 
 	mu                           sync.Mutex // guards what follows, and the input's size
 	amends, removals, newEntries *sheet.Writer
+	newReplaced                  *sheet.Writer
 	sum                          Imported
 }
 
 // plan amends the input to the edits to commit, and gathers the log's new entries.
-func (m *importer) plan(ctx context.Context) error {
+func (m *importer) plan(ctx context.Context, each rowSource) error {
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
@@ -123,14 +176,69 @@ func (m *importer) plan(ctx context.Context) error {
 		return opened, err
 	})
 	m.amends, m.removals, m.newEntries = m.in.amends.NewWriter(), m.in.pieces.NewWriter(), m.entries.NewWriter()
+	m.newReplaced = m.replaced.NewWriter()
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(min(op.Workers(), maxCheckers))
-	err := m.eachBatch(checkCtx, func(rows []importRow) {
+	err := each(checkCtx, func(rows []importRow) {
 		checks.Go(func() error { return m.check(checkCtx, rows) })
 	})
-	err = cmp.Or(checks.Wait(), err, m.amends.Close(), m.removals.Close(), m.newEntries.Close())
+	err = cmp.Or(checks.Wait(), err, m.amends.Close(), m.removals.Close(), m.newEntries.Close(), m.newReplaced.Close())
 	if m.in.byID.Close(); opened != nil {
 		opened.close()
+	}
+	if err != nil || m.replaced.Rows() == 0 {
+		return err
+	}
+	return m.checkRemovedFields()
+}
+
+// checkRemovedFields refuses a row that may bring back a field which a put has removed.
+// A put stores nothing for such a field, so there is nothing for the row to conflict with.
+func (m *importer) checkRemovedFields() error {
+	it := m.replaced.Read(nil, nil)
+	defer it.Close()
+	more := it.Next()
+	err := m.in.each(func(e record.Edit) error {
+		if !more {
+			return nil
+		}
+		now, err := record.DecodeEdit(it.Value())
+		if err != nil || !bytes.Equal(now.ID, e.ID) {
+			return err
+		}
+		has := map[string]bool{}
+		for field := record.Iterate(now.Fields); field.Next(); {
+			has[string(field.Name)] = true
+		}
+		fields, _ := record.CutReplaced(e.Fields)
+		for field := record.Iterate(fields); field.Next(); {
+			if !has[string(field.Name)] {
+				return op.BadInput("record %q has been replaced since you imported it, by one without %q, so nothing was imported; "+
+					"patch that field to set or unset it, and import again; to overwrite all edits, give --replace", e.ID, field.Name.String())
+			}
+		}
+		more = it.Next()
+		return nil
+	})
+	return cmp.Or(err, it.Err())
+}
+
+// eachSpare passes on the log's spare copies, as surplus rows.
+func (m *importer) eachSpare(ctx context.Context, check func([]importRow)) error {
+	var batch []importRow
+	err := prolly.Scan(ctx, m.db.store, history.Tree(m.log.root), prolly.Spans{{}}, func(id, value []byte) error {
+		if e := readImportEntry(value); e.flags&entrySpare != 0 {
+			batch = append(batch, importRow{key: index.DocKey(nil, id), digest: e.digest, before: e, repeat: e.flags&entryRepeat != 0, surplus: true})
+		}
+		if len(batch) == lookupKeys {
+			check(batch)
+			batch = nil
+		}
+		return nil
+	})
+	check(batch)
+	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
+		return nil
 	}
 	return err
 }
@@ -238,17 +346,32 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	if state == nil || r.same || m.Replace {
 		return nil
 	}
+	var dots []record.Dot
+	state.Dots(func(d record.Dot) { dots = append(dots, d) })
+	held := r.before.flags&entryHeld != 0
+	// No edit can be lost if the record is still the row that was last imported. Of a row that
+	// the log doesn't hold, the member's own record is replaced unless it has been edited.
+	unedited := !held && (!r.live || len(dots) == 1 && !r.before.exists()) ||
+		held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest
 	r.others = state.Crowded() // a summary lists only one of its dots
-	state.Dots(func(d record.Dot) {
-		if err != nil || d.Writer == r.before.writer || slices.Contains(r.own, d.Writer) {
-			return
+	replaceable := append(r.before.replaceable(), m.db.state.Imports.Tip.Writer)
+	for _, d := range dots {
+		own := slices.Contains(replaceable, d.Writer)
+		if !own {
+			if own, err = m.isOwn(ctx, d); err != nil {
+				break
+			}
+			r.others, r.edited = r.others || !own, r.edited || own && !unedited
+			own = own && unedited
 		}
-		var own bool
-		if own, err = m.isOwn(ctx, d); own && len(r.own) < record.MaxReplaced-1 {
+		if own && !slices.Contains(r.own, d.Writer) && len(r.own) < record.MaxReplaced-2 {
 			r.own = append(r.own, d.Writer)
 		}
-		r.others = r.others || !own
-	})
+	}
+	if held && !unedited && (r.others || r.edited) && !r.before.remainsAmong(dots) {
+		_, fields := state.Cut()
+		r.fields = append([]byte{}, fields...)
+	}
 	if errors.Is(err, op.ErrUnreachable) {
 		m.blind.Store(true)
 		r.unchecked = true
@@ -265,7 +388,8 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 func (m *importer) lacksCredit(ctx context.Context, state record.State) bool {
 	has := m.credit == credit.Credit{}
 	state.Dots(func(d record.Dot) {
-		if has {
+		// The journal's commits have no credit. To look them up would seal it, and so wait for the turn that the import holds.
+		if open := m.db.open; has || open != nil && d.Writer == open.info.Writer && d.Seq >= open.info.First {
 			return
 		}
 		answer, _ := m.credits.LoadOrStore(d, sync.OnceValue(func() bool {
@@ -305,33 +429,34 @@ func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 
 // decide counts a row, amends its line, and notes its entry in the log. The caller holds mu.
 func (m *importer) decide(r *importRow) (err error) {
-	id, entry := index.ID(r.key), importEntry{flags: entryHeld, digest: r.digest, writer: r.before.writer}
-	if r.surplus {
-		// A delete leaves no conflict, so it must be sure to hide nothing of another member's.
-		if r.unchecked && !m.Replace {
-			m.sum.NotRemoved++
-			return nil
-		} else if !r.unchecked && (r.others || !r.live) {
-			return nil
-		}
-		e := record.Edit{Op: record.Delete, ID: id}
-		entry.flags, r.size, m.sum.Removed = 0, e.Size(), m.sum.Removed+1
-		err = m.removals.Add(lineKey(afterLastLine+uint64(m.sum.Removed)), e.Append([]byte{0}))
-	} else {
-		m.count(r)
-		err = m.amend(r)
-	}
+	id, entry := index.ID(r.key), r.before
+	entry.flags, entry.digest = entry.flags&entryApart|entryHeld, r.digest
 	if r.repeat {
 		entry.flags |= entryRepeat
 	}
-	if !r.same {
-		entry.flags |= entryWritten
+	written := !r.same
+	switch {
+	case !r.surplus:
+		m.count(r)
+		if err = m.amend(r); written {
+			entry.flags |= entryWritten
+		}
+	case r.unchecked && !m.Replace: // a delete leaves no conflict, so it must be sure to hide nobody's edit
+		written, entry.flags, m.sum.NotRemoved = false, entry.flags|entrySpare, m.sum.NotRemoved+1
+	case !r.unchecked && (r.others || r.edited || !r.live):
+		written = false
+	default:
+		e := record.Edit{Op: record.Delete, ID: id}
+		entry.flags, r.size, m.sum.Removed = entry.flags&^entryHeld|entryUndone, e.Size(), m.sum.Removed+1
+		err = m.removals.Add(lineKey(afterLastLine+uint64(m.sum.Removed)), e.Append([]byte{0}))
+	}
+	if written {
 		m.sum.Edits, m.in.bytes = m.sum.Edits+1, m.in.bytes+int64(r.size)
 	}
 	if err != nil || entry == r.before {
 		return err
 	}
-	var buf [importEntrySize]byte
+	var buf [2 * importEntrySize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 
@@ -341,7 +466,7 @@ func (m *importer) count(r *importRow) {
 		m.sum.Unchanged++
 	case r.unchecked:
 		m.sum.Unchecked++
-	case r.others:
+	case r.others || r.edited:
 		m.sum.Changed, m.sum.Contested = m.sum.Changed+1, m.sum.Contested+1
 	case r.live:
 		m.sum.Changed++
@@ -355,8 +480,15 @@ func (m *importer) amend(r *importRow) error {
 	if r.same {
 		return m.amends.Add(lineKey(r.line), nil)
 	}
-	if r.before.writer != (record.Writer{}) && !m.Replace {
-		r.own = append(r.own, r.before.writer)
+	if r.fields != nil {
+		if err := m.newReplaced.Add(lineKey(r.line), record.Edit{Op: record.Patch, ID: index.ID(r.key), Fields: r.fields}.Append(nil)); err != nil {
+			return err
+		}
+	}
+	for _, w := range r.before.replaceable() {
+		if !m.Replace && !slices.Contains(r.own, w) {
+			r.own = append(r.own, w)
+		}
 	}
 	if len(r.own) == 0 && !r.moved {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -21,19 +22,27 @@ import (
 // importLogKey holds the hash of its root.
 const importLogKey = "imported"
 
+// spareCopiesKey is set while the log may have entries with entrySpare.
+const spareCopiesKey = "spare-copies"
+
 // An importEntry is what the log holds for one id. The zero value is no entry.
 type importEntry struct {
 	flags  byte
 	digest uint64        // of the row's fields
 	writer record.Writer // of the last import that wrote the record; zero if none had to
+	// undoer is the writer of a revert of that import, or of the removal of a spare copy. Like an import, it is replaced by the next.
+	undoer record.Writer
 }
 
 const (
 	entryHeld    = 1 << iota // the row has not been removed as a copy
 	entryRepeat              // the id was numbered
 	entryWritten             // never stored: the writer is that of the import under way
+	entryUndone              // never stored: so is the undoer
+	entryApart               // the writer makes only imports. Those of folder version 1 made edits too
+	entrySpare               // the row is a copy that is gone from its file, and its record was out of reach
 
-	importEntrySize = 1 + 8 + len(record.Writer{})
+	importEntrySize = 1 + 8 + len(record.Writer{}) // without an undoer
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
@@ -41,14 +50,36 @@ func (e importEntry) exists() bool { return e != importEntry{} }
 func (e importEntry) holds(digest uint64) bool { return e.flags&entryHeld != 0 && e.digest == digest }
 
 func (e importEntry) append(dst []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(dst, e.flags), e.digest), e.writer[:]...)
+	dst = append(binary.BigEndian.AppendUint64(append(dst, e.flags), e.digest), e.writer[:]...)
+	if e.undoer != (record.Writer{}) {
+		dst = append(dst, e.undoer[:]...)
+	}
+	return dst
+}
+
+// replaceable lists the writers that are known to have written nothing to the record but what the next import may replace.
+func (e importEntry) replaceable() (writers []record.Writer) {
+	if e.flags&entryApart != 0 {
+		writers = append(writers, e.writer)
+	}
+	if e.undoer != (record.Writer{}) {
+		writers = append(writers, e.undoer)
+	}
+	return writers
+}
+
+// remainsAmong reports whether a record with these dots is known to have a value of the entry's import, which a put would have removed.
+func (e importEntry) remainsAmong(dots []record.Dot) bool {
+	return slices.ContainsFunc(dots, func(d record.Dot) bool { return d.Writer == e.writer }) && (e.flags&entryApart != 0 || len(dots) > 1)
 }
 
 func readImportEntry(b []byte) importEntry {
-	if len(b) != importEntrySize {
+	if len(b) != importEntrySize && len(b) != importEntrySize+len(record.Writer{}) {
 		return importEntry{}
 	}
-	return importEntry{b[0], binary.BigEndian.Uint64(b[1:]), record.Writer(b[9:])}
+	e := importEntry{flags: b[0], digest: binary.BigEndian.Uint64(b[1:]), writer: record.Writer(b[9:])}
+	copy(e.undoer[:], b[importEntrySize:])
+	return e
 }
 
 // An importLog reads the log, from one goroutine. It holds the path to the last
@@ -124,6 +155,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, w record.Write
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	if m.sum.NotRemoved > 0 {
+		b.Set(spareCopiesKey, history.Marshal(true))
+	}
 	return err
 }
 
@@ -140,7 +174,10 @@ func (e *logEdits) Apply([]byte) ([]byte, error) {
 	}
 	entry := readImportEntry(rows[0])
 	if entry.flags&entryWritten != 0 {
-		entry.flags, entry.writer = entry.flags&^entryWritten, e.writer
+		entry.flags, entry.writer, entry.undoer = entry.flags&^entryWritten|entryApart, e.writer, record.Writer{}
+	}
+	if entry.flags&entryUndone != 0 {
+		entry.flags, entry.undoer = entry.flags&^entryUndone, e.writer
 	}
 	e.buf = entry.append(e.buf[:0])
 	return e.buf, nil

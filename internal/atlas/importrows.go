@@ -35,7 +35,10 @@ type importRow struct {
 	// What is known of its record.
 	unchecked, live, same bool
 	others                bool // members have values there
+	edited                bool // so has this member, by other means than an import
 	own                   []record.Writer
+	// fields are those of the record, if it has been replaced as a whole since the row was imported.
+	fields []byte
 }
 
 // parse is the parseFunc of an import. Like rows are sorted under one key, each with the rest of its id.

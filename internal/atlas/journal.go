@@ -109,8 +109,12 @@ func (db *DB) replayJournal(ctx context.Context) error {
 // startRun returns an empty run on parent: of this folder's writer if that is
 // safe, and otherwise of a new one. The caller holds writeMu, and has sealed.
 func (db *DB) startRun(ctx context.Context, parent history.Version) (history.Run, error) {
+	return db.startRunAfter(ctx, parent, db.state.Own)
+}
+
+// startRunAfter is startRun for the writer of any last commit. If there is none, the writer is new.
+func (db *DB) startRunAfter(ctx context.Context, parent history.Version, last own) (history.Run, error) {
 	run := history.Run{Author: db.cfg.Signer.PublicKey(), Parent: parent, First: 1}
-	last := db.state.Own
 	// The note is claimed even for a writer that ends here, so that notes don't pile up.
 	continues := last.Tip.Seq > 0 && db.continuity.claim(last.Tip)
 	for _, v := range []history.Version{parent, db.state.Head} {

@@ -211,7 +211,7 @@ func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []
 // EachConflict is State.Conflicts for a crowd, a value at a time: the values of a
 // field come together, the one that is shown first. Each is valid during its call.
 // In a crowded record, a field that the summary has no room for is a conflict even
-// with one value, and so is a field with a displaced value.
+// with one value. Its summary takes any displaced value for a conflict, so there may be none.
 func (c *Crowd) EachConflict(f func(field string, v record.Value) error) error {
 	state, err := c.State()
 	if err != nil || !state.HasConflict() {
@@ -245,7 +245,7 @@ func (c *Crowd) EachConflict(f func(field string, v record.Value) error) error {
 			if !bytes.Equal(next, name) {
 				break
 			}
-			differs = differs || !bytes.Equal(v.JSON, first.JSON) || crowded && v.Displaced
+			differs = differs || !bytes.Equal(v.JSON, first.JSON)
 		}
 		field := record.DeletedField
 		if name != nil {

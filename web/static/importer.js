@@ -78,7 +78,7 @@ const withoutFlags = text => text.replace(/ \([-`][^)]*\)|, unless --.*/g, '');
 
 function describe(r) {
   const parts = r.unchecked ? [`${r.unchecked} can't be compared with the atlas until a station is in reach`] : [`${r.new} new`, `${r.changed} changed`, `${r.unchanged} unchanged`];
-  if (r.contested) parts.push(`${r.contested} that others have written to, where differences become conflicts`);
+  if (r.contested) parts.push(`${r.contested} that you have edited or others have written to, where differences become conflicts`);
   if (r.removed) parts.push(`and ${r.removed} deleted, as the file has fewer copies of them`);
   return `${count(r.records, 'record')}: ${parts.join(', ')}.`;
 }

@@ -1,0 +1,116 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/credit"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+func TestReplacingWithACreditDoesNotWaitForItself(t *testing.T) {
+	p := newSea(t, 4).add()
+	p.commit(put("h", `"n":1`)) // which stays in the journal
+	done := make(chan Imported)
+	go func() {
+		done <- must(p.Import(ctx, lines(doc("h", `"n":1`)), ImportOptions{Replace: true, Message: credit.Credit{Licence: "CC0"}.Message("")}))
+	}()
+	select {
+	case w := <-done:
+		if w.Changed != 1 {
+			t.Errorf("it reports %+v", w)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the import never ends")
+	}
+}
+
+func TestACorrectedFileKeepsTheMembersOwnEditsAsConflicts(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		// No restart comes between the import and the edits, so one writer could make them all.
+		h.a.online(func() {
+			must(h.a.Import(ctx, lines(doc("h1", `"n":1,"x":1`), doc("h2", `"n":1`), doc("h3", `"n":1`)), ImportOptions{}))
+			h.a.commit(patch("h1", `"x":2,"y":2`), remove("h2"))
+		})
+		h.a.clock.Add(1)
+		file := []string{doc("h1", `"n":3,"x":1`), doc("h2", `"n":3`), doc("h3", `"n":3`)}
+		if w := h.bring(h.a, ImportOptions{}, file...); !h.atSea && w.Contested != 2 {
+			h.t.Errorf("it reports %+v", w)
+		}
+		h.shows(file, "h1.x 2 1", "h1.y 2 null", "h2._deleted true false")
+	})
+}
+
+func TestImportsKeepToOneWriterAndEditsToAnother(t *testing.T) {
+	p := newSea(t, 4).unstarted(vfs.NewMem())
+	p.cfg.NoteDir = t.TempDir()
+	check(t, p.start())
+	for n := range 3 {
+		must(p.Import(ctx, lines(doc("h", fmt.Sprint(`"n":`, n))), ImportOptions{}))
+		p.commit(put("other", ""))
+		p.restart()
+	}
+	if tips := p.Head().Tips; len(tips) != 2 {
+		t.Errorf("there are %d writers", len(tips))
+	}
+}
+
+func TestAnImportDoesNotBringBackWhatAPutRemoved(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"x":1`), doc("h2", `"n":1,"x":1`))
+	h.correct(put("h1", `"n":1`), patch("h2", `"n":2`))
+	file := []string{doc("h1", `"n":2,"x":1`), doc("h2", `"n":2,"x":1,"y":1`)}
+	if _, err := h.try(h.a, ImportOptions{}, file...); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), `without "x"`) || !h.a.Head().IsSettled() {
+		t.Errorf("the import gives %v", err)
+	}
+	h.correct(patch("h1", `"x":null`)) // as the refusal advises
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file, "h1.n 1 2", "h1.x null 1")
+}
+
+func TestSpareCopiesThatWereOutOfReachAreRemovedLater(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, likeRows("1 1 1 1")...)
+	h.a.online(func() { h.a.commit(patch("h#4", `"n":2`)) })
+	if w := h.bring(h.a, ImportOptions{}, likeRows("1 1")...); w.NotRemoved != 2 {
+		t.Errorf("at sea, it reports %+v", w)
+	}
+	for _, want := range []int64{1, 0} {
+		h.a.online(func() {
+			if w := must(h.a.RemoveSpareCopies(ctx)); w.Removed != want {
+				t.Errorf("in port, it reports %+v", w)
+			}
+		})
+		h.call(h.a)
+	}
+	h.shows(numbered("1 1 - 2"))
+}
+
+func TestEqualValuesOfACrowdedRecordAreNoConflict(t *testing.T) {
+	sea := newSea(t, 4)
+	station := sea.add()
+	large := doc("h", `"pad":"`+strings.Repeat("x", 900_000)+`"`)
+	station.commit(put("other", ""))
+	for range 6 {
+		boat := sea.add()
+		check(t, boat.Advance(ctx, station.settle()))
+		boat.offline.Store(true)
+		must(boat.Import(ctx, lines(large), ImportOptions{}))
+		boat.offline.Store(false)
+		station.settle(boat.Head())
+	}
+	if !must(station.Get(ctx, station.Head(), "h")).Crowded() {
+		t.Fatal("the record is not crowded")
+	}
+	check(t, station.EachConflict(ctx, station.Head(), "h", func(field string, _ record.Value) error {
+		return fmt.Errorf("%s is listed as a conflict", field)
+	}))
+}
