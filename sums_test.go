@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"tidewater/internal/link"
 )
@@ -30,20 +29,26 @@ func TestNoRootIsPublishedWithRowsMissing(t *testing.T) {
 			f := newFleet(t, 4, 8)
 			f.load(1000)
 			f.awaitCopies()
-			before, boat, loser := must(f.stations[0].Status(patient)).Base, f.join("boat"), f.stations[faulty]
+			boat, loser := f.join("boat"), f.stations[faulty]
 			lost := loser.loseRows()
 			boat.commit(puts(1000, 15_000)...)
-			eventually(t, "the boat was told why it waits", func() bool {
-				result, err := boat.Sync(WithTimeout(t.Context(), 2*time.Second), SyncOptions{Peer: f.stations[1].addr()})
-				if err == nil {
-					t.Fatalf("root %s was published, though %d streams of rows were lost", result.Root, lost.Load())
-				}
-				return strings.Contains(err.Error(), "the sums do not agree")
+			var result SyncResult
+			eventually(t, "the commit was settled without the faulty station", func() bool {
+				var err error
+				result, err = boat.Sync(patient, SyncOptions{Peer: f.stations[1].addr()})
+				return err == nil
 			})
+			if lost.Load() == 0 || f.total("tidewater_round_failures_total") == 0 {
+				t.Fatalf("%d streams of rows were lost, and no epoch failed", lost.Load())
+			}
+			// A root with rows missing would be this one, or its base.
+			if !f.stations[0].isRight(result.Root) {
+				t.Fatalf("root %s is not what its commits give", result.Root)
+			}
 			for _, s := range f.stations {
-				if head := must(s.Status(patient)).Base; head != before {
-					t.Fatalf("the head went from %s to %s", before, head)
-				}
+				eventually(t, "status named the station", func() bool {
+					return strings.Contains(strings.Join(must(s.Status(patient)).Waiting, "\n"), loser.x.Self.ID().String()+" is given no work, as the sums did not agree")
+				})
 			}
 			loser.restart()
 			loser.serve(ServeOptions{ManualSync: true})

@@ -23,8 +23,10 @@ import (
 // that messages leave in order, and must not block: its work gets a goroutine.
 type driver struct {
 	*Station
-	sequencer atomic.Pointer[member.ID] // that the station follows
-	stalled   atomic.Bool
+	sequencer  atomic.Pointer[member.ID] // that the station follows
+	stalled    atomic.Bool
+	passedOver atomic.Pointer[[]epoch.PassedOver] // by this station, as sequencer
+	disk       diskWatch
 
 	mu       sync.Mutex
 	machine  *shore.Machine // nil unless the station has been started
@@ -50,6 +52,7 @@ func (d *driver) start() {
 	d.x.Node.Handle(followMethod, d.serveFollow)
 	d.holds(d.custody.Checkpoint())
 	d.step(epoch.Tick{})
+	d.spawn(d.watchFitness)
 	d.spawn(func(ctx context.Context) {
 		ticker := time.NewTicker(epoch.TickInterval)
 		defer ticker.Stop()
@@ -114,12 +117,17 @@ func (d *driver) perform(action epoch.Action) {
 		d.dialled[a.To].close()
 		delete(d.dialled, a.To)
 	case epoch.SendUp:
+		if a.Report != nil && a.Report.Failure != nil {
+			d.disk.doubt()
+		}
 		d.dialled[a.To].post(func() (any, error) { return a.Up, nil })
 	case epoch.SendDown:
 		d.sendDown(a)
 	case epoch.CheckDisk:
 		d.answer(func(context.Context) epoch.Event {
-			_ = d.store.Sync() // which is free if nothing was written. Whoever wrote is told of an error
+			if d.store.Sync() != nil { // which is free if nothing was written
+				d.disk.doubt()
+			}
 			return epoch.DiskChecked{}
 		})
 
@@ -144,6 +152,7 @@ func (d *driver) perform(action epoch.Action) {
 	case epoch.Replayed:
 		d.replayed <- a
 	case epoch.Warn:
+		d.disk.doubt()
 		d.flights.CountFailure()
 		d.log.Warn(a.Text, "calls", a.Calls, "error", a.Why)
 

@@ -70,6 +70,9 @@ func (s *Station) Status(ctx context.Context) Status {
 			st.AllWhole = false
 		}
 	}
+	for _, p := range s.passedOverBy(st.Sequencer) {
+		wait("station %s is given no work, as %s", p.Station, p.Why)
+	}
 	for w, why := range s.inbox.Waiting() {
 		if why != "" {
 			wait("commits of writer %s: %s", w, why)

@@ -184,6 +184,9 @@ func (j *job) pull(a epoch.Pull) {
 				}
 			}
 		}
+		if holder.flaw == losesRows && holder != p {
+			rows = nil
+		}
 		for piece := range slices.Chunk(distinct(rows), 1+len(rows)/4) {
 			bytes := int(weightOf(piece)) * p.w.costs.rowBytes
 			for range bytes / p.w.costs.bytesPerSecond { // a long piece is seen to move
@@ -236,7 +239,7 @@ func (j *job) build(order *epoch.Order) {
 	if err != nil {
 		p.w.counts["job too early"]++
 		failure = &epoch.Failure{Kind: epoch.Early, Why: err.Error()}
-	} else if p.w.chance(p.w.noise.failed) {
+	} else if p.flaw == fullDisk || p.w.chance(p.w.noise.failed) {
 		p.w.counts["action failed"]++
 		failure = &epoch.Failure{Why: "the disk is full"}
 	}

@@ -111,7 +111,7 @@ func (e *end) carry() {
 			w.after(resendInterval, e.carry)
 			return
 		}
-	case far.at.process == nil || far.p != nil && far.p.dead:
+	case far.at.process == nil || far.p == nil && far.at.hiddenFrom(e.at) || far.p != nil && far.p.dead:
 		if e.stalled = true; back {
 			w.after(w.roundTrip(e.at, far.at)/2, e.reset)
 		}
@@ -194,5 +194,5 @@ func (p *process) request(to *station, bytes int, timeout time.Duration, serve f
 
 // inReach reports whether a request to a station would get an answer now.
 func (p *process) inReach(st *station) bool {
-	return st.process.running() && p.w.reaches(p.station, st) && p.w.reaches(st, p.station)
+	return st.process.running() && !st.hiddenFrom(p.station) && p.w.reaches(p.station, st) && p.w.reaches(st, p.station)
 }

@@ -108,7 +108,7 @@ func (p *process) onRoot(number epoch.Flight, root history.Root, cost time.Durat
 			case f.ended && p.w.chance(0.5):
 			case missing != nil:
 				p.step(answer("no station in reach has the base"))
-			case p.w.chance(p.w.noise.failed):
+			case p.flaw == fullDisk || p.w.chance(p.w.noise.failed):
 				p.w.counts["action failed"]++
 				p.step(answer("the disk is full"))
 			default:
@@ -121,8 +121,10 @@ func (p *process) onRoot(number epoch.Flight, root history.Root, cost time.Durat
 func (p *process) assemble(a epoch.Assemble, err string) epoch.Assembled {
 	m := p.w.model
 	if err == "" && a.Check != nil && !p.w.noSums {
-		err = m.check(a.Check)
-		p.w.noteSums(err)
+		if err = m.check(a.Check); err != "" {
+			p.w.noteSums(err)
+			return epoch.Assembled{Flight: a.Flight, Err: err, Wrong: true}
+		}
 	}
 	if err != "" {
 		return epoch.Assembled{Flight: a.Flight, Err: err}

@@ -22,6 +22,7 @@ type station struct {
 	gone    bool // for good, with its disk
 	slow    int  // how many times longer its work takes
 	hung    bool // its disk
+	flaw    flaw
 
 	items  map[*item]time.Duration // since when the disk has had each
 	heads  []history.Root
@@ -66,6 +67,9 @@ type process struct {
 	ballots map[uint64]func(quorum.Ballot)
 	votes   uint64
 	ready   bool
+	// What its machine has been told of flaws.
+	full      bool
+	unreached []member.ID
 
 	custody
 	searching map[*item]bool
@@ -157,6 +161,7 @@ func (st *station) unhang() {
 
 func (p *process) tick() {
 	p.watchStreams()
+	p.watchFlaws()
 	p.step(epoch.Tick{})
 	if p.witness.Deadline() <= p.clock() {
 		p.witnessDoes(p.witness.Tick(p.clock()))
@@ -205,7 +210,9 @@ func (p *process) doForStreams(action epoch.Action) bool {
 		} else if a.Answer != nil && p.w.checker.answerer[a.Answer] == nil { // a relay passes on the same one
 			p.w.checker.answerer[a.Answer] = p
 		}
-		if e := p.down[a.To]; e != nil {
+		if a.Order != nil && p.w.station(a.To).flaw == unsendable {
+			p.cannotSend(a)
+		} else if e := p.down[a.To]; e != nil {
 			e.send(0, func() { e.far.p.step(epoch.GotDown{From: p.id, Down: a.Down}) })
 		}
 	default:

@@ -65,6 +65,7 @@ func (s *storm) blow() {
 	s.checkEnd()
 	s.loseTwo()
 	s.hamperSequencer()
+	s.flawOne(pick(s.dice, flaws...), s.victim())
 }
 
 // hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.

@@ -63,6 +63,8 @@ type Fleet interface {
 	Size() int
 	// Up reports whether a station can be given a job.
 	Up(member.ID) bool
+	// PassedOver reports whether it can't do its part, although it is up. It gets a job only if no other station can.
+	PassedOver(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
 	// Suspect says that a station has held up a job, though it seems to be up. It is then suspected for a while.
@@ -147,8 +149,11 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 	sorting := &a.stages[epoch.Sort]
 	sorting.divided = true
 	for _, o := range e.Offers {
-		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station),
-			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
+		sh := &share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}}
+		if fleet.PassedOver(o.Station) {
+			sh.result, sh.lost = nil, true
+		}
+		sorting.add(sh)
 	}
 	sorting.offered = len(sorting.all)
 	// Sorting these is shared out by writer, as if some station had done it and been lost.
@@ -248,6 +253,19 @@ func (a *Assembler) Owners() (ids []member.ID) {
 	return slices.Compact(ids)
 }
 
+// Contributors lists the stations whose rows or segments may have gone into the epoch.
+func (a *Assembler) Contributors() (ids []member.ID) {
+	for _, st := range a.stages {
+		for _, sh := range st.all {
+			if sh.result != nil {
+				ids = append(ids, sh.owner)
+			}
+		}
+	}
+	slices.SortFunc(ids, member.ID.Compare)
+	return slices.Compact(ids)
+}
+
 // SetBase gives the whole base, in place of the partial one.
 func (a *Assembler) SetBase(now epoch.Time, base history.Root) {
 	if !a.Partial {
@@ -330,9 +348,11 @@ func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 
 func (a *Assembler) over() bool { return a.replayed || a.failure != nil }
 
-func (a *Assembler) fail(why string) {
+func (a *Assembler) fail(why string) { a.failAs(epoch.Broken, why) }
+
+func (a *Assembler) failAs(kind epoch.FailureKind, why string) {
 	if !a.over() {
-		a.failure = &epoch.Failure{Why: why}
+		a.failure = &epoch.Failure{Kind: kind, Why: why}
 	}
 }
 
@@ -468,6 +488,8 @@ func (a *Assembler) Divided(now epoch.Time, e epoch.Divided) {
 // Assembled takes the partial root, and later the whole one.
 func (a *Assembler) Assembled(now epoch.Time, e epoch.Assembled) {
 	switch a.assembling = false; {
+	case e.Wrong:
+		a.failAs(epoch.Wrong, e.Err)
 	case e.Err != "":
 		a.fail(e.Err)
 	case a.partial == nil:
@@ -531,7 +553,7 @@ func (a *Assembler) endReplay(documents, indexes *stage) {
 	}
 	for _, seg := range a.Remake {
 		if !made[seg.Hash] {
-			a.fail("the replay did not give segment " + seg.Hash.Short() + ", which was published")
+			a.failAs(epoch.Wrong, "the replay did not give segment "+seg.Hash.Short()+", which was published")
 			return
 		}
 	}

@@ -34,7 +34,7 @@ func (a *Assembler) giveOut(now epoch.Time, st *stage) {
 		free[t] = a.needs(st, st.tasks[t])
 	}
 	for _, found := range a.Found {
-		if tasks := st.match(found.Anchors, free); len(tasks) > 0 && a.fleet.Up(found.Owner) && a.nameOf(st, tasks) == found.Name {
+		if tasks := st.match(found.Anchors, free); len(tasks) > 0 && a.fleet.Up(found.Owner) && !a.fleet.PassedOver(found.Owner) && a.nameOf(st, tasks) == found.Name {
 			for _, t := range tasks {
 				free[t] = false
 			}
@@ -164,7 +164,7 @@ type candidates struct {
 
 type candidate struct {
 	up, spared bool
-	trusted    bool // it is up, and neither suspected nor the epoch's spare
+	trusted    bool // it is up, and neither suspected, passed over nor the epoch's spare
 	distance   time.Duration
 	tasks      []int
 	load       int
@@ -180,7 +180,7 @@ func (c *candidates) of(id member.ID) *candidate {
 	one := c.byID[id]
 	if one == nil {
 		if one = new(candidate); c.fleet.Up(id) {
-			*one = candidate{up: true, spared: c.fleet.Spared(id), trusted: !c.spares(id) && !c.fleet.Suspected(id), distance: c.fleet.Distance(id)}
+			*one = candidate{up: true, spared: c.fleet.Spared(id), trusted: !c.spares(id) && !c.fleet.Suspected(id) && !c.fleet.PassedOver(id), distance: c.fleet.Distance(id)}
 		}
 		c.byID[id] = one
 	}
@@ -214,7 +214,7 @@ func (c *candidates) ableFor(key []byte, g *group) (able []*candidate) {
 	for _, id := range ids {
 		able = append(able, c.of(id))
 	}
-	if len(ids) > 0 && slices.Contains(g.custodians, able[0]) && !slices.Contains(c.tried, ids[0]) {
+	if len(ids) > 0 && slices.Contains(g.custodians, able[0]) && !slices.Contains(c.tried, ids[0]) && !c.fleet.PassedOver(ids[0]) {
 		g.able = able
 	}
 	return able
@@ -291,17 +291,19 @@ func (a *Assembler) locate(owner member.ID, tasks []prolly.Task) (locations []ep
 }
 
 // able returns the stations that are equally fit for the work under a key: its custodians,
-// or else those that are spared, or else suspected ones, or else a stand-in, or else one that has been tried.
+// or else those that are spared, or else suspected ones, or else a stand-in, or else one that is passed over or has been tried.
 // The epoch's own spare is not spared work that has been lost, as the other custodians have their own shares.
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
-	var custodians, spared, suspected, again []member.ID
+	var custodians, spared, suspected, passedOver, again []member.ID
 	rank := 0
 	for id := range a.fleet.Order(key) {
 		switch rank++; {
 		case !a.fleet.Up(id):
 		case slices.Contains(tried, id):
 			again = append(again, id)
+		case a.fleet.PassedOver(id):
+			passedOver = append(passedOver, id)
 		case rank > member.Copies:
 			return []member.ID{id}
 		case a.fleet.Suspected(id):
@@ -315,7 +317,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			break
 		}
 	}
-	for _, ids := range [][]member.ID{custodians, spared, suspected, again} {
+	for _, ids := range [][]member.ID{custodians, spared, suspected, passedOver[:min(len(passedOver), 1)], again} {
 		if len(ids) > 0 {
 			return ids
 		}

@@ -72,10 +72,11 @@ func (w *world) Suspected(id member.ID) bool         { return slices.Contains(w.
 func (w *world) Distance(id member.ID) time.Duration { return time.Duration(id[0]-'a') * time.Second }
 func (w *world) Down() []member.ID                   { return w.down }
 
-func (w *world) Size() int            { return len(w.Roster) }
-func (w *world) Stalled(id member.ID) { w.stalled = append(w.stalled, id) }
-func (w *world) Mending() bool        { return w.mending }
-func (w *world) Remade() epoch.Time   { return w.remade }
+func (w *world) PassedOver(member.ID) bool { return false }
+func (w *world) Size() int                 { return len(w.Roster) }
+func (w *world) Stalled(id member.ID)      { w.stalled = append(w.stalled, id) }
+func (w *world) Mending() bool             { return w.mending }
+func (w *world) Remade() epoch.Time        { return w.remade }
 
 func (w *world) Moved(id member.ID) epoch.Time {
 	if slices.Contains(w.busy, id) {

@@ -160,7 +160,7 @@ func (a *Assembler) accept(now epoch.Time, st *stage, sh *share, result *epoch.R
 	}
 	for i, t := range sh.tasks {
 		if known, seg := st.built[t], result.Segments[i]; known.Anchor != nil && known.Hash != seg.Hash {
-			a.fail(fmt.Sprintf("station %s built segment %s where another built %s", sh.owner, seg.Hash.Short(), known.Hash.Short()))
+			a.failAs(epoch.Wrong, fmt.Sprintf("station %s built segment %s where another built %s", sh.owner, seg.Hash.Short(), known.Hash.Short()))
 		}
 		if st.built[t] = result.Segments[i]; !st.built[t].Hash.IsZero() {
 			a.fleet.Built(st.built[t].Hash, Builder{sh.owner, st.weights[t]})

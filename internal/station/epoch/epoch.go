@@ -192,6 +192,11 @@ type Order struct {
 	Commits *Commits `cbor:",omitempty"` // for documents
 }
 
+// Failed returns the report that the job has been given up.
+func (o *Order) Failed(why string) Up {
+	return Up{Report: &Report{Epoch: o.Epoch, Name: o.Name, Failure: &Failure{Why: why}}}
+}
+
 // A Location says which station has built the latest segments under some anchors.
 type Location struct {
 	Station member.ID
@@ -247,4 +252,5 @@ const (
 	Missing                    // no station in reach has some input, so none would
 	Early                      // the job must read the indexes of a base that is partial
 	Late                       // an old segment has not been found yet, but may be on its way or being made again
+	Wrong                      // some station has made or sent something wrong, and it is not known which
 )

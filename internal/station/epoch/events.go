@@ -25,6 +25,10 @@ type (
 	HeadsChanged struct{ Heads []history.Root }
 	// ReadyChanged says whether the station has caught up, and holds its share. At first it has not.
 	ReadyChanged struct{ Ready bool }
+	// DiskChanged says why the station can't write to its disk, or that it can again, if Why is empty.
+	DiskChanged struct{ Why string }
+	// ReachChanged lists the stations that don't answer this one's own requests, whether or not they have streams to it.
+	ReachChanged struct{ Unreached []member.ID }
 	// HoldsChanged gives the latest roots of which the station holds its share.
 	HoldsChanged struct{ Roots []chunk.Hash }
 	// Missed asks for a replay, in place of any earlier one. The action [Replayed] says when it has ended.
@@ -105,6 +109,7 @@ type (
 		Flight Flight
 		Root   history.Root
 		Err    string
+		Wrong  bool // Err is that the sums disagree
 	}
 	// Voted answers Vote.
 	Voted struct {

@@ -19,6 +19,7 @@ type Up struct {
 	Ready  *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
 	Offer  *Offer       `cbor:"3,keyasint,omitempty"`
 	Report *Report      `cbor:"4,keyasint,omitempty"`
+	Disk   *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
 	Holds  []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay *Replay      `cbor:"11,keyasint,omitempty"`
 }
@@ -26,6 +27,7 @@ type Up struct {
 // Hello says that a station follows this sequencer from now on.
 type Hello struct {
 	Ready  bool    // it has caught up since it started, and so may own segments
+	Disk   string  `cbor:",omitempty"` // why it can't write, if it can't
 	Jobs   []Job   `cbor:",omitempty"` // that it has from an earlier sequencer, or an earlier stream
 	Backup *Backup `cbor:",omitempty"`
 	// Uncopied is the published epochs that the station has been told of as a standby, oldest first.
@@ -99,6 +101,8 @@ type Heartbeat struct {
 	Sequencer member.ID `cbor:",omitzero"`
 	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
 	Firm bool `cbor:",omitempty"`
+	// Unfit says that the sender can't write to its disk, and so leads only if no other station can.
+	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64
 }
@@ -147,4 +151,10 @@ const RowsLinger = 30 * time.Second
 type Settled struct {
 	Call      uint64
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
+}
+
+// PassedOver is a station that gets no work, although it follows the sequencer.
+type PassedOver struct {
+	Station member.ID
+	Why     string
 }

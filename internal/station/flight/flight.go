@@ -371,7 +371,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	if err == nil {
 		e.Root, err = f.cachingShop().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
 	}
-	if e.Err = textOf(err); err != nil {
+	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
 	f.kin.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)

@@ -44,6 +44,8 @@ type Ping struct {
 	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
 	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
+	// From any sequencer:
+	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
@@ -61,6 +63,8 @@ type Host interface {
 	CaughtUp() bool
 	// Whole reports whether it knows of nothing that is short of copies.
 	Whole() bool
+	// PassedOver lists the stations to which it gives no work, if it is the sequencer.
+	PassedOver() []epoch.PassedOver
 	// PeerRestarted is called, with a lock of the monitor held, when another station is found to have restarted.
 	PeerRestarted()
 }
@@ -171,6 +175,7 @@ func (m *Monitor) OwnPing() Ping {
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, m.kin.Pedigrees.Of(head.Hash))
 	}
+	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
 		p.Down = m.down()
 		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(peers.Others(m.x), func(id member.ID) bool { return m.WhyIncomplete(id) != "" })

@@ -32,6 +32,7 @@ type election struct {
 	peers    map[member.ID]*peer
 	asked    []*peer // those with a stream, or waiting to be dialled again
 	stations int
+	unfit    bool // this station can't write
 
 	sequencer member.ID // zero while there is no way to one
 	leader    member.ID // which gets the offers: the sequencer, or a station that relays them
@@ -49,6 +50,12 @@ type peer struct {
 	says    epoch.Heartbeat
 	failed  bool // the last stream broke, and no later one has been greeted and lasted
 }
+
+// standsAside reports whether stations of lower rank needn't wait for this one to lead.
+func (p *peer) standsAside() bool { return p.failed || p.says.Unfit }
+
+// SetUnfit says whether this station's disk refuses writes.
+func (e *election) SetUnfit(unfit bool) { e.unfit = unfit }
 
 // Leader returns the station that gets the offers, or zero, and a number that changes whenever they must be made again.
 func (e *election) Leader() (id member.ID, session int) { return e.leader, e.session }
@@ -169,7 +176,7 @@ func (e *election) choose(own Candidate) (best claim) {
 		return best
 	}
 	self, answers := e.peers[e.self], func(p *peer) bool { return p.greeted && !p.failed }
-	if firm := own.Firm(); firm || !slices.ContainsFunc(e.line[:self.rank], func(p *peer) bool { return !p.failed }) {
+	if firm := own.Firm(); e.stands(firm) {
 		best = claim{self, self, firm}
 	}
 	for _, p := range e.asked {
@@ -181,8 +188,19 @@ func (e *election) choose(own Candidate) (best claim) {
 	return best
 }
 
+// stands reports whether this station puts itself forward. One that can't write could settle no commits. It leads only
+// if no other could either, so that calls without commits still get their roots.
+func (e *election) stands(firm bool) bool {
+	self := e.peers[e.self]
+	if !e.unfit {
+		return firm || !slices.ContainsFunc(e.line[:self.rank], func(p *peer) bool { return !p.standsAside() })
+	}
+	return !slices.ContainsFunc(e.line, func(p *peer) bool { return p.rank < self.rank && !p.failed || p.rank > self.rank && !p.standsAside() })
+}
+
 // whomToAsk lists the stations to keep streams to. A follower keeps trying all that rank above its sequencer.
-// Any other station asks the first two that don't follow it, and two more for each that fails.
+// Any other station asks the first two that don't follow it, and two more for each that fails or can't write.
+// Where either of two stations can't write, it matters to the other whether that is still so, even if one follows the other.
 func (e *election) whomToAsk(best claim, own Candidate) (ask []*peer) {
 	self := e.peers[e.self]
 	if e.Stalled() {
@@ -192,10 +210,10 @@ func (e *election) whomToAsk(best claim, own Candidate) (ask []*peer) {
 	for _, p := range e.line {
 		if room == 0 || following && p == best.sequencer {
 			break
-		} else if p == self || own.Attached(p.id) {
+		} else if p == self || own.Attached(p.id) && !e.unfit && !p.says.Unfit {
 			continue
 		}
-		if ask = append(ask, p); p.failed {
+		if ask = append(ask, p); p.standsAside() {
 			room++
 		} else if !following {
 			room--

@@ -98,6 +98,7 @@ func (s *Sequencer) checkMending() {
 	for _, f := range slices.Clone(s.mending) {
 		if failure := f.failed(); failure != nil {
 			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
+			s.inquire(f)
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
 		} else if f.adopted && !f.large && !f.remaking() {
@@ -124,9 +125,9 @@ func (s *Sequencer) moveCheckpoint() {
 	for _, id := range s.succession {
 		if st := s.stations[id]; s.Up(id) {
 			// One that has its share of the heads can do no more, even if they are another sequencer's.
-			if up = append(up, st.copied); st.ready && st.hasAll(s.heads) {
+			if up = append(up, st.copied); st.copies() && st.hasAll(s.heads) {
 				ready = append(ready, s.numbered)
-			} else if st.ready {
+			} else if st.copies() {
 				ready = append(ready, st.copied)
 			}
 		}
@@ -145,6 +146,9 @@ func (s *Sequencer) moveCheckpoint() {
 	s.letGo(up[0])
 	s.tellLag(s.lagAfter(up[0]))
 }
+
+// copies reports whether a station can be expected to keep up with its share.
+func (st *station) copies() bool { return st.ready && st.disk == "" }
 
 func (st *station) hasAll(roots []history.Root) bool {
 	return !slices.ContainsFunc(roots, func(root history.Root) bool { return !slices.Contains(st.holds, root.Hash) })

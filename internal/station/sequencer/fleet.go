@@ -22,8 +22,8 @@ const (
 	suspectTime = 2 * time.Minute
 )
 
-// A fleet is the stations that have opened streams to this one. A stream is the
-// only sign of life that the sequencer goes by. It implements assembler.Fleet.
+// A fleet is the stations that have opened streams to this one. A stream is the only sign of life
+// that the sequencer goes by, though it is not enough to be given work (passedover.go). It implements assembler.Fleet.
 type fleet struct {
 	self       member.ID
 	roster     epoch.Roster
@@ -32,6 +32,8 @@ type fleet struct {
 	inOrder    []*station
 	attached   int
 	down       []member.ID // remembered until anything changes; nil if it must be listed again
+	unreached  []member.ID
+	inquiry
 
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
 	stalled  []member.ID                      // since the last tick
@@ -49,6 +51,7 @@ type station struct {
 	left     epoch.Time
 	moved    epoch.Time // when any of its jobs last did
 	ready    bool
+	disk     string // why it can't write
 	calls    int
 	suspect  epoch.Time   // until when; 0 if it is not
 	holds    []chunk.Hash // the latest roots of which it has its share
@@ -142,7 +145,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 		s.attached, st.joined = s.attached+1, s.now
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
-	st.copied = 0
+	st.copied, st.disk = 0, hello.Disk
 	s.noteHolds(st, hello.Holds)
 	if s.inherit(st.id, hello); !s.started {
 		return

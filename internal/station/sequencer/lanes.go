@@ -354,6 +354,7 @@ func (s *Sequencer) land(l *lane) bool {
 			}
 		}
 		if failure := f.failed(); failure != nil {
+			s.inquire(f)
 			s.fail(l, i, *failure)
 			return true
 		} else if f.root() == nil {

@@ -112,6 +112,7 @@ func (s *Sequencer) replay() {
 			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
+			s.inquire(f)
 			s.failReplay(r, f.failed().Why)
 			s.doubtUntil = s.now + doubtTime
 		case f != nil && f.assembler == nil && s.now >= s.doubtUntil:

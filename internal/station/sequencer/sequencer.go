@@ -37,6 +37,8 @@
 // A large epoch waits for lost segments before it fails, and so does each of its halves. The calls in that
 // lane keep their places, but are told that it is stuck, so that their callers' timeouts run.
 //
+// A station that is up but can't do its part is passed over: see passedover.go.
+//
 // # After the vote
 //
 // A root is published while its new segments are on their builders' disks only. Their custodians then
@@ -129,7 +131,7 @@ func (s *Sequencer) Lead(now epoch.Time, leading bool) {
 		}
 		s.term, s.builders = nil, nil
 	}
-	s.attached = 0
+	s.attached, s.inquiry = 0, inquiry{}
 	for _, st := range s.listed() {
 		st.attached, st.up, st.calls, st.copied = false, false, 0, 0
 	}
@@ -175,6 +177,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		s.attach(st, *m.Hello)
 	case m.Ready != nil:
 		st.ready = *m.Ready
+	case m.Disk != nil:
+		st.disk = *m.Disk
 	case m.Offer != nil:
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:
@@ -226,6 +230,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.mendedBy = now + mendedPatience
 	}
 	s.mends = now < s.mendedBy
+	s.relent()
 	s.noteStuck()
 	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)

@@ -42,6 +42,7 @@ type Machine struct {
 
 	session  int
 	ready    bool
+	disk     string // why the station can't write
 	holds    []chunk.Hash
 	backup   *epoch.Backup    // for the next sequencer
 	uncopied []epoch.Uncopied // likewise
@@ -67,6 +68,9 @@ func (m *Machine) Leading() bool { return m.intake.Leading() }
 
 // Stalled reports whether the station has left off settling because its disk hangs.
 func (m *Machine) Stalled() bool { return m.intake.Stalled() }
+
+// PassedOver lists the stations to which this one, as sequencer, gives no work.
+func (m *Machine) PassedOver() []epoch.PassedOver { return m.sequencer.ListPassedOver() }
 
 // Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
 func (m *Machine) Roots() []history.Root {
@@ -99,6 +103,12 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.ReadyChanged:
 		m.ready = e.Ready
 		m.tell(epoch.Up{Ready: &e.Ready})
+	case epoch.DiskChanged:
+		m.disk = e.Why
+		m.intake.SetUnfit(e.Why != "")
+		m.tell(epoch.Up{Disk: &e.Why})
+	case epoch.ReachChanged:
+		m.sequencer.SetUnreached(e.Unreached)
 	case epoch.HoldsChanged:
 		m.holds = e.Roots
 		m.tell(epoch.Up{Holds: e.Roots})
@@ -243,7 +253,7 @@ func (m *Machine) follow(now epoch.Time) {
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
 	m.owner.Follow(sequencer)
-	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds}})
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds}})
 	if m.replay != nil {
 		m.askReplay()
 	}

@@ -1,0 +1,85 @@
+package station
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
+)
+
+const (
+	// fitnessInterval is how often a station looks at its disk, and at whom it can reach.
+	fitnessInterval = 500 * time.Millisecond
+	// doubtfulLag is how far the copies may lag before the disk is tried.
+	doubtfulLag = 30 * time.Second
+	// maxWhy bounds the reason that other stations are given.
+	maxWhy = 400
+)
+
+// A diskWatch finds out whether a store takes writes. Only a write can show that
+// a disk gives errors, so it makes one, but only after something has failed.
+type diskWatch struct{ doubted atomic.Bool }
+
+func (w *diskWatch) doubt() { w.doubted.Store(true) }
+
+func (w *diskWatch) check(store *chunk.Store) error {
+	if err := store.Room(); err != nil || !w.doubted.Swap(false) {
+		return err
+	}
+	err := store.Put(chunk.New(fmt.Append(nil, "a test of the disk at ", time.Now())), chunk.Chunk{})
+	if err == nil {
+		err = store.Sync()
+	}
+	if err != nil {
+		w.doubt()
+	}
+	return err
+}
+
+// watchFitness keeps the machine told of whether this station can write, and of whom it can't reach.
+func (d *driver) watchFitness(ctx context.Context) {
+	var failing bool
+	var unreached []member.ID
+	for op.Sleep(ctx, fitnessInterval) == nil {
+		if now := slices.DeleteFunc(d.others(), func(id member.ID) bool { return !d.x.Health.Down(id) }); !slices.Equal(now, unreached) {
+			unreached = now
+			d.step(epoch.ReachChanged{Unreached: unreached})
+		}
+		if d.custody.Lag() > doubtfulLag {
+			d.disk.doubt()
+		}
+		if err := d.disk.check(d.store); err != nil && !failing {
+			d.log.Warn("this station can't write, and leaves the settling to others", "error", err)
+			failing = true
+			d.step(epoch.DiskChanged{Why: fmt.Sprintf("%.*s", maxWhy, err)})
+		} else if err == nil && failing {
+			failing = false
+			d.step(epoch.DiskChanged{})
+		}
+		d.mu.Lock()
+		d.passedOver.Store(new(d.machine.PassedOver()))
+		d.mu.Unlock()
+	}
+}
+
+// PassedOver lists the stations to which this one, as sequencer, gives no work.
+func (h host) PassedOver() []epoch.PassedOver {
+	if list := h.s.driver.passedOver.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// passedOverBy returns that list of a sequencer, as it last told this station.
+func (s *Station) passedOverBy(sequencer member.ID) []epoch.PassedOver {
+	if sequencer == s.self {
+		return host{s}.PassedOver()
+	}
+	return s.heartbeat.LastFrom(sequencer).PassedOver
+}

@@ -1,0 +1,77 @@
+package station
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/chunk"
+)
+
+// A failingDisk can be made to have no room, or to give errors when a file is synced.
+type failingDisk struct {
+	vfs.FS
+	full, broken atomic.Bool
+}
+
+func (d *failingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
+}
+
+func (d *failingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	return failingFile{f, d}, err
+}
+
+func (d *failingDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, opts...)
+	return failingFile{f, d}, err
+}
+
+type failingFile struct {
+	vfs.File
+	disk *failingDisk
+}
+
+func (f failingFile) Sync() error { return f.SyncData() }
+
+func (f failingFile) SyncData() error {
+	if f.disk.broken.Load() {
+		return syscall.EIO
+	}
+	return f.File.SyncData()
+}
+
+func TestAStationFindsOutThatItCannotWriteAndThatItCanAgain(t *testing.T) {
+	disk := &failingDisk{FS: vfs.NewMem()}
+	store, err := chunk.Open("store", chunk.Options{FS: disk})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	var w diskWatch
+	expect := func(want error) {
+		t.Helper()
+		for range 2 {
+			if err := w.check(store); !errors.Is(err, want) {
+				t.Fatalf("got %v, not %v", err, want)
+			}
+		}
+	}
+	w.doubt()
+	expect(nil)
+	disk.full.Store(true)
+	expect(chunk.ErrDiskFull)
+	disk.full.Store(false)
+	disk.broken.Store(true)
+	w.doubt()
+	expect(syscall.EIO)
+	disk.broken.Store(false)
+	expect(nil)
+}

@@ -1,0 +1,102 @@
+package sequencer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/member"
+	"tidewater/internal/station/epoch"
+)
+
+// A station may follow the sequencer and still be unable to do its part: its disk refuses writes, the others
+// can't dial it to fetch what it has built, or what it makes is wrong. It then gets no job while any other
+// station could do that, and the edits that it has sorted are sorted again.
+//
+// The sums show that an epoch went wrong, but not where. So all that took part in it are suspects, and the next try leaves
+// some of them out. If that goes wrong too, the fault is among the suspects that took part again. If none
+// is left, more than one station is at fault, and each try leaves out a half that is drawn by lot. Leaving a station out
+// never decides whether a root is right: each is checked as before.
+
+const (
+	// Of up to fewSuspects, one is left out at a time, so that the try which succeeds names the station. Of more, half are.
+	fewSuspects = 6
+	// When nothing has gone wrong for groupTime, half of a group that is left out comes back. The last one does after culpritTime.
+	groupTime   = 2 * time.Minute
+	culpritTime = 30 * time.Minute
+)
+
+// An inquiry is the search for a station whose results are wrong.
+type inquiry struct {
+	suspects []member.ID // that took part in every epoch that went wrong
+	leftOut  []member.ID // of those
+	until    epoch.Time
+}
+
+// inquire takes a flight that has failed.
+func (s *Sequencer) inquire(f *flight) {
+	if f.failed().Kind != epoch.Wrong {
+		return
+	}
+	tookPart := f.assembler.Contributors()
+	suspects := slices.DeleteFunc(slices.Clone(s.suspects), func(id member.ID) bool { return !slices.Contains(tookPart, id) })
+	if len(suspects) == 0 && len(s.leftOut) > 0 {
+		lot := func(id member.ID) []byte { return new(chunk.Sum(fmt.Append(id[:], f.number)))[:] }
+		all := slices.SortedFunc(slices.Values(s.succession), func(a, b member.ID) int { return bytes.Compare(lot(a), lot(b)) })
+		s.leaveOut(all[:len(all)/2], len(all)/2)
+		return
+	} else if len(suspects) == 0 {
+		suspects = tookPart
+	}
+	if len(suspects) <= fewSuspects {
+		s.leaveOut(suspects, min(len(suspects), 1))
+	} else {
+		s.leaveOut(suspects, len(suspects)/2)
+	}
+}
+
+func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
+	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
+		s.until = s.now + culpritTime
+	}
+}
+
+// relent lets stations come back. The last stays a suspect, and is the first to be left out again.
+func (s *Sequencer) relent() {
+	if s.now >= s.until && len(s.leftOut) > 0 {
+		s.leaveOut(s.leftOut, len(s.leftOut)/2)
+	}
+}
+
+// SetUnreached takes the stations that don't answer this one.
+func (s *Sequencer) SetUnreached(ids []member.ID) { s.unreached = ids }
+
+func (f *fleet) PassedOver(id member.ID) bool { return f.whyPassedOver(id) != "" }
+
+func (f *fleet) whyPassedOver(id member.ID) string {
+	switch st := f.stations[id]; {
+	case st == nil || !st.up:
+		return ""
+	case st.disk != "":
+		return "it can't write: " + st.disk
+	case slices.Contains(f.unreached, id):
+		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
+	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
+		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
+	case slices.Contains(f.leftOut, id):
+		return "the sums did not agree when it took part; if commits settle without it, check its memory and disk, or retire it"
+	}
+	return ""
+}
+
+// ListPassedOver returns the stations that are passed over.
+func (s *Sequencer) ListPassedOver() (list []epoch.PassedOver) {
+	for _, st := range s.listed() {
+		if why := s.whyPassedOver(st.id); why != "" {
+			list = append(list, epoch.PassedOver{Station: st.id, Why: why})
+		}
+	}
+	return list
+}
