@@ -62,6 +62,33 @@ type Conflicts struct {
 	IDs    []string
 }
 
+// maxIDBytes bounds the ids that TrimIDs leaves, over all writers.
+const maxIDBytes = 1 << 20
+
+// TrimIDs shortens the lists of ids, so that they fit in a message however many writers are party to
+// the conflicts. The counts stay. The writers of the given parts come first, as their boats are waiting to hear.
+func TrimIDs(conflicts []Conflicts, first []history.Part) {
+	if len(conflicts) == 0 {
+		return
+	}
+	isFirst, room := map[record.Writer]bool{}, maxIDBytes
+	for _, p := range first {
+		isFirst[p.Writer] = true
+	}
+	for _, turn := range []bool{true, false} {
+		for i, c := range conflicts {
+			if isFirst[c.Writer] != turn {
+				continue
+			}
+			n := 0
+			for ; n < len(c.IDs) && len(c.IDs[n]) < room; n++ {
+				room -= len(c.IDs[n]) + 1
+			}
+			conflicts[i].IDs = c.IDs[:n:n]
+		}
+	}
+}
+
 // Add folds another share of the same stage into o.
 func (o *Outcome) Add(other Outcome) {
 	o.Segments, o.Sums = append(o.Segments, other.Segments...), append(o.Sums, other.Sums...)

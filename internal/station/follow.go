@@ -76,7 +76,7 @@ func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(messa
 		m.letters = nil
 		m.mu.Unlock()
 		for _, l := range letters {
-			// A message that can't be made or sent is as good as lost. A new stream wouldn't help it.
+			// A new stream wouldn't help a message that can't be made or sent. A letter that fails has told whoever waits for it.
 			message, err := l()
 			if err != nil {
 				continue
@@ -103,6 +103,7 @@ func (m *mailbox) deliver(ctx context.Context, stream sender, instead func(messa
 
 // tooLarge returns what to do about a message that no stream can carry. A hello goes without its jobs and
 // backup, which only save time. An offer comes back as if the sequencer had returned it, so that its call is told.
+// A job whose result is too large has failed, and is cut into parts for other stations.
 func tooLarge(log *slog.Logger, giveBack func(epoch.Down)) func(any, error) any {
 	return func(message any, err error) any {
 		log.Warn("a message about settling is too large to send", "error", err)
@@ -112,8 +113,50 @@ func tooLarge(log *slog.Logger, giveBack func(epoch.Down)) func(any, error) any 
 			why := fmt.Sprintf("its commits are too many to describe to the sequencer at once; hand over fewer in one call (%v)", err)
 			_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: why}})
 			giveBack(down)
+		} else if r := up.Report; r != nil && r.Result != nil {
+			return (&epoch.Order{Epoch: r.Epoch, Name: r.Name}).Failed("its result can't be sent: " + err.Error())
 		}
 		return nil
+	}
+}
+
+// tooLargeDown is the same for the sequencer's messages. A job whose order is too large has failed. An answer goes
+// without the ids of its conflicts. A standby is left with no backup in place of an old one, and the rest only save time.
+func tooLargeDown(log *slog.Logger, fail func(*epoch.Order, error)) func(any, error) any {
+	return func(message any, err error) any {
+		log.Warn("a message about settling is too large to send", "error", err)
+		switch down, _ := message.(epoch.Down); {
+		case down.Order != nil:
+			fail(down.Order, err)
+		case down.Backup != nil:
+			return epoch.Down{Backup: new(epoch.Backup)}
+		case down.Answer != nil:
+			if down.Answer = withoutIDs(*down.Answer); down.Answer != nil {
+				return down
+			}
+		}
+		return nil
+	}
+}
+
+// withoutIDs returns an answer that only counts each call's conflicts, or nil if it did already.
+func withoutIDs(a epoch.Answer) (shorter *epoch.Answer) {
+	a.Calls = slices.Clone(a.Calls)
+	for i, c := range a.Calls {
+		a.Calls[i].Conflicts = slices.Clone(c.Conflicts)
+		for k, found := range c.Conflicts {
+			if len(found.IDs) > 0 {
+				a.Calls[i].Conflicts[k].IDs, shorter = nil, &a
+			}
+		}
+	}
+	return shorter
+}
+
+// failOrder returns what takes an order that can't be sent to a station, as if that had given the job up.
+func (d *driver) failOrder(to member.ID, m *mailbox) func(*epoch.Order, error) {
+	return func(order *epoch.Order, err error) {
+		d.stepOn(d.callers, to, m, epoch.GotUp{From: to, Up: order.Failed("its order can't be sent: " + err.Error())})
 	}
 }
 
@@ -176,7 +219,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 		defer cancel()
 		_ = d.readCaller(ctx, stream, m) // the caller dials again
 	})
-	return m.deliver(ctx, stream, tooLarge(d.log, nil))
+	return m.deliver(ctx, stream, tooLargeDown(d.log, d.failOrder(from, m)))
 }
 
 func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox) error {
@@ -217,8 +260,11 @@ func (d *driver) sendDown(a epoch.SendDown) {
 		return
 	}
 	order, rows := *a.Order, d.flights.Inline(a.Flight, a.Order.Stage)
-	d.callers[a.To].post(func() (_ any, err error) {
-		order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks))
+	m := d.callers[a.To]
+	m.post(func() (_ any, err error) {
+		if order.Inline, err = builder.InlineRows(rows, builder.SpansOf(order.Tasks)); err != nil {
+			d.failOrder(a.To, m)(&order, err)
+		}
 		return epoch.Down{Order: &order}, err
 	})
 }

@@ -33,9 +33,7 @@ type voteRequest struct {
 func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chunk.Frame, copies *broadcast.CopyNews, askers []member.ID) quorum.Outcome {
 	roster := quorum.Roster{Witnesses: s.roster().Witnesses(), Others: s.others()}
 	proposal := quorum.Proposal{Self: s.self, Roster: roster, Askers: askers, Down: s.x.Health.Down}
-	for _, f := range frames {
-		proposal.Bytes += len(f.Body) + 2*len(f.Hash)
-	}
+	frames, proposal.Bytes = firstFrames(frames)
 	tally := quorum.NewTally(proposal)
 	req := voteRequest{root, s.kin.Pedigrees.Of(root.Hash), frames, roster.Witnesses, readWitness(s, (*quorum.Witness).Lives), copies}
 	type reply struct {
@@ -69,6 +67,21 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 			return outcome
 		}
 	}
+}
+
+// maxVoteBytes bounds the frames of a vote. A large top tree or log has more, and the witnesses fetch those.
+const maxVoteBytes = link.MaxMessage * 3 / 4
+
+// firstFrames returns the frames that fit in a vote, and about how many bytes they take.
+func firstFrames(frames []chunk.Frame) (_ []chunk.Frame, bytes int) {
+	for i, f := range frames {
+		size := len(f.Body) + 2*len(f.Hash)
+		if bytes+size+32*i > maxVoteBytes { // the last term is for the names of the fields
+			return frames[:i], bytes
+		}
+		bytes += size
+	}
+	return frames, bytes
 }
 
 // askForBallot also saves the heads that the station has beyond the root.

@@ -148,24 +148,54 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 	}
 	sorting := &a.stages[epoch.Sort]
 	sorting.divided = true
+	room := epoch.MaxInline
 	for _, o := range e.Offers {
 		sh := &share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}}
-		if fleet.PassedOver(o.Station) {
-			sh.result, sh.lost = nil, true
+		if fleet.PassedOver(o.Station) || o.Rows.InlineBytes() > room {
+			sh.result, sh.lost = nil, true // whoever sorts them again holds them
+		} else {
+			room -= o.Rows.InlineBytes()
 		}
 		sorting.add(sh)
 	}
 	sorting.offered = len(sorting.all)
-	// Sorting these is shared out by writer, as if some station had done it and been lost.
-	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
-	for _, run := range e.Unsorted {
-		if runs := byWriter[run.Writer]; runs != nil {
-			sorting.add(&share{runs: runs, lost: true})
-			delete(byWriter, run.Writer)
-		}
+	// Sorting these is shared out as if some station had done it and been lost.
+	for _, runs := range sortingShares(e.Unsorted) {
+		sorting.add(&share{runs: runs, lost: true})
 	}
 	a.advance(now)
 	return a
+}
+
+const (
+	// sortBytes bounds the descriptions of the runs in one order to sort, apart from the last.
+	sortBytes = 4 << 20
+	// Beyond manySorts, writers are sorted several at a time, as each order for documents may list all those jobs.
+	manySorts = 1024
+)
+
+// sortingShares divides runs by writer.
+func sortingShares(unsorted []history.Info) (shares [][]history.Info) {
+	byWriter := history.ByWriter(history.Distinct(unsorted))
+	together := (len(byWriter) + manySorts - 1) / manySorts
+	var share []history.Info
+	writers, bytes := 0, 0
+	for _, first := range unsorted {
+		runs := byWriter[first.Writer]
+		delete(byWriter, first.Writer)
+		for i, run := range runs {
+			if share, bytes = append(share, run), bytes+epoch.DescriptionBytes(run); i == len(runs)-1 {
+				writers++
+			}
+			if writers == together || bytes >= sortBytes {
+				shares, share, writers, bytes = append(shares, share), nil, 0, 0
+			}
+		}
+	}
+	if share != nil {
+		shares = append(shares, share)
+	}
+	return shares
 }
 
 // PartialRoot returns the root with the epoch's documents and its base's indexes, once that is made.

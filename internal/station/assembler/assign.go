@@ -378,7 +378,10 @@ func (a *Assembler) send(now epoch.Time, st *stage, sh *share) {
 		order.Inputs = append(order.Inputs, epoch.Input{Name: in.name, Sources: in.sources})
 	}
 	if st.kind == epoch.Documents {
-		order.Commits = new(a.Commits)
+		if order.Commits = new(a.Commits); a.Stored != nil {
+			order.Commits.Plan = history.Plan{}
+		}
+		order.InlineShare = epoch.MaxInline / max(min(len(st.tasks), a.fleet.Size()), 1)
 	}
 	down := epoch.SendDown{To: sh.owner, Flight: a.Flight, Down: epoch.Down{Order: &order}}
 	if lost := sh.parent; lost != nil && !lost.logged {

@@ -266,12 +266,18 @@ func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.host.Sequencer()), forks, c.Plan), derived)
+	src := j.shop.Reader.Source(nil, j.host.Sequencer())
+	plan, err := planOf(ctx, src, c)
 	if err != nil {
 		return nil, err
 	}
+	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, src, forks, plan), derived)
+	if err != nil {
+		return nil, err
+	}
+	settle.TrimIDs(outcome.Conflicts, plan.Parts)
 	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
-	if order.Hold || derived.Bytes() > 4*InlineBytes {
+	if order.Hold || derived.Bytes() > int64(min(4*InlineBytes, order.InlineShare)) {
 		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
 	} else {
 		result.Rows.Inline, err = InlineRows(derived, Everything)

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/prolly"
@@ -106,6 +107,22 @@ type Rows struct {
 	Sample [][]byte     `cbor:",omitempty"` // one of their keys in settle.SampleEvery
 }
 
+// MaxInline bounds the bytes of all the inline rows that one stage of an epoch takes.
+const MaxInline = 32 << 20
+
+// InlineBytes counts those of these rows.
+func (r Rows) InlineBytes() (n int) {
+	for _, block := range r.Inline {
+		n += len(block)
+	}
+	return n
+}
+
+// DescriptionBytes is about how much a run takes in a message.
+func DescriptionBytes(r history.Info) int {
+	return 256 + len(r.Marks) + 32*len(r.Parent.Bases) + 80*len(r.Parent.Tips)
+}
+
 // Held reports whether the rows must be pulled.
 func (r Rows) Held() bool { return !r.Name.IsZero() }
 
@@ -177,6 +194,8 @@ type Order struct {
 	Stage Stage
 	Large bool // the job gives way to those of small epochs
 	Hold  bool // its rows must not travel inline
+	// InlineShare is the most bytes of its rows that may, as those of all jobs can end up in one order.
+	InlineShare int `cbor:",omitempty"`
 	// Urgent says that it makes lost segments of a finished epoch again. It then gives way to nothing.
 	Urgent bool `cbor:",omitempty"`
 
@@ -206,7 +225,9 @@ type Location struct {
 // Commits is what the document stage must know of its epoch.
 type Commits struct {
 	Plan history.Plan
-	Base history.Root
+	// Stored names the chunks that hold the plan, if that is long. An order then goes without it, and its owner fetches them.
+	Stored []chunk.Hash `cbor:",omitempty"`
+	Base   history.Root
 	// Partial says that Base has its documents, but its indexes are still being built.
 	Partial bool
 	// Forked says that some writer has forked, so that the log of Base must be read.

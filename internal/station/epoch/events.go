@@ -84,8 +84,9 @@ type (
 	Planned struct {
 		Flight Flight
 		Plan   history.Plan
-		Log    chunk.Hash // of the root to come
-		Forked bool       // some writer in it has forked
+		Stored []chunk.Hash // as in Commits
+		Log    chunk.Hash   // of the root to come
+		Forked bool         // some writer in it has forked
 		// From is set if the plan starts from another root than the base: the empty one, to recompute everything, or a checkpoint.
 		From *history.Root
 		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.

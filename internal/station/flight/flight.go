@@ -83,6 +83,9 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 		choose = f.planReplay
 	}
 	planned, err := choose(ctx, a)
+	if err == nil {
+		planned.Stored, err = builder.StorePlan(f.store, planned.Plan)
+	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
 }

@@ -103,12 +103,9 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 func sizeOf(o epoch.Offer) int {
 	size := 1<<10 + len(o.Rows.Cover.Cells) + 96*(len(o.Rows.Sample)+len(o.Anchors))
 	for _, r := range o.Runs {
-		size += 256 + len(r.Marks)
+		size += epoch.DescriptionBytes(r)
 	}
-	for _, block := range o.Rows.Inline {
-		size += len(block)
-	}
-	return size
+	return size + o.Rows.InlineBytes()
 }
 
 // Withdraw ends a call.

@@ -305,7 +305,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		}
 	}
 	s.sortOut(f, e.Verdicts[len(f.carried):])
-	commits := epoch.Commits{Plan: e.Plan, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
+	commits := epoch.Commits{Plan: e.Plan, Stored: e.Stored, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
 	if e.From != nil {
 		commits.Base, commits.Partial = *e.From, false
 	}
@@ -418,6 +418,7 @@ func noteConflicts(calls []*call, f *flight) {
 				c.conflicts.Add(settle.Outcome{Conflicts: []settle.Conflicts{found}})
 			}
 		}
+		settle.TrimIDs(c.conflicts.Conflicts, nil)
 	}
 }
 

@@ -1,0 +1,90 @@
+package assembler_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/assembler"
+	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/scenario"
+)
+
+// begin starts an epoch, and answers its orders to sort. It returns those, and its request for the tasks of documents.
+func begin(e assembler.Epoch) (w *world, sorts []*epoch.Order, divide epoch.Divide) {
+	w = &world{Script: new(scenario.Script), Roster: "abcdefghij"}
+	e.Plan.Parts = append(e.Plan.Parts, scenario.Runs("1", 1)[0].Whole())
+	w.assembler = assembler.New(0, e, w, &w.out)
+	for actions := w.out.Take(); len(actions) > 0; actions = append(actions[1:], w.out.Take()...) {
+		switch a := actions[0].(type) {
+		case epoch.SendDown:
+			sorts = append(sorts, a.Order)
+			w.assembler.Report(0, a.To, epoch.Report{Name: a.Order.Name, Result: &epoch.Result{Rows: epoch.Rows{Name: a.Order.Name}}})
+		case epoch.Divide:
+			divide = a
+		}
+	}
+	return w, sorts, divide
+}
+
+func numberedRun(writer, n int) (run history.Info) {
+	run.First, run.Last = uint64(n+1), uint64(n+1)
+	binary.BigEndian.PutUint32(run.Writer[:], uint32(writer))
+	run.Hash = chunk.Sum(fmt.Append(nil, writer, n))
+	return run
+}
+
+func TestTheInlineRowsOfAnEpochAreBounded(t *testing.T) {
+	var e assembler.Epoch
+	block := make([]byte, 2<<20)
+	for n := range 50 {
+		e.Offers = append(e.Offers, epoch.Offer{Station: scenario.IDs("a")[0], Runs: []history.Info{numberedRun(n, 0)}, Rows: epoch.Rows{Inline: [][]byte{block}}})
+	}
+	w, _, divide := begin(e)
+	edits := 0
+	for _, in := range divide.Inputs {
+		edits += in.Rows.InlineBytes()
+	}
+	if len(divide.Inputs) != len(e.Offers) || edits > epoch.MaxInline {
+		t.Errorf("%d inputs have %d bytes of edits inline", len(divide.Inputs), edits)
+	}
+	divided := epoch.Divided{Stage: epoch.Documents, Touches: make([]epoch.Bits, len(divide.Inputs))}
+	for _, id := range w.Roster {
+		divided.Tasks, divided.Weights = append(divided.Tasks, prolly.Task{Span: prolly.Span{Lo: []byte{byte(id)}}}), append(divided.Weights, 1)
+	}
+	w.assembler.Divided(0, divided)
+	derived := 0
+	for _, a := range w.out.Take() {
+		derived += a.(epoch.SendDown).Order.InlineShare
+	}
+	if derived == 0 || derived > epoch.MaxInline {
+		t.Errorf("the jobs may return %d bytes inline", derived)
+	}
+}
+
+func TestNoOrderGrowsWithTheHistory(t *testing.T) {
+	e := assembler.Epoch{Commits: epoch.Commits{Stored: []chunk.Hash{{1}}}}
+	marks := make([]byte, 4<<10)
+	for n := range 3000 {
+		long := numberedRun(0, n)
+		long.Marks = marks
+		e.Unsorted = append(e.Unsorted, long, numberedRun(n+1, 0))
+	}
+	w, sorts, divide := begin(e)
+	runs := 0
+	for _, order := range sorts {
+		if runs += len(order.Runs); len(order.Runs)*len(marks) > 5<<20 {
+			t.Errorf("an order has %d runs", len(order.Runs))
+		}
+	}
+	if runs != len(e.Unsorted) || len(sorts) > 1100 {
+		t.Errorf("%d runs are sorted in %d jobs", runs, len(sorts))
+	}
+	w.assembler.Divided(0, epoch.Divided{Stage: epoch.Documents, Tasks: []prolly.Task{{Span: prolly.Span{Lo: []byte("a")}}}, Weights: []int{1}, Touches: make([]epoch.Bits, len(divide.Inputs))})
+	if c := w.out.Take()[0].(epoch.SendDown).Order.Commits; len(c.Plan.Parts) > 0 || len(c.Stored) == 0 {
+		t.Errorf("the order for documents has %+v", c)
+	}
+}

@@ -1,0 +1,67 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
+)
+
+// Every job of documents needs its epoch's whole plan, and the plan of a recomputation or a replay grows with the
+// history. So a long one is stored at the sequencer in pieces, and the orders have only their hashes.
+
+const (
+	// planBytes is the longest plan that travels in an order, and the length of a piece.
+	planBytes = 1 << 20
+	// piecesAtOnce are asked for in one request.
+	piecesAtOnce = 8
+)
+
+// The options are constants, so this can't fail.
+var planDecoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+
+// StorePlan stores a plan that is too long for an order, and returns its pieces. For any other it returns nil.
+func StorePlan(sink chunk.Sink, plan history.Plan) (pieces []chunk.Hash, err error) {
+	encoded, err := cbor.Marshal(plan)
+	if err != nil || len(encoded) <= planBytes {
+		return nil, err
+	}
+	for piece := range slices.Chunk(encoded, planBytes) {
+		c := chunk.New(piece)
+		if err := sink.Put(c, chunk.Chunk{}); err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, c.Hash)
+	}
+	return pieces, nil
+}
+
+// planOf returns the plan that an order has or names.
+func planOf(ctx context.Context, src chunk.Source, c *epoch.Commits) (plan history.Plan, err error) {
+	if len(c.Stored) == 0 {
+		return c.Plan, nil
+	}
+	var encoded []byte
+	for hashes := range slices.Chunk(c.Stored, piecesAtOnce) {
+		pieces, err := src.Get(ctx, hashes)
+		if err != nil {
+			return plan, fmt.Errorf("fetch the epoch's plan: %w", err)
+		}
+		for _, piece := range pieces {
+			encoded = append(encoded, piece.Data...)
+		}
+		op.Report(ctx, op.Progress{Stage: "fetching the plan", Unit: "bytes", Done: int64(len(encoded))})
+	}
+	if planDecoder.Unmarshal(encoded, &plan) != nil || !plan.WellFormed() {
+		return history.Plan{}, errors.New("the epoch's plan is malformed")
+	}
+	return plan, nil
+}
