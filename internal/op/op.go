@@ -88,11 +88,19 @@ func AtMost(ctx context.Context, d time.Duration) time.Duration {
 
 // Patience watches one wait for peers, and ends it when it stops advancing.
 type Patience struct {
-	timer  *time.Timer
-	limit  time.Duration
-	ended  atomic.Bool
-	cancel context.CancelCauseFunc
-	holder *holder // of the turns under which it waits
+	timer    *time.Timer
+	limit    time.Duration
+	ended    atomic.Bool
+	cancel   context.CancelCauseFunc
+	listener func()  // may be nil
+	holder   *holder // of the turns under which it waits
+}
+
+type advancesKey struct{}
+
+// WithAdvances returns a context whose waits call f each time that they get somewhere, possibly from several goroutines at once.
+func WithAdvances(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, advancesKey{}, f)
 }
 
 // Wait returns a context that is cancelled, with ErrUnreachable as its cause,
@@ -104,6 +112,7 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	p := &Patience{limit: later, cancel: cancel}
+	p.listener, _ = ctx.Value(advancesKey{}).(func())
 	p.holder, _ = ctx.Value(holderKey{}).(*holder)
 	for h := p.holder; h != nil; h = h.outer {
 		h.waits.Add(1)
@@ -116,6 +125,9 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 func (p *Patience) Advanced() {
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
+	}
+	if p.listener != nil {
+		p.listener()
 	}
 	for h := p.holder; h != nil; h = h.outer {
 		h.advances.Add(1)

@@ -24,6 +24,7 @@ import (
 type driver struct {
 	*Station
 	sequencer  atomic.Pointer[member.ID] // that the station follows
+	copying    atomic.Bool               // custody has fetched something since watchFitness last looked
 	stalled    atomic.Bool
 	passedOver atomic.Pointer[[]epoch.PassedOver] // by this station, as sequencer
 	disk       diskWatch
@@ -161,6 +162,8 @@ func (d *driver) perform(action epoch.Action) {
 
 	case epoch.Tell:
 		d.calls[a.Call].tell(a)
+	case epoch.Advanced:
+		d.calls[a.Call].advance()
 	case epoch.Finish:
 		d.calls[a.Call].finish(a)
 	}

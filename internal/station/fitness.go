@@ -51,7 +51,9 @@ func (d *driver) watchFitness(ctx context.Context) {
 			unreached = now
 			d.step(epoch.ReachChanged{Unreached: unreached})
 		}
-		if d.custody.Lag() > doubtfulLag {
+		if lags, copying := d.custody.Lag() > doubtfulLag, d.copying.Swap(false); lags && copying {
+			d.step(epoch.Copying{})
+		} else if lags {
 			d.disk.doubt()
 		}
 		if err := d.disk.check(d.store); err != nil && !failing {
@@ -65,6 +67,14 @@ func (d *driver) watchFitness(ctx context.Context) {
 		d.mu.Lock()
 		d.passedOver.Store(new(d.machine.PassedOver()))
 		d.mu.Unlock()
+	}
+}
+
+// watchCopying returns a loop of custody that tells the machine when it gets somewhere, while the copies lag. Large calls may be waiting for it.
+func (d *driver) watchCopying(loop func(context.Context)) func(context.Context) {
+	moved := func() { d.copying.Store(true) }
+	return func(ctx context.Context) {
+		loop(op.WithAdvances(op.WithProgress(ctx, func(op.Progress) { moved() }), moved))
 	}
 }
 

@@ -227,18 +227,19 @@ func countConflicts(byWriter []settle.Conflicts) (n int64, ids []string) {
 
 // A submission is a call's request, under way.
 type submission struct {
-	cancel context.CancelFunc
-	told   chan epoch.Tell
-	ended  chan struct{}
-	answer reply
-	err    error
+	cancel   context.CancelFunc
+	told     chan epoch.Tell
+	advanced chan struct{}
+	ended    chan struct{}
+	answer   reply
+	err      error
 }
 
 // startSubmission submits a request, and calls release when it has ended. One
 // that is stuck ends with its call, and is left to the inbox, which bounds how many it holds open.
 func (s *Station) startSubmission(call context.Context, req request, release func()) *submission {
 	ctx, cancel := context.WithCancel(s.ctx)
-	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), ended: make(chan struct{})}
+	sub := &submission{cancel: cancel, told: make(chan epoch.Tell, 1), advanced: make(chan struct{}, 1), ended: make(chan struct{})}
 	run := func(context.Context) {
 		defer release()
 		sub.answer, sub.err = s.driver.submit(ctx, req, func(t epoch.Tell) {
@@ -247,6 +248,11 @@ func (s *Station) startSubmission(call context.Context, req request, release fun
 			}
 			select {
 			case sub.told <- t:
+			default:
+			}
+		}, func() {
+			select {
+			case sub.advanced <- struct{}{}:
 			default:
 			}
 		})
@@ -261,9 +267,11 @@ func (s *Station) startSubmission(call context.Context, req request, release fun
 	return sub
 }
 
-// await tells the boat how a submission is doing until it ends.
+// await tells the boat how a submission is doing until it ends. It says Working only when something has moved.
 func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
-	for {
+	var rested <-chan time.Time // a fetch gets somewhere with every node
+	for place, advanced := 0, sub.advanced; ; {
+		var notice exchange.Notice
 		select {
 		case <-sub.ended:
 			if sub.err != nil {
@@ -271,11 +279,20 @@ func (c *call) await(ctx context.Context, sub *submission) (reply, error) {
 			}
 			return sub.answer, nil
 		case t := <-sub.told:
-			if err := c.stream.Send(exchange.Notice{Working: t.Waiting == "", Waiting: t.Waiting, Place: t.Place}); err != nil {
-				return reply{}, err
+			if place, notice = t.Place, (exchange.Notice{Waiting: t.Waiting}); t.Waiting == "" && place == 0 {
+				continue
 			}
+		case <-advanced:
+			notice.Working, advanced, rested = true, nil, time.After(noticeInterval/4)
+		case <-rested:
+			advanced, rested = sub.advanced, nil
+			continue
 		case <-ctx.Done():
 			return reply{}, context.Cause(ctx)
+		}
+		notice.Place = place
+		if err := c.stream.Send(notice); err != nil {
+			return reply{}, err
 		}
 	}
 }

@@ -41,6 +41,7 @@ type reply struct {
 // A waiter is a request at the intake. One that is nil has been withdrawn.
 type waiter struct {
 	finished chan epoch.Finish
+	advanced chan struct{}
 	mu       sync.Mutex
 	told     epoch.Tell
 }
@@ -50,6 +51,15 @@ func (w *waiter) tell(t epoch.Tell) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.told = t
+	}
+}
+
+func (w *waiter) advance() {
+	if w != nil {
+		select {
+		case w.advanced <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -66,15 +76,15 @@ func (w *waiter) finish(f epoch.Finish) {
 }
 
 // submit has a request settled, and takes in the root. Its runs must be on two
-// disks. Every second, it tells progress how the request is doing.
-func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Tell)) (r reply, err error) {
+// disks. Every second, it tells progress how the request is doing. It calls advanced, perhaps concurrently, when that has got somewhere.
+func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Tell), advanced func()) (r reply, err error) {
 	defer d.inbox.Begin(req.Runs)()
 	ctx, wait := op.Wait(op.WithTimeout(ctx, inbox.StuckTimeout))
 	defer wait.End()
 	if req.trusted {
 		d.spawn(func(context.Context) { d.bringInNeeds(ctx, req.needs) })
 	}
-	w := &waiter{finished: make(chan epoch.Finish, 1)}
+	w := &waiter{finished: make(chan epoch.Finish, 1), advanced: make(chan struct{}, 1)}
 	d.mu.Lock()
 	d.lastCall++
 	req.Call, d.calls[d.lastCall] = d.lastCall, w
@@ -93,11 +103,18 @@ func (d *driver) submit(ctx context.Context, req request, progress func(epoch.Te
 		case f := <-w.finished:
 			r.root, r.fresh = f.Answer.Root, f.Answer.Fresh
 			r.conflicts.Add(settle.Outcome{Conflicts: f.Conflicts})
-			runsHeld, err := d.takeAnswer(op.WithTimeout(ctx, peers.FetchTimeout(d.x)), req, f)
+			taking := op.WithTimeout(ctx, peers.FetchTimeout(d.x))
+			if w.state().Waiting == "" { // else it may be the same root again
+				advanced()
+				taking = op.WithAdvances(taking, advanced)
+			}
+			runsHeld, err := d.takeAnswer(taking, req, f)
 			if err == nil {
 				return r, nil
 			}
 			d.step(epoch.Unmet{Call: req.Call, Why: err.Error(), RunsHeld: runsHeld})
+		case <-w.advanced:
+			advanced()
 		case <-ticker.C:
 			told := w.state()
 			if told.Waiting == "" {
@@ -208,7 +225,7 @@ func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, p
 	defer withdraw()
 	req.Offer = offer
 	req.Casual = true
-	_, err = d.submit(ctx, req, progress)
+	_, err = d.submit(ctx, req, progress, func() {})
 	return err
 }
 

@@ -16,13 +16,14 @@ type call struct {
 	casual bool
 	ended  func(*epoch.Answer) // with nil if it got no root
 
-	at      *process
-	number  uint64
-	rows    epoch.Name
-	floor   set  // what had been fresh when it began
-	partial bool // some plan took only a part of it
-	told    epoch.Tell
-	queued  bool // it has been told a place
+	at       *process
+	number   uint64
+	rows     epoch.Name
+	floor    set  // what had been fresh when it began
+	partial  bool // some plan took only a part of it
+	told     epoch.Tell
+	advanced time.Duration // when it was last told so
+	queued   bool          // it has been told a place
 
 	began, took time.Duration
 	over        bool
@@ -73,6 +74,8 @@ func (p *process) doForIntake(action epoch.Action) bool {
 		if c.told, c.queued = a, c.queued || a.Place > 0; c.casual && a.Waiting != "" {
 			p.after(0, func() { c.end(nil) })
 		}
+	case epoch.Advanced:
+		p.call(a.Call).advanced = p.w.now
 	case epoch.Finish:
 		c := p.call(a.Call)
 		p.w.checkAnswer(c, a)

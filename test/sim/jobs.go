@@ -81,7 +81,7 @@ func (p *process) job(attempt epoch.Attempt) *job {
 }
 
 func (j *job) moved() {
-	if now := j.p.w.now; now-j.movedAt >= time.Second {
+	if now := j.p.w.now; now-j.movedAt >= epoch.MovedInterval {
 		j.movedAt = now
 		j.p.step(epoch.Moved{Attempt: j.attempt})
 	}

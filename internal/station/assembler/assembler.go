@@ -83,8 +83,9 @@ type Fleet interface {
 	Built(segment chunk.Hash, by Builder)
 	// Builder returns who made a segment, unless all its custodians are known to have it.
 	Builder(segment chunk.Hash) (Builder, bool)
-	// Remade returns when some work of making lost segments again last got somewhere.
-	Remade() epoch.Time
+	// Remade returns when some work of making lost segments again last got somewhere: any, for a
+	// replay, and otherwise such as may be of use to the epochs in flight.
+	Remade(forReplay bool) epoch.Time
 	// Mending reports whether a published epoch is making its own lost segments again, or has only just done so.
 	Mending() bool
 }
@@ -234,6 +235,25 @@ func (a *Assembler) Lacks() (why string) {
 		}
 	}
 	return why
+}
+
+// Awaits reports whether a job that lacks old segments starts from one of those that a replay is making.
+func (a *Assembler) Awaits(replay *Assembler) bool {
+	remade := func(old prolly.Subtree) bool {
+		i, ok := slices.BinarySearchFunc(replay.Remake, old.Anchor, func(seg prolly.Subtree, key []byte) int { return slices.Compare(seg.Anchor, key) })
+		return ok && replay.Remake[i].Hash == old.Hash
+	}
+	for st, sh := range a.shares() {
+		if sh.open() && sh.lacks != "" && slices.ContainsFunc(sh.tasks, func(t int) bool { return slices.ContainsFunc(st.tasks[t].Old, remade) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Computing reports whether the sequencer's own station is listing the epoch's tasks or making its root.
+func (a *Assembler) Computing() bool {
+	return a.assembling || slices.ContainsFunc(a.stages[:], func(st stage) bool { return st.asked && !st.divided })
 }
 
 // rooted reports whether the root has been made, so that other epochs and readers may be waiting for whatever is left to do.
@@ -495,7 +515,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience+member.Slack(a.fleet.Size()):
+	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade(a.Remake != nil)) <= stallPatience+member.Slack(a.fleet.Size()):
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:

@@ -76,7 +76,7 @@ func (w *world) PassedOver(member.ID) bool { return false }
 func (w *world) Size() int                 { return len(w.Roster) }
 func (w *world) Stalled(id member.ID)      { w.stalled = append(w.stalled, id) }
 func (w *world) Mending() bool             { return w.mending }
-func (w *world) Remade() epoch.Time        { return w.remade }
+func (w *world) Remade(bool) epoch.Time    { return w.remade }
 
 func (w *world) Moved(id member.ID) epoch.Time {
 	if slices.Contains(w.busy, id) {

@@ -31,7 +31,8 @@ type job struct {
 	spans    prolly.Spans
 	began    time.Time
 	fetching time.Duration // how long it took to get the old segments
-	movedAt  atomic.Int64  // when the machine was last told so, in seconds since began
+	tried    bool          // to fetch them
+	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
 	pulled    *sheet.Set
 	pulls     sync.WaitGroup
@@ -77,9 +78,9 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 	})
 }
 
-// moved tells the machine that the job is getting somewhere, at most once a second.
+// moved tells the machine that the job is getting somewhere, at most once in epoch.MovedInterval.
 func (j *job) moved() {
-	if now := int64(time.Since(j.began) / time.Second); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
+	if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }

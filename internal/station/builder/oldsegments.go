@@ -69,6 +69,9 @@ func (j *job) fetch(ctx context.Context, order *epoch.Order) epoch.Event {
 	// A custodian that is merely an epoch behind has nearly every leaf, and must copy the rest anyway.
 	j.custody.CopyNow(ctx, slices.DeleteFunc(slices.Clone(old), func(seg prolly.Subtree) bool { return !j.custody.InCustody(seg.Anchor) }))
 	old = slices.DeleteFunc(old, func(seg prolly.Subtree) bool { return !lacking(seg) })
+	if !j.tried { // a job whose segment is lost tries again and again, and must not seem to be getting anywhere
+		ctx, j.tried = op.WithAdvances(ctx, j.moved), true
+	}
 	err := j.fetchOld(ctx, j.x.Glancing(), old, spans)
 	if e.Failure = failureOf(err); err == nil {
 		j.fetching = time.Since(j.began)

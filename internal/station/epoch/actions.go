@@ -168,8 +168,10 @@ type (
 	Tell struct {
 		Call    uint64
 		Place   int    // in the queue of large calls, from 1; 0 if it isn't queuing
-		Waiting string // why it is getting nowhere; empty if it is getting somewhere
+		Waiting string // why it is getting nowhere; empty if no such reason is known
 	}
+	// Advanced says that the work which a call waits for has got somewhere. Nothing else renews its caller's timeout.
+	Advanced struct{ Call uint64 }
 	// Finish gives a call a root. The call then ends with [Withdraw], or goes on with [Unmet].
 	Finish struct {
 		Settled

@@ -15,6 +15,9 @@ type Event any
 // TickInterval is how often a station must be told that time has passed.
 const TickInterval = 100 * time.Millisecond
 
+// MovedInterval is how often work that keeps moving says so. A caller hears of it within about twice that.
+const MovedInterval = 400 * time.Millisecond
+
 // What the station knows.
 type (
 	// Tick says only that time has passed.
@@ -31,6 +34,8 @@ type (
 	ReachChanged struct{ Unreached []member.ID }
 	// HoldsChanged gives the latest roots of which the station holds its share.
 	HoldsChanged struct{ Roots []chunk.Hash }
+	// Copying says that the station, whose copies lag, has fetched more of its share.
+	Copying struct{}
 	// Missed asks for a replay, in place of any earlier one. The action [Replayed] says when it has ended.
 	Missed struct{ Replay }
 )
@@ -182,6 +187,6 @@ type (
 		Result  *Result
 		Failure *Failure
 	}
-	// Moved says that one of a job's actions has got somewhere. Once a second is often enough.
+	// Moved says that one of a job's actions has got somewhere. Once in MovedInterval is often enough.
 	Moved struct{ Attempt Attempt }
 )

@@ -15,13 +15,14 @@ import (
 
 // Up is a message to a sequencer. It has one field set.
 type Up struct {
-	Hello  *Hello       `cbor:"1,keyasint,omitempty"`
-	Ready  *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
-	Offer  *Offer       `cbor:"3,keyasint,omitempty"`
-	Report *Report      `cbor:"4,keyasint,omitempty"`
-	Disk   *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
-	Holds  []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
-	Replay *Replay      `cbor:"11,keyasint,omitempty"`
+	Hello   *Hello       `cbor:"1,keyasint,omitempty"`
+	Ready   *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
+	Offer   *Offer       `cbor:"3,keyasint,omitempty"`
+	Report  *Report      `cbor:"4,keyasint,omitempty"`
+	Disk    *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
+	Copying bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
+	Holds   []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
+	Replay  *Replay      `cbor:"11,keyasint,omitempty"`
 }
 
 // Hello says that a station follows this sequencer from now on.
@@ -88,6 +89,7 @@ type Down struct {
 	Queue     *Queue     `cbor:"6,keyasint,omitempty"`
 	Returned  *Returned  `cbor:"7,keyasint,omitempty"`
 	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
+	Moved     *Lanes     `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
 	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
 	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
 	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
@@ -121,6 +123,9 @@ type Queue struct {
 	Ticket uint64 `cbor:",omitempty"`
 	Stuck  string `cbor:",omitempty"` // holds until the next Queue
 }
+
+// Lanes is a set of the sequencer's lanes.
+type Lanes struct{ Small, Large bool }
 
 // Returned gives back an offer that can't be settled now. The sequencer has forgotten it.
 type Returned struct {

@@ -83,6 +83,11 @@ type call struct {
 	pause   time.Duration
 	retryAt epoch.Time
 	told    epoch.Tell
+
+	// Work that keeps ending in a return is no progress, so after two a try counts only once it has outlasted them.
+	returns int
+	turnAt  epoch.Time // when it was last offered, or seen to queue
+	vain    time.Duration
 }
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
@@ -156,7 +161,15 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Returned != nil:
 		delete(in.withdrawn, m.Returned.Call)
 		if c := in.find(m.Returned.Call, offered); c != nil {
+			c.returns, c.vain = c.returns+1, max(c.vain, now-c.turnAt)
 			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
+		}
+	case m.Moved != nil:
+		for _, c := range in.calls {
+			repeats := c.returns >= 2 && c.told.Place == 0 && now-c.turnAt <= c.vain
+			if c.isIn(*m.Moved) && c.state != answered && c.told.Waiting == "" && !repeats {
+				in.out.Do(epoch.Advanced{Call: c.offer.Call})
+			}
 		}
 	case m.Answer != nil:
 		for _, settled := range m.Answer.Calls {
@@ -204,10 +217,10 @@ func (in *Intake) Advance(now epoch.Time) {
 		}
 		switch {
 		case c.state == offered && c.ticket > in.served:
-			tell.Place = int(c.ticket - in.served)
+			tell.Place, c.turnAt = int(c.ticket-in.served), now
 		case c.state != queued || now < c.retryAt || in.leader.IsZero():
 		case behind[lane] == 0 && (out[lane] == 0 || out[lane]+c.bytes <= laneBytes/max(in.stations, 1)):
-			c.state, out[lane] = offered, out[lane]+c.bytes
+			c.state, c.turnAt, out[lane] = offered, now, out[lane]+c.bytes
 			in.out.Do(epoch.SendUp{To: in.leader, Up: epoch.Up{Offer: new(c.offer)}})
 		default:
 			if behind[lane]++; c.offer.Rows.Held() {
@@ -219,6 +232,13 @@ func (in *Intake) Advance(now epoch.Time) {
 			in.out.Do(tell)
 		}
 	}
+}
+
+func (c *call) isIn(lanes epoch.Lanes) bool {
+	if c.ticket > 0 || c.offer.Rows.Held() {
+		return lanes.Large
+	}
+	return lanes.Small
 }
 
 func (c *call) lane() int {

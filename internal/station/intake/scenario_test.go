@@ -28,6 +28,7 @@ import (
 //	submit 1              begins a call, which may be "large", "empty", or so "bulky" that it fills the station's share
 //	withdraw 1            ends it
 //	ticket a 1 7          has a give call 1 ticket 7, and "served a 5" say that it has served five; either may add "stuck=why"
+//	moved a large         has a say that this lane has moved, or the "small" one
 //	return a 1 why=text   has a return the offer; "for=d" says for want of whom
 //	answer a 1 root=12    has a answer the call
 //	unmet 1 why=text      says that the root won't do; "runs-held" that it does hold the call's commits
@@ -100,6 +101,8 @@ func (w *world) Do(c scenario.Command) bool {
 		hear(epoch.Down{Queue: &epoch.Queue{Call: second, Ticket: scenario.Number(c[3]), Stuck: c.Value("stuck")}})
 	case "served":
 		hear(epoch.Down{Queue: &epoch.Queue{Served: second, Stuck: c.Value("stuck")}})
+	case "moved":
+		hear(epoch.Down{Moved: &epoch.Lanes{Small: c.Has("small"), Large: c.Has("large")}})
 	case "return":
 		hear(epoch.Down{Returned: &epoch.Returned{Call: second, Why: c.Value("why"), WaitsFor: scenario.IDs(c.Value("for"))}})
 	case "answer":
@@ -150,6 +153,8 @@ func (w *world) step(e epoch.Event) {
 		case epoch.Tell:
 			w.Say("tell %d:%s%s%s", a.Call, scenario.If(a.Place > 0, fmt.Sprint(" place ", a.Place)),
 				scenario.If(a.Waiting != "", " "+a.Waiting), scenario.If(a == epoch.Tell{Call: a.Call}, " under way"))
+		case epoch.Advanced:
+			w.Say("advance %d", a.Call)
 		case epoch.Finish:
 			w.Say("finish %d with %s", a.Call, scenario.Show(a.Answer.Root))
 		default:

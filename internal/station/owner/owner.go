@@ -42,7 +42,7 @@ const (
 	pullPause = 500 * time.Millisecond
 	// fetchPause is the time between two tries at an old segment that is late.
 	fetchPause = 500 * time.Millisecond
-	// reportInterval is how often an unfinished job is reported on.
+	// reportInterval is how often an unfinished job is reported on, if it has not moved.
 	reportInterval = 2 * time.Second
 )
 
@@ -232,7 +232,7 @@ func (o *Owner) Tick(now epoch.Time) {
 			o.fetchAgain(j)
 		}
 		o.advance(now, j)
-		if j.result != nil || now-j.reported < reportInterval {
+		if j.result != nil || now-j.reported < reportInterval && (!j.moved || now-j.reported < epoch.MovedInterval) {
 			continue
 		}
 		var r epoch.Report

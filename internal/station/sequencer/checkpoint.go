@@ -28,11 +28,12 @@ const (
 // A checkpoint is the newest published root of which all custodians but one have their shares, or those
 // of a later root. It lists what has been published since, which no report or tick looks through.
 type checkpoint struct {
-	published []publication         // oldest first
-	numbers   map[chunk.Hash]uint64 // of the latest of those with each root
-	numbered  uint64                // how many there have been
-	last      history.Root
-	behind    bool // most stations lag by more than maxLag
+	published  []publication         // oldest first
+	numbers    map[chunk.Hash]uint64 // of the latest of those with each root
+	numbered   uint64                // how many there have been
+	last       history.Root
+	behind     bool       // most stations lag by more than maxLag
+	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
 	uncopied []*flight          // the epochs that made those roots, oldest first
 	names    map[epoch.Name]int // how many of them have each name
@@ -142,7 +143,6 @@ func (s *Sequencer) moveCheckpoint() {
 		return
 	}
 	s.behind = len(ready) > 0 && s.lagAfter(ready[len(ready)/2]) > maxLag
-	s.moved = s.moved || s.behind
 	s.letGo(up[0])
 	s.tellLag(s.lagAfter(up[0]))
 }
@@ -153,6 +153,9 @@ func (st *station) copies() bool { return st.ready && st.disk == "" }
 func (st *station) hasAll(roots []history.Root) bool {
 	return !slices.ContainsFunc(roots, func(root history.Root) bool { return !slices.Contains(st.holds, root.Hash) })
 }
+
+// lags reports whether a station is one of those that large calls may have to wait for.
+func (s *Sequencer) lags(st *station) bool { return st.copies() && s.lagAfter(st.copied) > maxLag }
 
 // lagAfter returns the age of the first root that was published after some number.
 func (s *Sequencer) lagAfter(number uint64) epoch.Time {

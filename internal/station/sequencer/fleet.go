@@ -37,8 +37,9 @@ type fleet struct {
 
 	builders map[chunk.Hash]assembler.Builder // of the segments of the epochs in flight
 	stalled  []member.ID                      // since the last tick
-	remade   epoch.Time
-	mends    bool // a published epoch is making lost segments again, or has only just done so
+	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
+	anyRemaking, wantedRemaking remaking
+	mends                       bool // a published epoch is making lost segments again, or has only just done so
 }
 
 type station struct {
@@ -84,7 +85,12 @@ func (f *fleet) Builder(segment chunk.Hash) (assembler.Builder, bool) {
 	return b, ok
 }
 
-func (f *fleet) Remade() epoch.Time { return f.remade }
+func (f *fleet) Remade(forReplay bool) epoch.Time {
+	if forReplay {
+		return f.anyRemaking.moved
+	}
+	return f.wantedRemaking.moved
+}
 
 func (f *fleet) Mending() bool { return f.mends }
 

@@ -370,6 +370,7 @@ func (s *Sequencer) land(l *lane) bool {
 // moveTip makes the tip the root of the small lane's first epoch.
 func (s *Sequencer) moveTip(f *flight) {
 	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
+	s.noteMoved(f)
 	landed := []*flight{f}
 	if f.onto != nil {
 		n := slices.Index(s.large.flights, f.onto) + 1

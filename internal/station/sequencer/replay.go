@@ -26,10 +26,6 @@ import (
 // replayDelay leaves time for an epoch in flight to notice the loss of a builder, or for a station with a better base to ask.
 const replayDelay = 2 * time.Second
 
-// doubtTime is how long the failure of a replay counts against others. If commits are lost for good, the stations
-// ask again and again, and each plan searches for seconds. An epoch that took that for progress would wait for ever.
-const doubtTime = time.Minute
-
 type replay struct {
 	epoch.Replay
 	askers []asker    // oldest first
@@ -38,6 +34,10 @@ type replay struct {
 	large  bool    // as its last plan showed
 	flight *flight // nil until it starts
 	again  bool    // another base has failed, so this one is not exchanged for a better
+
+	// Of its flight.
+	began, moved epoch.Time
+	wanted       bool
 }
 
 type asker struct {
@@ -104,19 +104,17 @@ func (s *Sequencer) replay() {
 	for _, r := range slices.Clone(s.replays) {
 		switch f := r.flight; {
 		case len(r.askers) == 0 || f != nil && f.assembler != nil && f.assembler.Replayed():
+			if len(r.askers) > 0 {
+				s.noteReplayed(r)
+			}
 			if s.endReplay(r, ""); r.large && len(r.askers) > 0 {
 				s.remadeRoot = r.Root.Hash
-			}
-			if len(r.askers) > 0 {
-				s.doubtUntil = 0
 			}
 		case f != nil && f.failed() != nil:
 			s.out.Do(epoch.Warn{Text: "a replay failed", Why: f.failed().Why})
 			s.inquire(f)
+			s.noteInVain(r)
 			s.failReplay(r, f.failed().Why)
-			s.doubtUntil = s.now + doubtTime
-		case f != nil && f.assembler == nil && s.now >= s.doubtUntil:
-			s.remade = s.now
 		case f != nil || s.now < r.due:
 		case s.holdsBack(r):
 			r.due = s.now + epoch.TickInterval
@@ -124,7 +122,7 @@ func (s *Sequencer) replay() {
 			r.due = s.now + replayDelay
 		default:
 			s.flights++
-			r.flight = &flight{number: s.flights, base: r.Base, replays: true}
+			r.flight, r.began, r.moved, r.wanted = &flight{number: s.flights, base: r.Base, replays: true}, s.now, s.now, false
 			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root, Checkpoints: s.checkpoints()})
 		}
 	}
@@ -151,6 +149,7 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 	case e.Err != "":
 		f.failure = &epoch.Failure{Why: e.Err}
 	case len(e.Lost) == 0:
+		s.noteInVain(r)
 		s.endReplay(r, "")
 	case r.large && s.revive(), s.holdsBack(r): // the loss was noticed meanwhile
 		r.flight = nil

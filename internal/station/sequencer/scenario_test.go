@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,8 @@ import (
 //	resign             has the sequencer cease to lead
 //	succeed b          has b begin to lead, with no streams yet
 //	firm               shows whether it would keep the lead
+//	progress           shows which stations have been told of which lanes' moves since the last such command
+//	copying c          says that c has fetched more of its share
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost".
@@ -69,10 +72,11 @@ type world struct {
 	ballot  epoch.Vote
 	slow    bool // the next comparison
 	compare epoch.Compared
+	moves   map[string]bool // since they were last shown
 }
 
 func newWorld(s *scenario.Script) *world {
-	w := &world{Script: s, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
+	w := &world{Script: s, moves: map[string]bool{}, offered: map[rune]scenario.Command{}, heads: []history.Root{{}}, labels: map[epoch.Name]string{},
 		needs: map[epoch.Name]string{}, orders: map[string]epoch.SendDown{}, hellos: map[member.ID]*epoch.Hello{}}
 	for _, id := range fleet.Succession() {
 		w.hellos[id] = &epoch.Hello{Ready: true}
@@ -151,6 +155,11 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.SetRoster(w.Now, fleet)
 		w.sequencer.SetHeads(w.Now, w.heads)
 		w.sequencer.Lead(w.Now, true)
+	case "copying":
+		s.Got(w.Now, c.Station(1), epoch.Up{Copying: true})
+	case "progress":
+		w.Say("progress: %s", cmp.Or(strings.Join(slices.Sorted(maps.Keys(w.moves)), "; "), "none"))
+		w.moves = map[string]bool{}
 	case "firm":
 		w.Say("firm: %v", s.Firm())
 	case "roots":
@@ -377,6 +386,8 @@ func (w *world) deliver(m epoch.SendDown) {
 	case m.Backup != nil:
 		hello.Backup = m.Backup
 		w.Say("back up [%s] at %s", scenario.Join(m.Backup.Epochs, " ", func(b epoch.Batch) string { return w.labels[b.Name] }), m.To)
+	case m.Moved != nil:
+		w.moves[m.To.String()+scenario.If(m.Moved.Small, " small")+scenario.If(m.Moved.Large, " large")] = true
 	case m.Queue != nil && m.Queue.Ticket > 0:
 		w.Say("ticket %d for call %d%s", m.Queue.Ticket, m.Queue.Call, scenario.If(m.Queue.Stuck != "", ", but "+m.Queue.Stuck))
 	case m.Queue != nil && m.Queue.Stuck != "":

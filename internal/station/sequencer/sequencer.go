@@ -35,7 +35,7 @@
 // Work is thrown away only then, and when another sequencer's root is adopted.
 //
 // A large epoch waits for lost segments before it fails, and so does each of its halves. The calls in that
-// lane keep their places, but are told that it is stuck, so that their callers' timeouts run.
+// lane keep their places, but are told that it is stuck. Their callers' timeouts run whenever it does not move (progress.go).
 //
 // A station that is up but can't do its part is passed over: see passedover.go.
 //
@@ -77,9 +77,10 @@ type Sequencer struct {
 	now epoch.Time
 	fleet
 
-	heads   []history.Root
-	flights epoch.Flight // how many there have been
-	*term                // nil unless it leads
+	heads     []history.Root
+	pastHeads []chunk.Hash // the latest, oldest first
+	flights   epoch.Flight // how many there have been
+	*term                  // nil unless it leads
 }
 
 // A term is one spell of leading.
@@ -99,6 +100,7 @@ type term struct {
 	moved           bool   // some epoch has got somewhere since the stations were last told
 	told            epoch.Time
 
+	progress
 	stuck
 	voting
 	strays
@@ -106,7 +108,6 @@ type term struct {
 	checkpoint
 	replays    []*replay
 	remadeRoot chunk.Hash // the last that was made whole again at great cost
-	doubtUntil epoch.Time // a replay has failed, and none has succeeded since
 }
 
 // New returns a sequencer that does not lead.
@@ -163,6 +164,7 @@ func (s *Sequencer) SetRoster(now epoch.Time, roster epoch.Roster) {
 // SetHeads takes the station's heads.
 func (s *Sequencer) SetHeads(now epoch.Time, heads []history.Root) {
 	s.heads = heads
+	s.notePastHeads()
 	s.advance(now)
 }
 
@@ -185,17 +187,24 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		if m.Report.Moved {
 			s.moved, st.moved = true, now
 		}
-		for a := range assemblersOf(s.atWork()) {
-			if a.Name != m.Report.Epoch {
+		for _, f := range s.atWork() {
+			if f.assembler == nil || f.assembler.Name != m.Report.Epoch {
 				continue
 			}
-			if m.Report.Moved && a.Remaking() {
-				s.remade = now
+			if m.Report.Moved && m.Report.Failure == nil {
+				s.noteMoved(f)
 			}
-			a.Report(now, from, *m.Report)
+			f.assembler.Report(now, from, *m.Report)
 		}
 	case m.Holds != nil:
-		s.noteHolds(st, m.Holds)
+		lagged, copied := s.lags(st), st.copied
+		if s.noteHolds(st, m.Holds); lagged && st.copied > copied {
+			s.caughtUpAt = now
+		}
+	case m.Copying:
+		if s.lags(st) {
+			s.caughtUpAt = now
+		}
 	case m.Replay != nil:
 		s.askReplay(from, *m.Replay)
 	}
@@ -231,6 +240,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 	}
 	s.mends = now < s.mendedBy
 	s.relent()
+	s.noteProgress()
 	s.noteStuck()
 	for a := range assemblersOf(s.atWork()) {
 		a.Tick(now)

@@ -12,7 +12,7 @@ import (
 // for the loss of a builder to be noticed, because a boat that is told soon takes its call to another station.
 const stuckPatience = 10 * time.Second
 
-// stuck is whether the large lane is only waiting for segments that nobody is making again.
+// stuck is whether the large lane is only waiting for segments that nobody is making again, or for copies that nobody is making.
 type stuck struct {
 	waited time.Duration // like that, over all the epochs since one last reached the tip
 	why    string        // as the stations were told; empty if the lane is not stuck
@@ -20,8 +20,11 @@ type stuck struct {
 
 // noteStuck is called at each tick, and tells the stations of any change.
 func (s *Sequencer) noteStuck() {
-	why := s.largeLaneLacks()
-	if s.now-s.remade <= stuckPatience && s.now >= s.doubtUntil {
+	why := s.large.lacks()
+	if s.awaitsCopies() && s.now-s.caughtUpAt > stuckPatience {
+		why = "most stations have not copied their shares of the last roots, and are not getting on with it"
+	}
+	if k := s.wantedRemaking; s.now-k.moved <= stuckPatience && k.moved > k.vainAt {
 		why = "" // they are being made again
 	}
 	if why != "" {
@@ -36,11 +39,16 @@ func (s *Sequencer) noteStuck() {
 	}
 }
 
-// largeLaneLacks says why the lane's oldest unfinished epoch has no old segments to work on, if that is so.
-func (s *Sequencer) largeLaneLacks() string {
-	i := slices.IndexFunc(s.large.flights, func(f *flight) bool { return f.root() == nil })
-	if i < 0 || s.large.flights[i].assembler == nil {
+// awaitsCopies reports whether large calls wait for nothing but the stations that lag.
+func (s *Sequencer) awaitsCopies() bool {
+	return s.behind && len(s.large.flights) == 0 && len(s.large.queue) > 0
+}
+
+// lacks says why the lane's oldest unfinished epoch has no old segments to work on, if that is so.
+func (l *lane) lacks() string {
+	i := slices.IndexFunc(l.flights, func(f *flight) bool { return f.root() == nil })
+	if i < 0 || l.flights[i].assembler == nil {
 		return ""
 	}
-	return s.large.flights[i].assembler.Lacks()
+	return l.flights[i].assembler.Lacks()
 }

@@ -64,13 +64,13 @@ func (m *Machine) relayOffer(from member.ID, offer epoch.Offer) {
 
 // relayReply passes on what the sequencer says of such an offer, and any news of its queue.
 func (m *Machine) relayReply(d epoch.Down) {
-	progress := d.Queue != nil && d.Queue.Ticket == 0
+	progress := d.Queue != nil && d.Queue.Ticket == 0 || d.Moved != nil
 	if m.Leading() || d.For.IsZero() && !progress {
 		return
 	}
 	for _, id := range m.callers {
 		if id == d.For || progress {
-			m.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Queue: d.Queue, Returned: d.Returned, Answer: d.Answer}})
+			m.out.Do(epoch.SendDown{To: id, Down: epoch.Down{Queue: d.Queue, Moved: d.Moved, Returned: d.Returned, Answer: d.Answer}})
 		}
 	}
 }

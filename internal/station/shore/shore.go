@@ -112,6 +112,8 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 	case epoch.HoldsChanged:
 		m.holds = e.Roots
 		m.tell(epoch.Up{Holds: e.Roots})
+	case epoch.Copying:
+		m.tell(epoch.Up{Copying: true})
 	case epoch.Missed:
 		m.replay = &e.Replay
 		m.askReplay()

@@ -1,0 +1,146 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/station/epoch"
+)
+
+// A caller's timeout is renewed only when its lane has moved: a job of one of its epochs has, the sequencer is computing
+// for one, or something that it waits for has. That may be the copies of the last roots, or the making of lost segments.
+//
+// Not every replay is of use to a lane. Stations that refill their disks have old roots replayed, perhaps thousands. And if
+// commits are lost for good, they ask for the same replay again and again, and each try works for a while before it fails.
+
+const (
+	// movedInterval is how often the stations with calls hear that a lane has moved.
+	movedInterval = 300 * time.Millisecond
+	// vainMemory is how long a replay that came to nothing is remembered.
+	vainMemory = 10 * time.Minute
+)
+
+type progress struct {
+	lanes       epoch.Lanes // that have moved since the stations were told
+	toldLanesAt epoch.Time
+}
+
+// remaking is how some replays are getting on. One counts only once it has got well
+// past those that came to nothing before it, so that doing the same again is no progress.
+type remaking struct {
+	moved  epoch.Time
+	vain   time.Duration // the longest that one of those had moved
+	vainAt epoch.Time
+}
+
+func (k *remaking) note(r *replay) {
+	if r.moved-k.vainAt > vainMemory {
+		k.vain = 0
+	}
+	if r.moved-r.began >= 2*k.vain {
+		k.moved = r.moved
+	}
+}
+
+// remakings returns those towards which a replay counts.
+func (s *Sequencer) remakings(r *replay) []*remaking {
+	if r.wanted = r.wanted || s.wants(r); r.wanted {
+		return []*remaking{&s.anyRemaking, &s.wantedRemaking}
+	}
+	return []*remaking{&s.anyRemaking}
+}
+
+// wants reports whether a replay may be of use to the epochs in flight. It is if one of them, or a replay that is, starts from its root or
+// lacks one of its segments. So it is if its root is too new to have been copied, as later versions of its segments are made from those.
+func (s *Sequencer) wants(r *replay) bool {
+	waiting := slices.Concat(s.inLanes(), s.mending)
+	for _, other := range s.replays {
+		if other.wanted && other.flight != nil {
+			waiting = append(waiting, other.flight)
+		}
+	}
+	if r.Root == s.tip || s.numbers[r.Root.Hash] > 0 || slices.ContainsFunc(r.askers, func(a asker) bool { return s.isCopying(s.stations[a.id], r) }) {
+		return true
+	}
+	return slices.ContainsFunc(waiting, func(f *flight) bool {
+		return f.base == r.Root || f.assembler != nil && r.flight.assembler != nil && f.assembler.Awaits(r.flight.assembler)
+	})
+}
+
+// isCopying reports whether a station that had caught up has yet to reach a replay's root, which an earlier sequencer may have published.
+func (s *Sequencer) isCopying(st *station, r *replay) bool {
+	if !st.copies() || len(st.holds) == 0 {
+		return false
+	}
+	held := slices.Index(s.pastHeads, st.holds[0])
+	return held >= 0 && slices.Contains(s.pastHeads[held+1:], r.Root.Hash)
+}
+
+func (s *Sequencer) notePastHeads() {
+	for _, head := range s.heads {
+		if !slices.Contains(s.pastHeads, head.Hash) {
+			s.pastHeads = append(s.pastHeads, head.Hash)
+		}
+	}
+	s.pastHeads = s.pastHeads[max(len(s.pastHeads)-maxPublished, 0):]
+}
+
+func (s *Sequencer) noteReplayed(r *replay) {
+	for _, k := range s.remakings(r) {
+		*k = remaking{moved: s.now}
+	}
+}
+
+// noteInVain takes a replay that has failed, or has found nothing to do.
+func (s *Sequencer) noteInVain(r *replay) {
+	for _, k := range s.remakings(r) {
+		k.vain, k.vainAt = max(k.vain, r.moved-r.began), s.now
+	}
+}
+
+// noteMoved takes a flight that has got somewhere.
+func (s *Sequencer) noteMoved(f *flight) {
+	if i := slices.IndexFunc(s.replays, func(r *replay) bool { return r.flight == f }); i >= 0 {
+		s.replays[i].moved = s.now
+		for _, k := range s.remakings(s.replays[i]) {
+			k.note(s.replays[i])
+		}
+		return
+	}
+	if f.assembler != nil && f.assembler.Remaking() {
+		s.anyRemaking.moved, s.wantedRemaking.moved = s.now, s.now
+	}
+	if f.published.number == 0 {
+		s.lanes.Small, s.lanes.Large = s.lanes.Small || !f.large, s.lanes.Large || f.large || f.onto != nil
+	}
+}
+
+// noteProgress is called at each tick, and tells the stations which lanes have moved.
+func (s *Sequencer) noteProgress() {
+	for _, f := range slices.Concat(s.inLanes(), s.replaying()) {
+		// These steps fail by themselves if data that they need stops coming.
+		if f.failed() == nil && (f.assembler == nil || f.assembler.Computing()) {
+			s.noteMoved(f)
+		}
+	}
+	if s.now-s.toldLanesAt < movedInterval {
+		return
+	}
+	moved, remade := s.lanes, s.wantedRemaking.moved > s.toldLanesAt
+	moved.Small = moved.Small || remade && s.small.lacks() != ""
+	moved.Large = moved.Large || remade && (s.large.lacks() != "" || s.awaitsCopies()) || s.awaitsCopies() && s.caughtUpAt > s.toldLanesAt ||
+		moved.Small && slices.ContainsFunc(s.small.flights, func(f *flight) bool { return f.onto != nil })
+	if s.merging() && (moved.Small || moved.Large || len(s.inLanes()) == 0) { // no root is fresh until the other's commits are fetched and settled
+		moved = epoch.Lanes{Small: true, Large: true}
+	}
+	s.lanes, s.toldLanesAt = epoch.Lanes{}, s.now
+	if !moved.Small && !moved.Large {
+		return
+	}
+	s.moved = true
+	for _, st := range s.listed() {
+		if st.calls > 0 {
+			s.send(st.id, epoch.Down{Moved: &moved})
+		}
+	}
+}

@@ -1,0 +1,22 @@
+# Work that got a call nowhere renewed its timeout
+
+Covers `other-replays-hide-a-stuck-lane` (seed 67018), `lagging-stations-hang-large-sync`, and the station's part in `calls-outlive-their-timeout`.
+
+**How it showed.** A `sync` outlived its timeout by a minute while old roots were replayed, and for ever while most stations had full disks. Among fresh faults it did so by ten seconds or more.
+
+**Cause.** A station said `Working` each second unless it knew a reason not to. The sequencer gave it no reason while any replay moved, or while it held the large lane back for stations that lagged.
+
+**Fix.** `Working` now needs evidence. The sequencer says which lanes have moved (`sequencer/progress.go`), and the station passes that on to the calls in them.
+
+- A replay counts only if it may be of use: its root is the tip, an epoch's base or still being copied, or it makes a segment that a job lacks. That also decides how long a large epoch or a rebase waits.
+- The minute of doubt is gone. It was ended by any other replay's success, and held against replays that were getting further than the one that failed. Something must take its place, as stations
+  ask for a hopeless replay again and again: a replay counts once it has worked twice as long as those that came to nothing.
+- Stations that lag say when they have fetched more. If none does, the lane is stuck, and its calls are told why. A station that can't write no longer counts as lagging.
+- A call that has been returned twice is not renewed by the same work a third time.
+
+**Tests.** The scenarios `other-replays`, `useful-replays`, `lagging` and `progress` in `sequencer`, `progress` in `intake`, and `TestAStationDoesNotSayWorkingWhileNothingMoves`.
+Three scenarios pinned the old rule. `doubted-replay` became `useful-replays`. In `stuck` and `vain-replays`, a replay of an unrelated root counted; they now show that it doesn't, and that one of the head does.
+
+**Cost.** A job that moves reports every 0.4 s in place of 2, and each station with calls gets up to three more small messages a second. `Up` and `Down` have a new field each.
+A `--timeout` that is shorter than a failover, about 10 s, now ends during one, where signs of life used to carry it through. The commits still settle.
+While the sequencer plans, it counts as moving even if it is waiting for data. That wait has its own limit of 5 s, or 20 in a fleet of 100.
