@@ -20,3 +20,7 @@ Three scenarios pinned the old rule. `doubted-replay` became `useful-replays`. I
 **Cost.** A job that moves reports every 0.4 s in place of 2, and each station with calls gets up to three more small messages a second. `Up` and `Down` have a new field each.
 A `--timeout` that is shorter than a failover, about 10 s, now ends during one, where signs of life used to carry it through. The commits still settle.
 While the sequencer plans, it counts as moving even if it is waiting for data. That wait has its own limit of 5 s, or 20 in a fleet of 100.
+
+**Found on the way.** The new messages shifted the simulator's chances, and `TestWhatALostSequencerCosts` met a delay of 8.2 s, where it allows 8. When the sequencer lost its link to one station,
+it gave that one's small shares to itself, as the nearest, although it was the only custodian that could not fetch their old segments. It now prefers another. Over 70 moments
+for each of two links, the worst delays were 7.4 and 9.5 s at `d609c87`, and are 7.1 and 5.4 s.

@@ -114,6 +114,8 @@ type Epoch struct {
 	Published bool
 	// Spare is a station that builds only what no other custodian can, while many are up. It may be zero.
 	Spare member.ID
+	// Here is the sequencer's own station. It may be zero.
+	Here member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
 	Remake []prolly.Subtree
 }

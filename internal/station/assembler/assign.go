@@ -293,6 +293,7 @@ func (a *Assembler) locate(owner member.ID, tasks []prolly.Task) (locations []ep
 // able returns the stations that are equally fit for the work under a key: its custodians,
 // or else those that are spared, or else suspected ones, or else a stand-in, or else one that is passed over or has been tried.
 // The epoch's own spare is not spared work that has been lost, as the other custodians have their own shares.
+// A small epoch does spare the sequencer the work of a station that it has lost: another custodian may still reach that one's segments.
 // If there is none, the epoch fails.
 func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 	var custodians, spared, suspected, passedOver, again []member.ID
@@ -308,7 +309,7 @@ func (a *Assembler) able(key []byte, tried []member.ID) []member.ID {
 			return []member.ID{id}
 		case a.fleet.Suspected(id):
 			suspected = append(suspected, id)
-		case a.fleet.Spared(id) || a.spares(id) && len(tried) == 0:
+		case a.fleet.Spared(id) || a.spares(id) && len(tried) == 0 || id == a.Here && !a.Large && len(tried) > 0 && !a.fleet.Up(tried[0]):
 			spared = append(spared, id)
 		default:
 			custodians = append(custodians, id)

@@ -316,7 +316,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	}
 	f.name = name
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
+		Here: s.self, Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
 	if next.Patient && !f.adopted { // its own segments would be lost with all memory of their epochs
 		next.Spare = s.self
 	}
