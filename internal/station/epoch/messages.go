@@ -15,17 +15,20 @@ import (
 
 // Up is a message to a sequencer. It has one field set.
 type Up struct {
-	Hello  *Hello       `cbor:"1,keyasint,omitempty"`
-	Ready  *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
-	Offer  *Offer       `cbor:"3,keyasint,omitempty"`
-	Report *Report      `cbor:"4,keyasint,omitempty"`
-	Holds  []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
-	Replay *Replay      `cbor:"11,keyasint,omitempty"`
+	Hello   *Hello       `cbor:"1,keyasint,omitempty"`
+	Ready   *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
+	Offer   *Offer       `cbor:"3,keyasint,omitempty"`
+	Report  *Report      `cbor:"4,keyasint,omitempty"`
+	Disk    *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
+	Copying bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
+	Holds   []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
+	Replay  *Replay      `cbor:"11,keyasint,omitempty"`
 }
 
 // Hello says that a station follows this sequencer from now on.
 type Hello struct {
 	Ready  bool    // it has caught up since it started, and so may own segments
+	Disk   string  `cbor:",omitempty"` // why it can't write, if it can't
 	Jobs   []Job   `cbor:",omitempty"` // that it has from an earlier sequencer, or an earlier stream
 	Backup *Backup `cbor:",omitempty"`
 	// Uncopied is the published epochs that the station has been told of as a standby, oldest first.
@@ -86,6 +89,7 @@ type Down struct {
 	Queue     *Queue     `cbor:"6,keyasint,omitempty"`
 	Returned  *Returned  `cbor:"7,keyasint,omitempty"`
 	Answer    *Answer    `cbor:"8,keyasint,omitempty"`
+	Moved     *Lanes     `cbor:"9,keyasint,omitempty"` // that have got somewhere since the last such message
 	Replayed  *Replayed  `cbor:"10,keyasint,omitempty"`
 	Lag       *Lag       `cbor:"11,keyasint,omitempty"`
 	Uncopied  *Uncopied  `cbor:"12,keyasint,omitempty"`
@@ -99,6 +103,8 @@ type Heartbeat struct {
 	Sequencer member.ID `cbor:",omitzero"`
 	// Firm says that most stations follow that sequencer, and that it is not handing back the lead.
 	Firm bool `cbor:",omitempty"`
+	// Unfit says that the sender can't write to its disk, and so leads only if no other station can.
+	Unfit bool `cbor:",omitempty"`
 	// Term changes when the sender has forgotten, or may have lost, the hello and the offers that it was sent.
 	Term uint64
 }
@@ -117,6 +123,9 @@ type Queue struct {
 	Ticket uint64 `cbor:",omitempty"`
 	Stuck  string `cbor:",omitempty"` // holds until the next Queue
 }
+
+// Lanes is a set of the sequencer's lanes.
+type Lanes struct{ Small, Large bool }
 
 // Returned gives back an offer that can't be settled now. The sequencer has forgotten it.
 type Returned struct {
@@ -147,4 +156,10 @@ const RowsLinger = 30 * time.Second
 type Settled struct {
 	Call      uint64
 	Conflicts []settle.Conflicts `cbor:",omitempty"`
+}
+
+// PassedOver is a station that gets no work, although it follows the sequencer.
+type PassedOver struct {
+	Station member.ID
+	Why     string
 }
