@@ -19,6 +19,17 @@ import (
 // probeTimeout is how long a read without a timeout tries for a station before it answers from what is aboard.
 const probeTimeout = 2 * time.Second
 
+// maxAside is what an operation with a timeout may spend, on top of that, on a question that it can do without.
+const maxAside = time.Second
+
+// asideLimit returns how long such a question may take: d, if the operation has no timeout.
+func asideLimit(ctx context.Context, d time.Duration) time.Duration {
+	if op.Timeout(ctx) > 0 {
+		return op.AtMost(ctx, maxAside)
+	}
+	return d
+}
+
 // offlineIfAtSea returns an atlas.Offline context if this is a boat or reader, and no station answers.
 // A caller who names a root and a timeout wants exactly that root or a failure, as from a query.
 func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context {
@@ -26,7 +37,10 @@ func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context 
 	switch {
 	case p.isStation() || root != "" && timeout > 0:
 		return ctx
-	case timeout == 0 && p.adrift.Load() && !p.online(), p.directory.Refresh(ctx, cmp.Or(timeout, probeTimeout)) != nil:
+	case timeout == 0 && p.adrift.Load() && !p.online():
+		return atlas.Offline(ctx)
+	}
+	if _, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout)); err != nil {
 		return atlas.Offline(ctx)
 	}
 	return ctx
@@ -42,13 +56,13 @@ func (p *Peer) explainIfOffline(ctx context.Context, err error) error {
 // A partial is an ErrPartial that says what is missing.
 type partial string
 
-func (what partial) Error() string { return "No station is in reach, so " + string(what) + "." }
+func (what partial) Error() string { return string(what) }
 func (partial) Unwrap() []error    { return []error{ErrPartial, ErrUnreachable} }
 
-// unseen gives ErrPartial its words, and returns any other error as it is.
-func unseen(err error, what partial) error {
+// unseen gives the ErrPartial of a read at sea its words, and returns any other error as it is.
+func unseen(err error, what string) error {
 	if errors.Is(err, ErrPartial) {
-		return what
+		return partial("No station is in reach, so " + what + ".")
 	}
 	return err
 }

@@ -9,7 +9,8 @@ import (
 // command line reaches a running peer through another implementation.
 //
 // Wherever a root is a string, it may be a full hash, a unique prefix of at
-// least four digits, a tag, or empty for the head.
+// least four digits, a tag, or empty for the head. A name that is both this peer's
+// tag and a shared one, for different roots, is bad input.
 //
 // With no station in reach, Log, History, Diff, Members and the two kinds of Conflicts answer at once
 // from what is aboard. If that may not be all, they return the answer and an error that matches
@@ -75,7 +76,7 @@ type DB interface {
 	Invite(ctx context.Context, role string) (string, error)
 	// Name names a member, given by its id, its name so far, or its token.
 	Name(ctx context.Context, member, name string) error
-	// Members lists everyone who has joined.
+	// Members lists everyone who has joined. If too few witnesses answer, it returns those that this peer knows of, and ErrPartial.
 	Members(ctx context.Context) ([]MemberInfo, error)
 	// Revoke shuts a member, given by its id or name, out of the atlas.
 	Revoke(ctx context.Context, peer string) error

@@ -3,6 +3,7 @@ package tidewater
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -54,11 +55,16 @@ func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
 }
 
 func (p *Peer) members(ctx context.Context) ([]directory.Call, error) {
-	if atlas.IsOffline(p.offlineIfAtSea(ctx, "")) {
-		calls, err := p.directory.Known()
-		return calls, cmp.Or[error](err, partial("only the members known aboard are listed, as they were when last heard of"))
+	missing := unseen(ErrPartial, "only the members known aboard are listed, as they were when last heard of")
+	if !atlas.IsOffline(p.offlineIfAtSea(ctx, "")) {
+		calls, err := p.directory.Members(ctx)
+		if !errors.Is(err, ErrUnreachable) {
+			return calls, err
+		}
+		missing = partial("Too few witnesses answer, so only the members that this peer has heard of are listed.")
 	}
-	return p.directory.Members(ctx)
+	calls, err := p.directory.Known()
+	return calls, cmp.Or(err, missing)
 }
 
 // Name implements DB.
@@ -80,14 +86,22 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 		return invited.Member().Invite, nil
 	}
 	if id, err := member.ParseID(who); err == nil {
-		calls, err := p.members(ctx)
-		if i := slices.IndexFunc(calls, func(c directory.Call) bool { return c.Member.ID.String() == id.String() }); i >= 0 {
+		isIt := func(c directory.Call) bool { return c.Member.ID.String() == id.String() }
+		calls, err := p.directory.Known()
+		if !slices.ContainsFunc(calls, isIt) {
+			calls, err = p.members(ctx)
+		}
+		if i := slices.IndexFunc(calls, isIt); i >= 0 {
 			return calls[i].Member.Invite, nil
 		} else if err != nil {
-			return id, op.Unreachable("could not ask a station who %s is; try again in port", who)
+			return id, op.Unreachable("could not ask the stations who %s is; try again when they are in reach", who)
+		}
+	} else if _, found := p.directory.Find(who); !found { // the atlas key may have given the name from another folder
+		if err := p.directory.SeekMember(ctx, who); err != nil {
+			return member.ID{}, err
 		}
 	} else if p.workingStation() == nil {
-		_ = p.directory.Refresh(ctx, probeTimeout) // the atlas key may have given the name from another folder
+		_ = p.directory.Refresh(ctx, asideLimit(ctx, probeTimeout)) // or given it again
 	}
 	if invite, found := p.directory.Find(who); found {
 		return invite, nil

@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -83,10 +82,12 @@ func (p *Peer) UnshareTag(ctx context.Context, name string) error {
 	if err := p.directory.Share(ctx, name, chunk.Hash{}); err != nil {
 		return err
 	}
-	if err := p.Untag(ctx, name); !errors.Is(err, ErrBadInput) { // only the member who shared it has one
+	// The member who shared it has a tag of its own on that root. One on another root has only the name in common.
+	tags, err := p.db.Tags()
+	if own, ok := tags[name]; err != nil || !ok || !p.directory.Named(name, own.Hash) {
 		return err
 	}
-	return nil
+	return p.Untag(ctx, name)
 }
 
 // unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.

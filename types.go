@@ -20,7 +20,7 @@ var (
 	ErrNotFound = errors.New("no such record")
 	// ErrCollected matches a read at a root whose trees are no longer kept.
 	ErrCollected = atlas.ErrCollected
-	// ErrPartial comes beside an answer that has only what is aboard, and says what is missing. Such an error matches ErrUnreachable too.
+	// ErrPartial comes beside an answer that has only what is in reach, and says what is missing. Such an error matches ErrUnreachable too.
 	ErrPartial = atlas.ErrPartial
 	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
 	ErrUnconfirmed = atlas.ErrUnconfirmed

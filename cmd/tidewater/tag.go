@@ -24,7 +24,9 @@ If the stations have collected the root by then, sync and status say so.
 Without arguments, tag lists the tags.
 
 With --share, every member knows a settled root by that name, and the stations keep
-it even if this member is revoked. That needs a station, and the name can't be moved.`,
+it even if this member is revoked. That needs a station. The name can never mean
+another root, even after it is deleted. If this peer has a tag of its own with that
+name, on another root, the name is refused as ambiguous until that tag is deleted.`,
 		Example: `  tidewater tag before-cruise
   tidewater tag --share cod-paper-2025
   tidewater tag --delete before-cruise`,
@@ -86,7 +88,13 @@ func (a *app) listTags() error {
 	}
 	return a.report(report, func(w io.Writer) {
 		for _, name := range slices.Sorted(maps.Keys(all)) {
-			fmt.Fprintf(w, "%s  %s%s\n", all[name], printable(name), either(all[name] == status.SharedTags[name], "  (shared)", ""))
+			shared, isShared := status.SharedTags[name]
+			if all[name] != shared {
+				fmt.Fprintf(w, "%s  %s%s\n", all[name], printable(name), either(isShared, "  (ambiguous until this one is deleted)", ""))
+			}
+			if isShared {
+				fmt.Fprintf(w, "%s  %s  (shared)\n", shared, printable(name))
+			}
 		}
 	})
 }

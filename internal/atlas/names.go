@@ -147,15 +147,13 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	if ref == "" || err != nil {
 		return head, err
 	}
-	tagged, isTag, err := history.ReadNote[tag](db.store, tagPrefix+ref)
+	tagged, isTag, isShared, err := db.tagOf(ctx, ref)
 	if err != nil {
 		return head, err
 	}
 	prefix := strings.ToLower(ref)
-	if isTag {
+	if isTag || isShared {
 		prefix = tagged.Hash.String()
-	} else if root, isShared := sharedTag(ctx, db.cfg.Shared, ref); isShared {
-		prefix = root.String()
 	} else if !isHashPrefix(prefix) {
 		return head, op.BadInput("%q is neither a tag nor %d or more digits of a root", ref, minPrefix)
 	}
@@ -163,7 +161,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, nil
 	}
 	if isTag && !tagged.Version.IsSettled() {
-		return tagged.Named, nil // of the bases that this name may have stood on, the tag keeps its own
+		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
 	found, err := db.Known(ctx, prefix)
 	known := len(found) > 0

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"regexp"
 	"strings"
-	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -24,24 +23,34 @@ type tag struct {
 	ID string
 }
 
-// SharedTags name settled roots for every member. A peer's own tag of the same name comes first.
+// SharedTags name settled roots for every member.
 type SharedTags interface {
 	Tags() map[string]chunk.Hash
-	// Refresh asks a station for news, and waits for one no longer than limit.
-	Refresh(ctx context.Context, limit time.Duration) error
+	// Seek asks ashore for a tag that Tags lacks. It fails unless the tag is then there, or is known not to exist.
+	Seek(ctx context.Context, name string) error
 }
 
-// sharedTag returns the root of a shared tag. It asks ashore for one that it doesn't know.
-// What could be a root itself is never one, or any member could change what a hash means to the others.
-func sharedTag(ctx context.Context, shared SharedTags, ref string) (chunk.Hash, bool) {
-	if shared == nil || isHashPrefix(strings.ToLower(ref)) {
-		return chunk.Hash{}, false
+// tagOf returns the root that a name stands for: that of this peer's own tag or, with only the hash filled in, of a shared one.
+// It asks ashore for a name that it doesn't know.
+func (db *DB) tagOf(ctx context.Context, ref string) (root history.Named, own, shared bool, err error) {
+	tagged, own, err := history.ReadNote[tag](db.store, tagPrefix+ref)
+	// What could be a root itself is never a shared tag, or any member could change what a hash means to the others.
+	if err != nil || db.cfg.Shared == nil || CheckTagName(ref, true) != nil {
+		return tagged.Named, own, false, err
 	}
-	if _, known := shared.Tags()[ref]; !known && !IsOffline(ctx) {
-		_ = shared.Refresh(ctx, op.AtMost(ctx, askPatience))
+	hash, shared := db.cfg.Shared.Tags()[ref]
+	switch {
+	case own && shared && hash != tagged.Hash:
+		err = op.BadInput("%q is this peer's own tag for root %s, and a shared tag for root %s; give one of those, or delete the own tag", ref, tagged.Hash, hash)
+	case own:
+		return tagged.Named, own, shared, nil
+	case !shared && IsOffline(ctx):
+		err = op.Unreachable("no station is in reach, so it is not known whether there is a shared tag %q", ref)
+	case !shared:
+		err = db.cfg.Shared.Seek(ctx, ref)
+		hash, shared = db.cfg.Shared.Tags()[ref]
 	}
-	root, ok := shared.Tags()[ref]
-	return root, ok
+	return history.Named{Hash: hash}, own, shared, err
 }
 
 // CheckTagName says why a text can't be a tag, or a shared one, or returns nil.

@@ -15,7 +15,10 @@ import (
 )
 
 // Each station notes only the calls that it took. They are gathered when the list of members is asked for.
-var membersMethod = link.Method{Name: "directory.members", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+var (
+	membersMethod = link.Method{Name: "directory.members", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 1 << 10}
+	callsMethod   = link.Method{Name: "directory.calls", MaxConcurrent: 4, MaxBytes: 1 << 10}
+)
 
 const callPrefix = "called/"
 
@@ -26,8 +29,9 @@ type Call struct {
 }
 
 type membersQuestion struct {
-	Gather bool // from the other stations too
-	Joined bool // add those who have joined but are not known to have called
+	Gather bool          // from the other stations too
+	Joined bool          // add those who have joined but are not known to have called
+	Linger time.Duration `cbor:",omitempty"` // how long to wait for the stations beyond enough witnesses
 }
 
 // NoteCall notes that a member has joined or synced just now. A crash may lose that.
@@ -57,8 +61,12 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 }
 
 // Members asks the stations for everyone who has joined. A boat or reader keeps the answer for Known.
-func (d *Directory) Members(ctx context.Context) ([]Call, error) {
-	calls, err := ask[membersQuestion, []Call](ctx, d, membersMethod, membersQuestion{Gather: true, Joined: true})
+func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
+	err = d.ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
+		q := membersQuestion{Gather: true, Joined: true, Linger: d.lingerFor(ctx, id)}
+		calls, err = link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -68,26 +76,45 @@ func (d *Directory) Members(ctx context.Context) ([]Call, error) {
 	return calls, err
 }
 
-func (d *Directory) gather(ctx context.Context, q membersQuestion, joined func() ([]member.Member, error)) (calls []Call, err error) {
+// serveMembers fails unless enough witnesses answer. Every redemption is told to them.
+func (d *Directory) serveMembers(ctx context.Context, from member.Member, q membersQuestion) (calls []Call, err error) {
 	if q.Gather {
 		var mu sync.Mutex
-		witnesses := d.x.Book.Roster().Witnesses() // every redemption is told to them
-		d.each(ctx, d.stations(), func(ctx context.Context, id member.ID) error {
-			q := membersQuestion{Joined: slices.Contains(witnesses, id)}
-			theirs, err := link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+		witnesses := d.x.Book.Roster().Witnesses()
+		err := d.poll(ctx, d.stations(), enoughToRead(witnesses), min(cmp.Or(q.Linger, stationTimeout), maxLinger), func(ctx context.Context, id member.ID) (bool, error) {
+			theirs, err := link.Call[bool, callsAnswer](ctx, d.x.Node, link.Target{ID: id}, callsMethod, slices.Contains(witnesses, id))
 			mu.Lock()
 			defer mu.Unlock()
-			calls = append(calls, theirs...)
-			return err
+			calls = append(calls, theirs.Calls...)
+			return theirs.CaughtUp, err
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	var members []member.Member
-	if q.Joined {
-		members, err = joined()
+	own, err := d.serveCalls(ctx, from, q.Joined)
+	if err != nil {
+		return nil, err
 	}
-	for _, m := range members {
-		calls = append(calls, Call{Member: m})
+	return d.Known(append(calls, own.Calls...)...)
+}
+
+type callsAnswer struct {
+	Calls    []Call
+	CaughtUp bool
+}
+
+func (d *Directory) serveCalls(_ context.Context, _ member.Member, withJoined bool) (answer callsAnswer, err error) {
+	answer.CaughtUp = d.CaughtUp()
+	if withJoined {
+		members, err := d.joined()
+		if err != nil {
+			return answer, err
+		}
+		for _, m := range members {
+			answer.Calls = append(answer.Calls, Call{Member: m})
+		}
 	}
-	calls, knownErr := d.Known(calls...)
-	return calls, cmp.Or(err, knownErr)
+	answer.Calls, err = d.Known(answer.Calls...)
+	return answer, err
 }

@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -31,12 +32,15 @@ const (
 	namePrefix = "name/" // and an invite key, so that a name can be given before its member joins
 	tagPrefix  = "tag/"
 
+	// deletedMark precedes the root in the value of a deleted tag, whose name can never mean another.
+	deletedMark = "deleted "
+
 	maxName = 64
 )
 
 // An Entry gives a key its value. The atlas key signs names, and a station signs tags.
 type Entry struct {
-	Key, Value string    // the value of a deleted tag is empty
+	Key, Value string    // a deleted tag's value has deletedMark or, if an older build deleted it, is empty
 	Owner      member.ID // who shared a tag
 	Version    uint64    // one more than that of the entry which it replaces
 	Time       int64     // Unix milliseconds
@@ -53,6 +57,13 @@ func (e Entry) message() []byte {
 func (e Entry) beats(o Entry) bool {
 	return cmp.Or(cmp.Compare(e.Version, o.Version), cmp.Compare(o.Time, e.Time), bytes.Compare(e.Signature, o.Signature)) > 0
 }
+
+// root returns the root that a tag names, or did until it was deleted.
+func (e Entry) root() string { return strings.TrimPrefix(e.Value, deletedMark) }
+
+// leavesRoom reports whether e can have a successor. True versions are small,
+// and the limit rises with the time, so that not even a hostile station has the last word.
+func (e Entry) leavesRoom() bool { return e.Version <= 1<<32+uint64(max(time.Now().UnixMilli(), 0)) }
 
 func (e Entry) fingerprint() uint64 {
 	sum := chunk.Sum(e.Signature)
@@ -72,7 +83,8 @@ type Directory struct {
 	x    *exchange.Exchange
 	load func() error // most commands never need the entries
 
-	caughtUp atomic.Pointer[func() bool] // nil until this peer works as a station
+	joined   func() ([]member.Member, error) // nil unless this peer is a station
+	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 
 	mu      sync.Mutex
 	entries map[string]Entry
@@ -82,7 +94,12 @@ type Directory struct {
 func New(x *exchange.Exchange) *Directory {
 	d := &Directory{x: x, entries: map[string]Entry{}}
 	d.load = sync.OnceValue(func() error {
-		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error { d.entries[e.Key] = e; return nil })
+		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error {
+			if e.leavesRoom() {
+				d.entries[e.Key] = e
+			}
+			return nil
+		})
 	})
 	return d
 }
@@ -119,15 +136,23 @@ func (d *Directory) list(prefix string) (found []Entry) {
 	return found
 }
 
-// merge saves the entries that are news, and returns them.
+// merge saves those of a station's entries, or of this peer's own, that are news, and returns them.
 func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
+	return d.mergeFrom(member.Station, entries)
+}
+
+func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry, err error) {
 	for _, e := range entries {
-		if !e.beats(d.get(e.Key)) {
+		if !d.replaces(e, d.get(e.Key), sender) {
 			continue
 		} else if !e.genuine(d.x.Self.Atlas()) {
 			return nil, op.BadInput("the directory entry %.80q has a false signature", e.Key)
 		}
-		news = append(news, e)
+		// A boat may bring back a tag that the shore has lost. But only a station that
+		// has caught up knows who is revoked, and what a revoked key signs now looks like what it signed before.
+		if sender == member.Station || strings.HasPrefix(e.Key, namePrefix) || !e.isVote() && d.CaughtUp() && !d.signerRevoked(e) {
+			news = append(news, e)
+		}
 	}
 	if len(news) == 0 {
 		return nil, nil
@@ -135,16 +160,52 @@ func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var b chunk.Batch
+	saved := map[string]Entry{}
 	for _, e := range news {
-		if e.beats(d.entries[e.Key]) {
-			d.entries[e.Key] = e
+		old, again := saved[e.Key]
+		if !again {
+			old = d.entries[e.Key]
+		}
+		if d.replaces(e, old, sender) {
+			saved[e.Key] = e
 			b.Set(notePrefix+e.Key, history.Marshal(e))
 		}
 	}
 	if err := d.x.Store.Apply(&b); err != nil {
 		return nil, err
 	}
-	return news, d.x.Store.Sync()
+	if err := d.x.Store.Sync(); err != nil {
+		return nil, err
+	}
+	maps.Copy(d.entries, saved) // only now, as whoever sees an entry here takes it to be on disk
+	return news, nil
+}
+
+// replaces reports whether e takes the place of the entry that is held. What a revoked station signed stays, but
+// never moves a tag. If it has done so at a peer that had not heard of the revocation, the next exchange undoes that.
+func (d *Directory) replaces(e, held Entry, sender member.Role) bool {
+	if !e.leavesRoom() {
+		return false
+	} else if !strings.HasPrefix(held.Key, tagPrefix) || e.root() == held.root() {
+		return e.beats(held)
+	}
+	switch offered, ours := d.signerRevoked(e), d.signerRevoked(held); {
+	case !offered && !ours:
+		return e.beats(held)
+	case sender != member.Station:
+		return false
+	case d.x.Self.Role() != member.Station: // a boat has only its station's word
+		return true
+	case e.root() == "" || held.root() == "":
+		return held.root() == ""
+	case offered != ours:
+		return ours
+	}
+	return held.beats(e) // to move the tag, the false entry had to beat the true one
+}
+
+func (d *Directory) signerRevoked(e Entry) bool {
+	return d.x.Book.Roster().Revoked(member.Claimed(e.Credential))
 }
 
 func (d *Directory) successor(key, value string) Entry {
@@ -207,4 +268,9 @@ func (d *Directory) Tags() map[string]chunk.Hash {
 		}
 	}
 	return tags
+}
+
+// Named reports whether a shared tag names a root, or did until it was deleted.
+func (d *Directory) Named(name string, root chunk.Hash) bool {
+	return d.get(tagPrefix+name).root() == root.String()
 }

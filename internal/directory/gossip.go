@@ -1,15 +1,11 @@
 package directory
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
-	"slices"
-	"sync"
+	"strconv"
 	"time"
 
-	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -17,40 +13,36 @@ import (
 
 // A new entry is sent to every station at once. A station that missed it gets it from a
 // witness within a minute, and a boat or reader gets it from its station when it next calls.
-var (
-	gossipMethod = link.Method{Name: "directory", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 4 << 20}
-	shareMethod  = link.Method{Name: "directory.share", Least: member.Boat, MaxConcurrent: 1, MaxBytes: 1 << 10}
-)
+var gossipMethod = link.Method{Name: "directory", Least: member.Reader, MaxConcurrent: 2, MaxBytes: 4 << 20}
 
-const (
-	firstProtocol  = 2 // that has these methods
-	gossipInterval = time.Minute
-	stationTimeout = 3 * time.Second // for a call to many stations, some of which are sure to be away
-	maxSharedTags  = 1000            // of one member
-)
+const gossipInterval = time.Minute
 
 // gossip is both question and answer. Peers that agree exchange only a digest.
 type gossip struct {
-	Digest uint64   `cbor:",omitempty"` // asks for Known, unless the callee's is the same
-	Known  []uint64 `cbor:",omitempty"` // fingerprints: in a question those wanted, and in an answer all
-	News   []Entry  `cbor:",omitempty"`
-	Differ bool     `cbor:",omitempty"`
+	Digest   uint64   `cbor:",omitempty"` // asks for Known, unless the callee's is the same
+	Known    []uint64 `cbor:",omitempty"` // fingerprints: in a question those wanted, and in an answer all
+	News     []Entry  `cbor:",omitempty"`
+	Differ   bool     `cbor:",omitempty"`
+	Confirm  bool     `cbor:",omitempty"` // asks the callee to hear the witnesses first
+	CaughtUp bool     `cbor:",omitempty"` // in an answer to a station
 }
 
 // Serve has a station answer for the directory. joined lists the members that it knows to have redeemed a token.
 func (d *Directory) Serve(joined func() ([]member.Member, error)) {
+	d.joined = joined
 	link.HandleCall(d.x.Node, gossipMethod, d.serveGossip)
 	link.HandleCall(d.x.Node, shareMethod, d.serveShare)
-	link.HandleCall(d.x.Node, membersMethod, func(ctx context.Context, _ member.Member, q membersQuestion) ([]Call, error) {
-		return d.gather(ctx, q, joined)
-	})
+	link.HandleCall(d.x.Node, membersMethod, d.serveMembers)
+	link.HandleCall(d.x.Node, callsMethod, d.serveCalls)
 }
 
 // Follow keeps a station's copy up to date until ctx ends.
 func (d *Directory) Follow(ctx context.Context) {
 	for pause := time.Second; ; pause = min(2*pause, gossipInterval) {
 		if witnesses := d.x.Book.Roster().Witnesses(); len(witnesses) > 0 {
-			d.each(ctx, []member.ID{witnesses[rand.N(len(witnesses))]}, d.exchange)
+			_ = d.poll(ctx, []member.ID{witnesses[rand.N(len(witnesses))]}, 0, stationTimeout, func(ctx context.Context, id member.ID) (bool, error) {
+				return d.exchange(ctx, id)
+			}) // the next turn tries again
 		}
 		if op.Sleep(ctx, pause) != nil {
 			return
@@ -58,20 +50,30 @@ func (d *Directory) Follow(ctx context.Context) {
 	}
 }
 
-func (d *Directory) fingerprints() (entries map[uint64]Entry, digest uint64) {
+// fingerprints lists the entries that a peer of some role keeps.
+func (d *Directory) fingerprints(role member.Role) (entries map[uint64]Entry, digest uint64) {
 	entries, digest = map[uint64]Entry{}, 1
 	for _, e := range d.list("") {
-		entries[e.fingerprint()], digest = e, digest+e.fingerprint()
+		if role == member.Station || !e.isVote() {
+			entries[e.fingerprint()], digest = e, digest+e.fingerprint()
+		}
 	}
 	return entries, digest
 }
 
+// serveGossip saves what it is sent before it reads what it answers. A vote relies on that.
 func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossip) (answer gossip, err error) {
-	news, err := d.merge(q.News...)
+	if q.Confirm {
+		if err := d.hear(ctx); err != nil {
+			return answer, err
+		}
+	}
+	answer.CaughtUp = from.Role == member.Station && d.CaughtUp()
+	news, err := d.mergeFrom(from.Role, q.News)
 	if len(news) > 0 && from.Role != member.Station {
 		d.spread(ctx, news...)
 	}
-	entries, digest := d.fingerprints()
+	entries, digest := d.fingerprints(from.Role)
 	for _, wanted := range q.Known {
 		if e, ok := entries[wanted]; ok {
 			answer.News = append(answer.News, e)
@@ -87,173 +89,118 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 }
 
 // Pull takes in, durably, all of another station's entries, whether or not either has caught up. It is how a station catches up.
-func (d *Directory) Pull(ctx context.Context, from member.ID) error { return d.exchange(ctx, from) }
-
-// exchange leaves this peer and a station with the same entries.
-func (d *Directory) exchange(ctx context.Context, with member.ID) error {
-	rest, err := d.compare(ctx, with)
-	if err != nil {
-		return err
-	}
-	return rest(ctx)
+func (d *Directory) Pull(ctx context.Context, from member.ID) error {
+	_, err := d.exchange(ctx, from)
+	return err
 }
 
-// compare is the first round trip of an exchange, which is small. rest does what remains.
-func (d *Directory) compare(ctx context.Context, with member.ID) (rest func(context.Context) error, err error) {
-	ours, digest := d.fingerprints()
-	theirs, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, gossip{Digest: digest})
-	return func(ctx context.Context) error {
-		if !theirs.Differ {
-			return nil
+// exchange leaves this peer and a station with the same entries, and reports whether that station had caught up.
+// The station saves news before it says what it has.
+func (d *Directory) exchange(ctx context.Context, with member.ID, news ...Entry) (caughtUp bool, err error) {
+	for whole := false; !whole && err == nil; {
+		var c comparison
+		if c, err = d.compare(ctx, with, news...); err == nil {
+			caughtUp = c.theirs.CaughtUp
+			whole, err = d.reconcile(ctx, c)
 		}
-		var q gossip
-		for _, fingerprint := range theirs.Known {
-			if _, held := ours[fingerprint]; !held {
-				q.Known = append(q.Known, fingerprint)
-			}
-			delete(ours, fingerprint)
-		}
-		for _, e := range ours {
-			q.News = append(q.News, e)
-		}
-		answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, q)
-		if err == nil {
-			_, err = d.merge(answer.News...)
-		}
-		return err
-	}, err
+	}
+	return caughtUp, err
 }
 
-var errOldStation = errors.New("the station runs a tidewater that has no names or shared tags; upgrade it there")
-
-// station picks another station to ask.
-func (d *Directory) station(ctx context.Context) (member.ID, error) {
-	id, err := d.x.Nearest(ctx)
-	if err == nil && d.x.Node.Versions()[id].Protocol < firstProtocol {
-		err = errOldStation
-	}
-	return id, err
+// A comparison is the first round trip of an exchange, which is small.
+type comparison struct {
+	with   member.ID
+	ours   map[uint64]Entry
+	theirs gossip
 }
 
-// Refresh exchanges entries with the nearest station. It fails only if none answers within limit,
-// and so also tells whether this peer is at sea.
-func (d *Directory) Refresh(ctx context.Context, limit time.Duration) error {
-	briefly, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	id, err := d.station(briefly)
-	if errors.Is(err, errOldStation) {
-		return nil
-	} else if err != nil {
-		return err
+func (d *Directory) compare(ctx context.Context, with member.ID, news ...Entry) (comparison, error) {
+	ours, digest := d.fingerprints(d.x.Self.Role())
+	theirs, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: with}, gossipMethod, gossip{Digest: digest, News: news})
+	return comparison{with, ours, theirs}, err
+}
+
+// reconcile is the rest of an exchange. It is not whole if the station has replaced a wanted entry meanwhile.
+func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, err error) {
+	if !c.theirs.Differ {
+		return true, nil
 	}
-	rest, err := d.compare(briefly, id)
+	var q gossip
+	for _, fingerprint := range c.theirs.Known {
+		if _, held := c.ours[fingerprint]; !held {
+			q.Known = append(q.Known, fingerprint)
+		}
+		delete(c.ours, fingerprint)
+	}
+	for _, e := range c.ours {
+		q.News = append(q.News, e)
+	}
+	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: c.with}, gossipMethod, q)
 	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, op.FirstContactTimeout))
-		defer cancel()
-		_ = rest(ctx) // the next call tries again
+		_, err = d.merge(answer.News...)
+	}
+	return len(answer.News) >= len(q.Known), err
+}
+
+// Refresh exchanges entries with the nearest station, if that can be done within limit.
+func (d *Directory) Refresh(ctx context.Context, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	id, err := d.x.Nearest(ctx)
+	if err == nil {
+		_, err = d.exchange(ctx, id)
 	}
 	return err
 }
 
-func (d *Directory) stations() (ids []member.ID) {
-	for _, s := range d.x.Book.Roster().Stations() {
-		ids = append(ids, s.ID)
-	}
-	return ids
+// hear takes in every tag that most witnesses have acknowledged.
+func (d *Directory) hear(ctx context.Context) error {
+	witnesses := d.x.Book.Roster().Witnesses()
+	return d.poll(ctx, witnesses, enoughToRead(witnesses), 0, func(ctx context.Context, id member.ID) (bool, error) { return d.exchange(ctx, id) })
 }
 
-// each calls f for each of some stations at once, and counts those that answer. This peer counts without a call.
-func (d *Directory) each(ctx context.Context, stations []member.ID, f func(context.Context, member.ID) error) (answered int) {
-	ctx, cancel := context.WithTimeout(ctx, stationTimeout)
-	defer cancel()
-	var wg sync.WaitGroup
-	errs := make([]error, len(stations))
-	for i, id := range stations {
-		if id != d.x.Self.ID() {
-			wg.Go(func() { errs[i] = f(ctx, id) })
+// Seek asks ashore for a shared tag that this peer doesn't know. If it returns nil and Tags lacks the name, there is no such tag.
+func (d *Directory) Seek(ctx context.Context, name string) error {
+	return d.seek(ctx, "find out whether there is a shared tag "+strconv.Quote(name), func() bool { _, known := d.Tags()[name]; return known })
+}
+
+// SeekMember is Seek for a member's name, and Find.
+func (d *Directory) SeekMember(ctx context.Context, name string) error {
+	return d.seek(ctx, "find out whether a member is called "+strconv.Quote(name), func() bool { _, known := d.Find(name); return known })
+}
+
+func (d *Directory) seek(ctx context.Context, what string, known func() bool) error {
+	err := d.ashore(ctx, what, func(ctx context.Context, id member.ID) (err error) {
+		switch {
+		case known():
+			return nil
+		case id == d.x.Self.ID():
+			return d.hear(ctx)
+		case d.isCurrent(id):
+			_, err = link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{Confirm: true})
 		}
+		if err == nil {
+			_, err = d.exchange(ctx, id)
+		}
+		return err
+	})
+	if known() {
+		return nil
 	}
-	wg.Wait()
-	return len(slices.DeleteFunc(errs, func(err error) bool { return err != nil }))
+	return err
 }
 
 // spread sends entries to every station that it can reach.
 func (d *Directory) spread(ctx context.Context, news ...Entry) {
-	d.each(ctx, d.stations(), func(ctx context.Context, id member.ID) error {
-		_, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{News: news})
-		return err
+	_ = d.tell(ctx, 0, op.AtMost(ctx, stationTimeout), news...) // it needs no answer, so it can't fail
+}
+
+// tell sends entries to every station, and fails unless so many witnesses have them.
+func (d *Directory) tell(ctx context.Context, need int, linger time.Duration, news ...Entry) error {
+	return d.poll(ctx, d.stations(), need, linger, func(ctx context.Context, id member.ID) (bool, error) {
+		answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{News: news})
+		return answer.CaughtUp, err
 	})
-}
-
-type share struct {
-	Name string
-	Root chunk.Hash // zero to delete the tag
-}
-
-// ask puts a question to the nearest station, or to this peer if it is one.
-func ask[Q, A any](ctx context.Context, d *Directory, m link.Method, q Q) (answer A, err error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)+3*stationTimeout)
-	defer cancel()
-	id := d.x.Self.ID()
-	if d.x.Self.Role() != member.Station {
-		id, err = d.station(ctx)
-	}
-	if err == nil {
-		answer, err = link.Call[Q, A](ctx, d.x.Node, link.Target{ID: id}, m, q)
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = op.Unreachable("no station answered in time")
-	}
-	return answer, err
-}
-
-// Share gives a settled root a tag that every member knows, or deletes the tag if root is zero.
-func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) error {
-	e, err := ask[share, Entry](ctx, d, shareMethod, share{name, root})
-	if err == nil {
-		_, err = d.merge(e)
-	}
-	return err
-}
-
-// serveShare hears from most witnesses before it signs, to refuse a name that is taken, and
-// afterwards, in case another member took it meanwhile. That is no consensus: within one such call, both may be told that they have it.
-func (d *Directory) serveShare(ctx context.Context, from member.Member, q share) (e Entry, err error) {
-	consult := func() error {
-		if witnesses := d.x.Book.Roster().Witnesses(); d.each(ctx, witnesses, d.exchange) <= len(witnesses)/2 {
-			return op.Unreachable("most witnesses don't answer, so it is not known whether the tag %q is free", q.Name)
-		}
-		return nil
-	}
-	if err := consult(); err != nil {
-		return e, err
-	}
-	old, taken := d.get(tagPrefix+q.Name), op.BadInput("the shared tag %q names another root; choose another name", q.Name)
-	if e = d.successor(tagPrefix+q.Name, ""); !q.Root.IsZero() {
-		e.Value = q.Root.String()
-	}
-	switch {
-	case old.Value == "" && e.Value == "":
-		return e, op.BadInput("there is no shared tag %q", q.Name)
-	case old.Value == e.Value:
-		return old, nil
-	case old.Value != "" && e.Value != "":
-		return e, taken
-	case old.Value != "" && old.Owner != from.ID && from.Role != member.Station:
-		return e, op.BadInput("member %s shared the tag %q, and only that member or a station can delete it", old.Owner, q.Name)
-	case old.Key == "" && len(slices.DeleteFunc(d.list(tagPrefix), func(t Entry) bool { return t.Owner != from.ID })) >= maxSharedTags:
-		return e, op.BadInput("a member can share at most %d tags", maxSharedTags)
-	}
-	e.Owner, e.Credential = from.ID, d.x.Self.Credential()
-	e.Signature = d.x.Self.Sign(e.message())
-	if _, err := d.merge(e); err != nil {
-		return e, err
-	}
-	d.spread(ctx, e)
-	if err = consult(); err == nil && d.get(e.Key).Value != e.Value {
-		err = taken
-	}
-	return d.get(e.Key), err
 }
 
 // Publish sends a new entry ashore, if that can be done at once. Otherwise it goes with the next exchange.
@@ -261,6 +208,6 @@ func (d *Directory) Publish(ctx context.Context, e Entry) {
 	if d.x.Self.Role() == member.Station {
 		d.spread(ctx, e)
 	} else {
-		_ = d.Refresh(ctx, stationTimeout)
+		_, _ = d.Reach(ctx, op.AtMost(ctx, stationTimeout))
 	}
 }

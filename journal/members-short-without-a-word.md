@@ -1,0 +1,16 @@
+# `members` gave a short list, and said nothing
+
+Covers `members-short-without-a-word`, and `TestNamesAndSharedTagsReachAStationThatWasAway` of `tests-fail-on-a-busy-machine`.
+
+**How it showed.** A station that had been down while a boat joined, and could not reach the others, left that boat out and exited 0.
+
+**Cause.** It gave the other stations 3 s, whatever the timeout, and did not count how many had answered. On a busy machine the test met the same: the station that had just
+restarted listed only itself and the other stations, which have no names.
+
+**Fix.** The list is whole only if half the witnesses have answered and have caught up. It is asked for again until the timeout; then what is known is printed, with exit 3.
+The other stations, which know when members last called, get a third of the timeout, up to 10 s.
+
+**Tests.** `TestAStationThatIsCutOffSaysThatItsMembersMayNotBeAll`, and `TestOnlyWitnessesThatHaveCaughtUpCount` in `internal/directory`.
+
+**Cost.** `members` needs half the witnesses. Stations ask each other by a new method, `directory.calls`, and protocol 3 adds `Linger` to the request.
+A member that joined in a harbour that was cut off is known only there, until that harbour is back.

@@ -1,0 +1,156 @@
+package tidewater
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+)
+
+// silence has a station take in nothing more, as if it were paused, until the test ends.
+func (p *testPeer) silence() {
+	gate := p.gate
+	gate.paused.Lock()
+	p.t.Cleanup(gate.paused.Unlock)
+}
+
+// stationOf syncs a boat, and returns the station that it called.
+func (f *fleet) stationOf(boat *testPeer) *testPeer {
+	called := boat.sync().Peer
+	return f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return s.self.ID().String() == called })]
+}
+
+func TestOneSilentStationIsPassedOver(t *testing.T) {
+	t.Parallel()
+	for name, read := range map[string]func(*testPeer) (int, error){
+		"log":     func(p *testPeer) (int, error) { log, err := p.Log(patient, "", 10); return len(log) - 1, err },
+		"members": func(p *testPeer) (int, error) { members, err := p.Members(patient); return len(members) - 4, err },
+		"conflicts": func(p *testPeer) (int, error) {
+			var out bytes.Buffer
+			err := p.Conflicts(patient, "", &out)
+			return strings.Count(out.String(), "\n"), err
+		},
+		"a shared tag": func(p *testPeer) (int, error) {
+			lines, err := p.ask(patient, Query{Root: "paper"})
+			return len(lines), err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 3, 5)
+			writer := f.join("boat")
+			writer.commit(`{"op":"put","doc":{"occurrenceID":"a","count":1}}`)
+			f.stations[0].commit(`{"op":"put","doc":{"occurrenceID":"a","count":2}}`)
+			f.stations[0].sync()
+			root := writer.sync().Root
+			f.awaitCopies()
+			reader := f.join("reader")
+			called := f.stationOf(reader)
+			must(writer.ShareTag(patient, "paper", root))
+			called.silence()
+			if n, err := read(reader); n != 1 || err != nil {
+				t.Errorf("it found %d, and not 1: %v", n, err)
+			}
+		})
+	}
+}
+
+func TestANameIsBadInputOnlyIfTheWitnessesDenyIt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	boat, away := f.join("boat"), f.stations[2]
+	for _, p := range []*testPeer{boat, away} {
+		if _, err := p.ask(patient, Query{Root: "paper"}); !errors.Is(err, ErrBadInput) {
+			t.Errorf("a tag that nobody has shared: %v", err)
+		}
+	}
+	var late *testPeer
+	away.reopen(Options{}, func() {
+		must(f.stations[0].ShareTag(patient, "paper", f.loaded))
+		late = f.join("boat")
+		check(t, errors.Join(late.Close(), f.stations[0].Close(), f.stations[1].Close()))
+	})
+	for _, p := range []*testPeer{boat, away} {
+		if _, err := p.ask(hasty, Query{Root: "paper"}); !errors.Is(err, ErrUnreachable) || errors.Is(err, ErrBadInput) {
+			t.Errorf("a tag that is out of reach: %v", err)
+		}
+		if err := p.Revoke(hasty, "Skua"); !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a member's name that may be out of reach: %v", err)
+		}
+	}
+}
+
+func TestAStationThatIsCutOffSaysThatItsMembersMayNotBeAll(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	away := f.stations[2]
+	away.reopen(Options{}, func() {
+		check(t, errors.Join(f.join("boat").Close(), f.stations[0].Close(), f.stations[1].Close()))
+	})
+	if members, err := away.Members(hasty); !errors.Is(err, ErrPartial) || len(members) != 3 {
+		t.Errorf("it lists %d of 4 members: %v", len(members), err)
+	}
+}
+
+func TestANameForTwoRootsIsAmbiguous(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	station := f.stations[0]
+	boat := f.join("boat")
+	draft := must(boat.Tag(patient, "paper", f.loaded))
+	must(station.Tag(patient, "paper", draft))
+	author := f.join("boat")
+	cited := must(author.ShareTag(patient, "paper", author.rewrite(20, 1)))
+	boat.sync()
+	_, err := boat.ask(patient, Query{Root: "paper"})
+	if !errors.Is(err, ErrBadInput) || !strings.Contains(err.Error(), draft) || !strings.Contains(err.Error(), cited) {
+		t.Errorf("an own tag and a shared one: %v", err)
+	}
+	check(t, boat.Untag(patient, "paper"))
+	boat.shows("paper", author.all(cited))
+	check(t, station.UnshareTag(patient, "paper"))
+	if own := must(station.Status(patient)).Tags["paper"]; own != draft {
+		t.Errorf("deleting the shared tag left the station's own at %q", own)
+	}
+}
+
+func TestTheNameOfADeletedTagNeverMeansAnotherRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	must(boat.ShareTag(patient, "paper", f.loaded))
+	check(t, boat.UnshareTag(patient, "paper"))
+	if _, err := boat.ask(patient, Query{Root: "paper"}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("reading a deleted tag: %v", err)
+	}
+	if _, err := boat.ShareTag(patient, "paper", boat.rewrite(20, 1)); !errors.Is(err, ErrBadInput) {
+		t.Errorf("sharing its name for another root: %v", err)
+	}
+	must(boat.ShareTag(patient, "paper", f.loaded))
+}
+
+func TestAWitnessWithAnEmptyDiskDoesNotCallATagFree(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	keeper, wiped, away := f.stations[0], f.stations[1], f.stations[2]
+	later := must(chunk.ParseHash(keeper.rewrite(20, 1)))
+	away.reopen(Options{}, func() {
+		must(keeper.ShareTag(patient, "paper", f.loaded))
+		wiped.reopen(Options{}, func() { check(t, keeper.Close()); wiped.wipe() })
+	})
+	if err := away.directory.Share(WithTimeout(t.Context(), 2*time.Second), "paper", later); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("sharing the name again: %v", err)
+	}
+	keeper.reopen(Options{})
+	if err := away.directory.Share(patient, "paper", later); !errors.Is(err, ErrBadInput) {
+		t.Errorf("sharing it with all stations back: %v", err)
+	}
+}
