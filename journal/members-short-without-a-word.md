@@ -4,11 +4,11 @@ Covers `members-short-without-a-word`, and `TestNamesAndSharedTagsReachAStationT
 
 **How it showed.** A station that had been down while a boat joined, and could not reach the others, left that boat out and exited 0.
 
-**Cause.** It gave the other stations 3 s, whatever the timeout, and did not count how many had answered. On a busy machine the test met the same: the station that had just
-restarted listed only itself and the other stations, which have no names.
+**Cause.** It gave the other stations 3 s, whatever the timeout, and did not count how many had answered. The test met the same on a busy machine. Run 40 at a time on one core, it failed
+so four times: the station that had just restarted heard no other within 3 s, and gave the list without the times of the calls.
 
 **Fix.** The list is whole only if half the witnesses have answered and have caught up. It is asked for again until the timeout; then what is known is printed, with exit 3.
-The other stations, which know when members last called, get a third of the timeout, up to 10 s.
+The other stations, which know when members last called, get a third of the timeout, up to a minute.
 
 **Tests.** `TestAStationThatIsCutOffSaysThatItsMembersMayNotBeAll`, and `TestOnlyWitnessesThatHaveCaughtUpCount` in `internal/directory`.
 

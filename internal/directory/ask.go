@@ -17,7 +17,7 @@ import (
 
 const (
 	stationTimeout = 3 * time.Second        // for a call to many stations, some of which are sure to be away
-	maxLinger      = 10 * time.Second       // by then the link has found out whether a station is slow or gone
+	maxLinger      = time.Minute            // for a station that is slow; the link finds out sooner if one is gone
 	hedgeDelay     = 500 * time.Millisecond // longer than a round trip
 )
 

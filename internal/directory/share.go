@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/link"
@@ -59,6 +60,12 @@ func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) err
 
 // serveShare returns the tag's entry once most witnesses have it. It may be asked again after any failure.
 func (d *Directory) serveShare(ctx context.Context, from member.Member, q share) (e Entry, err error) {
+	if !utf8.ValidString(q.Name) && !q.Root.IsZero() {
+		return e, op.BadInput("%q can't be a tag, as it is not UTF-8", q.Name)
+	}
+	if err := d.load(); err != nil { // the entry that can't be read may be this tag's
+		return e, err
+	}
 	if err := d.hear(ctx); err != nil {
 		return e, err
 	}
