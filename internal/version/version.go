@@ -28,8 +28,9 @@ const (
 	Folder = 2
 	// Protocol is the version of the calls that boats and readers make and answer.
 	Protocol = 3
-	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it stays at 1.
-	OldestProtocol = 1
+	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older ones
+	// would give wrong answers: early builds of protocol 1 misread imported records.
+	OldestProtocol = 2
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 3
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.

@@ -46,10 +46,14 @@ func (b *blow) upgrade() {
 	b.portCalls("every station has been upgraded", late)
 	b.traffic.CallAcross(late.client, stations[0].client, early.client)
 	newer := b.version(early)
-	if older.Protocol > 0 {
-		b.traffic.PortCall(late.client, "stations take calls from boats of every protocol")
+	oldest := 1
+	if newer.Protocol >= 3 {
+		oldest = 2
+	}
+	if older.Protocol >= oldest {
+		b.traffic.PortCall(late.client, "stations take calls from boats of its protocol")
 	} else if newer.Protocol > 0 {
-		b.traffic.MustNot(late.client, "its build has no protocol version", "sync", "--json", "--peer="+stations[0].server.Listen)
+		b.traffic.MustNot(late.client, "its build is too old", "sync", "--json", "--peer="+stations[0].server.Listen)
 	}
 	b.outlastRetention()
 	b.upgradePeer(late)
