@@ -20,7 +20,7 @@ import (
 const probeTimeout = 2 * time.Second
 
 // maxAside is what an operation with a timeout may spend, on top of that, on a question that it can do without.
-const maxAside = time.Second
+const maxAside = 800 * time.Millisecond
 
 // asideLimit returns how long such a question may take: d, if the operation has no timeout.
 func asideLimit(ctx context.Context, d time.Duration) time.Duration {

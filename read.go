@@ -115,6 +115,11 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 	switch {
 	case errors.Is(err, ErrPartial):
 	case err != nil && p.online() && !atlas.IsOffline(ctx):
+		if op.Timeout(ctx) > 0 { // which the read has spent
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, maxAside)
+			defer cancel()
+		}
 		return p.db.Explain(ctx, err, versions...)
 	case errors.Is(err, ErrUnreachable) && !p.isStation():
 		p.log.Debug("a read failed at sea", "error", err)

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -32,9 +33,16 @@ func (a *app) checkCost(f tidewater.Filter) error {
 	if a.warnOfScan(f); !isTerminal(a.stderr) {
 		return nil
 	}
+	limit := measureTimeout
+	if a.timeout > 0 {
+		limit = max(min(limit, a.timeout/2), 1)
+	}
 	s, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.Size, error) {
-		return db.Measure(tidewater.WithTimeout(ctx, op.AtMost(ctx, measureTimeout)), f)
+		return db.Measure(tidewater.WithTimeout(ctx, limit), f)
 	})
+	if errors.Is(err, tidewater.ErrUnreachable) && a.timeout > limit {
+		a.timeout -= limit // it is for the whole command
+	}
 	if err != nil || s.Aboard || s.Records <= askAbove { // the search itself will say what is wrong
 		return nil
 	}

@@ -73,6 +73,7 @@ func (a *answer) tick() {
 	defer a.mu.Unlock()
 	a.sendGathered()
 	a.sendProgress()
+	a.send(appendHeader(nil, frameAlive, 0))
 	a.flush()
 	if a.err == nil {
 		a.ticker.Reset(flushInterval)

@@ -3,10 +3,15 @@ package control
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"os"
+	"time"
 
 	"tidewater/internal/op"
 )
@@ -34,16 +39,56 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go request.Write(conn) // if this fails, the answer or its absence says why
 
-	end, err := readResponse[R](ctx, bufio.NewReader(conn), out)
+	answer := &watchedConn{Conn: conn, limit: cmp.Or(op.Timeout(ctx), defaultWait) + silenceSlack}
+	end, err := readResponse[R](ctx, bufio.NewReader(answer), out)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return result, context.Cause(ctx)
+	case err != nil && answer.silent:
+		return result, silenceError(c.dir, method)
 	case err != nil:
 		return result, err
 	case end.Err != nil:
 		return end.Result, end.Err
 	}
 	return end.Result, nil
+}
+
+// silenceSlack lets a peer on a busy machine be late with a sign of life, however short the timeout.
+const silenceSlack = time.Second
+
+// A watchedConn fails a read that gets nothing within limit.
+type watchedConn struct {
+	net.Conn
+	limit  time.Duration
+	silent bool
+}
+
+func (c *watchedConn) Read(p []byte) (n int, err error) {
+	// It looks once more, as it may be this process that was stopped.
+	for _, wait := range []time.Duration{c.limit, 2 * flushInterval} {
+		if c.silent {
+			break
+		}
+		_ = c.SetReadDeadline(time.Now().Add(wait)) // if it is closed, the read says so
+		if n, err = c.Conn.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+	}
+	c.silent = true
+	return 0, os.ErrDeadlineExceeded
+}
+
+// silenceError matches ErrUnreachable unless the call may make a commit: that class says that none was made.
+func silenceError(dir, method string) error {
+	silence := fmt.Sprintf("the peer that serves %s does not answer, and may be stopped, as by Ctrl-Z", dir)
+	switch method {
+	case "ping":
+		return op.Unreachable("%s; nothing was changed", silence)
+	case "commit", "import", "resolve", "revert":
+		return fmt.Errorf("%s; it may yet make this commit, so check `tidewater log` once it goes on", silence)
+	}
+	return op.Unreachable("%s; it may yet carry out this command", silence)
 }
 
 // newRequest builds a request that calls abort if in can't be read.
@@ -106,6 +151,7 @@ func readAnswer[R any](ctx context.Context, r io.Reader, out io.Writer) (end out
 			if err := copyData(out, r, size, buffer); err != nil {
 				return end, err
 			}
+		case frameAlive:
 		case frameProgress:
 			var p op.Progress
 			if err := readMessage(r, size, &p); err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// defaultWait is how long to wait for a folder when the context sets no timeout.
+	// defaultWait is how long to wait for a folder, or a silent peer, when the context sets no timeout.
 	defaultWait = 30 * time.Second
 	maxPause    = 25 * time.Millisecond
 )
@@ -26,6 +26,10 @@ func Connect(ctx context.Context, dir string, o tidewater.Options) (tidewater.DB
 	case err != nil:
 		return nil, err
 	case client != nil:
+		// A peer that is stopped would carry out a request once it goes on, so it is sent none.
+		if _, err := call[none](ctx, client, "ping", none{}); err != nil {
+			return nil, err
+		}
 		return client, nil
 	}
 	return peer, nil

@@ -9,7 +9,9 @@
 // 32-bit length, and that many bytes.
 //
 //	request:  arguments frame, then the raw upload if the call takes one
-//	response: any data and progress frames, then one outcome frame
+//	response: any data, progress and empty frames, then one outcome frame
+//
+// The empty frames are signs of life, by which a command tells a peer that is working from one that is stopped.
 //
 // Neither side takes silence for an end. An upload is whole only once its last
 // HTTP chunk has arrived, and an answer only once its outcome has.
@@ -39,6 +41,7 @@ const (
 	frameArguments byte = 'a'
 	frameData      byte = 'd'
 	frameProgress  byte = 'p'
+	frameAlive     byte = 'l'
 	frameOutcome   byte = 'o'
 
 	headerSize = 5

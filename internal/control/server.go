@@ -74,9 +74,10 @@ func (s *Server) Close() error {
 	return err
 }
 
-// routes has one entry for each method of the DB.
+// routes has one entry for each method of the DB, and one that does nothing.
 func routes(db tidewater.DB) http.Handler {
 	mux := http.NewServeMux()
+	handle(mux, "ping", noResult(func(context.Context, none) error { return nil }))
 	handleUpload(mux, "commit", db.Commit)
 	handleUpload(mux, "import", db.Import)
 	handle(mux, "resolve", db.Resolve)

@@ -35,8 +35,26 @@ type VerifyNotice struct {
 // verifyAttempts is how many stations are asked, if each is lost before it has a report.
 const verifyAttempts = 3
 
+// noticeSlack is how late a notice may be: a station holds progress back for a moment, and says why when its own timeout ends.
+const noticeSlack = 400 * time.Millisecond
+
 // Verify has the shore check a root, led by the given station or, if that is zero, the nearest.
+// With no timeout it waits as long as the station does, and the link notices if that dies.
 func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequest) (audit.Report, error) {
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		waitCtx, patience := op.Wait(op.WithTimeout(ctx, timeout+noticeSlack))
+		defer patience.End()
+		outer := ctx
+		ctx = op.WithProgress(waitCtx, func(p op.Progress) { patience.Advanced(); op.Report(outer, p) })
+	}
+	report, err := x.verify(ctx, station, req)
+	if err == op.ErrUnreachable {
+		err = op.Unreachable("no station got on with the check in time")
+	}
+	return report, err
+}
+
+func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest) (audit.Report, error) {
 	for attempt := 1; ; attempt++ {
 		to := station
 		err := Retry(ctx, "reach a station", func(ctx context.Context, _ func()) (done bool, err error) {
@@ -54,14 +72,14 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 			return *last.Report, nil
 		case err == nil:
 			return audit.Report{}, op.Unreachable("%s", last.Unreachable)
-		case !errors.Is(err, op.ErrUnreachable) || attempt == verifyAttempts:
+		case !errors.Is(err, op.ErrUnreachable) || attempt == verifyAttempts || ctx.Err() != nil:
 			return audit.Report{}, err
 		}
 		x.Health.Failed(to)
 	}
 }
 
-// askToVerify returns the last notice. It needs no timeout: the station has one, and the link notices if that dies.
+// askToVerify returns the last notice.
 func (x *Exchange) askToVerify(ctx context.Context, to member.ID, req VerifyRequest) (VerifyNotice, error) {
 	stream, err := x.Node.Open(ctx, link.Target{ID: to}, VerifyMethod)
 	if err != nil {

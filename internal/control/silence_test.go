@@ -1,0 +1,65 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// bounded has a short timeout, and ends a call that outlives it by far.
+func bounded(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return op.WithTimeout(ctx, time.Millisecond)
+}
+
+func TestACommandEndsWhileItsPeerIsStopped(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := listen(dir) // the kernel takes connections, and nobody reads them
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if _, err := Connect(bounded(t), dir, tidewater.Options{}); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("connecting: %v", err)
+	}
+	client := &Client{dir: dir} // as if the peer had stopped just afterwards
+	if _, err := client.Status(bounded(t)); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("a read: %v", err)
+	}
+	_, err = client.Commit(bounded(t), strings.NewReader("{}"), tidewater.CommitOptions{})
+	if err == nil || errors.Is(err, tidewater.ErrUnreachable) || !strings.Contains(err.Error(), "may yet make this commit") {
+		t.Errorf("a write: %v", err)
+	}
+}
+
+func TestAPeerThatIsWorkingSendsSignsOfLife(t *testing.T) {
+	t.Parallel()
+	_, client := start(t, t.TempDir(), scriptedDB{query: func(ctx context.Context, _ tidewater.Query, _ io.Writer) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}})
+	conn := client.takeSpare()
+	context.AfterFunc(bounded(t), func() { conn.Close() })
+	request, err := newRequest("query", arguments[tidewater.Query]{}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go request.Write(conn)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	for i := 0; i < 3 && err == nil; i++ {
+		_, _, err = readHeader(response.Body)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,16 @@
+# Commands outlived their timeout
+
+Covers `calls-outlive-their-timeout`, for every command but `sync`.
+
+**How it showed.** With every station paused and `--timeout 2s`, `verify --ashore` exited after 12 s, `tag --share` after 10 s, and `query` and `get` after 4 s.
+
+**Cause.** The first waited for the link to die, up to three times. The second added 9 s to the timeout, as did `members`. A read that had failed then took up to 2 s for each
+of its bases to ask whether that was collected. On a terminal, measuring a search came on top of that.
+
+**Fix.** A check ashore, sharing a tag and listing the members are under the operation's timeout, which only a station's progress renews. A question that an operation can do without
+gets 0.8 s in all. Time that is lost in measuring comes off the timeout.
+
+**Tests.** `TestARequestThatIsNeverAnsweredEndsByTheTimeout` and `TestAReadThatHasSpentItsTimeoutDoesNotWaitLongToSayWhy`.
+
+**Cost.** With `--timeout`, on a link whose round trip is over 0.8 s, a read at a root that this peer didn't know to be collected exits 3, and doesn't say "collected".
+`verify --ashore` needs a timeout that is longer than its station takes over the top tree.

@@ -1,0 +1,15 @@
+# A command never ended while its peer was stopped
+
+Covers `stopped-peer-hangs-every-command`.
+
+**How it showed.** With `serve` stopped, as by Ctrl-Z, `status --timeout 2s` waited for ever.
+
+**Cause.** The kernel accepts the connection. The timeout was only passed on to the peer, and the command read the answer with no limit.
+
+**Fix.** The peer sends a sign of life ten times a second during a call. A command gives up after its timeout (30 s by default) and 1.2 s without one, and exits 3.
+It pings first, so a peer that is already stopped is sent nothing that it could carry out later. If the peer stops in the middle of a write, the command says that the commit may
+yet be made, and exits 1, as it does when the peer dies: exit 3 of a write means that nothing was written.
+
+**Tests.** `TestACommandEndsWhileItsPeerIsStopped` and `TestAPeerThatIsWorkingSendsSignsOfLife`, in `internal/control`.
+
+**Cost.** One more local round trip for each command. Socket 4 has the call `ping` and an empty frame.

@@ -1,0 +1,48 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+func TestARequestThatIsNeverAnsweredEndsByTheTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	// The link stays alive, and a caller that waits for 8 s gets an error of another kind.
+	for _, name := range []string{"verify", "directory.share", "directory.members"} {
+		f.stations[0].node.Handle(link.Method{Name: name, Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
+			return errors.Join(op.Sleep(ctx, 8*time.Second), errors.New("the caller is still waiting"))
+		})
+	}
+	_, verifyErr := boat.Verify(hasty, "", VerifyOptions{Ashore: true})
+	_, shareErr := boat.ShareTag(hasty, "paper", "")
+	_, membersErr := boat.Members(hasty)
+	for _, err := range []error{verifyErr, shareErr, membersErr} {
+		if !errors.Is(err, ErrUnreachable) {
+			t.Errorf("a call ended with %v", err)
+		}
+	}
+}
+
+func TestAReadThatHasSpentItsTimeoutDoesNotWaitLongToSayWhy(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat, root := f.join("boat"), must(chunk.ParseHash(f.loaded))
+	link.HandleCall(f.stations[0].node, link.Method{Name: "locate", Least: member.Reader}, func(ctx context.Context, _ member.Member, _ map[string]any) ([]history.Named, error) {
+		return []history.Named{{Hash: root, Version: history.Settled(root), Collected: true}}, op.Sleep(ctx, 1900*time.Millisecond)
+	})
+	if err := boat.explain(patient, ErrUnreachable, history.Settled(root)); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("it waited for the late answer: %v", err)
+	}
+}
