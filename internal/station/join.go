@@ -39,6 +39,9 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(new(bool)); err != nil {
 		return err
 	}
+	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
+		return err
+	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
 	first, err := s.tokenHolder(ctx, r)
 	if err != nil {
@@ -48,7 +51,6 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
 	directory.NoteCall(s.store, r.Member)
-	s.awaitCaughtUp(ctx, quorum.VoteWait)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
 }

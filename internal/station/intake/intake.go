@@ -5,6 +5,7 @@
 // The roster ranks the stations. On each stream that is opened to it, a station sends a heartbeat
 // that names its sequencer. One that falls silent has failed, whether it has stopped, is
 // cut off, or its disk hangs. A station puts itself forward once all of higher rank have failed.
+// One whose disk is full or gives errors says so in its heartbeat, and then ranks after all that can write.
 //
 // One rule then picks the sequencer from all that a station hears of, itself included: a firm
 // one, or else the one of highest rank. A sequencer is firm while most stations follow it. So one that
@@ -82,6 +83,11 @@ type call struct {
 	pause   time.Duration
 	retryAt epoch.Time
 	told    epoch.Tell
+
+	// Work that keeps ending in a return is no progress, so after two a try counts only once it has outlasted them.
+	returns int
+	turnAt  epoch.Time // when it was last offered, or seen to queue
+	vain    time.Duration
 }
 
 // New returns an intake with no calls, which has yet to look for a sequencer.
@@ -102,12 +108,9 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 func sizeOf(o epoch.Offer) int {
 	size := 1<<10 + len(o.Rows.Cover.Cells) + 96*(len(o.Rows.Sample)+len(o.Anchors))
 	for _, r := range o.Runs {
-		size += 256 + len(r.Marks)
+		size += epoch.DescriptionBytes(r)
 	}
-	for _, block := range o.Rows.Inline {
-		size += len(block)
-	}
-	return size
+	return size + o.Rows.InlineBytes()
 }
 
 // Withdraw ends a call.
@@ -158,7 +161,15 @@ func (in *Intake) Got(now epoch.Time, m epoch.Down) {
 	case m.Returned != nil:
 		delete(in.withdrawn, m.Returned.Call)
 		if c := in.find(m.Returned.Call, offered); c != nil {
+			c.returns, c.vain = c.returns+1, max(c.vain, now-c.turnAt)
 			c.putBack(now, m.Returned.Why, m.Returned.WaitsFor)
+		}
+	case m.Moved != nil:
+		for _, c := range in.calls {
+			repeats := c.returns >= 2 && c.told.Place == 0 && now-c.turnAt <= c.vain
+			if c.isIn(*m.Moved) && c.state != answered && c.told.Waiting == "" && !repeats {
+				in.out.Do(epoch.Advanced{Call: c.offer.Call})
+			}
 		}
 	case m.Answer != nil:
 		for _, settled := range m.Answer.Calls {
@@ -206,10 +217,10 @@ func (in *Intake) Advance(now epoch.Time) {
 		}
 		switch {
 		case c.state == offered && c.ticket > in.served:
-			tell.Place = int(c.ticket - in.served)
+			tell.Place, c.turnAt = int(c.ticket-in.served), now
 		case c.state != queued || now < c.retryAt || in.leader.IsZero():
 		case behind[lane] == 0 && (out[lane] == 0 || out[lane]+c.bytes <= laneBytes/max(in.stations, 1)):
-			c.state, out[lane] = offered, out[lane]+c.bytes
+			c.state, c.turnAt, out[lane] = offered, now, out[lane]+c.bytes
 			in.out.Do(epoch.SendUp{To: in.leader, Up: epoch.Up{Offer: new(c.offer)}})
 		default:
 			if behind[lane]++; c.offer.Rows.Held() {
@@ -221,6 +232,13 @@ func (in *Intake) Advance(now epoch.Time) {
 			in.out.Do(tell)
 		}
 	}
+}
+
+func (c *call) isIn(lanes epoch.Lanes) bool {
+	if c.ticket > 0 || c.offer.Rows.Held() {
+		return lanes.Large
+	}
+	return lanes.Small
 }
 
 func (c *call) lane() int {
