@@ -4,11 +4,13 @@
 
 **How it showed.** At sea, a `put` exited 3 while a `patch` waited for a record that was not aboard.
 
-**Cause.** Commits, moves of the base, `release` and `gc` fetched records while they held the write turn.
+**Cause.** Commits, imports, moves of the base, `release` and `gc` fetched records while they held the write turn.
 
 **Fix.** Under the turn they read only the store (`atlas/turn.go`). If that lacks something they let go, fetch it, and try again. If the head has outrun three
 such fetches, as it can on a busy station, the rest is asked for under the turn, but waited for only 0.5, 2 and then 8 s, and only of peers that have just answered.
+An import decides its rows without the turn, and commits on the head that it read.
 
-**Tests.** `TestNoCommandFetchesRecordsWhileItLocksOutPuts` in `internal/atlas`.
+**Tests.** `TestNoCommandFetchesRecordsWhileItLocksOutPuts` and `TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable` in `internal/atlas`.
 
 **Cost.** A commit whose records must be fetched checks its edits up to three times. So, twice, does one on a boat that patches or deletes ten records or more and asks first.
+What is committed during an import is concurrent with it. If an earlier import is reverted meanwhile, the import fails and changes nothing.

@@ -108,11 +108,13 @@ func (m *importer) lastCommit() own {
 // run decides the rows, and commits those that count.
 func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	db := m.db
-	ctx, err := db.writeMu.Take(ctx)
+	ctx, err := db.importMu.Take(ctx)
 	if err != nil {
 		return Imported{}, err
 	}
-	defer db.writeMu.Unlock()
+	defer db.importMu.Unlock()
+	m.was, m.open = db.snapshot()
+	defer db.Hold(m.was.Head.Bases...)()
 	defer db.Work()()
 	if m.log, err = db.importLog(); err != nil {
 		return Imported{}, err
@@ -122,14 +124,20 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	case err != nil || m.DryRun:
 	case m.sum.Edits > 0:
 		m.in.edits = m.sum.Edits
-		if err = askFirst(ctx, db, db.state.Head, m.in); err == nil {
-			m.sum.Root, err = db.commitLarge(ctx, db.state.Head, m.Message, m.in, m)
+		if err = askFirst(ctx, db, m.was.Head, m.in); err == nil {
+			err = m.save(ctx, func() (err error) {
+				m.sum.Root, err = db.commitLarge(ctx, m.was.Head, m.Message, m.in, m)
+				return err
+			})
 		}
 	case m.entries.Rows() > 0:
-		var b chunk.Batch
-		if err = m.updateLog(ctx, &b, record.Writer{}); err == nil {
-			err = db.persist(&b)
-		}
+		err = m.save(ctx, func() error {
+			var b chunk.Batch
+			if err := m.updateLog(ctx, &b, record.Writer{}); err != nil {
+				return err
+			}
+			return db.persist(&b)
+		})
 	}
 	if err == nil && m.sweeping && m.sum.NotRemoved == 0 {
 		var b chunk.Batch
@@ -139,12 +147,31 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	return m.sum, err
 }
 
+// save calls write under writeMu. The rows were decided without it, as that may wait for
+// peers. So the import's parent is the head that it read, and whatever came since is concurrent with it.
+func (m *importer) save(ctx context.Context, write func() error) error {
+	f := folder{db: m.db, in: m.in, folded: true}
+	unlock, err := f.takeTurn(ctx, &m.was.Head)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if log, err := m.db.importLog(); err != nil {
+		return err
+	} else if log.root != m.log.root {
+		return errors.New("an earlier import was undone meanwhile, so nothing was imported; import again")
+	}
+	return write()
+}
+
 // An importer decides what to do with each row of one import.
 type importer struct {
 	ImportOptions
 	db      *DB
 	in      *input
 	log     importLog
+	was     state    // when the import began to decide its rows
+	open    *openRun // likewise
 	credit  credit.Credit
 	entries *sheet.Set // id → its new entry in the log
 	// replaced maps a line to its id and its record's fields, where those are what a put left of the earlier import.
@@ -171,7 +198,7 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 	}
 	var opened *view
 	m.view = sync.OnceValues(func() (_ *view, err error) {
-		if opened, err = m.db.view(ctx, m.db.state.Head); err == nil {
+		if opened, err = m.db.view(ctx, m.was.Head); err == nil {
 			opened.conflicts = true
 		}
 		return opened, err
@@ -319,7 +346,7 @@ func (m *importer) known(r importRow) bool {
 // states looks up records, and says which it could reach. Once peers have failed it, it makes do with what is aboard.
 func (m *importer) states(ctx context.Context, keys prolly.Keys) (states []record.State, reached []bool, err error) {
 	states, reached = make([]record.State, len(keys)), slices.Repeat([]bool{true}, len(keys))
-	if len(keys) == 0 || m.db.state.Head.Equal(history.Settled(m.db.Empty().Hash)) {
+	if len(keys) == 0 || m.was.Head.Equal(history.Settled(m.db.Empty().Hash)) {
 		return states, reached, nil
 	}
 	v, err := m.view()
@@ -355,7 +382,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	unedited := !held && (!r.live || len(dots) == 1 && !r.before.exists()) ||
 		held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest
 	r.others = state.Crowded() // a summary lists only one of its dots
-	replaceable := append(r.before.replaceable(), m.db.state.Imports.Tip.Writer)
+	replaceable := append(r.before.replaceable(), m.was.Imports.Tip.Writer)
 	for _, d := range dots {
 		own := slices.Contains(replaceable, d.Writer)
 		if !own {
@@ -390,7 +417,7 @@ func (m *importer) lacksCredit(ctx context.Context, state record.State) bool {
 	has := m.credit == credit.Credit{}
 	state.Dots(func(d record.Dot) {
 		// The journal's commits have no credit. To look them up would seal it, and so wait for the turn that the import holds.
-		if open := m.db.open; has || open != nil && d.Writer == open.info.Writer && d.Seq >= open.info.First {
+		if open := m.open; has || open != nil && d.Writer == open.info.Writer && d.Seq >= open.info.First {
 			return
 		}
 		answer, _ := m.credits.LoadOrStore(d, sync.OnceValue(func() bool {
@@ -412,7 +439,7 @@ func (m *importer) lacksCredit(ctx context.Context, state record.State) bool {
 // isOwn reports whether a dot's writer is one of this member's, as the run of its commit tells.
 func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 	db := m.db
-	if db.cfg.Signer == nil || d.Writer == db.state.Own.Tip.Writer { // whose commits may not be in a run yet
+	if db.cfg.Signer == nil || d.Writer == m.was.Own.Tip.Writer { // whose commits may not be in a run yet
 		return db.cfg.Signer != nil, nil
 	}
 	answer, ok := m.authors.Load(d.Writer)

@@ -47,7 +47,7 @@ func (f *folder) takeTurn(ctx context.Context, parent *history.Version) (unlock 
 			return h.Head, err
 		})
 	}
-	if ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords {
+	if !f.folded && ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords {
 		if err := fetch(ctx); err != nil {
 			return nil, err
 		}

@@ -86,6 +86,7 @@ func TestNoCommandFetchesRecordsWhileItLocksOutPuts(t *testing.T) {
 	fetches("a patch", func() { boat.commit(patch(far, `"x":1`)) })
 	station.commit(patch(far, `"y":1`))
 	fetches("a move of the base", func() { check(t, boat.Advance(ctx, station.settle())) })
+	fetches("an import", func() { must(boat.Import(ctx, lines(doc(boat.farOff(), `"x":1`)), ImportOptions{Replace: true})) })
 	fetches("a commit on an older root", func() { must(boat.Commit(ctx, lines(put(boat.farOff(), "")), &old, "")) })
 	boat.offline.Store(true)
 	agrees(t, boat, station, west)
@@ -97,5 +98,30 @@ func TestTheFirstBadLineIsNamedThoughItsRecordMustBeFetched(t *testing.T) {
 	_, err := boats[0].Commit(ctx, lines(patch("none", `"x":1`), remove(idOf(1)), patch(idOf(1), `"x":1`)), nil, "")
 	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), "line 1") {
 		t.Errorf("the commit ended with: %v", err)
+	}
+}
+
+func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T) {
+	station, boats := port(t, 1)
+	boat := boats[0]
+	boat.offline.Store(false)
+	far := boat.farOff()
+	var meanwhile atomic.Pointer[func()]
+	boat.cfg.Network = lookout{link{boat}, func() {
+		if f := meanwhile.Swap(nil); f != nil {
+			(*f)()
+		}
+	}}
+	boat.restart()
+	meanwhile.Store(new(func() {
+		station.commit(patch(far, `"y":1`))
+		check(t, boat.Advance(ctx, station.settle()))
+		boat.commit(put("haul", `"decimalLongitude":1,"decimalLatitude":1`))
+	}))
+	must(boat.Import(ctx, lines(doc(far, `"decimalLongitude":1,"decimalLatitude":1`)), ImportOptions{Replace: true}))
+	boat.offline.Store(true)
+	agrees(t, boat, station, west)
+	if got := must(boat.ask(boat.Head(), Query{Filter: west})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
+		t.Errorf("the records are %q and %q", got["haul"], got[far])
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -54,7 +53,7 @@ func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.S
 		}
 		if len(order.Segments) < len(r.done) {
 			vain = 0
-		} else if r.begun.Load() {
+		} else if r.begun {
 			vain++
 		}
 		_, answered := errors.AsType[*link.RemoteError](err)
@@ -76,7 +75,7 @@ type rebuild struct {
 	own   *sheet.Set
 
 	furthest *op.Furthest[chunk.Hash] // pages of each new segment, in any request of the order
-	begun    atomic.Bool              // something of a recipe has come
+	begun    bool                     // something of a recipe has come
 
 	mu    sync.Mutex
 	done  []bool
@@ -106,7 +105,9 @@ func (r *rebuild) run(outer context.Context, station link.Target, advanced func(
 	}
 	stalled := time.AfterFunc(pageStall, func() { cancel(errNoPages) })
 	defer stalled.Stop()
-	next := pageReceiver(&watchedReader{Stream: s, moved: func() { r.begun.Store(true); stalled.Reset(pageStall) }})
+	in := &watchedReader{Stream: s, moved: func() { r.begun = true; stalled.Reset(pageStall) }}
+	defer func() { r.begun = r.begun || in.since > 0 }()
+	next := pageReceiver(in)
 	for {
 		page, err := next()
 		switch {
