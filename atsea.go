@@ -77,10 +77,11 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 			return nil
 		}
 		line := PendingRecord{ID: string(r.ID), Time: dotTime(r.Last), Author: p.author(authors.Of(ctx, r.Last))}
+		if line.Op, line.Edits = r.LastOp.String(), []json.RawMessage{}; r.LastOp.Whole() {
+			line.Op = "put"
+		}
 		for _, e := range r.Edits {
-			if line.Op, line.Edits = e.Op.String(), append(line.Edits, e.AppendJSON(nil)); e.Op.Whole() {
-				line.Op = "put"
-			}
+			line.Edits = append(line.Edits, e)
 		}
 		if r.State.Live() {
 			line.Doc = r.State.AppendJSON(nil, r.ID)

@@ -11,6 +11,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/combine"
 	"tidewater/internal/fetch"
@@ -25,13 +27,15 @@ type ConflictQuery struct {
 	Root   string `json:"root,omitempty"`
 	ID     string `json:"id,omitempty"`     // only those of this record
 	Before int    `json:"before,omitempty"` // how many get their Before, which takes a few round trips each
+	// Unshown says that nobody will see the values, as they are only counted. See Resolution.Root.
+	Unshown bool `json:"unshown,omitempty"`
 }
 
 // Conflicts implements DB. Its answer is the same on every peer that has the same names.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
 	authors, hasNames := atlas.NewAuthors(p.db), p.directory.HasNames()
-	return p.conflicts(ctx, ConflictQuery{Root: root}, w, func(d record.Dot) (a Author) {
+	return p.conflicts(ctx, ConflictQuery{Root: root}, false, w, func(d record.Dot) (a Author) {
 		if hasNames {
 			a = p.author(authors.Of(ctx, d))
 		}
@@ -46,10 +50,10 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error {
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), q.Root)
 	authors := atlas.NewAuthors(p.db)
-	return p.conflicts(ctx, q, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
+	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
 }
 
-func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, author func(record.Dot) Author) error {
+func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w io.Writer, author func(record.Dot) Author) error {
 	named, release, err := p.db.ResolveToRead(ctx, q.Root)
 	defer release()
 	if err != nil {
@@ -58,15 +62,23 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder := newEncoder(out)
 	found := false // the one record that was asked for
+	var root string
+	if withRoot {
+		root = named.Hash.String()
+	}
+	var shown shownConflicts
 	write := func(key []byte, state record.State) error {
 		id := string(index.ID(key))
 		if q.ID != "" && id != q.ID {
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
-			return p.writeCrowded(ctx, named.Version, id, out, author)
+			return p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, author)
 		}
 		for _, c := range state.Conflicts() {
 			conflict := newConflict(id, c, author)
+			if conflict.Root = root; !q.Unshown {
+				shown.add(id, c)
+			}
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = atlas.ValueBefore(ctx, p.db, id, c)
 				conflict.Combined = combined(conflict)
@@ -92,6 +104,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, w io.Writer, auth
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.explain(ctx, err, named.Version)
 	}
+	p.noteShown(shown)
 	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
 }
 
@@ -108,7 +121,7 @@ func combined(c Conflict) json.RawMessage {
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id string, out *bufio.Writer, author func(record.Dot) Author) error {
+func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, author func(record.Dot) Author) error {
 	var buf bytes.Buffer
 	encoder := newEncoder(&buf)
 	write := func(prefix string, v any, cut string) error {
@@ -121,10 +134,10 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, id str
 		return err
 	}
 	var current, end string // the field whose line is open, and what closes that
-	err := p.db.EachConflict(ctx, version, id, func(field string, v record.Value) error {
+	err := p.db.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
 		separator := ","
 		if end == "" || field != current {
-			if err := write(end, Conflict{ID: id, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
+			if err := write(end, Conflict{ID: c.ID, Root: c.Root, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
 				return err
 			}
 			current, end, separator = field, "]}\n", ""
@@ -154,17 +167,34 @@ func newConflict(id string, c record.Conflict, author func(record.Dot) Author) C
 
 // Resolve implements DB.
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
-	head := p.db.Head()
-	found := false
-	err := p.db.EachConflict(ctx, head, r.ID, func(field string, _ record.Value) error {
-		found = found || field == r.Field
-		return nil
-	})
+	named, release, err := p.db.ResolveToRead(ctx, r.Root)
+	defer release()
 	if err != nil {
 		return CommitResult{}, err
 	}
-	if !found {
+	listed, wasListed := p.lastShown(r.ID, r.Field)
+	var found, deleted, unseen bool
+	err = p.db.EachConflict(ctx, named.Version, r.ID, func(field string, v record.Value) error {
+		if deleted = deleted || field == record.DeletedField; field == r.Field {
+			found, unseen = true, unseen || wasListed && r.Root == "" && !slices.Contains(listed.Values, xxh3.Hash(v.JSON))
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return CommitResult{}, err
+	case !found:
 		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
+	case deleted && r.Field != record.DeletedField: // any edit would end that conflict too
+		return CommitResult{}, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
+	case unseen:
+		return CommitResult{}, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and then choose", r.Field, r.ID)
+	}
+	parent := named.Version
+	if r.Root != "" {
+		if parent, err = p.db.Parent(ctx, named); err != nil {
+			return CommitResult{}, err
+		}
 	}
 	edit := map[string]any{"op": "patch", "id": r.ID}
 	switch value := string(bytes.TrimSpace(r.Value)); {
@@ -179,10 +209,11 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err := newEncoder(&line).Encode(edit); err != nil {
 		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
 	}
-	w, err := p.db.Commit(ctx, &line, &head, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
+	w, err := p.db.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
 	if err != nil {
 		return CommitResult{}, err
 	}
 	p.noteWrite()
+	p.noteShown(shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}})
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
 }

@@ -71,6 +71,8 @@ type Peer struct {
 	upkeep     upkeep
 	adrift     atomic.Bool // a serving boat's last try for a station failed
 
+	shownMu sync.Mutex // held to change the note of the conflicts that were listed
+
 	mu      sync.Mutex
 	station *station.Station // while this peer works as one
 	serving bool

@@ -14,6 +14,8 @@ type RevertOptions struct {
 	Root    string `json:"root"` // that the commit or import returned
 	Message string `json:"message,omitempty"`
 	Ask     bool   `json:"ask,omitempty"` // as in CommitOptions
+	// Anyway undoes the commit even if a command that wrote nothing has returned its root too.
+	Anyway bool `json:"anyway,omitempty"`
 }
 
 // RevertResult describes the commit that undoes another. If there was nothing to undo, it has no edits, and names the head.
@@ -21,9 +23,11 @@ type RevertResult struct {
 	CommitResult
 	LeftAlone      []LeftAlone `json:"left_alone"` // the first thousand
 	LeftAloneCount int64       `json:"left_alone_count"`
+	// Ended is how many of LeftAlone, at its end, are conflicts that the commit had ended. Only the value that was shown comes back.
+	Ended int `json:"ended,omitempty"`
 }
 
-// LeftAlone is the fields of a record that were not reverted, as they have been written since.
+// LeftAlone is the fields of a record that were not reverted, as they have been written since or hold a conflict, or were reverted without their conflict.
 type LeftAlone struct {
 	ID     string   `json:"id"`
 	Fields []string `json:"fields"` // "_deleted" if it has been deleted or brought back
@@ -38,8 +42,11 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	}
 	ctx = p.offlineIfAtSea(ctx, o.Root)
 	result := RevertResult{LeftAlone: []LeftAlone{}}
-	var w atlas.Written
+	var w atlas.Reverted
 	target, err := p.db.Resolve(ctx, o.Root)
+	if err == nil && !o.Anyway {
+		err = p.db.CheckMeant(target.Hash)
+	}
 	if err == nil {
 		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
 			if result.LeftAloneCount++; len(result.LeftAlone) < maxLeftAlone {
@@ -58,9 +65,12 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	if err != nil {
 		return RevertResult{}, err
 	}
-	if w.Root.IsZero() {
-		head, err := p.db.Resolve(ctx, "")
-		result.Root = head.Hash.String()
+	for _, ended := range w.Ended[:min(len(w.Ended), maxLeftAlone-len(result.LeftAlone))] {
+		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
+	}
+	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
+		head, err := p.db.IdleRoot(ctx)
+		result.Root = head.String()
 		return result, err
 	}
 	p.noteWrite()

@@ -139,6 +139,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 			result.PrefetchError = err.Error()
 		}
 	}
+	if result.Settled && !automatic {
+		p.db.NoteSynced(result.Root)
+	}
 	nowSent, nowReceived := p.node.Traffic()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	return result, err

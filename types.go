@@ -171,10 +171,12 @@ type ImportCounts struct {
 // Conflict is one field of one record with differing concurrent values. A
 // delete against an edit has the field "_deleted".
 type Conflict struct {
-	ID     string          `json:"id"`
-	Field  string          `json:"field"`
+	ID    string `json:"id"`
+	Field string `json:"field"`
+	// Root is where it was read, for Resolution.Root. Only ExplainConflicts gives it.
+	Root   string          `json:"root,omitempty"`
 	Values []ConflictValue `json:"values"` // the one that queries show comes first
-	// Before is what the field held before them, if ExplainConflicts was asked for it and could reach it.
+	// Before is the value that they were all made from, if ExplainConflicts was asked for it, there is one, and it could be reached.
 	Before json.RawMessage `json:"before,omitempty"`
 	// Combined comes with Before if the field is a list, such as of measurements, whose edits don't contradict each other. It holds them all.
 	Combined json.RawMessage `json:"combined,omitempty"`
@@ -194,6 +196,9 @@ type Resolution struct {
 	ID    string          `json:"id"`
 	Field string          `json:"field"`
 	Value json.RawMessage `json:"value"`
+	// Root is where the conflict was read. Values that came later stay, and conflict with this one. Without it
+	// the head's values are replaced, unless one of them has come since this peer last listed the conflict.
+	Root string `json:"root,omitempty"`
 }
 
 // CommitInfo describes one commit.

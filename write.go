@@ -58,9 +58,13 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	if w.Unchecked == 0 {
 		result.ImportCounts = &ImportCounts{New: w.New, Changed: w.Changed, Unchanged: w.Unchanged, Contested: w.Contested}
 	}
-	if w.Root.IsZero() {
+	if o.DryRun {
 		head, err := p.db.Resolve(ctx, "")
 		result.Root = head.Hash.String()
+		return result, err
+	} else if w.Root.IsZero() {
+		head, err := p.db.IdleRoot(ctx)
+		result.Root = head.String()
 		return result, err
 	}
 	if !p.isOnlyStation() {
@@ -70,6 +74,10 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 	synced, err := p.Sync(ctx, SyncOptions{})
 	if err != nil {
 		return result, fmt.Errorf("the records are saved as root %s, but not indexed; run sync: %w", result.Root, err)
+	}
+	// Without the note, revert would not know the settled root for the import's.
+	if p.db.NoteSettledImport(synced.Root, w.Root) != nil {
+		return result, nil
 	}
 	result.Root = synced.Root
 	return result, nil
@@ -101,8 +109,8 @@ func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
 func (p *Peer) versions(ctx context.Context, roots ...string) ([]history.Version, error) {
 	versions := make([]history.Version, len(roots))
 	for i, root := range roots {
-		named, err := p.db.Resolve(ctx, root)
-		if err != nil {
+		named, release, err := p.db.ResolveToRead(ctx, root)
+		if release(); err != nil {
 			return nil, err
 		}
 		versions[i] = named.Version

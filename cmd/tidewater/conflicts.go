@@ -23,7 +23,8 @@ Queries show the first value. Unset is null, and a delete against an edit has
 the field _deleted. End a conflict with resolve, or any later edit of the field.
 
 On a terminal, with --explain, or for one record's ID, each value also has "peer",
-and "yours" if it is. The first 20 lines then have "before": what the field held.
+and "yours" if it is. Each line then has "root", for resolve --root, and the first
+20 have "before": what the field held.
 
 ` + atSeaHelp,
 		Example: "  tidewater conflicts",

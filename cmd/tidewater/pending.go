@@ -26,7 +26,9 @@ touch, offline too, and wherever the record lies:
 doc is the record as it now stands. A deleted one has none, and matches no filter.
 
 With --edits it prints only the edits, in the form that commit takes. That rescues
-the work of a revoked boat: another member commits them, on the root that it names.`,
+the work of a revoked boat: another member commits them, on the root that it names.
+A line starts with "rescue" if its edit is an import's, was made on an older root or
+met a concurrent one. Commit then keeps it apart, so that conflicts stay conflicts.`,
 		Example: `  tidewater pending --species "Gadus morhua"
   tidewater pending --edits --dir ./old-laptop > edits.ndjson`,
 		Args: cobra.NoArgs,

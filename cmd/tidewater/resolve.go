@@ -14,6 +14,7 @@ import (
 
 func (a *app) resolveCommand() *cobra.Command {
 	var combine bool
+	var root string
 	cmd := &cobra.Command{
 		Use:   "resolve ID FIELD=VALUE",
 		Short: "End a conflict by choosing a value",
@@ -24,15 +25,18 @@ _deleted=true deletes the record and _deleted=false keeps it.
 With --combine, name only the field: a list, such as measurements, in which the
 edits changed different things. It commits a list with all of them.
 
+With --root, it replaces only the values at that root, and any later one stays in
+conflict. Without, it refuses if a value has come since conflicts last listed the field.
+
 ` + valueHelp,
 		Example: `  tidewater resolve haul-7/1 "scientificName=Gadus morhua"
   tidewater resolve haul-7/2 _deleted=false
   tidewater resolve haul-7/3 measurements --combine`,
 		Args: noEmptyArgs(cobra.ExactArgs(2)),
 		RunE: func(_ *cobra.Command, args []string) error {
-			r, err := tidewater.Resolution{ID: args[0], Field: args[1]}, error(nil)
+			r, err := tidewater.Resolution{ID: args[0], Field: args[1], Root: root}, error(nil)
 			if combine {
-				r.Value, err = a.combinedValue(r.ID, r.Field)
+				r.Value, r.Root, err = a.combinedValue(r)
 			} else {
 				r.Field, r.Value, err = parseAssignment(args[1])
 			}
@@ -49,30 +53,33 @@ edits changed different things. It commits a list with all of them.
 		},
 	}
 	cmd.Flags().BoolVar(&combine, "combine", false, "keep every side's edits of a list of measurements")
+	cmd.Flags().Var((*text)(&root), "root", "the `ROOT` at which the conflict was listed")
 	return cmd
 }
 
-func (a *app) combinedValue(id, field string) (json.RawMessage, error) {
+// combinedValue also returns the root whose values it combined.
+func (a *app) combinedValue(r tidewater.Resolution) (_ json.RawMessage, root string, err error) {
+	id, field := r.ID, r.Field
 	var lines bytes.Buffer
-	err := a.tell(func(ctx context.Context, db tidewater.DB) error {
-		return db.ExplainConflicts(ctx, tidewater.ConflictQuery{ID: id, Before: math.MaxInt32}, &lines)
+	err = a.tell(func(ctx context.Context, db tidewater.DB) error {
+		return db.ExplainConflicts(ctx, tidewater.ConflictQuery{Root: r.Root, ID: id, Before: math.MaxInt32, Unshown: true}, &lines)
 	})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	for line := range bytes.Lines(lines.Bytes()) {
 		var c tidewater.Conflict
 		switch err := json.Unmarshal(line, &c); {
 		case err != nil:
-			return nil, err
+			return nil, "", err
 		case c.Field != field:
 		case c.Before == nil:
-			return nil, op.Unreachable("what %q held before the conflict is out of reach; try again in port, or choose a value", field)
+			return nil, "", op.Unreachable("what %q held before the conflict is out of reach, or was not one value; try again in port, or choose a value", field)
 		case c.Combined == nil:
-			return nil, op.BadInput("%q is no list of measurements, or its edits changed the same one; choose a value", field)
+			return nil, "", op.BadInput("%q is no list of measurements, or its edits changed the same one, or may have; choose a value", field)
 		default:
-			return c.Combined, nil
+			return c.Combined, c.Root, nil
 		}
 	}
-	return nil, op.BadInput("record %q has no conflict in field %q", id, field)
+	return nil, "", op.BadInput("record %q has no conflict in field %q", id, field)
 }

@@ -21,6 +21,10 @@ func (a *app) revertCommand() *cobra.Command {
 		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
 it; log lists them. Fields that have been written since are left alone, and listed
 on stderr. A record that it added stays whole if any of its fields has been.
+Open conflicts stay open. One that the commit ended can't be brought back, and is listed.
+
+An import or revert that writes nothing prints the root of the command before it. That
+root is then refused, unless you give --anyway. So is a part of a large import.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
@@ -30,6 +34,7 @@ After you revert an import of your own, importing the file again adds its rows.`
 			return a.askingFirst("", &o.Ask, func() error { return a.revert(o) })
 		},
 	}
+	cmd.Flags().BoolVar(&o.Anyway, "anyway", false, "undo the commit even if a command that wrote nothing returned its root too")
 	addMessageFlag(cmd, &o.Message)
 	return cmd
 }
@@ -39,8 +44,9 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if err != nil {
 		return err
 	}
-	for _, left := range r.LeftAlone {
-		a.hint("Left alone, as written since: %s: %s", printable(left.ID), printable(strings.Join(left.Fields, ", ")))
+	for i, left := range r.LeftAlone {
+		why := either(i < len(r.LeftAlone)-r.Ended, "Left alone, as written since", "The conflict that it ended can't be brought back; history has its values")
+		a.hint("%s: %s: %s", why, printable(left.ID), printable(strings.Join(left.Fields, ", ")))
 	}
 	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {
 		a.hint("So were fields of %s more.", count(more, "record"))

@@ -87,6 +87,7 @@ func (s *server) conflicts(out *reply, r *http.Request) error {
 	if q.ID != "" {
 		q.Before = 100
 	}
+	q.Unshown = q.ID == "" && r.URL.Query().Get("limit") == "1" // as the page asks for their count
 	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(r.Context(), q, w) })
 }
 

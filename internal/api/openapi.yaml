@@ -381,6 +381,7 @@ paths:
                 id: {type: string}
                 field: {type: string}
                 value: {nullable: true, description: "Null unsets the field. For _deleted, true deletes the record and false keeps it."}
+                root: {type: string, description: "That of the conflict as it was listed. Values that came later stay in conflict."}
       responses: *committed
   /api/revert:
     post:
@@ -391,7 +392,8 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask}}
+            schema: {type: object, additionalProperties: false, required: [root], properties: {root: {type: string}, message: {type: string}, ask: *ask,
+              anyway: {type: boolean, description: "Undo the commit even if an import or revert that wrote nothing has returned its root too."}}}
       responses:
         "200":
           description: The commit, or the head if there was nothing to undo.
@@ -405,6 +407,7 @@ paths:
                   root: *hash
                   edits: {type: integer}
                   left_alone_count: *count
+                  ended: {type: integer, description: "How many of left_alone, at its end, are conflicts that the commit had ended, and that can't be brought back."}
                   left_alone:
                     type: array
                     description: The first thousand records with fields that have been written since, and were not touched.
@@ -665,7 +668,8 @@ components:
       description: put takes doc. patch takes id, and set or unset. delete takes id.
       additionalProperties: false
       required: [op]
-      properties: {op: {type: string, enum: [put, patch, delete]}, doc: *record, id: *string, set: {type: object}, unset: *strings}
+      properties: {op: {type: string, enum: [put, patch, delete]}, doc: *record, id: *string, set: {type: object}, unset: *strings,
+        rescue: {type: object, description: "As /api/pending gives it, for an edit that must be committed apart from the others. It must be the first key."}}
     Filter:
       type: object
       description: As the parameters of a query.
@@ -700,7 +704,8 @@ components:
       properties:
         id: *string
         field: {type: string, description: _deleted for a delete against an edit.}
-        before: {nullable: true, description: What the field held before these values.}
+        root: {type: string, description: "Where it was read, to be given to /api/resolve."}
+        before: {nullable: true, description: The value that these were all made from.}
         combined: {type: array, items: {type: object}, description: "For a list whose edits do not contradict each other, the value that holds them all."}
         values:
           type: array

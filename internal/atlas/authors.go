@@ -107,41 +107,6 @@ func (a *Authors) Learn(ctx context.Context) {
 	wg.Wait()
 }
 
-// ValueBefore returns what a field held before the commits of its conflicting values, as JSON; or nil if
-// that can't be reached. Of the values that those commits replaced it takes the oldest, as a writer may have written twice.
-func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (before []byte) {
-	ctx = op.WithTimeout(ctx, op.AtMost(ctx, importTimeout))
-	var oldest record.Dot
-	for _, v := range c.Values[:min(len(c.Values), 4)] {
-		run, info, err := runOf(ctx, db, v.Dot)
-		if err != nil {
-			continue
-		}
-		parent := run.Parent
-		if v.Dot.Seq > run.First {
-			_, hashes, err := db.shop.Commits(ctx, info)
-			if err != nil {
-				continue
-			}
-			parent = parent.With(history.Tip{Writer: v.Dot.Writer, Seq: v.Dot.Seq - 1, Hash: hashes[v.Dot.Seq-1-run.First]})
-		}
-		state, err := db.Get(ctx, parent, id)
-		if err != nil || state.Crowded() {
-			continue
-		}
-		replaced := record.Value{JSON: []byte("null")}
-		for _, field := range state.Values() {
-			if field.Field == c.Field && len(field.Values) > 0 && (state.Live() || c.Field == record.DeletedField) {
-				replaced = field.Values[len(field.Values)-1]
-			}
-		}
-		if before == nil || replaced.Dot.Compare(oldest) < 0 {
-			before, oldest = replaced.JSON, replaced.Dot
-		}
-	}
-	return before
-}
-
 // manyRecords is how many records of other members a commit that asks first may not delete or replace.
 const manyRecords = 10
 

@@ -70,7 +70,20 @@ func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) (chan
 		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }), nil
+	return db.orderChanges(ctx, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
+}
+
+// orderChanges puts changes newest first.
+func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Change, err error) {
+	entries := make([]*listEntry, len(changes))
+	for i, c := range changes {
+		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.parent, index: i}
+	}
+	err = db.eachNewest(ctx, entries, func(e *listEntry) ([]*listEntry, error) {
+		ordered = append(ordered, changes[e.index])
+		return nil, nil
+	})
+	return ordered, err
 }
 
 // trace follows a record back through its states.
@@ -85,8 +98,16 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
+		if len(changes) > 0 { // it is a commit's parent
+			if todo[0], err = db.Trusted(ctx, todo[0]); errors.Is(err, op.ErrUnreachable) {
+				whole = false
+				continue
+			} else if err != nil {
+				return nil, false, err
+			}
+		}
 		state, err := db.getUnlessCollected(ctx, todo[0], id)
-		if (errors.Is(err, ErrCollected) || notAboard(ctx, err)) && len(changes) > 0 {
+		if (errors.Is(err, ErrCollected) || errors.Is(err, errPastMissing) || notAboard(ctx, err)) && len(changes) > 0 {
 			whole = false
 			continue
 		} else if err != nil {
@@ -123,8 +144,8 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 			}
 		}
 	}
-	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return changes, whole, nil
+	changes, err = db.orderChanges(ctx, changes)
+	return changes, whole, err
 }
 
 // getUnlessCollected is Get for a root that may well have been collected ashore,

@@ -33,12 +33,22 @@ type Written struct {
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
+	return db.commit(ctx, edits, parent, message, nil)
+}
+
+// commit is Commit, or the commit of a revert if r is not nil.
+func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, message string, r *reverter) (Written, error) {
 	if err := db.mayWrite(message); err != nil {
 		return Written{}, err
 	}
-	f := folder{db: db, in: newInput(db.cfg.Space)}
+	f := folder{db: db, in: newInput(db.cfg.Space), reviving: r != nil}
 	defer f.in.close()
-	if err := f.in.read(ctx, edits, parseEdit); err != nil {
+	rescue := newRescue(db)
+	defer rescue.close()
+	if err := f.in.read(ctx, edits, rescue.parse); err != nil {
+		return Written{}, err
+	}
+	if err := rescue.prepare(ctx, parent); err != nil {
 		return Written{}, err
 	}
 	if parent != nil {
@@ -63,6 +73,13 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
 	case err != nil:
+	case len(rescue.sides) > 0:
+		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
+		w.Root, err = rescue.commit(ctx, f.parent, message, f.in)
+	case r != nil && r.imports.entries.Rows() > 0:
+		if r.imports.log, err = db.importLog(); err == nil {
+			w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, r.imports)
+		}
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {

@@ -26,6 +26,8 @@ type folder struct {
 	db     *DB
 	in     *input
 	parent history.Version
+	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
+	reviving bool
 
 	view   func() (*view, error) // of the parent
 	bad    firstBadLine
@@ -154,7 +156,7 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	for i, e := range edits {
 		switch state := states[i]; {
-		case e.firstOp != record.Put && !state.Live():
+		case e.firstOp != record.Put && !state.Live() && !(f.reviving && e.Op == record.Patch):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case e.Op == record.Patch && outgrows(state, e.Edit):
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))

@@ -139,8 +139,10 @@ func (db *DB) planTips(ctx context.Context, base history.Root, tips []history.Ti
 	return plan, nil
 }
 
+var errPastMissing = errors.New("builds on commits that this root does not hold")
+
 func errLacksPast(p history.Part) error {
-	return fmt.Errorf("commit %d of writer %s builds on commits that this root does not hold", p.From, p.Writer)
+	return fmt.Errorf("commit %d of writer %s %w", p.From, p.Writer, errPastMissing)
 }
 
 // between returns how since comes to hold all the commits of root.

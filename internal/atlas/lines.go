@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,9 @@ const (
 
 // A parseFunc returns the edit of a line, and leaves in p the key and row under which to sort it.
 type parseFunc func(p *lineParser, line uint64, text []byte) (record.Edit, error)
+
+// errSetAside is how a parseFunc says that it has taken a line out of the input.
+var errSetAside = errors.New("the line is set aside")
 
 type lineParser struct {
 	record.Parser
@@ -129,7 +133,9 @@ func (p *pieceParser) add(from piece, bad *firstBadLine) (lines int64, err error
 			continue
 		}
 		e, err := p.parse(&p.lineParser, line, text)
-		if err != nil {
+		if err == errSetAside {
+			continue
+		} else if err != nil {
 			bad.note(line, err)
 			return 0, nil
 		}

@@ -41,7 +41,7 @@ func (db *DB) readLogged(ctx context.Context, info history.Info, f func(record.D
 	return commits, nil
 }
 
-// Log returns the latest commits of a version by their writers' clocks, newest
+// Log returns the latest commits of a version, newest
 // first: all of them, if limit is 0.
 func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Logged, error) {
 	parts, err := db.allParts(ctx, version)
@@ -59,22 +59,32 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 	if err := db.fetchLogged(ctx, runs, limit); err != nil {
 		return nil, err
 	}
-	var log []Logged
-	for _, info := range runs {
-		if limit > 0 && len(log) == limit && log[limit-1].Time > info.Time {
-			break
-		}
-		commits, err := db.readLogged(ctx, info, func(record.Dot, record.Edit) error { return nil })
-		if err != nil {
-			return nil, err
-		}
-		log = append(log, slices.DeleteFunc(commits, func(c Logged) bool { return c.Dot.Seq > last[info.Hash] })...)
-		if limit > 0 {
-			log = distinct(log)
-			log = log[:min(len(log), limit)]
-		}
+	entries := make([]*listEntry, len(runs))
+	for i, info := range runs {
+		entries[i] = &listEntry{dot: record.Dot{Time: info.Time, Writer: info.Writer, Seq: last[info.Hash]}, parent: info.Parent, index: i, unread: true}
 	}
-	return distinct(log), partial
+	var read, log []Logged
+	seen := map[chunk.Hash]bool{}
+	err = db.eachNewest(ctx, entries, func(e *listEntry) (instead []*listEntry, err error) {
+		if !e.unread {
+			if log = append(log, read[e.index]); len(log) == limit {
+				return nil, errEnough
+			}
+			return nil, nil
+		}
+		commits, err := db.readLogged(ctx, runs[e.index], func(record.Dot, record.Edit) error { return nil })
+		for _, c := range commits {
+			if c.Dot.Seq <= e.dot.Seq && !seen[c.Hash] {
+				instead = append(instead, &listEntry{dot: c.Dot, hash: c.Hash, parent: c.parent, index: len(read)})
+				seen[c.Hash], read = true, append(read, c)
+			}
+		}
+		return instead, err
+	})
+	if err != nil && err != errEnough {
+		return nil, err
+	}
+	return log, partial
 }
 
 // LogTips returns the commits of a version that no later one of the same writer follows.
@@ -138,9 +148,4 @@ func (db *DB) fetchLogged(ctx context.Context, runs []history.Info, limit int) e
 		})
 	}
 	return group.Wait()
-}
-
-func distinct(log []Logged) []Logged {
-	slices.SortFunc(log, newestFirst)
-	return slices.CompactFunc(log, func(a, b Logged) bool { return a.Hash == b.Hash })
 }

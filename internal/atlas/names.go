@@ -133,6 +133,9 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
 	if ref != "" {
 		named, err := db.Resolve(ctx, ref)
+		if err == nil && !named.Version.IsSettled() {
+			named.Version, err = db.Trusted(ctx, named.Version)
+		}
 		return named, func() {}, err
 	}
 	head, release := db.holdHead()

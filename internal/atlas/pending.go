@@ -2,8 +2,13 @@ package atlas
 
 import (
 	"context"
+	"errors"
+	"slices"
 
+	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
 )
@@ -12,9 +17,10 @@ import (
 type PendingRecord struct {
 	ID    []byte
 	State record.State
-	// Edits, committed in order, do to the record what those commits did.
-	Edits []record.Edit
-	Last  record.Dot
+	// Edits are lines which, committed on the head's base, do to the record what those commits did.
+	Edits  [][]byte
+	Last   record.Dot
+	LastOp record.Op
 }
 
 // EachPending passes f the head's pending records, in order of id. Each is valid during the call.
@@ -26,25 +32,119 @@ func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error
 		return err
 	}
 	defer v.close()
+	pasts := history.Pasts(ctx, db.reader, v.parts)
 	var steps []settle.Step
 	return v.eachState(ctx, nil, func(e edited, state record.State) (err error) {
 		r := PendingRecord{ID: index.ID(e.key), State: state}
 		if steps, err = v.batch.Steps(steps[:0], r.ID, e.rows); err != nil {
 			return err
 		}
-		for _, s := range steps {
-			// Another boat's edit may have outlived a delete.
-			if n := len(r.Edits); n > 0 && r.Edits[n-1].Op == record.Delete && !s.Edit.Op.Whole() {
-				r.Edits = r.Edits[:n-1]
-			}
-			r.Edits, r.Last = append(r.Edits, s.Edit), s.Dot
-		}
 		if len(steps) == 0 { // they were too many to hold
 			state.Dots(func(d record.Dot) { r.Last = d })
-			if r.Edits = []record.Edit{{Op: record.Put, ID: r.ID, Fields: state.AppendShown(nil)}}; !state.Live() {
-				r.Edits = append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID})
+			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendShown(nil)}.AppendJSON(nil)}; !state.Live() {
+				r.LastOp, r.Edits = record.Delete, append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID}.AppendJSON(nil))
 			}
+			return f(r)
+		}
+		plain, err := v.isPlain(ctx, e.key, steps, pasts)
+		if err != nil {
+			return err
+		}
+		for _, s := range steps {
+			if r.Last, r.LastOp = s.Dot, s.Edit.Op; plain {
+				r.Edits = append(r.Edits, s.Edit.AppendJSON(nil))
+			}
+		}
+		if !plain {
+			r.Edits = v.rescueLines(steps, state)
 		}
 		return f(r)
 	})
+}
+
+// isPlain reports whether a record's steps can be the lines of one commit on the base:
+// each had seen the base and the step before, none is an import, and each found its record.
+func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pasts []*history.Past) (bool, error) {
+	for i, s := range steps {
+		if !v.holding[s.Part] || s.Edit.Op == record.Import {
+			return false, nil
+		}
+		if i == 0 {
+			continue
+		}
+		before := steps[i-1]
+		if before.Edit.Op == record.Delete && s.Edit.Op != record.Put || before.Dot.Writer != s.Dot.Writer && !pasts[s.Part].Has(before.Dot) {
+			return false, pasts[s.Part].Err()
+		}
+	}
+	if steps[0].Edit.Op != record.Patch {
+		return true, nil
+	}
+	// A revert patches a record that is deleted. If the record isn't aboard, a later put has made that patch needless.
+	prior, err := v.db.baseStates(Offline(ctx), v.base, prolly.Keys{key})
+	if errors.Is(err, op.ErrUnreachable) {
+		return true, nil
+	}
+	return err == nil && prior[0].Live(), err
+}
+
+// rescueLines returns the lines that make again what is left of each step in a record's state.
+func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]byte) {
+	shares, err := state.Shares()
+	crowded := err != nil // all its steps then count, which can only make more conflicts
+	type part struct {
+		root string
+		edit record.Edit
+	}
+	var parts []part
+	slices.SortFunc(steps, func(a, b settle.Step) int { return a.Dot.Compare(b.Dot) })
+	for _, s := range steps {
+		p := part{edit: s.Edit}
+		if !v.holding[s.Part] {
+			p.root = v.parts[s.Part].Parent.Bases[0].String()
+		}
+		if !crowded {
+			i := slices.IndexFunc(shares, func(share record.Share) bool { return share.Dot == s.Dot })
+			// A put that is all written over has still removed what it found.
+			if i < 0 && !s.Edit.Op.Whole() {
+				continue
+			}
+			_, writers := record.CutReplaced(s.Edit.Fields)
+			if p.edit.Fields = nil; i >= 0 {
+				p.edit.Fields = shares[i].Fields
+			}
+			p.edit = p.edit.Replacing(writers...)
+		}
+		if !state.Live() && s.Edit.Op != record.Delete {
+			continue
+		}
+		if n := len(parts) - 1; n >= 0 && parts[n].root == p.root {
+			if both, ok := joinPatches(parts[n].edit, p.edit); ok {
+				parts[n].edit = both
+				continue
+			}
+		}
+		parts = append(parts, p)
+	}
+	for i, p := range parts {
+		how := Rescue{Side: i, Root: p.root}
+		if p.edit.Op == record.Import {
+			how.Import = new("")
+			_, writers := record.CutReplaced(p.edit.Fields)
+			for _, w := range writers {
+				*how.Import += w.String()
+			}
+		}
+		lines = append(lines, how.line(p.edit))
+	}
+	return lines
+}
+
+// joinPatches returns one patch for two that set different fields.
+func joinPatches(a, b record.Edit) (record.Edit, bool) {
+	if a.Op != record.Patch || b.Op != record.Patch {
+		return a, false
+	}
+	both, err := record.Fold(a, b)
+	return both, err == nil && len(both.Fields) == len(a.Fields)+len(b.Fields)
 }

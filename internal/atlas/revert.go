@@ -1,13 +1,15 @@
 package atlas
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
@@ -20,52 +22,86 @@ import (
 	"tidewater/internal/sheet"
 )
 
-// Revert commits, on the head, the undoing of the commit or import that returned a root. It reads each of
-// its records before it, after it and at the head. It passes leftAlone the fields that have been written
-// since, which it doesn't touch. If there is nothing to undo, it commits nothing, and the root is zero.
-func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Written, error) {
+// Reverted describes the undoing of a commit or import.
+type Reverted struct {
+	Written
+	// Ended has the first records in which it had ended conflicts, which a commit can't bring back.
+	Ended      []RecordFields
+	EndedCount int64
+}
+
+// RecordFields are some fields of one record.
+type RecordFields struct {
+	ID     string
+	Fields []string
+}
+
+const maxEnded = 1000
+
+// Revert commits, on the head, the undoing of the commit or import whose root is target. It reads each of its records
+// before it, after it and at the head. It passes leftAlone the fields that it doesn't touch, as they have values
+// that were written since or are in conflict. If there is nothing to undo, it commits nothing, and the root is zero.
+func Revert(ctx context.Context, db *DB, target history.Named, message string, leftAlone func(id string, fields []string)) (Reverted, error) {
 	if err := db.mayWrite(message); err != nil {
-		return Written{}, err
+		return Reverted{}, err
 	}
 	head, release := db.holdHead()
 	defer release()
-	r := reverter{db: db, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}}
+	defer db.Work()()
+	r := &reverter{db: db, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, imports: db.newImporter(ImportOptions{})}
 	defer r.touched.Close()
-	first, last, err := r.readCommits(ctx, target)
-	if err != nil {
-		return Written{}, err
+	defer r.imports.close()
+	tip, err := r.commitOf(ctx, target)
+	if err == nil {
+		r.first, r.last, err = r.readCommits(ctx, tip)
 	}
-	if inHead := history.NewPast(ctx, db.reader, head); !inHead.Has(last.Dot) {
-		return Written{}, cmp.Or(inHead.Err(), op.BadInput("this peer's head doesn't hold commit %s yet; sync first", last.Hash.Short()))
+	if err == nil && r.inferred && !r.displaces {
+		err = errNoOneCommit(target.Hash)
 	}
-	after := last.parent.With(last.tip())
-	views, closeViews, err := openViews(ctx, db, first.parent, after, head)
 	if err != nil {
-		return Written{}, err
+		return Reverted{}, err
+	}
+	inHead := history.NewPast(ctx, db.reader, head)
+	if !inHead.Has(r.last.Dot) {
+		return Reverted{}, cmp.Or(inHead.Err(), op.BadInput("this peer's head doesn't hold commit %s yet; sync first", r.last.Hash.Short()))
+	}
+	if err := r.checkIsLast(ctx, inHead.Seq(tip.Writer)); err != nil {
+		return Reverted{}, err
+	}
+	before, err := db.Trusted(ctx, r.first.parent)
+	if err != nil {
+		return Reverted{}, err
+	}
+	after := before.With(tip)
+	views, closeViews, err := openViews(ctx, db, before, after, head)
+	if err != nil {
+		return Reverted{}, err
 	}
 	defer closeViews()
 	r.past = history.NewPast(ctx, db.reader, after)
+	dataset, _ := credit.Parse(r.last.Message)
+	r.credited, r.imports.undoing = dataset != credit.Credit{}, true
+	if r.imports.log, err = db.importLog(); err != nil {
+		return Reverted{}, err
+	}
 	lines := db.cfg.Space.NewSet()
 	defer lines.Close()
-	w := lines.NewWriter()
-	err = eachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys, w) })
-	if err := cmp.Or(err, w.Close(), r.past.Err()); err != nil || lines.Rows() == 0 {
-		return Written{}, err
+	r.lines, r.entries, r.edits = lines.NewWriter(), r.imports.entries.NewWriter(), r.touched.Read(nil, nil)
+	defer r.edits.Close()
+	err = eachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys) })
+	if err := cmp.Or(err, r.lines.Close(), r.entries.Close(), r.edits.Err(), r.past.Err()); err != nil || lines.Rows() == 0 {
+		return r.result, err
 	}
-	// Restored records get this commit's dot, so its message takes over their credits.
-	credits, err := credit.Finder{Reader: db.reader, FindRuns: db.FindRuns}.Find(ctx, r.restored)
+	// Restored values get this commit's dot, so its message takes over their credits.
+	message, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns}.PassOn(ctx, r.restored, cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
 	if err != nil {
-		return Written{}, err
-	}
-	message = credits.Joined().Message(cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
-	// The log goes first. If the commit then fails, the next import merely compares those rows with their records.
-	if err := forgetImported(ctx, db, lines, last.Dot.Writer); err != nil {
-		return Written{}, err
+		return Reverted{}, err
 	}
 	it := lines.Read(nil, nil)
 	defer it.Close()
 	// On the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
-	return db.Commit(ctx, &valueReader{it: it}, &head, message)
+	r.result.Written, err = db.commit(ctx, &valueReader{it: it}, &head, message, r)
+	return r.result, err
 }
 
 func (c Logged) tip() history.Tip {
@@ -73,20 +109,25 @@ func (c Logged) tip() history.Tip {
 }
 
 type reverter struct {
-	db        *DB
-	authors   *Authors
-	leftAlone func(id string, fields []string)
-	touched   *sheet.Set    // the keys of the documents that the commits edit
-	restored  credit.Tally  // the records that come back from being deleted
-	past      *history.Past // of the last of them, itself included
+	db          *DB
+	authors     *Authors
+	leftAlone   func(id string, fields []string)
+	first, last Logged        // the commits to undo: the same one, unless it is a large import
+	inferred    bool          // from a settled root, so they must be an import
+	credited    bool          // they have a credit
+	displaces   bool          // they have a record.Import
+	past        *history.Past // of the last of them, itself included
+	touched     *sheet.Set    // key of a document that they edit → the op, and the digest of its fields
+	edits       *sheet.Iter   // over touched
+	restored    credit.Tally  // the commits whose values come back
+	imports     *importer     // has the import log's new entries
+
+	lines, entries *sheet.Writer // by id
+	result         Reverted
 }
 
-// readCommits fills touched, and returns the first and last commit to undo: the same one, unless it is a large import.
-func (r *reverter) readCommits(ctx context.Context, target history.Named) (first, last Logged, err error) {
-	tip, err := r.commitOf(ctx, target)
-	if err != nil {
-		return first, last, err
-	}
+// readCommits fills touched, and returns the first and last commit of the command that returned tip.
+func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, last Logged, err error) {
 	w := r.touched.NewWriter()
 	defer func() { err = cmp.Or(err, w.Close()) }()
 	for tip.Seq > 0 {
@@ -96,9 +137,8 @@ func (r *reverter) readCommits(ctx context.Context, target history.Named) (first
 			return first, last, cmp.Or(err, op.Unreachable("no peer in reach has commit %s", tip.Hash.Short()))
 		}
 		if !last.Hash.IsZero() {
-			// The commits of an import have one time and message, and all but the last are full.
 			run, err := r.db.loadRun(ctx, parts[0].Info)
-			if err != nil || len(run.Blocks) != importBlocks || len(run.Commits) != 1 || run.Commits[0].Time != last.Time || run.Commits[0].Message != last.Message {
+			if err != nil || !goesOnWith(run, last.Commit) {
 				return first, last, err
 			}
 		}
@@ -107,8 +147,9 @@ func (r *reverter) readCommits(ctx context.Context, target history.Named) (first
 			if d.Seq != tip.Seq {
 				return nil
 			}
-			imported = imported && e.Op != record.Patch
-			return w.Add(index.DocKey(nil, e.ID), nil)
+			imported, r.displaces = imported && e.Op != record.Patch, r.displaces || e.Op == record.Import
+			fields, _ := record.CutReplaced(e.Fields)
+			return w.Add(index.DocKey(nil, e.ID), binary.BigEndian.AppendUint64([]byte{byte(e.Op)}, xxh3.Hash(fields)))
 		})
 		if err != nil {
 			return first, last, err
@@ -124,12 +165,97 @@ func (r *reverter) readCommits(ctx context.Context, target history.Named) (first
 	return first, last, nil
 }
 
-// commitOf returns the commit that a root stands for. The only station of an atlas
-// settles an import at once, so that may be a settled root: of one station's commit and its past.
+// goesOnWith reports whether a run is part of an import whose next commit is c.
+// The commits of an import have one time and message, and all but the last are full.
+func goesOnWith(run *history.Run, c history.Commit) bool {
+	return len(run.Blocks) == importBlocks && len(run.Commits) == 1 && run.Commits[0].Time == c.Time && run.Commits[0].Message == c.Message
+}
+
+// checkIsLast refuses a commit that is only part of an import. held is the number of its writer's last commit in the head.
+func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
+	dot := r.last.Dot
+	run, _, err := runOf(ctx, r.db, dot)
+	for err == nil && len(run.Blocks) == importBlocks && run.Last() < held {
+		var next *history.Run
+		if next, _, err = runOf(ctx, r.db, record.Dot{Writer: dot.Writer, Seq: run.Last() + 1}); err != nil || next.Prev != run.Tip || !goesOnWith(run, next.Commits[0]) {
+			break
+		}
+		run = next
+	}
+	if err == nil && run.First > dot.Seq {
+		err = op.BadInput("commit %s is only a part of an import, so nothing was undone; to undo that import, revert %s", r.last.Hash.Short(), run.Tip)
+	}
+	return err
+}
+
+// returnedPrefix lists the roots that commands have returned, where the root alone doesn't tell what the command did.
+const returnedPrefix = "returned/"
+
+type returned struct {
+	Import chunk.Hash `cbor:",omitzero"`  // the last commit of the import that returned this settled root
+	Idle   bool       `cbor:",omitempty"` // a command that wrote nothing has returned it too
+}
+
+// NoteSettledImport notes that an import, which ended in the given commit, returns a settled root.
+func (db *DB) NoteSettledImport(root string, commit chunk.Hash) error {
+	var b chunk.Batch
+	b.Set(returnedPrefix+root, history.Marshal(returned{Import: commit}))
+	return db.persist(&b)
+}
+
+// IdleRoot returns the head, as the root of a command that wrote nothing. That
+// may be the root of an earlier command too, so it notes that CheckMeant can't tell.
+func (db *DB) IdleRoot(ctx context.Context) (chunk.Hash, error) {
+	head, err := db.Resolve(ctx, "")
+	if err != nil {
+		return head.Hash, err
+	}
+	note, _, err := history.ReadNote[returned](db.store, returnedPrefix+head.Hash.String())
+	if _, isCommit := tipOf(head); err != nil || note.Idle || !isCommit && !head.Version.IsSettled() {
+		return head.Hash, err
+	}
+	var b chunk.Batch
+	note.Idle = true
+	b.Set(returnedPrefix+head.Hash.String(), history.Marshal(note))
+	return head.Hash, db.persist(&b)
+}
+
+// NoteSynced notes that a sync returns a settled root, unless something is noted of that root.
+func (db *DB) NoteSynced(root string) {
+	if _, noted, _ := db.store.Meta(returnedPrefix + root); !noted {
+		var b chunk.Batch
+		b.Set(returnedPrefix+root, history.Marshal(returned{Idle: true}))
+		_ = db.store.Apply(&b) // a full disk is no reason to fail a sync
+	}
+}
+
+// CheckMeant refuses to take a root for its commit if a command that wrote nothing has returned it too.
+func (db *DB) CheckMeant(root chunk.Hash) error {
+	note, _, err := history.ReadNote[returned](db.store, returnedPrefix+root.String())
+	if err == nil && note.Idle {
+		err = op.BadInput("root %s is not that of one commit or import alone: a command that wrote nothing returned it, so nothing was undone; "+
+			"find the one to undo with log, or give --anyway if that returned the same root", root.Short())
+	}
+	return err
+}
+
+func tipOf(named history.Named) (history.Tip, bool) {
+	if i := slices.IndexFunc(named.Version.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }); i >= 0 {
+		return named.Version.Tips[i], true
+	}
+	return history.Tip{}, false
+}
+
+// commitOf returns the commit that a root stands for. The only station of an atlas settles an import at
+// once, so that may be a settled root: one that it noted or, on another peer, that of one station's import and its past.
 // Any other settled root is that of a sync, and its newest commit need not be the one that is meant.
 func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.Tip, error) {
-	if i := slices.IndexFunc(target.Version.Tips, func(t history.Tip) bool { return t.Hash == target.Hash }); i >= 0 {
-		return target.Version.Tips[i], nil
+	note, _, err := history.ReadNote[returned](r.db.store, returnedPrefix+target.Hash.String())
+	if err == nil && !note.Import.IsZero() {
+		target, err = r.db.Resolve(ctx, note.Import.String())
+	}
+	if tip, ok := tipOf(target); ok || err != nil {
+		return tip, err
 	}
 	newest, err := r.db.Log(ctx, target.Version, 1)
 	if errors.Is(err, ErrPartial) {
@@ -138,135 +264,80 @@ func (r *reverter) commitOf(ctx context.Context, target history.Named) (history.
 	if len(newest) == 1 && r.authors.Of(ctx, newest[0].Dot).Role != member.Boat {
 		c := newest[0]
 		if all, err := history.NewPast(ctx, r.db.reader, c.parent.With(c.tip())).HasVersion(target.Version); all || err != nil {
+			r.inferred = true
 			return c.tip(), err
 		}
 	}
-	return history.Tip{}, cmp.Or(err, op.BadInput("root %s is not that of one commit or import; find the one to undo with log", target.Hash.Short()))
+	return history.Tip{}, cmp.Or(err, errNoOneCommit(target.Hash))
 }
 
-// undo adds to out, by id, the line that undoes the commits' edit of each record.
-func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys, out *sheet.Writer) (err error) {
+func errNoOneCommit(root chunk.Hash) error {
+	return op.BadInput("root %s is not that of one commit or import; find the one to undo with log", root.Short())
+}
+
+// undo adds the line that undoes the commits' edit of each record.
+func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (err error) {
 	var states [3][]record.State
 	for i, v := range views {
-		if states[i], err = v.states(ctx, keys); err != nil {
+		v.tombstones, v.conflicts = []prolly.Selector{keys}, true
+		// What a pending import displaced need not be aboard. Only the undoing of an import could write over that.
+		if states[i], err = v.states(ctx, keys); notAboard(ctx, err) && !r.displaces {
+			v.conflicts = false
+			states[i], err = v.states(ctx, keys)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	for i, key := range keys {
-		id, after, now := index.ID(key), states[1][i], states[2][i]
-		e, left := inverse(states[0][i], after, now, r.writtenSince(ctx, after, now))
+		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		e, left, ended := u.inverse(ctx)
 		if e.ID = id; len(left) > 0 {
 			r.leftAlone(string(id), left)
 		}
-		if e.Op == record.Put {
-			r.restored.Add(states[0][i])
-		}
-		if e.Op != 0 {
-			if err := out.Add(id, append(e.AppendJSON(nil), '\n')); err != nil {
-				return err
+		if len(ended) > 0 {
+			if r.result.EndedCount++; len(r.result.Ended) < maxEnded {
+				r.result.Ended = append(r.result.Ended, RecordFields{string(id), ended})
 			}
+		}
+		if e.Op == 0 {
+			continue
+		}
+		if len(e.Fields) > 0 {
+			r.restored.AddReplaced(u.before, u.now)
+		}
+		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// writtenSince lists the fields that differ from after, or that another member has written without
-// being seen by it. This member may have written the same value: that is what reverting a later commit does.
-func (r *reverter) writtenSince(ctx context.Context, after, now record.State) (fields []string) {
-	if bytes.Equal(after, now) {
+// noteUndone has the import log no longer hold a row if it is this folder's import of it that is undone,
+// so that the row counts when it comes again. Undoing that revert has the log hold it again.
+func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing) error {
+	entry, err := r.imports.log.get(ctx, index.ID(key))
+	if r.edits.Seek(key, append(slices.Clip(key), 0)); err != nil || !entry.exists() || !r.edits.Next() {
+		return err
+	}
+	did, digest := record.Op(r.edits.Value()[0]), binary.BigEndian.Uint64(r.edits.Value()[1:])
+	switch writer := r.last.Dot.Writer; {
+	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
+		entry.flags = entry.flags ^ entryHeld | entryUndone
+	case entry.writer == writer && did.Whole() && entry.holds(digest):
+		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
+		if entry.flags &^= entryHeld; !u.after.HasConflict() && (did == record.Import || !u.before.Live()) {
+			entry.flags |= entryUndone
+		}
+	default:
 		return nil
 	}
-	if after.Live() != now.Live() {
-		return []string{record.DeletedField}
-	}
-	for _, name := range changedFields(after, now) {
-		fields = append(fields, name.String())
-	}
-	for _, field := range now.Values() {
-		if slices.ContainsFunc(field.Values, func(v record.Value) bool {
-			// Any edit marks a record as live, so of those marks only a deletion counts. Under a tombstone no field does.
-			counts := now.Live()
-			if field.Field == record.DeletedField {
-				counts = string(v.JSON) == "true"
-			}
-			return counts && !r.past.Has(v.Dot) && !r.authors.IsOwn(ctx, v.Dot)
-		}) {
-			fields = append(fields, field.Field)
-		}
-	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
+	return r.entries.Add(index.ID(key), entry.append(nil))
 }
 
-// changedFields lists, in stored order, the fields that two records show differently.
-func changedFields(a, b record.State) (names []record.Name) {
-	for _, s := range []record.State{a, b} {
-		for it := record.Iterate(s.AppendShown(nil)); it.Next(); {
-			if !a.Lookup(it.Name).Equal(b.Lookup(it.Name)) {
-				names = append(names, it.Name)
-			}
-		}
-	}
-	slices.SortFunc(names, record.Name.Compare)
-	return slices.CompactFunc(names, func(a, b record.Name) bool { return a.Compare(b) == 0 })
-}
-
-// inverse returns the edit that takes back the change from before to after, but for the fields
-// written since. It has no op if there is nothing to do. left lists what it therefore can't take back.
-func inverse(before, after, now record.State, since []string) (e record.Edit, left []string) {
-	changed := changedFields(before, after)
-	switch {
-	case before.Live() == after.Live() && len(changed) == 0, before.Live() == now.Live() && len(changedFields(before, now)) == 0:
-		return e, nil
-	case len(since) > 0 && (before.Live() != after.Live() || !now.Live()):
-		return e, since // to delete a record or bring it back would touch every field
-	case slices.Contains(since, record.DeletedField):
-		return e, []string{record.DeletedField} // any edit would end the conflict, and so drop the deletion unseen
-	case !before.Live():
-		return record.Edit{Op: record.Delete}, nil
-	case !after.Live():
-		return record.Edit{Op: record.Put, Fields: before.AppendShown(nil)}, nil
-	}
-	for _, name := range changed {
-		if !slices.Contains(since, name.String()) {
-			e.Op, e.Fields = record.Patch, record.AppendField(e.Fields, name, before.Lookup(name))
-		} else if !now.Lookup(name).Equal(before.Lookup(name)) {
-			left = append(left, name.String())
-		}
-	}
-	return e, left
-}
-
-// forgetImported has the import log no longer hold those of the ids that w imported, so that the rows count when they come again.
-func forgetImported(ctx context.Context, db *DB, ids *sheet.Set, w record.Writer) error {
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return err
-	}
-	defer db.writeMu.Unlock()
-	defer db.Work()()
-	m := &importer{db: db, entries: db.cfg.Space.NewSet()}
-	defer m.entries.Close()
-	if m.log, err = db.importLog(); err != nil {
-		return err
-	}
-	entries, it := m.entries.NewWriter(), ids.Read(nil, nil)
-	defer it.Close()
-	for err == nil && it.Next() {
-		var entry importEntry
-		if entry, err = m.log.get(ctx, it.Key()); entry.writer == w && entry.flags&entryHeld != 0 {
-			entry.flags &^= entryHeld
-			err = entries.Add(it.Key(), entry.append(nil))
-		}
-	}
-	if err := cmp.Or(err, it.Err(), entries.Close()); err != nil || m.entries.Rows() == 0 {
-		return err
-	}
-	var b chunk.Batch
-	if err := m.updateLog(ctx, &b, w); err != nil {
-		return err
-	}
-	return db.persist(&b)
+// made reports whether a dot is that of one of the commits to undo.
+func (r *reverter) made(d record.Dot) bool {
+	return d.Writer == r.last.Dot.Writer && r.first.Dot.Seq <= d.Seq && d.Seq <= r.last.Dot.Seq
 }
 
 // A valueReader reads the values of a set, end to end.

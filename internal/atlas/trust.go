@@ -1,9 +1,12 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -57,6 +60,99 @@ func (db *DB) vouch(ctx context.Context, h chunk.Hash) error {
 		}
 	}
 	return op.Unreachable("no station in reach has settled root %s, so its records can't be trusted", h.Short())
+}
+
+// vouchPatience bounds the wait for a station's word on a root that can't be done without. Nobody ever says that a root is made up.
+const vouchPatience = 20 * time.Second
+
+// Trusted returns a version of the same commits whose records can be believed. Whatever
+// reads the records of a commit's parent, or of the commit's own root, must go through it.
+func (db *DB) Trusted(ctx context.Context, v history.Version) (history.Version, error) {
+	if slices.Equal(v.Bases, db.Head().Bases) {
+		return v, nil
+	}
+	pieces := []history.Version{{Tips: v.Tips}}
+	for _, h := range v.Bases {
+		base, err := db.trustedBase(ctx, h)
+		if err != nil {
+			return v, err
+		}
+		pieces = append(pieces, base)
+	}
+	return history.Union(pieces...), nil
+}
+
+func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	if known, ok := db.trusted.Load(h); ok && db.uncollected(ctx, known.(history.Version)) == nil {
+		return known.(history.Version), nil
+	}
+	v := history.Settled(h)
+	err := db.vouch(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h)
+	if errors.Is(err, op.ErrUnreachable) {
+		if v, err = db.standIn(ctx, h); errors.Is(err, errTooFar) {
+			v, err = history.Settled(h), db.vouch(op.WithTimeout(ctx, op.AtMost(ctx, vouchPatience)), h)
+		}
+	}
+	if _, listed, _ := db.names.Get(h); err == nil && !listed {
+		db.trusted.Store(h, v)
+	}
+	return v, err
+}
+
+var errTooFar = errors.New("no known root is near it")
+
+// standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
+func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	claimed, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return history.Version{}, err
+	}
+	known, err := db.Retained()
+	if err != nil {
+		return history.Version{}, err
+	}
+	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
+	base := db.Empty()
+	for i, named := range known {
+		if base != db.Empty() && named.Time < known[i-1].Time {
+			break // times are in seconds, so several roots may be the newest
+		}
+		root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+		var held, later bool
+		if err == nil {
+			held, err = claimed.Contains(ctx, db.reader, root)
+		}
+		if held {
+			later, err = root.Contains(ctx, db.reader, base)
+		}
+		if err != nil {
+			return history.Version{}, err
+		} else if later {
+			base = root
+		}
+	}
+	var want []history.Stretch
+	v := history.Settled(base.Hash)
+	err = history.DiffLogs(ctx, db.reader, base, claimed, func(ours, theirs history.Tip) error {
+		if ours.Seq < theirs.Seq {
+			v.Tips, want = append(v.Tips, theirs), append(want, history.StretchTo(ours.Seq, theirs))
+		}
+		return nil
+	})
+	if err != nil {
+		return v, err
+	}
+	runs, err := db.FindRuns(ctx, want)
+	var edits uint64
+	for _, run := range runs {
+		edits += min(run.Edits, maxSearched+1)
+	}
+	// Tips can't stand for both branches of a fork.
+	forked, forkErr := claimed.Forked(ctx, db.reader)
+	if err = cmp.Or(err, forkErr); err == nil && (edits > maxSearched || forked && claimed.Log != base.Log) {
+		err = errTooFar
+	}
+	return v, err
 }
 
 // confirm checks what a claim's hash leaves open, and returns the claim as far as it is true.

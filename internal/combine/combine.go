@@ -13,7 +13,8 @@ import (
 )
 
 // Lists returns a list of objects with every side's changes to before, which may be null.
-// It returns nil if a value is no such list, or if two changes contradict each other.
+// It returns nil if a value is no such list, if two changes contradict each other,
+// or if two sides changed a row and it can't be told which row one of them meant.
 func Lists(before json.RawMessage, sides ...json.RawMessage) json.RawMessage {
 	lists := make([][]gjson.Result, 1+len(sides))
 	for i, raw := range append([]json.RawMessage{before}, sides...) {
@@ -26,10 +27,16 @@ func Lists(before json.RawMessage, sides ...json.RawMessage) json.RawMessage {
 	base := lists[0]
 	versions := make([][]gjson.Result, len(base)) // of each row of base, on each side
 	var added []string
+	unsure, changes := make([]bool, len(base)), make([]int, len(base))
 	for _, side := range lists[1:] {
 		kept, extra := align(base, side)
-		for i := range base {
-			versions[i] = append(versions[i], kept[i])
+		for i, doubted := range doubts(base, side, kept) {
+			if versions[i] = append(versions[i], kept[i]); doubted || !same(base[i], kept[i]) {
+				unsure[i], changes[i] = unsure[i] || doubted, changes[i]+1
+			}
+			if unsure[i] && changes[i] > 1 {
+				return nil
+			}
 		}
 		earlier := slices.Clone(added)
 		for _, r := range extra { // a row that two sides added is one row
@@ -72,6 +79,44 @@ func align(base, side []gjson.Result) (kept, added []gjson.Result) {
 		}
 	}
 	return kept, slices.DeleteFunc(added, func(r gjson.Result) bool { return !r.Exists() })
+}
+
+// doubts reports, for each row of base, whether align could as well have paired it otherwise.
+func doubts(base, side, kept []gjson.Result) []bool {
+	doubted := make([]bool, len(base))
+	for i, old := range base {
+		if same(old, kept[i]) {
+			continue
+		}
+		// The rows that measure the same thing must have stayed in their places, but for this one. Or none of them may be new.
+		var was, is []gjson.Result
+		var rows []int
+		for j, r := range base {
+			if sameThing(old, r) {
+				was, rows = append(was, r), append(rows, j)
+			}
+		}
+		for _, r := range side {
+			if sameThing(old, r) {
+				is = append(is, r)
+			}
+		}
+		differ, corrected := 0, false
+		for n, j := range rows {
+			if len(is) != len(was) || !same(was[n], is[n]) {
+				differ++
+			}
+			corrected = corrected || kept[j].Exists() && !same(base[j], kept[j])
+		}
+		if len(is) == len(was) && differ == 1 {
+			continue
+		}
+		for _, j := range rows {
+			// Of equal rows, any may be the one that went.
+			doubted[j] = doubted[j] || j == i && corrected || j != i && same(old, base[j])
+		}
+	}
+	return doubted
 }
 
 func same(a, b gjson.Result) bool {

@@ -29,6 +29,12 @@ func TestLists(t *testing.T) {
 		{"length=9007199254740992", "length=9007199254740993", "length=3", refused},
 		{"length=1", "length=2", "length=3", refused},
 		{"length=1", "", "length=3", refused},
+		// Rows that could be paired in two ways matter only if both sides changed them.
+		{"length=10 length=20 length=30", "length=20 length=31", "length=10,g length=20 length=30", refused},
+		{"length=10 length=20", "length=20 length=31", "length=10,g length=20", refused},
+		{"length=10 length=20", "length=21 length=11", "length=10,g length=20", refused},
+		{"length=1 length=1", "length=1", "length=1,g length=1", refused},
+		{"length=1 length=2 weight=3", "length=5 length=6 weight=3", "length=1 length=2 weight=4", "length=5 length=6 weight=4"},
 	} {
 		for _, sides := range [][2]string{{c.a, c.b}, {c.b, c.a}} {
 			got, want := Lists(list(c.before), list(sides[0]), list(sides[1])), list(c.want)

@@ -52,7 +52,8 @@ func Parse(message string) (c Credit, rest string) {
 	if !ok1 || !ok2 || !ok3 {
 		return c, message
 	}
-	return Credit{title, licence, citation}, strings.TrimSpace(strings.Join(lines[:n], "\n"))
+	rest, _ = cutSources(withoutCredit(message))
+	return Credit{title, licence, citation}, rest
 }
 
 // String is the credit on one line, safe for a terminal.

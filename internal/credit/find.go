@@ -49,7 +49,7 @@ func (c *Credits) Lines() (lines []string) {
 // Joined returns one credit that names all the data sets.
 func (c *Credits) Joined() (all Credit) {
 	join := func(to *string, part string) {
-		if !strings.Contains(*to, part) {
+		if part != "" && !strings.Contains("; "+*to+"; ", "; "+part+"; ") {
 			*to = strings.TrimPrefix(*to+"; "+part, "; ")
 		}
 	}
@@ -66,12 +66,25 @@ type Tally map[record.Writer]map[uint64]int64
 
 // Add counts one record.
 func (t Tally) Add(s record.State) {
-	s.Dots(func(d record.Dot) {
-		if t[d.Writer] == nil {
-			t[d.Writer] = map[uint64]int64{}
+	s.Dots(func(d record.Dot) { t.add(source{d.Writer, d.Seq}, 1) })
+}
+
+// AddReplaced counts the commits of an earlier state of a record that its state now no longer has.
+func (t Tally) AddReplaced(earlier, now record.State) {
+	earlier.Dots(func(d record.Dot) {
+		gone := true
+		now.Dots(func(still record.Dot) { gone = gone && still != d })
+		if gone {
+			t.add(source{d.Writer, d.Seq}, 1)
 		}
-		t[d.Writer][d.Seq]++
 	})
+}
+
+func (t Tally) add(s source, records int64) {
+	if t[s.Writer] == nil {
+		t[s.Writer] = map[uint64]int64{}
+	}
+	t[s.Writer][s.Seq] += records
 }
 
 // A Finder looks credits up. It notes what it learns in the store, so that it can answer again at sea.
@@ -89,36 +102,17 @@ const (
 type note struct {
 	First, Last uint64
 	Credit      Credit
+	Sources     []source `cbor:",omitempty"` // whose credits they have instead
 }
 
 // Find returns the credits of the tallied records, the largest data set first.
 func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
-	records := map[Credit]int64{}
-	take := func(w record.Writer, n note) {
-		for seq := n.First; seq <= n.Last; seq++ {
-			records[n.Credit] += t[w][seq]
-			delete(t[w], seq)
-		}
+	found, err := f.find(ctx, t)
+	if err != nil {
+		return nil, err
 	}
-	var want []history.Stretch
-	for w := range t {
-		err := history.ScanNotes(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil })
-		if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
-			return nil, err
-		}
-		if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {
-			want = append(want, history.Stretch{Writer: w, From: seqs[0], To: seqs[len(seqs)-1]})
-		}
-	}
-	if len(want) > 0 {
-		if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
-			return nil, fmt.Errorf("look up the credits: %w", err)
-		}
-	}
-	c := &Credits{Datasets: []Dataset{}}
-	for _, left := range t {
-		c.Incomplete = c.Incomplete || len(left) > 0
-	}
+	records := found.records
+	c := &Credits{Datasets: []Dataset{}, Incomplete: len(found.unknown) > 0}
 	for credit, n := range records {
 		if n > 0 && credit != (Credit{}) {
 			c.Datasets = append(c.Datasets, Dataset{credit, n})
@@ -128,6 +122,61 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 		return cmp.Or(cmp.Compare(b.Records, a.Records), cmp.Compare(a.String(), b.String()))
 	})
 	return c, nil
+}
+
+type finding struct {
+	records map[Credit]int64
+	sources map[Credit]source // a commit that has each
+	unknown []source          // those that were out of reach
+}
+
+// find looks up the tallied commits, and then those whose credits they have taken over.
+func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
+	found := finding{records: map[Credit]int64{}, sources: map[Credit]source{}}
+	for followed := map[source]bool{}; len(t) > 0; {
+		next := Tally{}
+		take := func(w record.Writer, n note) {
+			for seq := n.First; seq <= n.Last; seq++ {
+				at, records := source{w, seq}, t[w][seq]
+				if delete(t[w], seq); records == 0 {
+					continue
+				}
+				if len(n.Sources) == 0 {
+					found.records[n.Credit], found.sources[n.Credit] = found.records[n.Credit]+records, at
+				} else if !followed[at] {
+					followed[at] = true
+					for _, s := range n.Sources {
+						next.add(s, records)
+					}
+				}
+			}
+		}
+		var want []history.Stretch
+		for w := range t {
+			if w == (record.Writer{}) {
+				continue
+			}
+			err := history.ScanNotes(f.Reader.Store, notePrefix+w.String()+"/", func(_ string, n note) error { take(w, n); return nil })
+			if history.SkipUnreadable(err) != nil { // what is not noted is looked up again
+				return found, err
+			}
+			if seqs := slices.Sorted(maps.Keys(t[w])); len(seqs) > 0 {
+				want = append(want, history.Stretch{Writer: w, From: seqs[0], To: seqs[len(seqs)-1]})
+			}
+		}
+		if len(want) > 0 {
+			if err := f.learn(ctx, t, want, take); err != nil && !errors.Is(err, op.ErrUnreachable) {
+				return found, fmt.Errorf("look up the credits: %w", err)
+			}
+		}
+		for w, left := range t {
+			for seq := range left {
+				found.unknown = append(found.unknown, source{w, seq})
+			}
+		}
+		t = next
+	}
+	return found, nil
 }
 
 // learn notes the credits of as many of the stretches' runs as can be reached, and passes each to take.
@@ -142,7 +191,9 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 		g.Go(func() (err error) {
 			n := note{First: info.First, Last: info.Last}
 			if info.First == info.Last { // a commit with a credit has a run to itself
-				n.Credit, err = f.read(ctx, info)
+				var message string
+				message, err = f.read(ctx, info)
+				n.Credit, n.Sources = parseWithSources(message)
 			}
 			if mu.Lock(); err == nil {
 				take(info.Writer, n)
@@ -158,18 +209,17 @@ func (f Finder) learn(ctx context.Context, t Tally, want []history.Stretch, take
 	return err
 }
 
-func (f Finder) read(ctx context.Context, info history.Info) (Credit, error) {
+func (f Finder) read(ctx context.Context, info history.Info) (message string, err error) {
 	c, err := chunk.GetOne(ctx, f.Reader.Source(info.Key()), info.Hash)
 	if err != nil {
-		return Credit{}, err
+		return "", err
 	}
 	run, err := history.DecodeRun(c)
 	if err != nil {
-		return Credit{}, err
+		return "", err
 	}
 	if run.Writer() != info.Writer || run.First != info.First {
-		return Credit{}, op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
+		return "", op.Unreachable("run %s is not the one that was asked for", info.Hash.Short())
 	}
-	credit, _ := Parse(run.Commits[0].Message)
-	return credit, nil
+	return run.Commits[0].Message, nil
 }

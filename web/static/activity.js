@@ -45,13 +45,13 @@ export class Activity {
   }
 
   async #revert(commit) {
-    if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the earlier parts of its import if it is one of several? What was written since stays.`, 'Undo')) return;
-    const result = await api.askingFirst('Undo anyway', options => api.post('revert', { root: commit.root, ...options }))
+    if (!await ask(`Undo ${count(commit.edits, 'edit')} of ${when(commit.time)}, and the earlier parts of its import if it is the last of several? What was written since stays.`, 'Undo')) return;
+    const result = await api.askingFirst('Undo anyway', options => api.post('revert', { root: commit.root, anyway: true, ...options }))
       .catch(error => { throw new Error(error.description ?? error.message); }); // which says what else can be done at sea
     if (!result) return;
     this.onChanged();
     await panel('Undone', () => [el('p', {}, result.edits ? `That is undone by a new commit, which changes ${count(result.edits, 'record')}. ` : 'Nothing was left to undo. ',
-      result.left_alone_count ? `${count(result.left_alone_count, 'record')} had fields that were written since, and those were left alone:` : ''),
+      result.left_alone_count ? `${count(result.left_alone_count, 'record')} had fields that were written since, and those were left alone${result.ended ? ', or had conflicts that can’t be brought back' : ''}:` : ''),
     table(['Record', 'Fields'], (result.left_alone ?? []).map(({ id, fields }) => [link(id, () => this.onRecord(id)), fields?.join(', ') ?? '']))]);
   }
 

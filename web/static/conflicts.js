@@ -22,7 +22,7 @@ export class Conflicts {
     const request = ++this.#latest;
     const button = $('#show-conflicts');
     try {
-      const answer = await api.get('conflicts', { limit: pageSize, partial: true });
+      const answer = await api.get('conflicts', { limit: redraw ? pageSize : 1, partial: true });
       const label = !answer.unseen ? count(answer.count, 'conflict') : answer.count ? `At least ${count(answer.count, 'conflict')}` : 'Conflicts unknown';
       if (request === this.#latest) Object.assign(button, { hidden: !answer.count && !answer.unseen, textContent: label });
       if (redraw) await this.#list(answer);
@@ -44,7 +44,7 @@ export class Conflicts {
       ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : answer.unseen ? 'No record aboard has a conflict.' : 'No conflicts are left.')] : []);
   }
 
-  #card({ id, field, values, before, combined }) {
+  #card({ id, field, root, values, before, combined }) {
     const about = el('p', { className: 'id' }, id);
     api.get('record', { id, timeout: '2s' }).then(
       ({ doc }) => about.prepend([doc.scientificName, doc.eventDate, ''].filter(v => v != null).map(plain).join(' · ')),
@@ -52,7 +52,7 @@ export class Conflicts {
     const show = value => field === '_deleted' ? (value === true ? 'Delete the record' : 'Keep the record')
       : value === null ? '(empty)' : field === 'measurements' && isMeasurements(value) ? measurementTable(value, isMeasurements(before) ? before : value) : plain(value);
     const choice = (value, verb, ...about) => el('div', { className: 'side' }, el('div', { className: 'value' }, show(value)), el('div', {}, ...about),
-      this.#button(verb, { id, field, value: field === '_deleted' ? value === true : value }));
+      this.#button(verb, { id, field, root, value: field === '_deleted' ? value === true : value }));
     const sides = values.map((side, i) => choice(side.value, 'Choose this', el('strong', {}, side.yours ? 'Yours' : author(side)),
       el('div', { className: 'id' }, when(side.time), i ? '' : ' · shown now')));
     const was = before === undefined || field === '_deleted' ? '' : isMeasurements(before)

@@ -1,0 +1,56 @@
+package atlas
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/op"
+)
+
+func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	station.clock.Store(9_000_000)
+	boat.clock.Store(5_000_000)
+	want := []chunk.Hash{station.commit(put("r", `"x":1`))}
+	check(t, boat.Advance(ctx, station.settle()))
+	for i := range 3 {
+		boat.clock.Add(-1_000_000)
+		if want = slices.Insert(want, 0, boat.commit(patch("r", fmt.Sprint(`"x":`, i)))); i == 1 {
+			boat.restart() // so that the last has another writer
+		}
+	}
+	changes, _, err := boat.History(ctx, boat.Head(), "r")
+	if check(t, err); !slices.EqualFunc(changes, want, func(c Change, h chunk.Hash) bool { return c.Hash == h }) {
+		t.Error("the history is out of order")
+	}
+	for limit := 1; limit <= len(want); limit++ {
+		if log := must(boat.Log(ctx, boat.Head(), limit)); !slices.EqualFunc(log, want[:limit], func(c Logged, h chunk.Hash) bool { return c.Hash == h }) {
+			t.Errorf("a log of %d is out of order", limit)
+		}
+	}
+}
+
+func TestAPartOfAnImportIsNotReverted(t *testing.T) {
+	if sampling() {
+		t.Skip("it writes 70 MB")
+	}
+	p := newSea(t, 4).add()
+	docs, pad := make([]string, 70), `"pad":"`+strings.Repeat("x", 1_000_000)+`"`
+	for i := range docs {
+		docs[i] = doc(fmt.Sprint("r", i), pad)
+	}
+	whole := must(p.Import(ctx, lines(docs...), ImportOptions{})).Root
+	log := must(p.Log(ctx, p.Head(), 0))
+	_, err := Revert(ctx, p.DB, must(p.Resolve(ctx, log[1].Hash.String())), "", nil)
+	if !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), whole.String()) {
+		t.Errorf("undoing the first commit gives %v", err)
+	}
+	if must(Revert(ctx, p.DB, must(p.Resolve(ctx, whole.String())), "", nil)); len(p.all(p.Head())) > 0 {
+		t.Error("undoing the import has left records")
+	}
+}

@@ -1,0 +1,230 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// One commit has one parent and one value for a field, so it can't stand for pending commits that are concurrent,
+// or were made on different roots. Such an edit is listed with a Rescue, and Commit makes a commit for each side and root.
+
+// A Rescue says how a pending edit must be made again. It is the first key of the edit's line.
+type Rescue struct {
+	Side int    `json:"side"`           // edits of different sides are concurrent
+	Root string `json:"root,omitempty"` // that it was made on, if that is not the head's base
+	// Import is set for a put that is an import's. It has the writers whose values that replaces, in hex.
+	Import *string `json:"import,omitempty"`
+}
+
+const (
+	rescuePrefix = `{"rescue":`
+	// maxSides bounds the commits of one rescue.
+	maxSides = 1024
+)
+
+// line returns an edit as Commit takes it.
+func (r Rescue) line(e record.Edit) []byte {
+	how, _ := json.Marshal(r)
+	return slices.Concat([]byte(rescuePrefix), how, []byte(","), e.AppendJSON(nil)[1:])
+}
+
+type side struct {
+	number int
+	root   string
+}
+
+// A rescue is those lines of a commit's input that have a Rescue.
+type rescue struct {
+	db    *DB
+	edits *sheet.Set // a side's index, and an id → the edit
+
+	mu      sync.Mutex
+	writer  *sheet.Writer
+	sides   map[side]uint32
+	parents map[string]history.Version // by root
+}
+
+func newRescue(db *DB) *rescue { return &rescue{db: db, edits: db.cfg.Space.NewSet()} }
+
+func (r *rescue) close() {
+	if r.writer != nil {
+		_ = r.writer.Close()
+	}
+	r.edits.Close()
+}
+
+// parse is the parseFunc of a commit.
+func (r *rescue) parse(p *lineParser, line uint64, text []byte) (e record.Edit, err error) {
+	rest, ok := bytes.CutPrefix(text, []byte(rescuePrefix))
+	if !ok {
+		return parseEdit(p, line, text)
+	}
+	var how Rescue
+	d := json.NewDecoder(bytes.NewReader(rest))
+	d.DisallowUnknownFields()
+	err = d.Decode(&how)
+	if rest = bytes.TrimSpace(rest[d.InputOffset():]); err != nil || !bytes.HasPrefix(rest, []byte(",")) {
+		return e, op.BadInput(`"rescue" is not as pending --edits writes it`)
+	}
+	rest[0] = '{'
+	if e, err = p.Edit(rest); err != nil {
+		return e, err
+	}
+	if how.Import != nil {
+		digits, err := hex.DecodeString(*how.Import)
+		size := len(record.Writer{})
+		if err != nil || len(digits)%size != 0 || len(digits) > size*record.MaxReplaced || e.Op != record.Put {
+			return e, op.BadInput(`"import" is not as pending --edits writes it`)
+		}
+		var writers []record.Writer
+		for w := range slices.Chunk(digits, size) {
+			writers = append(writers, record.Writer(w))
+		}
+		e.Op = record.Import
+		e = e.Replacing(writers...)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.writer == nil {
+		r.writer, r.sides = r.edits.NewWriter(), map[side]uint32{}
+	}
+	at, known := r.sides[side{how.Side, how.Root}]
+	if !known {
+		if at = uint32(len(r.sides)); at == maxSides {
+			return e, op.BadInput("a rescue may have at most %d sides; commit the lines in several parts, on the same root", maxSides)
+		}
+		r.sides[side{how.Side, how.Root}] = at
+	}
+	return e, cmp.Or(r.writer.Add(append(binary.BigEndian.AppendUint32(nil, at), e.ID...), e.Append(nil)), errSetAside)
+}
+
+// prepare finds the sides' roots. Without a parent they go on the head, as the other lines do.
+func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
+	if r.writer == nil {
+		return nil
+	}
+	err := r.writer.Close()
+	if r.writer = nil; err != nil || parent == nil {
+		return err
+	}
+	r.parents = map[string]history.Version{}
+	for s := range r.sides {
+		if _, done := r.parents[s.root]; done || s.root == "" {
+			continue
+		}
+		named, err := r.db.Resolve(ctx, s.root)
+		if err == nil {
+			r.parents[s.root], err = r.db.Parent(ctx, named)
+		}
+		if err == nil {
+			err = r.db.prepareParent(ctx, r.parents[s.root])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit makes a commit of the plain lines and one of each side, each by a new writer, and saves all or none.
+// It returns the head's root, unless there is just one. The caller holds writeMu.
+func (r *rescue) commit(ctx context.Context, parent history.Version, message string, plain *input) (chunk.Hash, error) {
+	db := r.db
+	if err := db.seal(); err != nil {
+		return chunk.Hash{}, err
+	}
+	var b chunk.Batch
+	var runs []history.Info
+	next, now := db.state, db.cfg.Now().UnixMilli()
+	write := func(on history.Version, in *input) error {
+		drafts, err := db.putBlocks(ctx, in, false)
+		if err == nil && !on.Equal(db.state.Head) {
+			next.Head, err = db.join(ctx, next.Head, on)
+		}
+		if err != nil {
+			return err
+		}
+		// A later side has a later time, so that the same value is shown as was aboard.
+		run := history.Run{Author: db.cfg.Signer.PublicKey(), Nonce: history.NewNonce(db.cfg.Now()), First: 1, Parent: on,
+			Commits: []history.Commit{{Time: now + int64(len(runs)), Message: message, Edits: drafts[0].edits}}}
+		for _, h := range drafts[0].blocks {
+			run.Blocks = append(run.Blocks, *h)
+		}
+		run.Tip = run.CommitHash(run.Writer(), 0, run.Prev, drafts[0].digest.Sum())
+		runs = append(runs, history.Info{Writer: run.Writer(), Last: 1, Tip: run.Tip})
+		return db.putRun(&b, &run, []chunk.Hash{run.Tip})
+	}
+	if plain.edits > 0 {
+		if err := write(parent, plain); err != nil {
+			return chunk.Hash{}, err
+		}
+	}
+	for _, s := range slices.SortedFunc(maps.Keys(r.sides), func(a, b side) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.root, b.root)) }) {
+		on, ok := r.parents[s.root]
+		if !ok {
+			on = parent
+		}
+		in := newInput(db.cfg.Space)
+		err := r.fill(ctx, in, r.sides[s], on)
+		if err == nil {
+			err = write(on, in)
+		}
+		if in.close(); err != nil {
+			return chunk.Hash{}, err
+		}
+	}
+	for _, run := range runs {
+		next.Head = next.Head.With(run.LastTip())
+	}
+	if err := db.save(&b, next); err != nil || len(runs) == 1 {
+		return runs[0].Tip, err
+	}
+	named, err := db.Name(ctx, next.Head)
+	return named.Hash, err
+}
+
+// fill puts the edits of one side in an input. It fetches their records, without which the head could not be read.
+func (r *rescue) fill(ctx context.Context, in *input, at uint32, on history.Version) (err error) {
+	it := r.edits.Read(binary.BigEndian.AppendUint32(nil, at), binary.BigEndian.AppendUint32(nil, at+1))
+	defer it.Close()
+	pieces, keys := in.pieces.NewWriter(), in.byID.NewWriter()
+	var last []byte
+	for err == nil && it.Next() {
+		id := it.Key()[4:]
+		if bytes.Equal(id, last) {
+			err = op.BadInput("one side of the rescue has two edits of record %q", id)
+			break
+		}
+		last, in.edits, in.bytes = append(last[:0], id...), in.edits+1, in.bytes+int64(len(it.Value()))
+		err = pieces.Add(lineKey(uint64(in.edits)), append([]byte{0}, it.Value()...))
+		if edit := record.Op(it.Value()[0]); err == nil && (!edit.Whole() || !on.Equal(r.db.state.Head)) {
+			err = keys.Add(index.DocKey(nil, id), nil)
+		}
+	}
+	if err = cmp.Or(err, it.Err(), pieces.Close(), keys.Close()); err != nil || r.db.cfg.Ashore {
+		return err
+	}
+	base, err := r.db.base(ctx, r.db.state.Head)
+	if err != nil {
+		return err
+	}
+	return eachKeys(in.byID, func(keys prolly.Keys) error {
+		_, err := r.db.baseStates(ctx, base, keys)
+		return err
+	})
+}

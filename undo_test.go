@@ -1,0 +1,256 @@
+package tidewater
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A desk is the only peer of an atlas.
+type desk struct {
+	*Peer
+	t *testing.T
+}
+
+func newDesk(t *testing.T) desk {
+	t.Parallel()
+	p := must(Init(t.TempDir(), 0, Options{}))
+	t.Cleanup(func() { p.Close() })
+	return desk{p, t}
+}
+
+func (d desk) on(parent string, edits ...string) string {
+	return must(d.Commit(patient, strings.NewReader(strings.Join(edits, "\n")), CommitOptions{Parent: parent})).Root
+}
+
+func (d desk) bring(message string, docs ...string) string {
+	return must(d.Import(patient, strings.NewReader(strings.Join(docs, "\n")), ImportOptions{Message: message})).Root
+}
+
+func (d desk) undo(root string) RevertResult {
+	return must(d.Revert(patient, RevertOptions{Root: root}))
+}
+
+func docA(fields string) string { return `{"occurrenceID":"a",` + fields + `}` }
+func putA(fields string) string { return `{"op":"put","doc":` + docA(fields) + `}` }
+func setA(fields string) string { return `{"op":"patch","id":"a","set":{` + fields + `}}` }
+
+const deleteA = `{"op":"delete","id":"a"}`
+
+// holdsValues checks all the values that a peer shows or has in conflict, as "id.field=value".
+func holdsValues(t *testing.T, p *Peer, want string) {
+	t.Helper()
+	var got []string
+	for f := range sightOf(p).facts {
+		got = append(got, f.id+"."+f.field+"="+f.value)
+	}
+	if slices.Sort(got); strings.Join(got, " ") != want {
+		t.Errorf("the values are %s, want %s", got, want)
+	}
+}
+
+func TestUndoingADeleteKeepsTheRecordsConflicts(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	if r := d.undo(d.on("", deleteA)); len(r.LeftAlone) > 0 {
+		t.Errorf("it lists %v", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=1 a.x=2")
+}
+
+func TestUndoingAResolutionListsTheConflictThatItEnded(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	shown := sightOf(d.Peer).docs["a"]["x"]
+	if r := d.undo(must(d.Resolve(patient, Resolution{ID: "a", Field: "x", Value: shown})).Root); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" || r.Ended != 1 {
+		t.Errorf("it reports %+v", r)
+	}
+}
+
+func TestUndoingOneSideOfAConflictKeepsTheOther(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	for _, side := range []string{d.on(base, setA(`"x":1`)), d.on(base, setA(`"x":2`))} {
+		if r := d.undo(side); fmt.Sprint(r.LeftAlone) != "[{a [x]}]" {
+			t.Errorf("it lists %v", r.LeftAlone)
+		}
+		holdsValues(t, d.Peer, "a.x=1 a.x=2")
+	}
+}
+
+func TestOnlyUndoingItsImportMakesARowCountAgain(t *testing.T) {
+	d := newDesk(t)
+	imported := d.bring("", docA(`"x":1`))
+	d.undo(d.undo(imported).Root)
+	d.undo(d.on("", setA(`"x":300`)))
+	d.undo(d.on("", deleteA))
+	d.on("", setA(`"x":30`))
+	d.bring("", docA(`"x":1`))
+	holdsValues(t, d.Peer, "a.x=30")
+
+	// A wrong file is undone, put right and imported, without a conflict.
+	d.undo(d.bring("", `{"occurrenceID":"b","x":1,"y":1}`))
+	d.bring("", `{"occurrenceID":"b","x":2}`)
+	d.undo(d.bring("", `{"occurrenceID":"b","x":3}`))
+	d.bring("", `{"occurrenceID":"b","x":4}`)
+	holdsValues(t, d.Peer, "a.x=30 b.x=4")
+}
+
+func TestUndoingWhatWroteNothingUndoesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat := desk{f.join("boat").Peer, t}
+	refused := func(what, root string) {
+		if r, err := boat.Revert(patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) {
+			t.Errorf("undoing %s made %d edits: %v", what, r.Edits, err)
+		}
+	}
+	boat.bring("", docA(`"x":1`))
+	must(boat.Sync(patient, SyncOptions{}))
+	desk{f.stations[0].Peer, t}.bring("", `{"occurrenceID":"b","x":1}`)
+	refused("a sync", must(boat.Sync(patient, SyncOptions{})).Root)
+	refused("an import at a settled root", boat.bring("", docA(`"x":1`)))
+	edit := boat.on("", setA(`"x":7`))
+	refused("an import after an edit", boat.bring("", docA(`"x":1`)))
+	holdsValues(t, boat.Peer, "a.x=7 b.x=1")
+	must(boat.Revert(patient, RevertOptions{Root: edit, Anyway: true}))
+	holdsValues(t, boat.Peer, "a.x=1 b.x=1")
+}
+
+func TestUndoingKeepsEveryCredit(t *testing.T) {
+	d := newDesk(t)
+	var wrong, deletes []string
+	for i := range 6 {
+		c := Credit{Title: fmt.Sprint("Survey ", i), Licence: "CC-BY" + strings.Repeat("-NC", i%2), Citation: strings.Repeat(fmt.Sprint("Author ", i, ", "), 100)}
+		d.bring(c.Message(""), fmt.Sprintf(`{"occurrenceID":"r%d","x":1,"y":1}`, i))
+		wrong, deletes = append(wrong, fmt.Sprintf(`{"occurrenceID":"r%d","x":2,"y":1}`, i)), append(deletes, fmt.Sprintf(`{"op":"delete","id":"r%d"}`, i))
+	}
+	credits := func() string {
+		return strings.Join(must(d.Query(patient, Query{Count: true, Credits: true}, nil)).Credits.Lines(), "\n")
+	}
+	want := credits()
+	if d.undo(d.on("", deletes...)); credits() != want {
+		t.Errorf("after a delete is undone, the credits are %.300s", credits())
+	}
+	if d.undo(d.bring(Credit{Licence: "CC0"}.Message(""), wrong...)); credits() != want {
+		t.Errorf("after an import is undone, the credits are %.300s", credits())
+	}
+}
+
+func TestResolvingAFieldLeavesADeleteInConflict(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	for _, edit := range []string{setA(`"x":1`), setA(`"x":2`), deleteA} {
+		d.on(base, edit)
+	}
+	if _, err := d.Resolve(patient, Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("it gives %v", err)
+	}
+	holdsValues(t, d.Peer, "a._deleted=true a.x=1 a.x=2")
+}
+
+func TestResolvingReplacesOnlyWhatWasListed(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	var listed bytes.Buffer
+	check(t, d.ExplainConflicts(patient, ConflictQuery{}, &listed))
+	d.on(base, setA(`"x":3`))
+	r := Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")}
+	if _, err := d.Resolve(patient, r); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("without a root, it gives %v", err)
+	}
+	r.Root = decodeLines[Conflict](&listed)[0].Root
+	must(d.Resolve(patient, r))
+	holdsValues(t, d.Peer, "a.x=2 a.x=3")
+}
+
+func TestEditsAreCombinedFromTheValueThatBothSidesHad(t *testing.T) {
+	d := newDesk(t)
+	list := func(length, weight, age int) string {
+		return fmt.Sprintf(`[{"measurementType":"l","v":%d},{"measurementType":"w","v":%d},{"measurementType":"a","v":%d}]`, length, weight, age)
+	}
+	explained := func() Conflict {
+		var listed bytes.Buffer
+		check(t, d.ExplainConflicts(patient, ConflictQuery{Before: 1}, &listed))
+		return decodeLines[Conflict](&listed)[0]
+	}
+	base := d.bring("", docA(`"m":`+list(0, 0, 0)))
+	d.on(d.on(base, setA(`"m":`+list(1, 0, 0))), setA(`"m":`+list(1, 0, 1)))
+	d.on(d.on(base, setA(`"m":`+list(0, 1, 0))), setA(`"m":`+list(0, 2, 0)))
+	if c := explained(); string(c.Before) != list(0, 0, 0) || string(c.Combined) != list(1, 2, 1) {
+		t.Errorf("before was %s, and combined is %s", c.Before, c.Combined)
+	}
+	// A file was not made from the edits that it meets.
+	d.on("", setA(`"m":`+list(1, 2, 1)))
+	if d.bring("", docA(`"m":`+list(0, 0, 5))); explained().Combined != nil {
+		t.Errorf("an import is combined to %s", explained().Combined)
+	}
+}
+
+func TestARescueKeepsConflicts(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	shore, lost := desk{f.stations[0].Peer, t}, f.join("boat")
+	aboard := desk{lost.Peer, t}
+	aboard.bring("", `{"occurrenceID":"b","x":1,"y":1}`)
+	shore.on("", putA(`"x":0,"y":0`), `{"op":"put","doc":{"occurrenceID":"c","x":1}}`, `{"op":"put","doc":{"occurrenceID":"d","x":1}}`)
+	f.stations[0].sync()
+	older := lost.sync().Root
+	slip := aboard.on("", `{"op":"delete","id":"d"}`)
+	lost.sync()
+	shore.on("", setA(`"y":7`), `{"op":"patch","id":"b","set":{"y":7}}`)
+	f.stations[0].sync()
+	base := lost.sync().Root
+
+	aboard.on(older, setA(`"y":8`))
+	aboard.on(base, setA(`"x":1`), `{"op":"delete","id":"c"}`)
+	aboard.on(base, setA(`"x":2`), `{"op":"patch","id":"c","set":{"x":2}}`)
+	aboard.bring("", `{"occurrenceID":"b","x":2,"y":1}`)
+	aboard.undo(slip)
+	const want = "a.x=1 a.x=2 a.y=7 a.y=8 b.x=2 b.y=1 b.y=7 c._deleted=true c.x=2 d.x=1"
+	holdsValues(t, lost.Peer, want)
+
+	var pending bytes.Buffer
+	var edits []string
+	check(t, lost.Pending(patient, Filter{}, &pending))
+	for _, r := range decodeLines[PendingRecord](&pending) {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+	}
+	operator := f.join("boat")
+	desk{operator.Peer, t}.on(base, edits...)
+	operator.sync()
+	holdsValues(t, operator.Peer, want)
+}
+
+func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	f.load(400)
+	boat := f.join("boat")
+	boat.sync()
+	f.cutOff(true)
+	rows := []string{`{"occurrenceID":"h","x":1}`, RepeatPrefix + `"occurrenceID":"h#2","x":1}`}
+	for n := 2; n > 0; n-- {
+		r := must(boat.Import(WithTimeout(t.Context(), 100*time.Millisecond), strings.NewReader(strings.Join(rows[:n], "\n")), ImportOptions{}))
+		if r.NotRemoved != int64(2-n) {
+			t.Fatalf("the import reports %+v", r)
+		}
+	}
+	f.cutOff(false)
+	if r := boat.sync(); !boat.has("h") || boat.has("h#2") || !r.Settled || must(boat.Status(patient)).Pending > 0 {
+		t.Errorf("the copy is still there, or its removal is not settled: %+v", r)
+	}
+}
