@@ -167,6 +167,11 @@ func newConflict(id string, c record.Conflict, author func(record.Dot) Author) C
 
 // Resolve implements DB.
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
+	if r.Root == "" {
+		if err := p.awaitHead(ctx); err != nil {
+			return CommitResult{}, err
+		}
+	}
 	named, release, err := p.db.ResolveToRead(ctx, r.Root)
 	defer release()
 	if err != nil {

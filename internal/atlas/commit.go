@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,8 +46,21 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	defer f.in.close()
 	rescue := newRescue(db)
 	defer rescue.close()
-	if err := f.in.read(ctx, edits, rescue.parse); err != nil {
+	var reads atomic.Bool // a put reads nothing
+	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := rescue.parse(p, line, text)
+		if e.Op != record.Put && !reads.Load() {
+			reads.Store(true)
+		}
+		return e, err
+	}
+	if err := f.in.read(ctx, edits, parse); err != nil {
 		return Written{}, err
+	}
+	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return Written{}, err
+		}
 	}
 	if err := rescue.prepare(ctx, parent); err != nil {
 		return Written{}, err
@@ -199,9 +213,10 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 	var block []record.Edit
 	var arena []byte
 	var done int64
+	var apart bool // the block must start a commit
 	flush := func() {
-		if len(drafts) == 0 || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
-			drafts = append(drafts, new(draft))
+		if len(drafts) == 0 || apart || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
+			drafts, apart = append(drafts, new(draft)), false
 		}
 		d, hash, full := drafts[len(drafts)-1], new(chunk.Hash), block
 		d.blocks, d.edits = append(d.blocks, hash), d.edits+uint64(len(full))
@@ -212,7 +227,7 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		block, arena, done = make([]record.Edit, 0, len(full)), nil, done+int64(len(full))
 		op.Report(ctx, op.Progress{Stage: "saving", Unit: "records", Done: done, Total: in.edits})
 	}
-	err := in.each(func(e record.Edit) error {
+	add := func(e record.Edit) error {
 		if len(arena)+e.Size() > blockBytes && len(block) > 0 {
 			if flush(); workCtx.Err() != nil {
 				return context.Cause(workCtx)
@@ -226,6 +241,21 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		e, err := record.DecodeEdit(arena[start:])
 		block = append(block, e)
 		return err
+	}
+	err := in.each(func(e record.Edit) error {
+		if !importing || e.TooLarge() == nil {
+			return add(e)
+		}
+		for i, part := range e.Split() {
+			if i > 0 { // a commit has one edit of a record
+				flush()
+				apart = true
+			}
+			if err := add(part); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		flush()

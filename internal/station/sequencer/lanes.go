@@ -305,7 +305,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 		}
 	}
 	s.sortOut(f, e.Verdicts[len(f.carried):])
-	commits := epoch.Commits{Plan: e.Plan, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
+	commits := epoch.Commits{Plan: e.Plan, Stored: e.Stored, Base: f.base, Partial: f.parent != nil, Forked: e.Forked}
 	if e.From != nil {
 		commits.Base, commits.Partial = *e.From, false
 	}
@@ -316,7 +316,7 @@ func (s *Sequencer) Planned(now epoch.Time, e epoch.Planned) {
 	}
 	f.name = name
 	next := assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Commits: commits,
-		Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
+		Here: s.self, Log: e.Log, Offers: used, Unsorted: e.Unsorted, Found: s.found[f.name], Patient: f.large || f.onto != nil, Published: f.adopted}
 	if next.Patient && !f.adopted { // its own segments would be lost with all memory of their epochs
 		next.Spare = s.self
 	}
@@ -354,6 +354,7 @@ func (s *Sequencer) land(l *lane) bool {
 			}
 		}
 		if failure := f.failed(); failure != nil {
+			s.inquire(f)
 			s.fail(l, i, *failure)
 			return true
 		} else if f.root() == nil {
@@ -369,6 +370,7 @@ func (s *Sequencer) land(l *lane) bool {
 // moveTip makes the tip the root of the small lane's first epoch.
 func (s *Sequencer) moveTip(f *flight) {
 	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
+	s.noteMoved(f)
 	landed := []*flight{f}
 	if f.onto != nil {
 		n := slices.Index(s.large.flights, f.onto) + 1
@@ -417,6 +419,7 @@ func noteConflicts(calls []*call, f *flight) {
 				c.conflicts.Add(settle.Outcome{Conflicts: []settle.Conflicts{found}})
 			}
 		}
+		settle.TrimIDs(c.conflicts.Conflicts, nil)
 	}
 }
 
