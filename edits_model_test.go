@@ -113,7 +113,8 @@ type deed struct {
 	rows   bool // it changed which rows count as imported
 }
 
-type voyage struct {
+// A season is one random sequence of commands.
+type season struct {
 	t       *testing.T
 	rng     *rand.Rand
 	fleet   *fleet
@@ -124,18 +125,18 @@ type voyage struct {
 	story   []string
 }
 
-func (v *voyage) fail(format string, args ...any) {
+func (v *season) fail(format string, args ...any) {
 	v.t.Helper()
 	v.t.Fatalf("%s\nafter:\n%s", fmt.Sprintf(format, args...), strings.Join(v.story, "\n"))
 }
 
-func (v *voyage) tell(c *crew, format string, args ...any) {
+func (v *season) tell(c *crew, format string, args ...any) {
 	v.story = append(v.story, c.name+": "+fmt.Sprintf(format, args...))
 }
 
-func (v *voyage) fresh() string { v.values++; return strconv.Itoa(v.values) }
+func (v *season) fresh() string { v.values++; return strconv.Itoa(v.values) }
 
-func (v *voyage) recruit() *crew {
+func (v *season) recruit() *crew {
 	c := &crew{testPeer: v.fleet.join("boat").serve(ServeOptions{ManualSync: true}), name: "boat" + v.fresh(), imported: map[string][2]string{}, fromFile: facts{}}
 	c.file = map[string][2]string{c.name + "a": {v.fresh(), v.fresh()}}
 	c.sync()
@@ -145,7 +146,7 @@ func (v *voyage) recruit() *crew {
 }
 
 // did checks that a command which returned root has taken away only what it may.
-func (v *voyage) did(c *crew, root string, may facts) (changed bool) {
+func (v *season) did(c *crew, root string, may facts) (changed bool) {
 	v.t.Helper()
 	before := c.seen
 	if c.seen = sightOf(c.Peer); len(before.facts.minus(c.seen.facts, may)) > 0 {
@@ -160,7 +161,7 @@ func (v *voyage) did(c *crew, root string, may facts) (changed bool) {
 }
 
 // merged checks that a crew sees all of the facts that nobody has replaced.
-func (v *voyage) merged(c *crew, want ...facts) {
+func (v *season) merged(c *crew, want ...facts) {
 	v.t.Helper()
 	c.seen = sightOf(c.Peer)
 	for _, some := range want {
@@ -175,13 +176,13 @@ func (v *voyage) merged(c *crew, want ...facts) {
 func oneOf[T any](rng *rand.Rand, all []T) T { return all[rng.IntN(len(all))] }
 
 // withDeleted adds what another delete of the record has hidden, and shows only because an edit met that delete.
-func (v *voyage) withDeleted(id string, may facts) facts {
+func (v *season) withDeleted(id string, may facts) facts {
 	maps.Copy(may, v.retired.of(id))
 	may[fact{id, "_deleted", "true"}] = true
 	return may
 }
 
-func (v *voyage) edit(c *crew) {
+func (v *season) edit(c *crew) {
 	on := c.seen
 	if v.rng.IntN(4) == 0 {
 		on = c.earlier
@@ -208,7 +209,7 @@ func (v *voyage) edit(c *crew) {
 	v.did(c, must(c.Commit(patient, strings.NewReader(line), CommitOptions{Parent: on.root})).Root, may)
 }
 
-func (v *voyage) importFile(c *crew) {
+func (v *season) importFile(c *crew) {
 	id, roll := c.name+oneOf(v.rng, []string{"a", "b"}), v.rng.IntN(6)
 	if row, ok := c.file[id]; roll < 3 && ok {
 		c.file[id] = [2]string{v.fresh(), row[1]}
@@ -254,7 +255,7 @@ func (v *voyage) importFile(c *crew) {
 	}
 }
 
-func (v *voyage) revert(c *crew) {
+func (v *season) revert(c *crew) {
 	if len(c.deeds) == 0 {
 		return
 	}
@@ -283,7 +284,7 @@ func (v *voyage) revert(c *crew) {
 }
 
 // resolve lists a conflict, and ends it a while later.
-func (v *voyage) resolve(c *crew) {
+func (v *season) resolve(c *crew) {
 	if len(c.seen.conflicts) == 0 {
 		return
 	}
@@ -314,13 +315,13 @@ func (v *voyage) resolve(c *crew) {
 	}
 }
 
-func (v *voyage) call(c *crew) {
+func (v *season) call(c *crew) {
 	v.tell(c, "sync")
 	c.sync()
 	v.merged(c, c.seen.facts)
 }
 
-func (v *voyage) swap(c *crew) {
+func (v *season) swap(c *crew) {
 	if other := oneOf(v.rng, v.crews); other != c {
 		v.tell(c, "swap with %s", other.name)
 		c.syncWith(other.addr())
@@ -330,7 +331,7 @@ func (v *voyage) swap(c *crew) {
 }
 
 // rescue loses a boat, and has the station make its edits.
-func (v *voyage) rescue(c *crew) {
+func (v *season) rescue(c *crew) {
 	var pending, edits bytes.Buffer
 	check(v.t, c.Pending(patient, Filter{}, &pending))
 	for _, r := range decodeLines[PendingRecord](&pending) {
@@ -346,14 +347,14 @@ func (v *voyage) rescue(c *crew) {
 	v.merged(next, c.seen.facts)
 }
 
-// TestNoCommandMakesAValueVanish plays more voyages if TIDEWATER_VOYAGES gives their number.
+// TestNoCommandMakesAValueVanish plays more seasons if TIDEWATER_SEASONS gives their number.
 func TestNoCommandMakesAValueVanish(t *testing.T) {
 	t.Parallel()
-	voyages, _ := strconv.Atoi(os.Getenv("TIDEWATER_VOYAGES"))
-	for seed := range max(voyages, 6) {
+	seasons, _ := strconv.Atoi(os.Getenv("TIDEWATER_SEASONS"))
+	for seed := range max(seasons, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			v := &voyage{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fleet: newFleet(t, 1, 4), written: facts{}, retired: facts{}}
+			v := &season{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fleet: newFleet(t, 1, 4), written: facts{}, retired: facts{}}
 			for range 3 {
 				v.crews = append(v.crews, v.recruit())
 			}

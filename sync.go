@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -190,8 +191,12 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 // finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
 func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
 	w, err := p.db.RemoveSpareCopies(ctx)
-	if err != nil || w.Root.IsZero() {
-		return first, err
+	contested, contestErr := p.db.ContestRemovedFields(ctx)
+	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
+		p.log.Warn("rows imported at sea could not be checked; the next sync tries again", "error", err)
+	}
+	if w.Root.IsZero() && contested.IsZero() {
+		return first, nil
 	}
 	caller.Prefetcher = nil // it serves one call
 	result, err := p.portCall(ctx, caller, station)

@@ -254,3 +254,22 @@ func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {
 		t.Errorf("the copy is still there, or its removal is not settled: %+v", r)
 	}
 }
+
+func TestASyncShowsTheFieldThatAnImportAtSeaBroughtBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat := f.join("boat")
+	desk{boat.Peer, t}.bring("", docA(`"x":1,"y":1`))
+	boat.sync()
+	f.stations[0].commit(putA(`"x":2`))
+	f.stations[0].sync()
+	boat.sync()
+	f.cutOff(true)
+	if r := must(boat.Import(WithTimeout(t.Context(), 100*time.Millisecond), strings.NewReader(docA(`"x":2,"y":1`)), ImportOptions{})); r.Unchecked != 1 {
+		t.Fatalf("the import reports %+v", r)
+	}
+	f.cutOff(false)
+	if r := boat.sync(); r.Conflicts != 1 || !sightOf(boat.Peer).inConflict("a", "y") {
+		t.Errorf("the sync reports %+v", r)
+	}
+}

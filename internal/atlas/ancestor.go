@@ -123,13 +123,7 @@ func (t *fieldTracer) replaced(ctx context.Context, d record.Dot) ([]record.Valu
 }
 
 func (t *fieldTracer) values(ctx context.Context, version history.Version) ([]record.Value, error) {
-	v, err := t.db.view(ctx, version)
-	if err != nil {
-		return nil, err
-	}
-	defer v.close()
-	v.conflicts = true
-	states, err := v.states(ctx, prolly.Keys{t.key})
+	states, err := t.db.wholeStates(ctx, version, prolly.Keys{t.key})
 	if err != nil {
 		return nil, err
 	} else if states[0].Crowded() {

@@ -89,7 +89,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	case err != nil:
 	case len(rescue.sides) > 0:
 		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
-		w.Root, err = rescue.commit(ctx, f.parent, message, f.in)
+		w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in)
 	case r != nil && r.imports.entries.Rows() > 0:
 		if r.imports.log, err = db.importLog(); err == nil {
 			w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, r.imports)

@@ -160,6 +160,7 @@ type importer struct {
 
 	mu                           sync.Mutex // guards what follows, and the input's size
 	amends, removals, newEntries *sheet.Writer
+	correctedUnchecked           bool
 	newReplaced                  *sheet.Writer
 	sum                          Imported
 }
@@ -227,10 +228,8 @@ func (m *importer) checkRemovedFields() error {
 // eachSpare passes on the log's spare copies, as surplus rows.
 func (m *importer) eachSpare(ctx context.Context, check func([]importRow)) error {
 	var batch []importRow
-	err := prolly.Scan(ctx, m.db.store, history.Tree(m.log.root), prolly.Spans{{}}, func(id, value []byte) error {
-		if e := readImportEntry(value); e.flags&entrySpare != 0 {
-			batch = append(batch, importRow{key: index.DocKey(nil, id), digest: e.digest, before: e, repeat: e.flags&entryRepeat != 0, surplus: true})
-		}
+	err := m.log.each(ctx, entrySpare, func(id []byte, e importEntry) error {
+		batch = append(batch, importRow{key: index.DocKey(nil, id), digest: e.digest, before: e, repeat: e.flags&entryRepeat != 0, surplus: true})
 		if len(batch) == lookupKeys {
 			check(batch)
 			batch = nil
@@ -238,9 +237,6 @@ func (m *importer) eachSpare(ctx context.Context, check func([]importRow)) error
 		return nil
 	})
 	check(batch)
-	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
-		return nil
-	}
 	return err
 }
 
@@ -434,7 +430,7 @@ func (m *importer) decide(r *importRow) (err error) {
 		return err
 	}
 	id, entry := index.ID(r.key), r.before
-	entry.flags, entry.digest = entry.flags&entryApart|entryHeld, r.digest
+	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {
 		entry.flags |= entryRepeat
 	}
@@ -444,6 +440,9 @@ func (m *importer) decide(r *importRow) (err error) {
 		m.count(r)
 		if err = m.amend(r); written {
 			entry.flags |= entryWritten
+		}
+		if written && r.unchecked && !m.Replace && r.before.flags&entryHeld != 0 {
+			entry.flags, m.correctedUnchecked = entry.flags|entryUnchecked, true
 		}
 	case r.unchecked && !m.Replace: // a delete leaves no conflict, so it must be sure to hide nobody's edit
 		written, entry.flags, m.sum.NotRemoved = false, entry.flags|entrySpare, m.sum.NotRemoved+1

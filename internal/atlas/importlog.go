@@ -25,6 +25,9 @@ const importLogKey = "imported"
 // spareCopiesKey is set while the log may have entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
+// uncheckedRowsKey is set while it may have entries with entryUnchecked.
+const uncheckedRowsKey = "unchecked-rows"
+
 // An importEntry is what the log holds for one id. The zero value is no entry.
 type importEntry struct {
 	flags  byte
@@ -35,12 +38,13 @@ type importEntry struct {
 }
 
 const (
-	entryHeld    = 1 << iota // the row has not been removed as a copy
-	entryRepeat              // the id was numbered
-	entryWritten             // never stored: the writer is that of the import under way
-	entryUndone              // never stored: so is the undoer
-	entryApart               // the writer makes only imports. Those of folder version 1 made edits too
-	entrySpare               // the row is a copy that is gone from its file, and its record was out of reach
+	entryHeld      = 1 << iota // the row has not been removed as a copy
+	entryRepeat                // the id was numbered
+	entryWritten               // never stored: the writer is that of the import under way
+	entryUndone                // never stored: so is the undoer
+	entryApart                 // the writer makes only imports. Those of folder version 1 made edits too
+	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach
+	entryUnchecked             // the row was corrected while its record was out of reach
 
 	importEntrySize = 1 + 8 + len(record.Writer{}) // without an undoer
 )
@@ -127,6 +131,20 @@ func (l *importLog) get(ctx context.Context, id []byte) (_ importEntry, err erro
 	return importEntry{}, err
 }
 
+// each passes f the entries that have a flag, but for those that are lost.
+func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e importEntry) error) error {
+	err := prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
+		if e := readImportEntry(value); e.flags&flag != 0 {
+			return f(id, e)
+		}
+		return nil
+	})
+	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
+		return nil
+	}
+	return err
+}
+
 func (l *importLog) descend(ctx context.Context, s prolly.Subtree) error {
 	at := logNode{Subtree: s}
 	c, err := chunk.GetOne(ctx, l.store, s.Hash)
@@ -155,6 +173,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, w record.Write
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	if m.correctedUnchecked {
+		b.Set(uncheckedRowsKey, history.Marshal(true))
+	}
 	if m.sum.NotRemoved > 0 {
 		b.Set(spareCopiesKey, history.Marshal(true))
 	}

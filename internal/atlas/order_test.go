@@ -54,3 +54,20 @@ func TestAPartOfAnImportIsNotReverted(t *testing.T) {
 		t.Error("undoing the import has left records")
 	}
 }
+
+func TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole(t *testing.T) {
+	p := newSea(t, 4).add()
+	pad := strings.Repeat("x", 700_000)
+	docs := []string{doc("a", ""), doc("b", `"x":"`+pad+`","y":"`+pad+`","z":"`+pad+`"`), doc("c", "")}
+	for _, replace := range []bool{false, true} {
+		whole := must(p.Import(ctx, lines(docs...), ImportOptions{Replace: replace})).Root
+		for _, part := range must(p.Log(ctx, p.Head(), 3))[1:] {
+			if _, err := Revert(ctx, p.DB, must(p.Resolve(ctx, part.Hash.String())), "", nil); !errors.Is(err, op.ErrBadInput) {
+				t.Fatalf("undoing a part gives %v", err)
+			}
+		}
+		if n := must(Revert(ctx, p.DB, must(p.Resolve(ctx, whole.String())), "", nil)).Edits; n != 3 || len(p.all(p.Head())) > 0 {
+			t.Fatalf("undoing the import made %d edits", n)
+		}
+	}
+}

@@ -65,8 +65,10 @@ func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error
 // isPlain reports whether a record's steps can be the lines of one commit on the base:
 // each had seen the base and the step before, none is an import, and each found its record.
 func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pasts []*history.Past) (bool, error) {
+	size := 0
 	for i, s := range steps {
-		if !v.holding[s.Part] || s.Edit.Op == record.Import {
+		// Together they may be too large for one edit.
+		if size += s.Edit.Size(); !v.holding[s.Part] || s.Edit.Op == record.Import || i > 0 && size > record.MaxSize/2 {
 			return false, nil
 		}
 		if i == 0 {

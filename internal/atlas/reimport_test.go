@@ -114,3 +114,21 @@ func TestEqualValuesOfACrowdedRecordAreNoConflict(t *testing.T) {
 		return fmt.Errorf("%s is listed as a conflict", field)
 	}))
 }
+
+func TestAFieldThatAnImportAtSeaBroughtBackBecomesAConflict(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"x":1`), doc("h2", `"n":1,"x":1`))
+	h.correct(put("h1", `"n":2`), patch("h2", `"n":2`))
+	file := []string{doc("h1", `"n":2,"x":1`), doc("h2", `"n":2,"x":1,"y":1`)}
+	h.bring(h.a, ImportOptions{}, file...)
+	for _, wrote := range []bool{true, false} {
+		h.a.online(func() {
+			if must(h.a.ContestRemovedFields(ctx)).IsZero() == wrote {
+				t.Errorf("it should have written: %v", wrote)
+			}
+		})
+		h.call(h.a)
+	}
+	h.shows(file, "h1.x null 1")
+}

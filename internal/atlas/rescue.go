@@ -98,19 +98,23 @@ func (r *rescue) parse(p *lineParser, line uint64, text []byte) (e record.Edit, 
 		e.Op = record.Import
 		e = e.Replacing(writers...)
 	}
+	return e, cmp.Or(r.add(side{how.Side, how.Root}, e), errSetAside)
+}
+
+func (r *rescue) add(s side, e record.Edit) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.writer == nil {
 		r.writer, r.sides = r.edits.NewWriter(), map[side]uint32{}
 	}
-	at, known := r.sides[side{how.Side, how.Root}]
+	at, known := r.sides[s]
 	if !known {
 		if at = uint32(len(r.sides)); at == maxSides {
-			return e, op.BadInput("a rescue may have at most %d sides; commit the lines in several parts, on the same root", maxSides)
+			return op.BadInput("a rescue may have at most %d sides; commit the lines in several parts, on the same root", maxSides)
 		}
-		r.sides[side{how.Side, how.Root}] = at
+		r.sides[s] = at
 	}
-	return e, cmp.Or(r.writer.Add(append(binary.BigEndian.AppendUint32(nil, at), e.ID...), e.Append(nil)), errSetAside)
+	return r.writer.Add(append(binary.BigEndian.AppendUint32(nil, at), e.ID...), e.Append(nil))
 }
 
 // prepare finds the sides' roots. Without a parent they go on the head, as the other lines do.
@@ -143,14 +147,14 @@ func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
 
 // commit makes a commit of the plain lines and one of each side, each by a new writer, and saves all or none.
 // It returns the head's root, unless there is just one. The caller holds writeMu.
-func (r *rescue) commit(ctx context.Context, parent history.Version, message string, plain *input) (chunk.Hash, error) {
+func (r *rescue) commit(ctx context.Context, parent history.Version, message string, now int64, plain *input) (chunk.Hash, error) {
 	db := r.db
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
 	var b chunk.Batch
 	var runs []history.Info
-	next, now := db.state, db.cfg.Now().UnixMilli()
+	next := db.state
 	write := func(on history.Version, in *input) error {
 		drafts, err := db.putBlocks(ctx, in, false)
 		if err == nil && !on.Equal(db.state.Head) {

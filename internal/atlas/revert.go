@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -130,60 +131,90 @@ type reverter struct {
 func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, last Logged, err error) {
 	w := r.touched.NewWriter()
 	defer func() { err = cmp.Or(err, w.Close()) }()
-	for tip.Seq > 0 {
+	var later history.Info
+	for whole := true; tip.Seq > 0; tip = first.parent.Tip(tip.Writer) {
 		runs, err := r.db.FindRuns(ctx, []history.Stretch{history.StretchTo(tip.Seq-1, tip)})
 		parts, found := history.Cover(runs, tip.Seq-1, tip)
-		if err != nil || !found {
+		if notAboard(ctx, err) && !whole {
+			break // a patch is no import's, unless the commit before it shows that
+		} else if err != nil || !found {
 			return first, last, cmp.Or(err, op.Unreachable("no peer in reach has commit %s", tip.Hash.Short()))
 		}
 		if !last.Hash.IsZero() {
-			run, err := r.db.loadRun(ctx, parts[0].Info)
-			if err != nil || !goesOnWith(run, last.Commit) {
+			if same, err := r.sameImport(ctx, parts[0].Info, later); !same {
 				return first, last, err
 			}
 		}
-		imported := true
+		edits, imported := 0, true
 		commits, err := r.db.readLogged(ctx, parts[0].Info, func(d record.Dot, e record.Edit) error {
 			if d.Seq != tip.Seq {
 				return nil
 			}
-			imported, r.displaces = imported && e.Op != record.Patch, r.displaces || e.Op == record.Import
+			if edits++; edits == 1 {
+				whole = e.Op != record.Patch
+			} else if e.Op == record.Patch {
+				imported = false
+			}
+			r.displaces = r.displaces || e.Op == record.Import
 			fields, _ := record.CutReplaced(e.Fields)
 			return w.Add(index.DocKey(nil, e.ID), binary.BigEndian.AppendUint64([]byte{byte(e.Op)}, xxh3.Hash(fields)))
 		})
 		if err != nil {
 			return first, last, err
 		}
-		if first = commits[tip.Seq-commits[0].Dot.Seq]; last.Hash.IsZero() {
+		if first, later = commits[tip.Seq-commits[0].Dot.Seq], parts[0].Info; last.Hash.IsZero() {
 			last = first
 		}
 		if !imported || len(commits) > 1 {
 			break
 		}
-		tip = first.parent.Tip(tip.Writer)
 	}
 	return first, last, nil
 }
 
-// goesOnWith reports whether a run is part of an import whose next commit is c.
-// The commits of an import have one time and message, and all but the last are full.
-func goesOnWith(run *history.Run, c history.Commit) bool {
-	return len(run.Blocks) == importBlocks && len(run.Commits) == 1 && run.Commits[0].Time == c.Time && run.Commits[0].Message == c.Message
+// sameImport reports whether two runs, one after the other, are of one import. Its commits have one time and message.
+// Each but the last is full, or ends amid a record that is too large for one edit, so that the next starts with a patch of it.
+func (r *reverter) sameImport(ctx context.Context, earlier, later history.Info) (bool, error) {
+	if earlier.First != earlier.Last || later.First != later.Last || earlier.Time != later.Time || earlier.Tip != later.Prev {
+		return false, nil
+	}
+	a, errA := r.db.loadRun(ctx, earlier)
+	b, errB := r.db.loadRun(ctx, later)
+	if err := cmp.Or(errA, errB); err != nil || a.Commits[0].Time != b.Commits[0].Time || a.Commits[0].Message != b.Commits[0].Message {
+		return false, err
+	} else if len(a.Blocks) == importBlocks {
+		return true, nil
+	}
+	var ends, starts record.Edit
+	_, errA = r.db.readLogged(ctx, earlier, func(_ record.Dot, e record.Edit) error { ends.ID = append(ends.ID[:0], e.ID...); return nil })
+	_, errB = r.db.readLogged(ctx, later, func(_ record.Dot, e record.Edit) error {
+		if starts.Op == 0 {
+			starts = e.Clone()
+		}
+		return nil
+	})
+	err := cmp.Or(errA, errB)
+	return err == nil && starts.Op == record.Patch && bytes.Equal(starts.ID, ends.ID), err
 }
 
 // checkIsLast refuses a commit that is only part of an import. held is the number of its writer's last commit in the head.
 func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
 	dot := r.last.Dot
-	run, _, err := runOf(ctx, r.db, dot)
-	for err == nil && len(run.Blocks) == importBlocks && run.Last() < held {
-		var next *history.Run
-		if next, _, err = runOf(ctx, r.db, record.Dot{Writer: dot.Writer, Seq: run.Last() + 1}); err != nil || next.Prev != run.Tip || !goesOnWith(run, next.Commits[0]) {
+	run, info, err := runOf(ctx, r.db, dot)
+	for same := err == nil && len(run.Commits) == 1; same && info.Last < held; {
+		var next history.Info
+		if _, next, err = runOf(ctx, r.db, record.Dot{Writer: dot.Writer, Seq: info.Last + 1}); err != nil {
+			if notAboard(ctx, err) && len(run.Blocks) < importBlocks {
+				err = nil // the runs of an import come aboard together
+			}
 			break
 		}
-		run = next
+		if same, err = r.sameImport(ctx, info, next); same {
+			info = next
+		}
 	}
-	if err == nil && run.First > dot.Seq {
-		err = op.BadInput("commit %s is only a part of an import, so nothing was undone; to undo that import, revert %s", r.last.Hash.Short(), run.Tip)
+	if err == nil && info.First > dot.Seq {
+		err = op.BadInput("commit %s is only a part of an import, so nothing was undone; to undo that import, revert %s", r.last.Hash.Short(), info.Tip)
 	}
 	return err
 }
@@ -321,6 +352,9 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing) error 
 		return err
 	}
 	did, digest := record.Op(r.edits.Value()[0]), binary.BigEndian.Uint64(r.edits.Value()[1:])
+	for r.edits.Next() { // the record was too large for one edit
+		did, digest = record.Put, entry.digest
+	}
 	switch writer := r.last.Dot.Writer; {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags ^ entryHeld | entryUndone

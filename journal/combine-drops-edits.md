@@ -1,0 +1,14 @@
+# Keeping both edits dropped one
+
+Covers `combine-drops-edits`.
+
+**How it showed.** If both sides had saved a list twice, `resolve --combine` undid one side's first save. And a remark could land on another fish's row.
+
+**Cause.** The value before was looked for only one commit back. Rows of one type were paired in order, whatever had been dropped.
+
+**Fix.** Each side is followed back to the first value that another had seen. Nothing is offered unless that is one value, and no import has displaced one on the way.
+Nor is anything offered if both sides changed a row that could be paired in two ways.
+
+**Test.** `TestEditsAreCombinedFromTheValueThatBothSidesHad`; `TestLists` in `internal/combine`.
+
+**Cost.** A read for each save, up to 256 for one conflict. A conflict of an import has no `before`. Some lists that were combined by a guess must now be merged by hand.

@@ -1,0 +1,13 @@
+# A copy that a corrected file dropped stayed, at sea
+
+Covers `dropped-row-stays-at-sea`.
+
+**How it showed.** Three like rows were imported at sea, and then the file with two. The third record was settled with the others.
+
+**Cause.** A record that was imported at sea may lie over another member's that is not aboard. A delete would hide that one, so none was made, and nothing came back to it.
+
+**Fix.** The import marks such copies in its log. The next sync that settles deletes those that nobody has edited, and has that settled before it returns.
+
+**Test.** `TestSpareCopiesThatWereOutOfReachAreRemovedLater` in `internal/atlas`; `TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot`.
+
+**Cost.** The copy still shows aboard until then, as the import says. That sync reads the import log, and makes a second call. The removal is a commit of its own.
