@@ -26,6 +26,8 @@ type folder struct {
 	db     *DB
 	in     *input
 	parent history.Version
+	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
+	reviving bool
 
 	folded, read bool // on parent; and that took reading it
 
@@ -187,7 +189,7 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	for i, e := range edits {
 		switch prior := priors[i]; {
-		case e.firstOp != record.Put && !prior.live:
+		case e.firstOp != record.Put && !prior.live && !(f.reviving && e.Op == record.Patch):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case prior.outgrown:
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))
