@@ -134,10 +134,11 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 		return err
 	}
 	defer v.close()
+	v.piecemeal = true
 	var batch []record.Edit
 	var size int
 	authors, counts := NewAuthors(db), map[record.Op]int{}
-	count := func() error {
+	countSome := func(batch []record.Edit) error {
 		slices.SortFunc(batch, func(a, b record.Edit) int { return bytes.Compare(a.ID, b.ID) })
 		keys := make(prolly.Keys, len(batch))
 		for i, e := range batch {
@@ -157,8 +158,12 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 				counts[batch[i].Op]++
 			}
 		}
-		batch, size = nil, 0
 		return err
+	}
+	count := func() error {
+		full := batch
+		batch, size = nil, 0
+		return inPieces(full, countSome)
 	}
 	err = in.each(func(e record.Edit) error {
 		if e.Op == record.Put || e.Op == record.Delete {

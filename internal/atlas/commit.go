@@ -46,6 +46,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	defer f.in.close()
 	rescue := newRescue(db)
 	defer rescue.close()
+	f.rescue = rescue
 	var reads atomic.Bool // a put reads nothing
 	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
 		e, err := rescue.parse(p, line, text)

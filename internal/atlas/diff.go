@@ -28,7 +28,7 @@ func (db *DB) Diff(ctx context.Context, a, b history.Version, f func(id, before,
 	return eachKeys(suspects, func(keys prolly.Keys) error { return compare(ctx, views, keys, f) })
 }
 
-// openViews returns a view of each version, and a function that closes them.
+// openViews returns a piecemeal view of each version, and a function that closes them.
 func openViews(ctx context.Context, db *DB, versions ...history.Version) (views []*view, release func(), err error) {
 	release = func() {
 		for _, v := range views {
@@ -41,7 +41,7 @@ func openViews(ctx context.Context, db *DB, versions ...history.Version) (views 
 			release()
 			return nil, nil, err
 		}
-		views = append(views, v)
+		v.piecemeal, views = true, append(views, v)
 	}
 	return views, release, nil
 }

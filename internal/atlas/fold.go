@@ -28,6 +28,8 @@ type folder struct {
 	parent history.Version
 	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
 	reviving bool
+	// rescue, unless it is nil, has more edits, which are committed beside these.
+	rescue *rescue
 
 	folded, read bool // on parent; and that took reading it
 

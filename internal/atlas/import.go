@@ -125,13 +125,13 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	case m.sum.Edits > 0:
 		m.in.edits = m.sum.Edits
 		if err = askFirst(ctx, db, m.was.Head, m.in); err == nil {
-			err = m.save(ctx, func() (err error) {
+			err = m.save(ctx, nil, func() (err error) {
 				m.sum.Root, err = db.commitLarge(ctx, m.was.Head, m.Message, m.in, m)
 				return err
 			})
 		}
 	case m.entries.Rows() > 0:
-		err = m.save(ctx, func() error {
+		err = m.save(ctx, nil, func() error {
 			var b chunk.Batch
 			if err := m.updateLog(ctx, &b, record.Writer{}); err != nil {
 				return err
@@ -149,8 +149,8 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 
 // save calls write under writeMu. The rows were decided without it, as that may wait for
 // peers. So the import's parent is the head that it read, and whatever came since is concurrent with it.
-func (m *importer) save(ctx context.Context, write func() error) error {
-	f := folder{db: m.db, in: m.in, folded: true}
+func (m *importer) save(ctx context.Context, sides *rescue, write func() error) error {
+	f := folder{db: m.db, in: m.in, rescue: sides, folded: true}
 	unlock, err := f.takeTurn(ctx, &m.was.Head)
 	if err != nil {
 		return err
@@ -200,7 +200,7 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 	var opened *view
 	m.view = sync.OnceValues(func() (_ *view, err error) {
 		if opened, err = m.db.view(ctx, m.was.Head); err == nil {
-			opened.conflicts = true
+			opened.conflicts, opened.piecemeal = true, true
 		}
 		return opened, err
 	})
@@ -209,7 +209,9 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.SetLimit(min(op.Workers(), maxCheckers))
 	err := each(checkCtx, func(rows []importRow) {
-		checks.Go(func() error { return m.check(checkCtx, rows) })
+		checks.Go(func() error {
+			return inPieces(rows, func(rows []importRow) error { return m.check(checkCtx, rows) })
+		})
 	})
 	err = cmp.Or(checks.Wait(), err, m.amends.Close(), m.removals.Close(), m.newEntries.Close(), m.newReplaced.Close())
 	if m.in.byID.Close(); opened != nil {

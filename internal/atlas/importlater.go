@@ -22,21 +22,23 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 	if _, some, err := db.store.Meta(uncheckedRowsKey); err != nil || !some {
 		return root, err
 	}
-	if ctx, err = db.writeMu.Take(op.WithTimeout(ctx, cmp.Or(op.Timeout(ctx), importTimeout))); err != nil {
+	if ctx, err = db.importMu.Take(op.WithTimeout(ctx, cmp.Or(op.Timeout(ctx), importTimeout))); err != nil {
 		return root, err
 	}
-	defer db.writeMu.Unlock()
+	defer db.importMu.Unlock()
 	defer db.Work()()
-	m, c := db.newImporter(ImportOptions{}), contester{newRescue(db), math.MaxInt64}
+	m, c := db.newImporter(ImportOptions{}), contester{rescue: newRescue(db), earliest: math.MaxInt64}
 	defer m.close()
 	defer c.close()
+	var sealed Holdings
 	if m.log, err = db.importLog(); err == nil {
-		err = db.seal()
+		sealed, err = db.sealedHoldings(ctx)
 	}
 	if err != nil {
 		return root, err
 	}
-	c.parents = map[string]history.Version{}
+	defer db.Hold(sealed.Head.Bases...)()
+	m.was.Head, c.head, c.parents = sealed.Head, sealed.Head, map[string]history.Version{}
 	entries := m.entries.NewWriter()
 	var keys prolly.Keys
 	var writers []record.Writer
@@ -50,29 +52,36 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 	if err = cmp.Or(err, entries.Close()); err == nil {
 		err = c.check(ctx, keys, writers)
 	}
-	if err = cmp.Or(err, c.prepare(ctx, nil)); err == nil && len(c.sides) > 0 {
-		// They are dated before the imports, so that the files' values are shown, as in any conflict of an import.
-		root, err = c.commit(ctx, db.state.Head, "Keep as conflicts the fields that an import at sea brought back", c.earliest-int64(len(c.sides)), m.in)
+	if err = cmp.Or(err, c.prepare(ctx, nil)); err != nil {
+		return root, err
 	}
-	var b chunk.Batch
-	if err == nil && m.entries.Rows() > 0 {
-		err = m.updateLog(ctx, &b, record.Writer{})
-	}
-	if b.Delete(uncheckedRowsKey); err == nil {
-		err = db.persist(&b)
-	}
+	err = m.save(ctx, c.rescue, func() (err error) {
+		if len(c.sides) > 0 {
+			// They are dated before the imports, so that the files' values are shown, as in any conflict of an import.
+			root, err = c.commit(ctx, c.head, "Keep as conflicts the fields that an import at sea brought back", c.earliest-int64(len(c.sides)), m.in)
+		}
+		var b chunk.Batch
+		if err == nil && m.entries.Rows() > 0 {
+			err = m.updateLog(ctx, &b, record.Writer{})
+		}
+		if b.Delete(uncheckedRowsKey); err == nil {
+			err = db.persist(&b)
+		}
+		return err
+	})
 	return root, err
 }
 
 // A contester gathers the edits of ContestRemovedFields, with a side for each commit of an import.
 type contester struct {
 	*rescue
-	earliest int64 // of their times
+	head     history.Version // at which the records are looked at
+	earliest int64           // of their times
 }
 
 // check looks at the records of rows, each of which was imported by the writer at the same index.
 func (c *contester) check(ctx context.Context, keys prolly.Keys, writers []record.Writer) error {
-	now, err := c.db.wholeStates(ctx, c.db.state.Head, keys)
+	now, err := c.db.wholeStates(ctx, c.head, keys)
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (v *view) addEdited(w *sheet.Writer) error {
 	})
 }
 
-// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes.
+// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes; see inPieces.
 func eachKeys(set *sheet.Set, f func(prolly.Keys) error) error {
 	it := set.Read(nil, nil)
 	defer it.Close()
@@ -112,7 +112,7 @@ func eachKeys(set *sheet.Set, f func(prolly.Keys) error) error {
 		if it.Err() != nil || len(keys) == 0 {
 			return it.Err()
 		}
-		if err := f(keys); err != nil {
+		if err := inPieces(keys, f); err != nil {
 			return err
 		}
 	}
@@ -127,7 +127,7 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 		return err
 	}
 	defer v.close()
-	v.conflicts = true
+	v.conflicts, v.piecemeal = true, true
 	listed := prolly.Spans{prolly.RangeSpan(byte(index.Conflicts))}
 	missing, err := fetch.Missing(ctx, db.store, history.Tree(v.base.Top), listed, fetch.Leaves)
 	if err != nil {

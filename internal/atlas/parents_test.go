@@ -181,4 +181,18 @@ func TestPatchesOfLargeRecordsAreReadInBoundedMemory(t *testing.T) {
 	if seen != records {
 		t.Errorf("%d of %d records are pending", seen, records)
 	}
+	seen = 0
+	check(t, p.Diff(ctx, history.Version{Bases: p.Head().Bases}, p.Head(), func(_, _, _ []byte) error {
+		if seen++; seen == 1 && heap()-before > records*size*3/4 {
+			t.Errorf("a diff takes %d MiB", (heap()-before)>>20)
+		}
+		return nil
+	}))
+	var rows []string
+	for n := range records {
+		rows = append(rows, doc(fmt.Sprintf("r%03d", n), `"x":2`))
+	}
+	if imported := must(p.Import(ctx, lines(rows...), ImportOptions{Replace: true})); seen != records || imported.Changed != records {
+		t.Errorf("of %d records, %d differ and an import changed %d", records, seen, imported.Changed)
+	}
 }

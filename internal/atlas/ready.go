@@ -18,28 +18,11 @@ import (
 // that is nil, and the store holds all that committing them and reading them takes.
 func (f *folder) takeTurn(ctx context.Context, parent *history.Version) (unlock func(), err error) {
 	db := f.db
-	// seal returns the head, with the journal sealed.
-	ready := func(ctx context.Context, seal func() (history.Version, error)) error {
-		s, open := db.snapshot()
-		on := s.Head
-		if parent != nil {
-			on = *parent
-		}
-		if err := f.foldOn(ctx, on); err != nil || on.Equal(s.Head) {
+	ready := func(ctx context.Context, seal sealer) error {
+		if err := f.ready(ctx, parent, seal); err != nil || f.rescue == nil {
 			return err
 		}
-		if open != nil && open.version().Equal(on) {
-			return f.holdPriors(ctx, s.Head, s.Head)
-		}
-		head, err := seal()
-		if err != nil {
-			return err
-		}
-		joined, err := db.join(ctx, head, on)
-		if err != nil {
-			return err
-		}
-		return f.holdPriors(ctx, head, joined)
+		return f.rescue.ready(ctx, f.parent, seal)
 	}
 	fetch := func(ctx context.Context) error {
 		return ready(ctx, func() (history.Version, error) {
@@ -65,6 +48,62 @@ func (f *folder) takeTurn(ctx context.Context, parent *history.Version) (unlock 
 	}, fetch)
 	f.in.byID.Close()
 	return db.writeMu.Unlock, err
+}
+
+// A sealer returns the head, all of whose commits are on the shelf.
+type sealer func() (history.Version, error)
+
+// ready does all the reading that a commit takes. It can be repeated.
+func (f *folder) ready(ctx context.Context, parent *history.Version, seal sealer) error {
+	s, open := f.db.snapshot()
+	on := s.Head
+	if parent != nil {
+		on = *parent
+	}
+	if err := f.foldOn(ctx, on); err != nil || on.Equal(s.Head) {
+		return err
+	}
+	if open != nil && open.version().Equal(on) {
+		return f.holdPriors(ctx, s.Head, s.Head)
+	}
+	head, err := seal()
+	if err != nil {
+		return err
+	}
+	joined, err := f.db.join(ctx, head, on)
+	if err != nil {
+		return err
+	}
+	return f.holdPriors(ctx, head, joined)
+}
+
+// ready is folder.ready for the sides of a rescue. Those without a parent of their own are made on parent.
+func (r *rescue) ready(ctx context.Context, parent history.Version, seal sealer) error {
+	if len(r.sides) == 0 {
+		return nil
+	}
+	head, err := seal()
+	if err != nil {
+		return err
+	}
+	for s, at := range r.sides {
+		f := folder{db: r.db, in: newInput(r.db.cfg.Space), parent: parent}
+		if on, ok := r.parents[s.root]; ok {
+			f.parent = on
+		}
+		joined, err := r.db.join(ctx, head, f.parent)
+		if err == nil {
+			err = r.fill(f.in, at)
+		}
+		if err == nil {
+			err = f.holdPriors(ctx, head, joined)
+		}
+		if f.in.close(); err != nil {
+			return err
+		}
+		head = joined
+	}
+	return nil
 }
 
 // holdPriors makes sure that a boat can read joined, which is head with the

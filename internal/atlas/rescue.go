@@ -13,9 +13,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/index"
 	"tidewater/internal/op"
-	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
 )
@@ -184,7 +182,7 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 			on = parent
 		}
 		in := newInput(db.cfg.Space)
-		err := r.fill(ctx, in, r.sides[s], on)
+		err := r.fill(in, r.sides[s])
 		if err == nil {
 			err = write(on, in)
 		}
@@ -202,11 +200,11 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 	return named.Hash, err
 }
 
-// fill puts the edits of one side in an input. It fetches their records, without which the head could not be read.
-func (r *rescue) fill(ctx context.Context, in *input, at uint32, on history.Version) (err error) {
+// fill puts the edits of one side in an input.
+func (r *rescue) fill(in *input, at uint32) (err error) {
 	it := r.edits.Read(binary.BigEndian.AppendUint32(nil, at), binary.BigEndian.AppendUint32(nil, at+1))
 	defer it.Close()
-	pieces, keys := in.pieces.NewWriter(), in.byID.NewWriter()
+	pieces := in.pieces.NewWriter()
 	var last []byte
 	for err == nil && it.Next() {
 		id := it.Key()[4:]
@@ -216,19 +214,6 @@ func (r *rescue) fill(ctx context.Context, in *input, at uint32, on history.Vers
 		}
 		last, in.edits, in.bytes = append(last[:0], id...), in.edits+1, in.bytes+int64(len(it.Value()))
 		err = pieces.Add(lineKey(uint64(in.edits)), append([]byte{0}, it.Value()...))
-		if edit := record.Op(it.Value()[0]); err == nil && (!edit.Whole() || !on.Equal(r.db.state.Head)) {
-			err = keys.Add(index.DocKey(nil, id), nil)
-		}
 	}
-	if err = cmp.Or(err, it.Err(), pieces.Close(), keys.Close()); err != nil || r.db.cfg.Ashore {
-		return err
-	}
-	base, err := r.db.base(ctx, r.db.state.Head)
-	if err != nil {
-		return err
-	}
-	return eachKeys(in.byID, func(keys prolly.Keys) error {
-		_, err := r.db.baseStates(ctx, base, keys)
-		return err
-	})
+	return cmp.Or(err, it.Err(), pieces.Close())
 }

@@ -32,6 +32,8 @@ type view struct {
 	conflicts bool
 	// heldOnly has an offline eachPrior leave out the records that the store lacks.
 	heldOnly bool
+	// piecemeal has states fail with a tooLarge, for a caller that reads through inPieces.
+	piecemeal bool
 }
 
 func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err error) {
@@ -277,10 +279,39 @@ func (v *view) apply(ctx context.Context, update settle.Updater, e edited, prior
 // states returns the states of the documents with the given keys, which must ascend.
 func (v *view) states(ctx context.Context, keys prolly.Keys) ([]record.State, error) {
 	states := make([]record.State, len(keys))
-	if err := v.visit(ctx, keys, func(i int, state record.State) { states[i] = bytes.Clone(state) }); err != nil {
+	size, bounded := 0, v.piecemeal && len(keys) > 1
+	err := v.visit(ctx, keys, func(i int, state record.State) {
+		if size += len(state); size <= maxHeldStates || !bounded {
+			states[i] = bytes.Clone(state)
+		}
+	})
+	if err == nil && size > maxHeldStates && bounded {
+		err = tooLarge(size)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return states, nil
+}
+
+// A tooLarge is the bytes of some states, which are too many to hold at once.
+type tooLarge int
+
+func (tooLarge) Error() string { return "the records are too large to read at once" }
+
+// inPieces passes f a batch, and pieces of it if f fails with a tooLarge. By then f must have done nothing else.
+func inPieces[S ~[]E, E any](batch S, f func(S) error) error {
+	err := f(batch)
+	size, ok := errors.AsType[tooLarge](err)
+	if !ok || len(batch) < 2 {
+		return err
+	}
+	for piece := range slices.Chunk(batch, max(len(batch)/(int(size)/(maxHeldStates/2)+1), 1)) {
+		if err := inPieces(piece, f); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visit passes f, in no order, the state of each keys[i] that was ever written. It is valid during the call.
