@@ -85,6 +85,9 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if segmentBits = cmp.Or(segmentBits, DefaultSegmentBits); segmentBits < minSegmentBits || segmentBits > maxSegmentBits {
 		return nil, op.BadInput("segment bits must be from %d to %d, not %d", minSegmentBits, maxSegmentBits, segmentBits)
 	}
+	if err := checkUnused(dir, "atlas.key", "roster", "store", "scratch"); err != nil {
+		return nil, err
+	}
 	self, err := member.Create(dir, segmentBits)
 	if err != nil {
 		return nil, err
@@ -100,6 +103,12 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	if _, err := member.Load(dir); !errors.Is(err, fs.ErrNotExist) {
 		return nil, op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	// A join that was cut short has left a store, with which this one goes on.
+	if _, err := os.Stat(filepath.Join(dir, "store", "LOCK")); err != nil {
+		if err := checkUnused(dir, "store", "scratch"); err != nil {
+			return nil, err
+		}
 	}
 	undo := undoer(dir)
 	p, err := open(dir, self, o)
@@ -121,18 +130,30 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	return p, nil
 }
 
-// undoer returns a function that removes from dir whatever isn't there now.
-func undoer(dir string) func() error {
-	before, existed := os.ReadDir(dir)
-	return func() (err error) {
-		after, _ := os.ReadDir(dir)
-		for _, e := range after {
-			if !slices.ContainsFunc(before, func(old fs.DirEntry) bool { return old.Name() == e.Name() }) {
-				err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
-			}
+// checkUnused refuses a folder in which a new peer would take over someone else's files.
+func checkUnused(dir string, names ...string) error {
+	if _, err := os.Lstat(filepath.Join(dir, "identity")); err == nil {
+		return op.BadInput("%s already belongs to an atlas: use another folder", dir)
+	}
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return op.BadInput("%s already has %q, and nothing was changed: use another folder or, if this one was a peer's, restore its identity file from a backup", dir, name)
 		}
-		if errors.Is(existed, fs.ErrNotExist) {
-			err = errors.Join(err, os.Remove(dir))
+	}
+	return nil
+}
+
+// undoer returns a function that removes from dir those of a peer's files that aren't there now.
+func undoer(dir string) func() error {
+	absent := func(path string) bool { _, err := os.Lstat(path); return errors.Is(err, fs.ErrNotExist) }
+	isNew := absent(dir)
+	made := slices.DeleteFunc([]string{"identity", "roster", "store", "scratch"}, func(name string) bool { return !absent(filepath.Join(dir, name)) })
+	return func() (err error) {
+		for _, name := range made {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		if isNew {
+			_ = os.Remove(dir) // unless someone has put a file there meanwhile
 		}
 		return err
 	}

@@ -36,13 +36,13 @@ func (p *testPeer) reopen(o Options, meddle ...func()) {
 
 func (p *testPeer) wipe() { check(p.t, os.RemoveAll(filepath.Join(p.dir, "store"))) }
 
-// decay flips a bit in each of some records of the packs, at even steps.
+// decay flips two bits, which is too many to mend, in each of some records of the packs, at even steps.
 func (p *testPeer) decay(step int) func() {
 	return func() {
 		for _, path := range must(filepath.Glob(filepath.Join(p.dir, "store", "*.pack"))) {
 			data := must(os.ReadFile(path))
 			for at := step; at < len(data)-step; at += step {
-				data[at] ^= 4
+				data[at] ^= 6
 			}
 			check(p.t, os.WriteFile(path, data, 0o600))
 		}
@@ -166,7 +166,7 @@ func (p *testPeer) corrupt(chunks map[chunk.Hash]bool) {
 		for h, doomed := range chunks {
 			if at := frameIn(data, h); doomed && at >= 0 {
 				at += len(h) + 2
-				must(pack.WriteAt([]byte{data[at] ^ 4}, int64(at)))
+				must(pack.WriteAt([]byte{data[at] ^ 6}, int64(at))) // one bit would be mended
 			}
 		}
 		check(p.t, pack.Close())

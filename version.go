@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
@@ -32,7 +33,8 @@ func (p *Peer) upgrade(dir string) error {
 	// The mark goes last, and each step may be repeated, so a crash loses nothing.
 	var b chunk.Batch
 	if from < 1 {
-		err = giveTagsIDs(p.store, &b)
+		// Builds before folder 0 left no mark either, so see that this is not theirs.
+		err = errors.Join(p.store.CheckCodecs(), atlas.CheckNotes(p.store), giveTagsIDs(p.store, &b))
 	}
 	if err != nil {
 		return fmt.Errorf("%s is of a version that this build can't upgrade (%w): go on using the tidewater that wrote it; nothing was changed", dir, err)

@@ -13,7 +13,7 @@ One such note also ended a scan, and so hid all that came after it.
 - The decoder takes whatever the encoder writes, so stuck folders open again. What other peers wrote (recipes, lists of pins) is bounded as on a link.
 - A scan goes on past a note that can't be read, and then ends with `ErrUnreadableNote`. Credits, addresses, reads and the inbox's deliveries
   carry on without it. Whatever lets go of data, or says that all is safe, still fails. `release` removes kept queries without reading them.
-- A station checks the name of a shared tag, and signs none while it can't read its directory.
+- A station refuses such a name for a shared tag, and signs none while it can't read its directory.
 
 **Tests.** `TestEveryNoteAndMessageReadsBack` in `internal/version` finds every type in the source, and fills it with bad text, and each list of a note in turn with 131,073 elements.
 `TestAFolderOpensWithTextThatIsNotUTF8` and `TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped` in `internal/atlas`.

@@ -198,14 +198,14 @@ func largestFile(t *testing.T, dir string) (largest string) {
 	return largest
 }
 
-// flipBits flips one bit in every stride bytes of a file.
+// flipBits flips two bits, which is too many to mend, in every stride bytes of a file.
 func flipBits(t *testing.T, path string, stride int) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for i := stride; i < len(data); i += stride {
-		data[i] ^= 0x10
+		data[i] ^= 0x30
 	}
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)

@@ -140,6 +140,12 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	return db, nil
 }
 
+// CheckNotes fails if this build can't read a store's head or its list of runs. It writes nothing.
+func CheckNotes(store *chunk.Store) error {
+	_, _, err := history.ReadNote[state](store, stateKey)
+	return errors.Join(err, history.Shelf{Store: store}.Each(func(history.Info) error { return nil }))
+}
+
 // start gives a new store the root of no commits as its head.
 func (db *DB) start() error {
 	empty := db.Empty()
@@ -183,22 +189,21 @@ func (db *DB) takeBothTurns(ctx context.Context) (_ context.Context, unlock func
 // save makes b and s durable, and s current. The caller holds writeMu.
 func (db *DB) save(b *chunk.Batch, s state) error {
 	b.Set(stateKey, history.Marshal(s))
-	if err := db.persist(b); err != nil {
-		// A later fsync could still save b. If it can be helped, what failed must not come back.
-		if db.state.Head.WellFormed() {
-			var undo chunk.Batch
-			undo.Set(stateKey, history.Marshal(db.state))
-			_ = db.store.Apply(&undo)
-		}
-		return err
-	}
+	err := db.persist(b)
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.state, db.runs = s, nil
-	return nil
+	if db.runs = nil; err == nil {
+		db.state = s
+	}
+	return err
 }
 
-func (db *DB) persist(b *chunk.Batch) error {
+// persist makes b durable, or changes nothing. The caller holds the lock that guards b's keys.
+func (db *DB) persist(b *chunk.Batch) error { return db.store.Save(b) }
+
+// persistFacts is for notes that only say what the store holds. They stay if the
+// fsync fails: they are true all the same, and others may have seen them meanwhile.
+func (db *DB) persistFacts(b *chunk.Batch) error {
 	if err := db.store.Apply(b); err != nil {
 		return err
 	}

@@ -160,10 +160,6 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		if err != nil {
 			return chunk.Hash{}, err
 		}
-		// The parent's chunks may have been fetched, and must not be lost before the commit is.
-		if err := db.store.Sync(); err != nil {
-			return chunk.Hash{}, err
-		}
 		entry.Start = &run
 	}
 	open, err := db.open.with(entry)
@@ -173,6 +169,13 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 	next, err := db.withCommit(ctx, parent, open.run.Nonce, open.info.LastTip())
 	if err != nil {
 		return chunk.Hash{}, err
+	}
+	// The parent's chunks may have been fetched, and so may the leaves of the edited
+	// records, which a boat can't fetch again at sea. They must not be lost before the commit is.
+	if entry.Start != nil || !db.cfg.Ashore {
+		if err := db.store.Sync(); err != nil {
+			return chunk.Hash{}, err
+		}
 	}
 	if err := db.journal.Append(history.Marshal(entry)); err != nil {
 		_ = db.seal() // if it can be helped, the entry must not come back after a restart
@@ -218,11 +221,11 @@ func (db *DB) seal() error {
 	if db.open != nil {
 		run := db.open.run
 		if len(db.open.edits) > 0 {
-			block, err := db.putBlock(editblock.Encode(db.open.edits))
-			if err != nil {
+			block := chunk.New(editblock.Encode(db.open.edits))
+			if err := db.store.PutInReserve(block); err != nil {
 				return err
 			}
-			run.Blocks = []chunk.Hash{block}
+			run.Blocks = []chunk.Hash{block.Hash}
 		}
 		var b chunk.Batch
 		if err := db.putRun(&b, &run, db.open.hashes); err != nil {
@@ -247,5 +250,5 @@ func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
 	c := run.Sign(db.cfg.Signer)
 	db.shelf.Add(b, history.NewInfo(c.Hash, run, commits))
-	return db.store.Put(c, chunk.Chunk{})
+	return db.store.PutInReserve(c)
 }

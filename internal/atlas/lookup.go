@@ -237,7 +237,7 @@ func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) 
 // putPins stores a list of keys, and returns its chunk.
 func (db *DB) putPins(keys prolly.Keys) (chunk.Chunk, error) {
 	c := chunk.New(history.Marshal(keys))
-	return c, db.store.Put(c, chunk.Chunk{})
+	return c, db.store.PutInReserve(c)
 }
 
 // pin notes, as part of b, where the records under the head's pending edits lie.

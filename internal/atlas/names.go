@@ -50,7 +50,7 @@ func (db *DB) Name(ctx context.Context, v history.Version) (history.Named, error
 func (db *DB) list(named history.Named) error {
 	var b chunk.Batch
 	db.names.Set(&b, named)
-	err := db.persist(&b)
+	err := db.persistFacts(&b)
 	if err == nil {
 		db.unlisted.Delete(named.Hash)
 	}
@@ -101,7 +101,7 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 	named.Time, named.Collected = time.Now().Unix(), false
 	var b chunk.Batch
 	db.names.Set(&b, named)
-	return db.persist(&b)
+	return db.persistFacts(&b)
 }
 
 // shared rewrites v in terms of roots that stations know.

@@ -183,7 +183,7 @@ func (db *DB) ShelveChecked(b *chunk.Batch, runs []history.Info) error {
 	for _, info := range runs {
 		db.shelf.Add(b, info)
 	}
-	err := db.persist(b)
+	err := db.persistFacts(b)
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.runs = nil

@@ -137,7 +137,11 @@ func (a *appender) flush() (err error) {
 	if len(a.buf) == 0 {
 		return nil
 	}
-	if _, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
+	if n, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
+		// What did fit must not come back after a restart. Even a full disk lets it be overwritten.
+		if n > 0 {
+			_, _ = a.file.WriteAt(make([]byte, min(n, headerSize)), a.pack.size.Load())
+		}
 		return writeError(a.pack.path, err)
 	}
 	a.pack.size.Add(int64(len(a.buf)))

@@ -29,14 +29,14 @@ func (s *Store) evacuate(ctx context.Context, p *pack, dropped func(key, locatio
 	names, holes := map[string]bool{}, false
 	sc := p.survey(0) // and on past a torn write, in case the index knows better
 	for err == nil && sc.next() {
+		if sc.rec == nil && !sc.torn {
+			s.reportDamage(p.path, sc.offset)
+		}
 		switch pause(); {
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
-		case sc.rec == nil:
+		case sc.rec == nil && !sc.takeMended():
 			holes = true
-			if !sc.torn {
-				s.reportDamage(p.path, sc.offset)
-			}
 		case sc.kind() == kindMeta:
 			err = addNames(names, sc.payload())
 		default:
@@ -76,7 +76,8 @@ func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (mo
 		}
 		defer s.out.mu.Unlock()
 		e, err := s.index.get(k) // it may have been renewed or mended meanwhile
-		if err == nil && e.location == here && !e.damaged {
+		// One that is marked as damaged goes along, as the mark may be from a read error.
+		if err == nil && e.location == here {
 			e.location, moved = s.out.add(sc.rec), sc.size
 			s.index.set(k, e)
 		}

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // A sample is a small closed store: three chunks, the second a delta of the first, and a head after each.
@@ -90,7 +93,11 @@ func TestRebuildSurvivesDamageToAnyByte(t *testing.T) {
 			if s.Stats().Damaged == 0 {
 				t.Fatalf("damage at offset %d was not reported", offset)
 			}
-			sm.expect(t, s, sm.lostTo(offset))
+			if markLost { // one bit is mended
+				sm.expect(t, s, nil)
+			} else {
+				sm.expect(t, s, sm.lostTo(offset))
+			}
 			check(t, s.Sync())
 			check(t, s.release())
 		}
@@ -103,7 +110,7 @@ func TestScrubNamesDamagedChunks(t *testing.T) {
 		for _, within := range []uint32{0, headerSize, headerSize + 20, at.size - 1} {
 			disk, offset := snapshot(sm.disk), int(at.offset+within)
 			s := mustOpen(t, disk, roomy)
-			alter(t, disk, sm.pack, func(data []byte) { data[offset] ^= 4 })
+			alter(t, disk, sm.pack, func(data []byte) { data[offset] ^= 6 })
 			got, want := map[Hash]bool{}, map[Hash]bool{}
 			check(t, s.Scrub(t.Context(), func(h Hash) { got[h] = true }))
 			for _, c := range sm.lostTo(offset) {
@@ -120,6 +127,58 @@ func TestScrubNamesDamagedChunks(t *testing.T) {
 			check(t, s.Scrub(t.Context(), func(h Hash) { t.Errorf("chunk %s is still damaged", h.Short()) }))
 			check(t, s.Close())
 		}
+	}
+}
+
+func TestAFlippedBitInAChunkIsMended(t *testing.T) {
+	sm := newSample(t, roomy)
+	for name, meet := range map[string]func(*Store){
+		"a read": func(*Store) {},
+		"a rewrite of its pack": func(s *Store) {
+			_, err := s.rewritePack(t.Context(), s.shelf.get(1), nil, func() {})
+			check(t, err)
+		},
+	} {
+		for _, at := range sm.records {
+			for offset := at.offset; offset < at.offset+at.size; offset += 5 {
+				disk := snapshot(sm.disk)
+				s := mustOpen(t, disk, crashLimits)
+				alter(t, disk, sm.pack, func(data []byte) { data[offset] ^= 1 << (offset % 8) })
+				meet(s)
+				sm.expect(t, s, nil)
+				if check(t, s.Sync()); s.shelf.get(1) != nil { // the mended copy must not rely on the decayed one
+					alter(t, disk, sm.pack, func(data []byte) { clear(data[at.offset : at.offset+at.size]) })
+				}
+				if sm.expect(t, s, nil); s.Stats().Damaged == 0 {
+					t.Fatalf("%s did not report the flip at offset %d", name, offset)
+				}
+				check(t, s.Close())
+			}
+		}
+	}
+}
+
+func TestAReadErrorCondemnsNoChunk(t *testing.T) {
+	for _, errorsInARow := range []int64{1, 1000} {
+		sm := newSample(t, roomy)
+		var failing atomic.Int64
+		disk := errorfs.Wrap(sm.disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if o.Kind == errorfs.OpFileReadAt && o.Path == sm.pack && failing.Add(-1) >= 0 {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		s := mustOpen(t, disk, roomy)
+		failing.Store(errorsInARow)
+		for range 2 {
+			if _, err := GetOne(t.Context(), s, sm.chunks[1].Hash); (err == nil) != (errorsInARow == 1) {
+				t.Fatalf("a read that meets %d errors gives %v", errorsInARow, err)
+			}
+		}
+		failing.Store(0)
+		_, err := s.rewritePack(t.Context(), s.shelf.get(1), nil, func() {})
+		check(t, errors.Join(err, s.Close()))
+		sm.expect(t, mustOpen(t, disk, roomy), nil)
 	}
 }
 

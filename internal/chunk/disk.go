@@ -65,11 +65,16 @@ func checkReserve(disk vfs.FS, dir string, n int) error {
 	return nil
 }
 
+// readFull tries again after an I/O error, which may be no more than a loose cable.
 func readFull(f io.ReaderAt, b []byte, offset int64) error {
-	if n, err := f.ReadAt(b, offset); n < len(b) {
-		return cmp.Or(err, io.EOF)
+	for tries := 1; ; tries++ {
+		n, err := f.ReadAt(b, offset)
+		if n == len(b) {
+			return nil
+		} else if tries == 3 || !errors.Is(err, syscall.EIO) {
+			return cmp.Or(err, io.EOF)
+		}
 	}
-	return nil
 }
 
 func syncDir(disk vfs.FS, dir string) error {

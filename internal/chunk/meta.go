@@ -56,11 +56,77 @@ func (s *Store) Apply(b *Batch) error {
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}
-		return s.apply(b)
+		return s.apply(b, func(changes []change) error {
+			for _, c := range changes {
+				delete(s.before, c.name) // a Save that fails must not undo this
+			}
+			return nil
+		})
 	})
 }
 
-func (s *Store) apply(b *Batch) error {
+// Save is Apply and Sync, but takes b's changes back if they can't be made durable.
+// A crash just then may still keep them, all or none. Two Saves of one key must not overlap.
+func (s *Store) Save(b *Batch) error {
+	var applied []change
+	err := s.shared(func() error {
+		if err := s.checkpointIfDue(); err != nil {
+			return err
+		}
+		return s.apply(b, func(changes []change) (err error) {
+			before := map[string][]byte{}
+			for _, c := range changes {
+				if before[c.name], err = s.index.meta(c.name); err != nil {
+					return err
+				}
+			}
+			maps.Copy(s.before, before)
+			applied = changes
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	err = s.Sync()
+	_ = s.shared(func() error { s.endSave(applied, err != nil); return nil }) // it fails only once the store is closed
+	if err != nil {
+		_ = s.Sync() // if it can be helped, what failed must not come back after a restart
+	}
+	return err
+}
+
+// endSave forgets the values from before a Save, or restores them. It touches no disk, and so can't fail.
+func (s *Store) endSave(applied []change, restore bool) {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	var undo Batch
+	var restored []change
+	flush := func() {
+		s.addBatch(undo.body, restored)
+		undo, restored = Batch{}, nil
+	}
+	for _, c := range applied {
+		value, ours := s.before[c.name]
+		if delete(s.before, c.name); !ours || !restore {
+			continue
+		}
+		if len(restored) > 0 && len(undo.body)+len(c.name)+len(value) > MaxSize {
+			flush()
+		}
+		if restored = append(restored, change{c.name, value}); value == nil {
+			undo.Delete(c.name)
+		} else {
+			undo.Set(c.name, value)
+		}
+	}
+	if len(restored) > 0 {
+		flush()
+	}
+}
+
+// apply first passes the changes to prepare, if that is not nil, with out.mu held.
+func (s *Store) apply(b *Batch, prepare func([]change) error) error {
 	if len(b.body) > MaxSize {
 		return fmt.Errorf("a batch of %d bytes is larger than the limit of %d; split it", len(b.body), MaxSize)
 	}
@@ -73,12 +139,22 @@ func (s *Store) apply(b *Batch) error {
 		return err
 	}
 	defer s.out.mu.Unlock()
+	if prepare != nil {
+		if err := prepare(changes); err != nil {
+			return err
+		}
+	}
+	s.addBatch(b.body, changes)
+	return nil
+}
+
+// addBatch buffers a batch, and makes it visible. The caller holds out.mu.
+func (s *Store) addBatch(body []byte, changes []change) {
 	s.out.ordinal++
-	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), b.body)
+	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), body)
 	s.out.add(rec)
 	s.out.add(rec) // no other peer has a copy to mend it from
 	s.index.apply(changes)
-	return nil
 }
 
 // Meta returns the value of key, which the caller may keep.
@@ -134,7 +210,7 @@ func (s *Store) restate(names map[string]bool, deletions bool) error {
 					b.Delete(rest[n])
 				}
 			}
-			return s.apply(&b)
+			return s.apply(&b, nil)
 		})
 		if err != nil {
 			return err

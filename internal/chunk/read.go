@@ -27,6 +27,46 @@ var (
 
 // chain appends to rows the entries needed to read k: its own first, and a whole frame's last.
 func (s *Store) chain(rows []row, k key) ([]row, error) {
+	found, err := s.follow(rows, k, false)
+	if err == errDamaged && s.revive(k) {
+		return s.follow(rows, k, false)
+	}
+	return found, err
+}
+
+// revive reads a chunk that is marked as damaged, and clears the marks if it is right after all:
+// a read error may pass, and no other peer has a pending commit. It leaves wrong bytes to the next Scrub.
+func (s *Store) revive(k key) bool {
+	rows, err := s.follow(nil, k, true)
+	if err != nil {
+		return false
+	}
+	if _, known := s.wrong.Load(rows[0].location); known {
+		return false
+	}
+	buf := borrow()
+	defer buf.release()
+	errorsBefore := s.readErrors.Load()
+	if _, c, err := s.decodeChain(buf, rows, nil); err != nil || c.sum() != c.Hash {
+		if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
+			s.wrong.Store(rows[0].location, true)
+		}
+		return false
+	}
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	for _, r := range rows {
+		if e, err := s.index.get(r.key); err == nil && e.damaged && e.location == r.location {
+			e.damaged = false
+			s.index.set(r.key, e)
+			s.mustSave.Store(true)
+		}
+	}
+	return true
+}
+
+// follow is chain, going by the index alone.
+func (s *Store) follow(rows []row, k key, evenDamaged bool) ([]row, error) {
 	for {
 		e, err := s.index.get(k)
 		switch absent := s.shelf.get(e.pack) == nil; {
@@ -34,7 +74,7 @@ func (s *Store) chain(rows []row, k key) ([]row, error) {
 			return nil, err
 		case absent && len(rows) == 0:
 			return nil, errAbsent
-		case absent, e.damaged, len(rows) == maxReadChain:
+		case absent, e.damaged && !evenDamaged, len(rows) == maxReadChain:
 			return nil, errDamaged
 		}
 		if rows = append(rows, row{k, e}); !e.isDelta() {
@@ -46,8 +86,8 @@ func (s *Store) chain(rows []row, k key) ([]row, error) {
 
 func isMissing(err error) bool { return err == errAbsent || err == errDamaged }
 
-// Has reports whether the store holds the chunk, going by the index alone. It
-// is false once a read has found the chunk damaged, so that a Put mends it.
+// Has reports whether the store holds the chunk, going by the index. It
+// is false while reads find the chunk damaged, so that a Put mends it.
 func (s *Store) Has(h Hash) bool {
 	return s.shared(func() error {
 		var scratch [maxDeltas + 1]row
@@ -222,12 +262,39 @@ func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 		return Frame{}, err // says nothing about the record
 	}
-	if err == nil && intact(rec, p.salt, int64(r.offset)) {
-		if f, ok := frameOf(rec); ok && keyOf(f.Hash) == r.key {
-			return f, nil
-		}
+	if err != nil {
+		s.readErrors.Add(1)
+		return Frame{}, errDamaged
 	}
-	return Frame{}, errDamaged
+	flipped := !intact(rec, p.salt, int64(r.offset))
+	if flipped {
+		mended := mendOneBit(rec, p.salt, int64(r.offset))
+		if len(mended) != len(rec) {
+			return Frame{}, errDamaged
+		}
+		copy(rec, mended)
+	}
+	f, ok := frameOf(rec)
+	if !ok || keyOf(f.Hash) != r.key {
+		return Frame{}, errDamaged
+	}
+	if flipped {
+		s.writeAgain(r, rec)
+	}
+	return f, nil
+}
+
+// writeAgain replaces a decayed record with its mended copy. If it can't, the next read mends it again.
+func (s *Store) writeAgain(r row, rec []byte) {
+	if s.out.lockFor(len(rec), true) != nil {
+		return
+	}
+	defer s.out.mu.Unlock()
+	if e, err := s.index.get(r.key); err == nil && e.location == r.location {
+		s.reportDamage(s.shelf.get(r.pack).path, int64(r.offset))
+		e.location, e.damaged = s.out.add(rec), false
+		s.index.set(r.key, e)
+	}
 }
 
 // frameOf returns the frame in a record, if it holds one.

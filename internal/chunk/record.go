@@ -67,31 +67,32 @@ func intact(rec []byte, salt uint32, offset int64) bool {
 	return len(rec) >= headerSize && recordSize(rec, salt, offset) == len(rec) && syndrome(rec) == 0
 }
 
-// offByOneBit returns the size of the record that b would start with if one bit
-// were flipped, or 0. That is the work of decay, not of a write that was cut short.
-func offByOneBit(b []byte, salt uint32, offset int64) int {
+// mendOneBit returns a copy of the record that b would start with if one bit were
+// flipped, or nil. That is the work of decay, not of a write that was cut short.
+func mendOneBit(b []byte, salt uint32, offset int64) []byte {
 	if len(b) < headerSize {
-		return 0
+		return nil
 	}
+	b = slices.Clone(b)
 	if recordSize(b, salt, offset) == len(b) {
 		// A CRC is linear: a flip i bits from the end changes it by x^i, modulo its polynomial.
 		want, s := syndrome(b), uint32(1)
-		for range 8 * (len(b) - headerSize) {
+		for i := range 8 * (len(b) - headerSize) {
 			if s = s>>1 ^ -(s&1)&crc32.Castagnoli; s == want {
-				return len(b)
+				b[len(b)-1-i/8] ^= 0x80 >> (i % 8)
+				return b
 			}
 		}
-		return 0
+		return nil
 	}
-	b = slices.Clone(b)
 	for bit := range 8 * headerSize {
 		b[bit/8] ^= 1 << (bit % 8)
 		if n := recordSize(b, salt, offset); n > 0 && n <= len(b) && syndrome(b[:n]) == 0 {
-			return n
+			return b[:n]
 		}
 		b[bit/8] ^= 1 << (bit % 8)
 	}
-	return 0
+	return nil
 }
 
 // A scanner reads a stretch of a file as records, and as holes where it finds no intact record.
@@ -102,6 +103,7 @@ type scanner struct {
 
 	offset, size int64  // of the current record or hole
 	rec          []byte // nil for a hole; valid until the next step
+	mended       []byte // what a hole held, if decayed has found out
 	err          error
 
 	buf   []byte
@@ -117,7 +119,7 @@ func (sc *scanner) payload() []byte { return sc.rec[headerSize:] }
 
 // next steps to the next record or hole. After it returns false, see err.
 func (sc *scanner) next() bool {
-	sc.offset, sc.size, sc.rec = sc.offset+sc.size, 0, nil
+	sc.offset, sc.size, sc.rec, sc.mended = sc.offset+sc.size, 0, nil, nil
 	if sc.offset >= sc.end || sc.err != nil {
 		return false
 	}
@@ -137,11 +139,21 @@ func (sc *scanner) next() bool {
 // decayed reports whether the current hole starts with a record that is off by
 // one bit and, if so, narrows the hole to that record.
 func (sc *scanner) decayed() bool {
-	n := offByOneBit(sc.peek(sc.offset, min(sc.size, headerSize+maxPayload)), sc.salt, sc.offset)
-	if n > 0 {
-		sc.size = int64(n)
+	if sc.mended = mendOneBit(sc.peek(sc.offset, min(sc.size, headerSize+maxPayload)), sc.salt, sc.offset); sc.mended != nil {
+		sc.size = int64(len(sc.mended))
 	}
-	return n > 0
+	return sc.mended != nil
+}
+
+// takeMended makes the current hole a record, if it was a chunk's and is mended. Its hash will tell
+// whether that was done right. Nothing would tell of metadata, which has a second copy instead.
+func (sc *scanner) takeMended() bool {
+	if sc.mended != nil {
+		if _, ok := frameOf(sc.mended); ok {
+			sc.rec = sc.mended
+		}
+	}
+	return sc.rec != nil
 }
 
 func (sc *scanner) sizeAt(offset int64) int64 {

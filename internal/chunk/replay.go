@@ -21,8 +21,11 @@ func (r *replay) run() error {
 	for sv.next() && !sv.torn {
 		if sv.rec == nil {
 			r.store.reportDamage(r.pack.path, sv.offset)
-			holes = append(holes, sv.offset)
-		} else if err := r.record(sv.scanner); err != nil {
+			if holes = append(holes, sv.offset); !sv.takeMended() {
+				continue
+			}
+		}
+		if err := r.record(sv.scanner); err != nil {
 			return fmt.Errorf("the record at offset %d: %w", sv.offset, err)
 		}
 	}

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"context"
+	"fmt"
 	"math"
 )
 
@@ -23,6 +24,9 @@ func (s *Store) Scrub(ctx context.Context, damaged func(Hash)) error {
 func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged func(Hash)) (next []byte, err error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
+	if len(from) == 0 {
+		s.wrong.Clear()
+	}
 	rows := make([]row, min(len(from), 1))
 	if len(from) > 0 {
 		copy(rows[0].key[:], from)
@@ -121,4 +125,30 @@ func lacksCopies(p *pack) (bool, error) {
 		}
 	}
 	return false, sv.err
+}
+
+// CheckCodecs fails if a frame is as it was written, but in a codec that this build doesn't have. It writes nothing.
+func (s *Store) CheckCodecs() error {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	var data []byte
+	for _, p := range s.shelf.all() {
+		sc := p.scan(0, p.size.Load())
+		for sc.next() {
+			if sc.rec == nil || sc.kind() != kindWhole {
+				continue
+			}
+			// The first three codecs have always meant the same.
+			if f, ok := frameOf(sc.rec); ok && len(f.Body) > 0 && f.Body[0] > codecDelta {
+				var err error
+				if data, err = decodeWhole(data, f.Body); err != nil || Sum(data) != f.Hash {
+					return fmt.Errorf("%s has chunks in an unknown codec", p.path)
+				}
+			}
+		}
+		if sc.err != nil {
+			return fmt.Errorf("reading %s: %w", p.path, sc.err)
+		}
+	}
+	return nil
 }

@@ -52,7 +52,8 @@ type Store struct {
 	gate     sync.RWMutex
 	closed   bool
 	rebuilds int
-	pinned   map[key]bool // during Collect, the bases that new puts rely on; written under out.mu
+	pinned   map[key]bool      // during Collect, the bases that new puts rely on; written under out.mu
+	before   map[string][]byte // the values that each Save under way has replaced; guarded by out.mu
 
 	shelf *shelf
 	out   *appender // its mu also orders changes to the index as their records are ordered
@@ -63,7 +64,9 @@ type Store struct {
 	savedAt  int64         // and its offset
 	mustSave atomic.Bool   // the index knows something that a replay would not find
 
-	chunksRead, chunksWritten, bytesRead, damaged, metaLost atomic.Int64
+	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
+
+	wrong sync.Map // the locations of chunks that revive has read in vain
 }
 
 // Stats describes a Store. All but Bytes count from Open.
@@ -91,7 +94,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if o.Log == nil {
 		o.Log = slog.Default()
 	}
-	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now()}
+	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now(), before: map[string][]byte{}}
 	if err := s.disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, writeError(dir, err)
 	}

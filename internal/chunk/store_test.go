@@ -121,7 +121,7 @@ func TestDamageWithinAChain(t *testing.T) {
 		}
 		check(t, s.Sync())
 		e, _ := s.index.get(keyOf(versions[bad].Hash))
-		alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[e.offset+e.size-1] ^= 1 })
+		alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[e.offset+e.size-1] ^= 3 })
 		if _, err := GetOne(t.Context(), s, versions[maxDeltas].Hash); !errors.As(err, new(*MissingError)) {
 			t.Fatalf("with version %d damaged, the last gives %v", bad, err)
 		}
@@ -169,7 +169,7 @@ func TestDeltasNeverFormALoop(t *testing.T) {
 	b := edited(r, a)
 	check(t, errors.Join(s.Put(a, Chunk{}), s.Put(b, a), s.Sync()))
 	like := mustGet(t, s, b)
-	alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[100] ^= 1 })
+	alter(t, disk, s.shelf.get(1).path, func(data []byte) { data[100] ^= 3 })
 	if _, err := GetOne(t.Context(), s, a.Hash); err == nil || s.Has(b.Hash) {
 		t.Fatal("the damage went unnoticed")
 	}

@@ -26,8 +26,8 @@ func (sv *survey) next() bool {
 	}
 	if sv.rec != nil {
 		sv.noteMark(sv.scanner)
-	} else if !sv.torn && !sv.confirmed() {
-		sv.torn = !sv.decayed()
+	} else if decayed := sv.decayed(); !sv.torn && !sv.confirmed() {
+		sv.torn = !decayed
 	}
 	return sv.err == nil
 }

@@ -44,6 +44,21 @@ func (s *Store) PutFrame(f Frame) error {
 	return err
 }
 
+// PutInReserve is Put for the few small chunks without which a peer could neither
+// make room on a full disk nor hand over its commits. Like metadata, they may use the reserve.
+func (s *Store) PutInReserve(c Chunk) error {
+	f := Raw(c)
+	if err := f.check(); err != nil {
+		return err
+	}
+	return s.shared(func() error {
+		if held, err := s.renew(keyOf(c.Hash)); held || err != nil {
+			return err
+		}
+		return s.appendUsing(f, nil, true)
+	})
+}
+
 // Renew is Has, but saves the chunk from Collect as a Put would.
 func (s *Store) Renew(h Hash) (held bool, err error) {
 	err = s.shared(func() (err error) {
@@ -135,7 +150,9 @@ func (s *Store) storeWhole(f Frame, bases []row) error {
 	return fmt.Errorf("the delta for chunk %s does not match its hash", f.Hash.Short())
 }
 
-func (s *Store) append(f Frame, bases []row) error {
+func (s *Store) append(f Frame, bases []row) error { return s.appendUsing(f, bases, false) }
+
+func (s *Store) appendUsing(f Frame, bases []row, reserve bool) error {
 	buf := borrow()
 	defer buf.release()
 	if f.Base.IsZero() {
@@ -145,7 +162,7 @@ func (s *Store) append(f Frame, bases []row) error {
 	}
 	e := entry{putAt: s.now(), base: keyOf(f.Base)}
 	s.syncEarly()
-	if err := s.out.lockFor(len(buf.b), false); err != nil {
+	if err := s.out.lockFor(len(buf.b), reserve); err != nil {
 		return err
 	}
 	defer s.out.mu.Unlock()

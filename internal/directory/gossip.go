@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
-	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -223,8 +223,8 @@ func (d *Directory) serveShare(ctx context.Context, from member.Member, q share)
 		}
 		return nil
 	}
-	if err := atlas.CheckTagName(q.Name, true); err != nil && !q.Root.IsZero() {
-		return e, err
+	if !utf8.ValidString(q.Name) && !q.Root.IsZero() {
+		return e, op.BadInput("%q can't be a tag, as it is not UTF-8", q.Name)
 	}
 	if err := d.load(); err != nil { // the entry that can't be read may be this tag's
 		return e, err

@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -51,8 +52,29 @@ func readFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	n := len(b) - len(chunk.Hash{})
-	if n < 0 || chunk.Sum(b[:n]) != chunk.Hash(b[n:]) {
+	if n < 0 || !checkOrMend(b[:n], b[n:]) {
 		return nil, fmt.Errorf("%s is damaged: restore it from a backup, or join again in a new folder", path)
 	}
 	return b[:n:n], nil
+}
+
+// maxMended bounds the files in which a flipped bit is looked for, as the time grows with the square of the size.
+const maxMended = 16 << 10
+
+// checkOrMend reports whether data has this hash, once a flipped bit in either is flipped back.
+func checkOrMend(data, hash []byte) bool {
+	sum, differing := chunk.Sum(data), 0
+	for i := range sum {
+		differing += bits.OnesCount8(sum[i] ^ hash[i])
+	}
+	if differing <= 1 || len(data) > maxMended {
+		return differing <= 1
+	}
+	for bit := range 8 * len(data) {
+		if data[bit/8] ^= 1 << (bit % 8); chunk.Sum(data) == chunk.Hash(hash) {
+			return true
+		}
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+	return false
 }

@@ -123,8 +123,11 @@ func (i *Identity) Save(dir string) error {
 		return op.BadInput("%s already belongs to an atlas: use another folder", dir)
 	}
 	// The identity goes last: a folder that has one is complete.
-	if i.HoldsAtlasKey() {
-		if err := writeFile(filepath.Join(dir, atlasKeyFile), i.atlasKey.Seed()); err != nil {
+	if path := filepath.Join(dir, atlasKeyFile); i.HoldsAtlasKey() {
+		if old, err := readFile(path); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, i.atlasKey.Seed()) {
+			return op.BadInput("%s is the key of another atlas: use another folder", path)
+		}
+		if err := writeFile(path, i.atlasKey.Seed()); err != nil {
 			return err
 		}
 	}

@@ -63,6 +63,22 @@ func TestAtlasKeyCanBeTakenOffline(t *testing.T) {
 	}
 }
 
+func TestAFlippedBitInAnIdentityIsMended(t *testing.T) {
+	dir := t.TempDir()
+	want, path := must(Create(dir, 4)), filepath.Join(dir, identityFile)
+	intact := must(os.ReadFile(path))
+	for at := 0; at < len(intact); at += 9 {
+		damaged := bytes.Clone(intact)
+		damaged[at] ^= 1 << (at % 8)
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Load(dir); err != nil || got.ID() != want.ID() {
+			t.Fatalf("with a flip in byte %d: %v", at, err)
+		}
+	}
+}
+
 func TestEveryByteOfACredentialAndATokenIsProtected(t *testing.T) {
 	founder := found(t)
 	reader := invited(founder, Reader)

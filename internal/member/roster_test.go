@@ -160,7 +160,7 @@ func TestBookIsDurableAndTellsOfChanges(t *testing.T) {
 	}
 	path := filepath.Join(dir, rosterFile)
 	damaged := must(os.ReadFile(path))
-	damaged[len(damaged)/2]++
+	damaged[len(damaged)/2] ^= 3 // one bit would be mended
 	if err := os.WriteFile(path, damaged, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,8 @@ package sheet
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -24,6 +26,8 @@ const (
 	maxBuffer = 32 << 20
 	// tinyBuffer is the size below which a file costs more than it frees.
 	tinyBuffer = 16 << 10
+	// filePrefix and a random number name a scratch file.
+	filePrefix = "sheet-"
 )
 
 // A Space is a memory budget and a scratch folder that sets share.
@@ -45,10 +49,16 @@ type Space struct {
 }
 
 // NewSpace returns a Space that keeps about memory bytes of rows in memory and
-// the rest in dir. It owns dir, and removes whatever is there.
+// the rest in dir. It removes the scratch files that an earlier Space left there, and no others.
 func NewSpace(dir string, memory int64) *Space {
 	// Leftovers that can't be removed waste disk but are never read.
-	_ = os.RemoveAll(dir)
+	files, _ := os.ReadDir(dir)
+	for _, f := range files {
+		if number, ok := strings.CutPrefix(f.Name(), filePrefix); ok && number != "" && strings.Trim(number, "0123456789") == "" {
+			_ = os.Remove(filepath.Join(dir, f.Name()))
+		}
+	}
+	_ = os.Remove(dir) // if it is empty
 	return &Space{dir: dir, memory: memory}
 }
 
@@ -82,7 +92,7 @@ func (sp *Space) createFile() (*os.File, error) {
 	if err := os.MkdirAll(sp.dir, 0o700); err != nil {
 		return nil, fmt.Errorf("making the scratch folder: %w", err)
 	}
-	f, err := os.CreateTemp(sp.dir, "sheet-")
+	f, err := os.CreateTemp(sp.dir, filePrefix)
 	if err != nil {
 		return nil, fmt.Errorf("making a scratch file: %w", err)
 	}

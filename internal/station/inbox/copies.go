@@ -69,7 +69,7 @@ func (ib *Inbox) CopyLoop(ctx context.Context) {
 		}
 		last = time.Now()
 		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
-		if err != nil {
+		if history.SkipUnreadable(err) != nil {
 			continue // Loop says so
 		}
 		now := map[chunk.Hash]bool{}

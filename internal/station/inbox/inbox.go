@@ -202,6 +202,8 @@ func (ib *Inbox) Loop(ctx context.Context) {
 		runs, err := ib.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)))
 		if err != nil {
 			ib.log.Warn("can't read the inbox", "error", err)
+		}
+		if history.SkipUnreadable(err) != nil {
 			continue
 		}
 		groups := ib.notInHand(ctx, ib.overdue(time.Now(), runs, ib.leaveFor))

@@ -1,0 +1,16 @@
+# A save that failed was only half taken back
+
+Covers `failed-import-then-retry-imports-nothing` and `failed-sync-stops-offline-reads`.
+
+**How it showed.** An import failed at its last write, and the next try called every row unchanged. A sync that failed there left the kept area unreadable at sea.
+
+**Cause.** A batch is visible before its fsync. When that failed, only the head was restored, and not the import log, the pins or whatever else was in the batch.
+A failed `keep`, `release` or `tag` restored nothing. The undoing could itself fail on the same disk.
+
+**Fix.** `Store.Save` remembers each key's old value, and restores them all in memory, which can't fail. It then tries once more to sync that.
+Notes that only say what the store holds, such as the list of runs, stay: they are true, and other calls may have seen them.
+What a full disk took of a write is overwritten. If the disk takes no write at all until the process ends, the batch may come back, but only whole.
+
+**Test.** `TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated` in `internal/atlas` fails each read, write and fsync of six commands, once and for good, and repeats the command without a restart.
+
+**Cost.** One lookup for each key that is saved.

@@ -1,0 +1,14 @@
+# An early folder was upgraded, and then no build could read it
+
+Covers `upgrade-spoils-an-older-folder`.
+
+**How it showed.** A folder of `568afe5` was marked as upgraded, its leaves were called damaged, and its own build then refused it.
+
+**Cause.** Every folder without a version line was taken for one of `f704318`. Before that, codec 3 meant another packing of leaves.
+
+**Fix.** Before such a folder is marked, each frame in codec 3 is decoded and hashed, and the head and the list of runs are read.
+If any fails, the folder is refused, and stays as it was.
+
+**Test.** `TestAFolderWithAnUnknownCodecIsNotUpgraded`.
+
+**Cost.** The one upgrade of a folder of version 0 reads all its packs.
