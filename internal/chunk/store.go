@@ -126,6 +126,9 @@ func (s *Store) Close() error {
 	s.maintenance.Lock() // Collect and Scrub stop at their next step
 	defer s.maintenance.Unlock()
 	err := s.out.sync()
+	for tries := 1; err != nil && tries < 3; tries++ { // it is the last chance for the undoing of a Save
+		err = s.out.sync()
+	}
 	end := s.out.end()
 	if err == nil && (s.mustSave.Load() || end.pack > max(s.savedIn.Load(), 1) || end.offset-s.savedAt > s.limits.replay) {
 		if err := s.checkpoint(); err != nil {
