@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidewater/internal/atlas"
 )
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
-	holdings := p.db.Holdings()
+	holdings, stranded := p.db.Stranded(ctx)
 	head, err := p.db.Name(ctx, holdings.Head)
 	if err != nil {
 		return Status{}, err
@@ -65,6 +67,9 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		if _, listed := roster.Station(id); !listed && id != p.self.ID() {
 			st.Boats[id.String()] = v
 		}
+	}
+	if stranded {
+		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
 	}
 	if st.Waiting = append(st.Waiting, p.troubles()...); station == nil {
 		return st, nil

@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,7 +73,13 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	if o.Recompute {
 		return p.recompute(ctx)
 	}
-	return p.sync(ctx, o, false)
+	result, err := p.sync(ctx, o, false)
+	if err == nil {
+		result.Lost = p.lost()
+	} else if _, stranded := p.db.Stranded(p.ctx); stranded {
+		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
+	}
+	return result, err
 }
 
 func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {

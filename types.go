@@ -291,6 +291,7 @@ type SyncResult struct {
 	Conflicts     int64    `json:"conflicts"`              // handed-over records that are now in conflict
 	ConflictIDs   []string `json:"conflict_ids,omitempty"` // the first hundred
 	LateTags      []string `json:"late_tags,omitempty"`    // whose roots the stations had collected before they heard of them
+	Lost          []string `json:"lost,omitempty"`         // what this peer's disk has lost for good, as Status says it
 	// PrefetchError says why the data of SyncOptions.Filter is not all aboard. The query will fetch the rest.
 	PrefetchError string `json:"prefetch_error,omitempty"`
 }
@@ -350,6 +351,7 @@ type CollectResult struct {
 
 // RepairResult describes a repair.
 type RepairResult struct {
-	Damaged int64 `json:"damaged"` // chunks found damaged
-	Whole   bool  `json:"whole"`   // the peer now holds all that it should
+	Damaged int64    `json:"damaged"`        // chunks found damaged
+	Whole   bool     `json:"whole"`          // the peer now holds all that it should
+	Lost    []string `json:"lost,omitempty"` // what its disk has lost for good, as Status says it
 }

@@ -87,8 +87,14 @@ func (p *Peer) troubles() []string {
 	for _, name := range p.lateTags() {
 		lines = append(lines, lateTagError(name).Error())
 	}
-	if p.store.Stats().MetaLost > 0 {
-		lines = append(lines, "this disk has lost notes, and was treated as an old one; check it, and check tags and kept queries")
+	return append(lines, p.lost()...)
+}
+
+// lost says what the disk has lost for good, until someone has dealt with that.
+func (p *Peer) lost() []string {
+	lines := p.store.Lost()
+	if len(lines) > 0 {
+		lines = append(lines, fmt.Sprintf("check the disk, write again what was lost, and then delete %s to end this warning", p.store.LossFile()))
 	}
 	return lines
 }
@@ -163,7 +169,8 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 		return result, err
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
-	if p.isStation() {
+	err = p.db.Salvage(ctx)
+	if result.Lost = p.lost(); err == nil && p.isStation() {
 		err = p.withStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}
 	if err == nil {

@@ -14,7 +14,12 @@ func (a *app) repairCommand() *cobra.Command {
 		Use:   "repair",
 		Short: "Find damage on disk, and fetch what is missing",
 		Long: `Repair checks every stored chunk, and fetches whatever this peer should hold and
-lacks. It exits 3 if something is still missing afterwards.`,
+lacks. It exits 3 if something is still missing afterwards.
+
+A pending commit that is damaged beyond mending, and that no peer in reach has,
+is given up, so that the others can be read and handed over. This peer's later
+commits keep their edits, but get new roots. Status and sync then say what was
+lost, until you delete the file that they name.`,
 		Example: "  tidewater repair",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -22,6 +27,7 @@ lacks. It exits 3 if something is still missing afterwards.`,
 			if err != nil {
 				return err
 			}
+			a.noteLost(r.Lost)
 			if err := a.reportLine(r, "Found %s.", count(r.Damaged, "damaged chunk")); err != nil {
 				return err
 			}
@@ -31,5 +37,11 @@ lacks. It exits 3 if something is still missing afterwards.`,
 			a.hint("This peer holds all that it should.")
 			return nil
 		},
+	}
+}
+
+func (a *app) noteLost(lines []string) {
+	for _, line := range lines {
+		a.note("Warning: %s.", printable(line))
 	}
 }

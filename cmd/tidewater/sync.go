@@ -52,6 +52,7 @@ to hand over, it syncs as usual.
 			if err != nil {
 				return err
 			}
+			a.noteLost(result.Lost)
 			if result.PrefetchError != "" {
 				a.note("The sync is done, but the query's data is not all aboard, so the query will need a link: %s", printable(result.PrefetchError))
 			}

@@ -728,6 +728,7 @@ components:
         conflicts: {type: integer, description: Handed-over records that are now in conflict.}
         conflict_ids: *strings
         late_tags: *strings
+        lost: *strings
         prefetch_error: {type: string, description: Why the filter's data is not all aboard. The sync succeeded all the same.}
     Status:
       type: object

@@ -78,18 +78,28 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	}
 	db.journal = journal
 	var open *openRun
-	for i, b := range entries {
+	for ; len(entries) > 0; entries = entries[1:] {
 		var entry journalEntry
-		if err = history.Unmarshal(b, &entry); err == nil {
-			open, err = open.with(entry)
+		if history.Unmarshal(entries[0], &entry) != nil {
+			break
 		}
+		next, err := open.with(entry)
 		if err != nil {
-			return fmt.Errorf("entry %d of the commit journal: %w", i+1, err)
+			break
 		}
+		open = next
 	}
-	if open == nil {
-		return nil
+	if open != nil {
+		err = db.reopenRun(ctx, open)
 	}
+	if err == nil && len(entries) > 0 {
+		err = db.salvageJournal(entries)
+	}
+	return err
+}
+
+// reopenRun makes the journal's run the open one again.
+func (db *DB) reopenRun(ctx context.Context, open *openRun) error {
 	tip := open.info.LastTip()
 	// Only the store is asked: a boat must open without a link.
 	head, err := history.Join(ctx, db.store, db.state.Head, open.version())
@@ -219,16 +229,8 @@ func (db *DB) sealInTurn(ctx context.Context) error {
 func (db *DB) seal() error {
 	defer db.Work()()
 	if db.open != nil {
-		run := db.open.run
-		if len(db.open.edits) > 0 {
-			block := chunk.New(editblock.Encode(db.open.edits))
-			if err := db.store.PutInReserve(block); err != nil {
-				return err
-			}
-			run.Blocks = []chunk.Hash{block.Hash}
-		}
 		var b chunk.Batch
-		if err := db.putRun(&b, &run, db.open.hashes); err != nil {
+		if err := db.putOpen(&b, db.open); err != nil {
 			return err
 		}
 		if err := db.save(&b, db.state); err != nil {
@@ -239,6 +241,19 @@ func (db *DB) seal() error {
 		db.mu.Unlock()
 	}
 	return db.journal.Reset()
+}
+
+// putOpen stores a journal's commits as a run, and shelves it as part of b.
+func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+	run := open.run
+	if len(open.edits) > 0 {
+		block := chunk.New(editblock.Encode(open.edits))
+		if err := db.store.PutInReserve(block); err != nil {
+			return err
+		}
+		run.Blocks = []chunk.Hash{block.Hash}
+	}
+	return db.putRun(b, &run, open.hashes)
 }
 
 func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {

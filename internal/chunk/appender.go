@@ -39,7 +39,8 @@ type appender struct {
 	added    uint64   // counts records, marks aside
 	durable  uint64   // how many of them an fsync has covered
 	headroom int      // bytes that may be added before the free space is checked again
-	broken   error    // set once accepted records are known to be lost
+	receipt  *receipt
+	broken   error // set once accepted records are known to be lost
 }
 
 // A tail is the state of the newest pack.
@@ -188,7 +189,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 			return err
 		}
 	}
-	added, size := a.added, a.pack.size.Load()
+	added, size, ordinal := a.added, a.pack.size.Load(), a.ordinal
 	err := syncFile(a.file)
 	if err == nil && a.synced == 0 {
 		err = syncNames(a.shelf.disk, a.shelf.dir, a.pack.id == 1)
@@ -197,6 +198,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 		return writeError(a.pack.path, err)
 	}
 	a.durable, a.synced, a.holes = added, size, 0
+	a.receipt.confirm(a.pack.id, ordinal)
 	if !a.torn {
 		a.buffer(appendRecord(nil, kindSynced, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(size)), a.ordinal)))
 		_ = a.flush() // nothing waits for the mark; it stays in the buffer if this fails

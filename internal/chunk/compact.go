@@ -92,6 +92,9 @@ func (s *Store) removePack(p *pack) error {
 		return err
 	}
 	err := s.exclusive(func() error {
+		if err := s.out.receipt.unlist(p.id); err != nil {
+			return err
+		}
 		p.close()
 		if err := s.disk.Remove(p.path); err != nil {
 			return err

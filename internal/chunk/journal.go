@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"strings"
 	"sync"
 
@@ -18,40 +16,41 @@ import (
 
 // A Journal is a small list of entries in a file of its own, so that making one
 // durable does not wait for the store's bulk writes. It is safe for concurrent use.
+//
+// A second file, the mirror, has the same bytes, so that a lost sector costs no entry.
+// An entry goes there once it is durable, and the kernel writes it in its own time.
 type Journal struct {
-	store *Store
-	path  string
+	store            *Store
+	path, mirrorPath string
 
 	mu     sync.Mutex
 	file   vfs.File // nil until the file is known to hold exactly the entries
+	mirror vfs.File // likewise
 	size   int64    // of the part of the file that counts
+	failed bool     // the file may hold an entry whose Append failed
 	count  uint64
 	rooted bool // the folders above are known to be durable
 	closed bool
 }
 
-// Journal opens the journal with this name, and returns its intact entries,
-// oldest first. A name must be open only once at a time.
+// Journal opens the journal with this name, and returns its entries, oldest first.
+// One that is lost is nil. A name must be open only once at a time.
 func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 	if name == "" || strings.ContainsAny(name, `/\:`) {
 		return nil, nil, fmt.Errorf("%q can't name a journal", name)
 	}
-	j := &Journal{store: s, path: s.disk.PathJoin(s.dir, name+".journal")}
-	data, err := j.read()
+	j := &Journal{store: s, path: s.disk.PathJoin(s.dir, name+".journal"), mirrorPath: s.disk.PathJoin(s.dir, name+".mirror")}
+	entries, size, err := j.read()
 	if err != nil {
-		return nil, nil, fmt.Errorf("reading %s: %w", j.path, err)
+		return nil, nil, err
 	}
-	entries, damage, lost := decodeJournal(data)
-	for _, offset := range damage {
-		s.reportDamage(j.path, offset)
-	}
-	if lost > 0 {
+	if lost := countLost(entries); lost > 0 {
 		s.reportLoss(j.path, lost)
 	}
-	j.size, j.count = int64(len(data)), uint64(len(entries))
+	j.count = uint64(len(entries))
 	// The last entry may never have been synced, and a copy may have decayed.
 	// On a full disk this can wait for the next Append.
-	if len(data) > 0 {
+	if size > 0 {
 		if err := j.replace(entries); err != nil && !errors.Is(err, ErrDiskFull) {
 			return nil, nil, err
 		}
@@ -59,22 +58,51 @@ func (s *Store) Journal(name string) (*Journal, [][]byte, error) {
 	return j, entries, nil
 }
 
-func (j *Journal) read() ([]byte, error) {
-	f, err := j.store.disk.Open(j.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// read returns the entries that either file has, and the size of the larger.
+func (j *Journal) read() (entries [][]byte, size int, err error) {
+	data, whole, err := readWhatIsThere(j.store.disk, j.path)
+	if err != nil {
+		return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
 	}
-	defer f.Close()
-	return io.ReadAll(f)
+	mirror, _, err := readWhatIsThere(j.store.disk, j.mirrorPath)
+	if err != nil {
+		return nil, 0, fmt.Errorf("reading %s: %w", j.mirrorPath, err)
+	}
+	entries, damage, _ := decodeJournal(data)
+	for _, offset := range damage {
+		j.store.reportDamage(j.path, offset)
+	}
+	mirrored, _, _ := decodeJournal(mirror)
+	for i, entry := range mirrored {
+		if i == len(entries) {
+			entries = append(entries, entry)
+		} else if entries[i] == nil {
+			entries[i] = entry
+		}
+	}
+	// Past the last entry there may be a torn Append, but not if the mirror reaches that far too.
+	if end := len(encodeJournal(entries)); countLost(entries) == 0 && end < len(data) && (!whole || end < len(mirror)) && !j.failed {
+		entries = append(entries, nil)
+	}
+	return entries, max(len(data), len(mirror)), nil
 }
 
-// decodeJournal returns the entries, the offsets of damaged records and the
-// number of entries without an intact copy. Holes in the last entry may be a
+func countLost(entries [][]byte) (n uint64) {
+	for _, entry := range entries {
+		if entry == nil {
+			n++
+		}
+	}
+	return n
+}
+
+// maxEntries is far more than any journal has.
+const maxEntries = 1 << 24
+
+// decodeJournal returns the entries, the offsets of damaged records and the number of
+// entries without an intact copy, which are nil. Holes in the last entry may be a
 // torn Append, so they count only if they look like decay.
 func decodeJournal(data []byte) (entries [][]byte, damage []int64, lost uint64) {
-	var last uint64
 	var holes []int64
 	decayed := 0
 	for sc := newScanner(bytes.NewReader(data), 0, 0, int64(len(data))); sc.next(); {
@@ -88,13 +116,24 @@ func decodeJournal(data []byte) (entries [][]byte, damage []int64, lost uint64) 
 		}
 		decayed = 0
 		r := wire.NewReader(sc.payload())
-		if ordinal := r.Uvarint(); ordinal > last {
+		if ordinal := r.Uvarint(); ordinal > uint64(len(entries)) && ordinal <= maxEntries {
 			damage, holes = append(damage, holes...), nil
-			entries = append(entries, append([]byte{}, r.Rest()...))
-			lost, last = lost+ordinal-last-1, ordinal
+			entries = append(entries, make([][]byte, int(ordinal)-len(entries))...)
+			entries[ordinal-1] = append([]byte{}, r.Rest()...)
 		}
 	}
-	return entries, damage, lost + uint64(decayed/2)
+	entries = append(entries, make([][]byte, decayed/2)...)
+	return entries, damage, countLost(entries)
+}
+
+// encodeJournal keeps the number of each entry, and so the gaps.
+func encodeJournal(entries [][]byte) (b []byte) {
+	for i, entry := range entries {
+		if entry != nil {
+			b = appendEntry(b, 0, uint64(i+1), entry)
+		}
+	}
+	return b
 }
 
 // appendEntry appends both copies of an entry to dst, which will be written at offset.
@@ -125,9 +164,11 @@ func (j *Journal) Append(entry []byte) error {
 	}
 	if err != nil {
 		j.closeFile()
+		j.failed = true
 		return writeError(j.path, err)
 	}
-	j.store.out.written.Add(int64(len(b)))
+	_, _ = j.mirror.WriteAt(b, j.size) // the entry is durable without it
+	j.store.out.written.Add(2 * int64(len(b)))
 	j.size, j.count = j.size+int64(len(b)), j.count+1
 	return nil
 }
@@ -139,15 +180,17 @@ func (j *Journal) ready() error {
 	} else if j.file != nil {
 		return nil
 	}
-	data, err := j.read()
+	entries, _, err := j.read()
 	if err != nil {
-		return fmt.Errorf("reading %s: %w", j.path, err)
+		return err
 	}
-	entries, _, _ := decodeJournal(data[:min(j.size, int64(len(data)))])
 	if n := uint64(len(entries)); n < j.count {
-		j.store.reportLoss(j.path, j.count-n)
+		entries = append(entries, make([][]byte, j.count-n)...)
 	}
-	return j.replace(entries)
+	if lost := countLost(entries[:j.count]); lost > 0 {
+		j.store.reportLoss(j.path, lost)
+	}
+	return j.replace(entries[:j.count])
 }
 
 // Reset removes all entries, durably.
@@ -162,26 +205,31 @@ func (j *Journal) Reset() error {
 
 // replace swaps the file, atomically, for one that holds exactly these entries.
 func (j *Journal) replace(entries [][]byte) error {
-	var b []byte
-	for i, entry := range entries {
-		b = appendEntry(b, 0, uint64(i+1), entry)
-	}
-	disk, temp := j.store.disk, j.path+".tmp"
+	disk, b := j.store.disk, encodeJournal(entries)
 	j.closeFile()
-	err := writeSynced(disk, temp, b)
-	if err == nil {
-		err = disk.Rename(temp, j.path)
+	// The mirror goes first, as it must never hold an entry from before a Reset that the journal has seen.
+	if old, whole, err := readWhatIsThere(disk, j.mirrorPath); err != nil || !whole || !bytes.Equal(old, b) {
+		if err := replaceFile(disk, j.mirrorPath, b); err != nil {
+			return err
+		}
+		if err := syncDir(disk, j.store.dir); err != nil {
+			return writeError(j.mirrorPath, err)
+		}
 	}
-	if err != nil {
-		_ = disk.Remove(temp) // to give its space back; the next try replaces it anyway
-		return writeError(j.path, err)
+	if err := replaceFile(disk, j.path, b); err != nil {
+		return err
 	}
 	j.store.out.written.Add(int64(len(b)))
 	j.size, j.count = int64(len(b)), uint64(len(entries))
+	mirror, err := disk.OpenReadWrite(j.mirrorPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return writeError(j.mirrorPath, err)
+	}
+	j.mirror = mirror
 	if err := syncNames(disk, j.store.dir, !j.rooted); err != nil {
 		return writeError(j.path, err)
 	}
-	j.rooted = true
+	j.rooted, j.failed = true, false
 	file, err := disk.OpenReadWrite(j.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		j.file = file
@@ -201,16 +249,21 @@ func writeSynced(disk vfs.FS, path string, b []byte) error {
 }
 
 func (j *Journal) closeFile() {
-	if j.file != nil {
-		_ = j.file.Close() // whatever matters was reported by an fsync
-		j.file = nil
+	for _, f := range []vfs.File{j.file, j.mirror} {
+		if f != nil {
+			_ = f.Close() // whatever matters was reported by an fsync
+		}
 	}
+	j.file, j.mirror = nil, nil
 }
 
 // Close releases the file.
 func (j *Journal) Close() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if j.failed {
+		_ = j.ready() // if it can be helped, that entry must not come back
+	}
 	j.closed = true
 	j.closeFile()
 	return nil

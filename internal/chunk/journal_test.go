@@ -42,8 +42,10 @@ func TestJournalSurvivesAnyFlippedBit(t *testing.T) {
 			t.Fatalf("after bit %d: %+v", bit, st)
 		}
 	}
-	alter(t, disk, j.path, func(data []byte) { clear(data[:len(appendEntry(nil, 0, 1, entries[0]))]) })
-	check(t, reopenJournal(t, s, entries[1]).Close())
+	for _, path := range []string{j.path, j.mirrorPath} {
+		alter(t, disk, path, func(data []byte) { clear(data[:len(appendEntry(nil, 0, 1, entries[0]))]) })
+	}
+	check(t, reopenJournal(t, s, nil, entries[1]).Close())
 	if s.Stats().MetaLost != 1 {
 		t.Errorf("the loss of an entry went unreported: %+v", s.Stats())
 	}

@@ -56,7 +56,7 @@ func (s *Store) Apply(b *Batch) error {
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}
-		return s.apply(b, func(changes []change) error {
+		return s.apply(b, false, func(changes []change) error {
 			for _, c := range changes {
 				delete(s.before, c.name) // a Save that fails must not undo this
 			}
@@ -65,7 +65,7 @@ func (s *Store) Apply(b *Batch) error {
 	})
 }
 
-// Save is Apply and Sync, but takes b's changes back if they can't be made durable.
+// Save is Apply and Sync, but takes b's changes back if they can't be made durable. It also outlives a lost sector.
 // A crash just then may still keep them, all or none. Two Saves of one key must not overlap.
 func (s *Store) Save(b *Batch) error {
 	var applied []change
@@ -73,7 +73,7 @@ func (s *Store) Save(b *Batch) error {
 		if err := s.checkpointIfDue(); err != nil {
 			return err
 		}
-		return s.apply(b, func(changes []change) (err error) {
+		return s.apply(b, true, func(changes []change) (err error) {
 			before := map[string][]byte{}
 			for _, c := range changes {
 				if before[c.name], err = s.index.meta(c.name); err != nil {
@@ -103,7 +103,7 @@ func (s *Store) endSave(applied []change, restore bool) {
 	var undo Batch
 	var restored []change
 	flush := func() {
-		s.addBatch(undo.body, restored)
+		s.addBatch(undo.body, restored, false)
 		undo, restored = Batch{}, nil
 	}
 	for _, c := range applied {
@@ -126,7 +126,7 @@ func (s *Store) endSave(applied []change, restore bool) {
 }
 
 // apply first passes the changes to prepare, if that is not nil, with out.mu held.
-func (s *Store) apply(b *Batch, prepare func([]change) error) error {
+func (s *Store) apply(b *Batch, apart bool, prepare func([]change) error) error {
 	if len(b.body) > MaxSize {
 		return fmt.Errorf("a batch of %d bytes is larger than the limit of %d; split it", len(b.body), MaxSize)
 	}
@@ -144,15 +144,20 @@ func (s *Store) apply(b *Batch, prepare func([]change) error) error {
 			return err
 		}
 	}
-	s.addBatch(b.body, changes)
+	s.addBatch(b.body, changes, apart)
 	return nil
 }
 
-// addBatch buffers a batch, and makes it visible. The caller holds out.mu.
-func (s *Store) addBatch(body []byte, changes []change) {
+// addBatch buffers a batch, and makes it visible. With apart, no sector has a part of both copies.
+// The caller holds out.mu.
+func (s *Store) addBatch(body []byte, changes []change, apart bool) {
 	s.out.ordinal++
 	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), body)
 	s.out.add(rec)
+	if apart { // up to the next sector
+		end := s.out.end().offset + headerSize
+		s.out.add(appendRecord(nil, kindGap, make([]byte, (sectorSize-end%sectorSize)%sectorSize)))
+	}
 	s.out.add(rec) // no other peer has a copy to mend it from
 	s.index.apply(changes)
 }
@@ -210,7 +215,7 @@ func (s *Store) restate(names map[string]bool, deletions bool) error {
 					b.Delete(rest[n])
 				}
 			}
-			return s.apply(&b, nil)
+			return s.apply(&b, false, nil)
 		})
 		if err != nil {
 			return err

@@ -23,6 +23,7 @@ const (
 	kindSynced                  // the offset that an fsync has covered, the last ordinal so far
 	kindTouch                   // the key of a held chunk that was put again
 	kindJournal                 // ordinal, entry; written twice
+	kindGap                     // zeros, which keep two copies in different sectors
 )
 
 func checksum(seed uint32, b []byte) uint32 {

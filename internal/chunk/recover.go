@@ -115,8 +115,11 @@ func (s *Store) recover() error {
 	if errors.Is(err, errIndex) {
 		r, err = s.rebuild(err, from)
 	}
-	if err != nil || r.pack == nil {
+	if err != nil {
 		return err
+	}
+	if s.checkReceipt(); r.pack == nil {
+		return nil
 	}
 	s.out.tail = r.tail
 	s.out.suspect = true
@@ -188,8 +191,13 @@ func (s *Store) replayFrom(from, reached position) (*replay, error) {
 		if p.id == reached.pack {
 			r.reach(reached.ordinal)
 		}
+		if confirmed := s.out.receipt.ordinals[p.id]; confirmed > 0 {
+			if r.reach(confirmed); r.lost {
+				s.out.receipt.ordinals[p.id] = 0 // it has been said
+			}
+		}
 	}
-	if reached.pack > s.shelf.newest.Load() && reached.ordinal > 0 {
+	if _, listed := s.out.receipt.ordinals[reached.pack]; !listed && reached.pack > s.shelf.newest.Load() && reached.ordinal > 0 {
 		s.reportLoss(s.dir, reached.ordinal)
 	}
 	return r, nil

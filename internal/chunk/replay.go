@@ -13,6 +13,7 @@ type replay struct {
 	store    *Store
 	now      int64
 	lastData int64 // the offset of the last record that is not a mark
+	lost     bool  // a batch has no intact copy
 }
 
 func (r *replay) run() error {
@@ -59,6 +60,7 @@ func (r *replay) record(sc *scanner) error {
 	case kindSynced:
 		_, ordinal := decodeMark(sc.payload())
 		r.reach(ordinal)
+	case kindGap:
 	case kindTouch:
 		var k key
 		in.Fill(k[:])
@@ -88,7 +90,7 @@ func (r *replay) batch(ordinal uint64, body []byte) error {
 func (r *replay) reach(ordinal uint64) {
 	if ordinal > r.ordinal {
 		r.store.reportLoss(r.pack.path, ordinal-r.ordinal)
-		r.ordinal = ordinal
+		r.ordinal, r.lost = ordinal, true
 	}
 }
 
@@ -99,6 +101,9 @@ func (s *Store) reportDamage(path string, offset int64) {
 
 func (s *Store) reportLoss(path string, n uint64) {
 	s.metaLost.Add(int64(n))
+	s.mustSave.Store(true) // so that the next replay starts after it
+	s.NoteLoss(fmt.Sprintf("this disk has lost notes (%d in %s): the peer may have gone back to an older state, "+
+		"without its latest commits, tags or kept queries", n, s.disk.PathBase(path)))
 	s.log.Error("metadata is LOST: no copy of it is intact, so this peer may have gone back to an older state; "+
 		"check the disk, and restore the folder from a backup or sync with other peers", "file", path, "records", n)
 }

@@ -66,7 +66,8 @@ type Store struct {
 
 	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
 
-	wrong sync.Map // the locations of chunks that revive has read in vain
+	losses losses
+	wrong  sync.Map // the locations of chunks that revive has read in vain
 }
 
 // Stats describes a Store. All but Bytes count from Open.
@@ -104,7 +105,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if s.shelf, err = openShelf(s.disk, dir); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	s.out = &appender{shelf: s.shelf, packSize: fitPackSize(s.disk, dir, l.packSize)}
+	s.out = &appender{shelf: s.shelf, packSize: fitPackSize(s.disk, dir, l.packSize), receipt: loadReceipt(s.disk, dir)}
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
@@ -142,6 +143,7 @@ func (s *Store) release() error {
 	s.index.lists.replace(nil, ErrClosed)
 	s.index.table.close()
 	s.out.closeFile()
+	s.out.receipt.close()
 	for _, p := range s.shelf.all() {
 		p.close()
 	}

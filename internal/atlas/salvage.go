@@ -1,0 +1,367 @@
+package atlas
+
+// A commit names those before it by their hashes. So when a disk loses a pending
+// commit, the intact ones after it can be neither read nor settled as they are.
+// This file commits their edits again, under a new writer, and says what was lost.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+)
+
+// salvageJournal seals the open run, and the intact ones of the entries that follow it, of which the first is lost.
+func (db *DB) salvageJournal(entries [][]byte) error {
+	var b chunk.Batch
+	next, parent := db.state, db.state.Head
+	if db.open != nil {
+		if err := db.putOpen(&b, db.open); err != nil {
+			return err
+		}
+		parent = db.open.version()
+	}
+	var rest *openRun
+	lost := 0
+	for _, data := range entries {
+		var entry journalEntry
+		err := history.Unmarshal(data, &entry)
+		if entry.Start = nil; rest == nil {
+			entry.Start = &history.Run{Author: db.cfg.Signer.PublicKey(), Nonce: history.NewNonce(db.cfg.Now()), First: 1, Parent: parent}
+		}
+		if with, withErr := rest.with(entry); err != nil || withErr != nil {
+			lost++
+		} else {
+			rest = with
+		}
+	}
+	if rest != nil {
+		if err := db.putOpen(&b, rest); err != nil {
+			return err
+		}
+		next.Head = next.Head.With(rest.info.LastTip())
+	}
+	next.Own = own{} // the lost commits' numbers must not be used again
+	db.store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); the %d intact ones after them were committed again, with new roots",
+		lost, db.today(), len(entries)-lost))
+	if err := db.save(&b, next); err != nil {
+		return err
+	}
+	db.open = nil
+	return db.journal.Reset()
+}
+
+func (db *DB) today() string { return db.cfg.Now().UTC().Format(time.DateOnly) }
+
+// A wreck sorts a head's pending commits by what damage has done to them.
+type wreck struct {
+	sound    map[record.Writer]history.Tip // each writer's last commit that has all its past
+	gaps     []history.Stretch             // commits that are not on the shelf
+	broken   []history.Part                // those that lack a chunk
+	stranded []history.Part                // intact ones that build on either
+	carried  []history.Tip                 // the carried tips, as far as they are intact
+	unsound  []history.Part                // the carried runs that lack a chunk
+}
+
+func (w *wreck) isEmpty() bool { return len(w.gaps)+len(w.broken)+len(w.unsound) == 0 }
+
+// head returns what is sound of v.
+func (w *wreck) head(v history.Version) history.Version {
+	var tips []history.Tip
+	for _, t := range v.Tips {
+		if sound, known := w.sound[t.Writer]; known && sound.Seq < t.Seq {
+			t = sound
+		}
+		if t.Seq > 0 {
+			tips = append(tips, t)
+		}
+	}
+	return history.Version{Bases: v.Bases, Tips: tips}
+}
+
+// lacksChunks reports whether a run is known to be incomplete. It reads no block.
+func (db *DB) lacksChunks(ctx context.Context, p history.Part) (bool, error) {
+	if p.Hash.IsZero() {
+		return false, nil // it is in the journal
+	}
+	c, err := chunk.GetOne(ctx, db.store, p.Hash)
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	run, err := history.ParseRun(c)
+	return err == nil && slices.ContainsFunc(run.Blocks, func(h chunk.Hash) bool { return !db.store.Has(h) }), err
+}
+
+// inspect asks only the store.
+func (db *DB) inspect(ctx context.Context, s state, open *openRun) (*wreck, error) {
+	w := &wreck{sound: map[record.Writer]history.Tip{}}
+	if len(s.Head.Tips)+len(s.Carried) == 0 {
+		return w, nil
+	}
+	bases, err := history.MaximalRoots(ctx, db.store, s.Head.Bases)
+	if err != nil {
+		return nil, err
+	}
+	for _, tip := range s.Head.Tips {
+		held := history.Tip{Writer: tip.Writer}
+		for _, base := range bases {
+			if t, err := base.Tip(ctx, db.store, tip.Writer); err != nil {
+				return nil, err
+			} else if t.Seq > held.Seq {
+				held = t
+			}
+		}
+		w.sound[tip.Writer] = held
+		runs, err := db.runsWith(tip.Writer, held.Seq+1, open)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range w.partsAroundGaps(runs, held.Seq, tip) {
+			if lacks, err := db.lacksChunks(ctx, p); err != nil {
+				return nil, err
+			} else if lacks {
+				w.broken = append(w.broken, p)
+			} else {
+				w.stranded = append(w.stranded, p)
+			}
+		}
+	}
+	ledger := history.NewLedger(ctx, db.store, bases[0])
+	for _, tip := range s.Carried {
+		parts, err := db.carriedParts(ctx, ledger, tip, open)
+		if err != nil {
+			return nil, err
+		}
+		for i, p := range slices.Backward(parts) {
+			if lacks, err := db.lacksChunks(ctx, p); err != nil {
+				return nil, err
+			} else if lacks {
+				if w.unsound, tip = append(w.unsound, p), (history.Tip{}); i > 0 {
+					tip = parts[i-1].EndTip()
+				}
+			}
+		}
+		if tip.Seq > 0 {
+			w.carried = append(w.carried, tip)
+		}
+	}
+	if w.isEmpty() {
+		return &wreck{}, nil
+	}
+	isSound := func(t history.Tip) bool { sound, pending := w.sound[t.Writer]; return !pending || t.Seq <= sound.Seq }
+	for before := -1; before != len(w.stranded); {
+		before = len(w.stranded)
+		w.stranded = slices.DeleteFunc(w.stranded, func(p history.Part) bool {
+			if p.From != w.sound[p.Writer].Seq+1 || slices.ContainsFunc(p.Parent.Tips, func(t history.Tip) bool { return !isSound(t) }) {
+				return false
+			}
+			w.sound[p.Writer] = p.EndTip()
+			return true
+		})
+	}
+	return w, nil
+}
+
+// partsAroundGaps returns, in order, what the runs have of a writer's commits after number held and up to tip.
+func (w *wreck) partsAroundGaps(runs []history.Info, held uint64, tip history.Tip) (parts []history.Part) {
+	for tip.Seq > held {
+		if tail := history.Tail(runs, held, tip); len(tail) > 0 {
+			parts, tip = append(tail, parts...), tail[0].PrevTip()
+			continue
+		}
+		before := history.Tip{Writer: tip.Writer, Seq: held}
+		for _, r := range runs {
+			if r.Writer == tip.Writer && r.Last < tip.Seq && r.Last > before.Seq {
+				before = r.LastTip()
+			}
+		}
+		w.gaps, tip = append(w.gaps, history.StretchTo(before.Seq, tip)), before
+	}
+	return parts
+}
+
+// ErrStranded says what to do about pending commits that the disk has lost.
+var ErrStranded = errors.New("some commits aboard are damaged or lost, and hold up the others: run repair, which fetches them or else gives them up")
+
+// Stranded reports whether damage is known to hold up the commits aboard, and returns the holdings that can still be described.
+func (db *DB) Stranded(ctx context.Context) (h Holdings, stranded bool) {
+	s, open := db.snapshot()
+	h = Holdings{Head: s.Head, Carried: s.Carried}
+	w, err := db.inspect(ctx, s, open)
+	if now, nowOpen := db.snapshot(); err != nil || w.isEmpty() || !now.Head.Equal(s.Head) || nowOpen != open {
+		return h, false // or it has looked at runs that have settled meanwhile
+	}
+	if len(w.gaps) > 0 {
+		h.Head = w.head(h.Head)
+	}
+	return h, true
+}
+
+// salvagePatience is how long other peers have to supply a lost commit.
+const salvagePatience = 20 * time.Second
+
+// Salvage fetches the commits aboard that the store is known to have lost. It gives up those that no
+// peer in reach has, and commits this peer's later ones again without them. The store's Lost says so.
+func (db *DB) Salvage(ctx context.Context) error {
+	defer db.Work()()
+	s, open := db.snapshot()
+	w, err := db.inspect(ctx, s, open)
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		return nil // it is a base that must be fetched first
+	} else if err != nil || w.isEmpty() {
+		return err
+	}
+	db.fetchLost(op.WithTimeout(ctx, op.AtMost(ctx, salvagePatience)/2), w)
+
+	ctx, unlock, err := db.takeBothTurns(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := db.seal(); err != nil {
+		return err
+	}
+	if w, err = db.inspect(ctx, db.state, nil); err != nil || w.isEmpty() {
+		return err
+	}
+	var b chunk.Batch
+	next := db.state
+	next.Head, next.Carried, next.Own = w.head(next.Head), w.carried, own{}
+	again, err := db.commitAgain(ctx, &b, w)
+	if err != nil {
+		return err
+	}
+	if next.Head, err = history.Join(ctx, db.store, next.Head.With(again...)); err != nil {
+		return err
+	}
+	lost, mayBeImports := slices.Clone(w.gaps), map[record.Writer]bool{}
+	for _, gap := range w.gaps {
+		mayBeImports[gap.Writer] = true
+	}
+	for _, p := range slices.Concat(w.broken, w.unsound) {
+		lost = append(lost, history.StretchTo(p.From-1, p.EndTip()))
+		mayBeImports[p.Writer] = mayBeImports[p.Writer] || p.First == p.Last
+	}
+	for _, p := range slices.Concat(w.broken, w.unsound, w.stranded) {
+		db.shelf.Remove(&b, p.Info)
+	}
+	if err := db.forgetImportsOf(ctx, &b, mayBeImports); err != nil {
+		return err
+	}
+	for _, l := range lost {
+		db.store.NoteLoss(fmt.Sprintf("this disk has lost commits %d to %d of writer %s, the last with root %s (given up %s): "+
+			"unless another peer has them, their edits must be made again; later commits have new roots", l.From, l.To, l.Writer, l.End.Short(), db.today()))
+	}
+	return db.save(&b, next)
+}
+
+// fetchLost gets what it can. Whatever it can't is still lost afterwards.
+func (db *DB) fetchLost(ctx context.Context, w *wreck) {
+	if db.reader.Alone() {
+		return
+	}
+	var wg sync.WaitGroup
+	for _, p := range slices.Concat(w.broken, w.unsound) {
+		wg.Go(func() { _ = db.secureRun(ctx, p.Info) })
+	}
+	if len(w.gaps) > 0 {
+		runs, _ := db.cfg.Network.Runs(ctx, w.gaps)
+		_ = db.Shelve(ctx, runs)
+	}
+	wg.Wait()
+}
+
+// commitAgain shelves, as part of b, a new run for each of this peer's stranded ones, and returns their tips. Each has
+// the same edits, on the same parent less what is lost, so it replaces no value that it had not seen.
+// Other members' stranded runs are left to their authors, who hold all that they build on.
+func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck) (tips []history.Tip, err error) {
+	type stand struct {
+		last uint64 // of the stranded run
+		tip  history.Tip
+	}
+	standIns, nonces := map[record.Writer][]stand{}, map[record.Writer]history.Nonce{}
+	for left := slices.Clone(w.stranded); len(left) > 0; {
+		i := max(0, slices.IndexFunc(left, func(p history.Part) bool {
+			return !slices.ContainsFunc(left, func(q history.Part) bool {
+				return q.From <= p.Parent.Seq(q.Writer) || q.Writer == p.Writer && q.From < p.From
+			})
+		}))
+		p := left[i]
+		left = slices.Delete(left, i, i+1)
+		digests := make([]history.EditDigest, p.Last-p.First+1)
+		run, _, err := db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error { digests[d.Seq-p.First].Add(e); return nil })
+		if err != nil {
+			return nil, err
+		}
+		if run.Author != db.cfg.Signer.PublicKey() {
+			continue
+		}
+		past := run.Parent
+		if run.First > 1 {
+			past = past.With(p.PrevTip())
+		}
+		run.Parent = w.head(past)
+		for _, t := range past.Tips {
+			for _, s := range standIns[t.Writer] {
+				if s.last <= t.Seq {
+					run.Parent = run.Parent.With(s.tip)
+				}
+			}
+		}
+		var prev history.Tip
+		if earlier := standIns[p.Writer]; len(earlier) > 0 {
+			prev = earlier[len(earlier)-1].tip
+		} else {
+			nonces[p.Writer] = history.NewNonce(db.cfg.Now())
+		}
+		run.Nonce, run.First, run.Prev, run.Tip = nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash
+		hashes := make([]chunk.Hash, len(digests))
+		for i := range hashes {
+			run.Tip = run.CommitHash(run.Writer(), i, run.Tip, digests[i].Sum())
+			hashes[i] = run.Tip
+		}
+		if err := db.putRun(b, run, hashes); err != nil {
+			return nil, err
+		}
+		tip := history.Tip{Writer: run.Writer(), Seq: run.Last(), Hash: run.Tip}
+		standIns[p.Writer], tips = append(standIns[p.Writer], stand{p.Last, tip}), append(tips, tip)
+	}
+	return tips, nil
+}
+
+// forgetImportsOf makes the import log, as part of b, forget the rows that some writers wrote, so that they can be imported again.
+func (db *DB) forgetImportsOf(ctx context.Context, b *chunk.Batch, writers map[record.Writer]bool) (err error) {
+	m := &importer{db: db, entries: db.cfg.Space.NewSet()}
+	defer m.entries.Close()
+	if m.log, err = db.importLog(); err != nil {
+		return err
+	}
+	entries := m.entries.NewWriter()
+	err = prolly.Scan(ctx, db.store, history.Tree(m.log.root), nil, func(id, value []byte) error {
+		entry := readImportEntry(value)
+		if !writers[entry.writer] {
+			return nil
+		}
+		entry.flags &^= entryHeld
+		return entries.Add(id, entry.append(nil))
+	})
+	err = cmp.Or(err, entries.Close())
+	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+		b.Delete(importLogKey) // it is damaged too, and the next import compares its rows with the records
+		return nil
+	} else if err != nil || m.entries.Rows() == 0 {
+		return err
+	}
+	return m.updateLog(ctx, b, record.Writer{})
+}

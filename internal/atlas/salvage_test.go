@@ -1,0 +1,50 @@
+package atlas
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// zeroSector stops a peer, and destroys the nth sector of some of its files.
+func zeroSector(p *peer, n int64, names ...string) {
+	p.stop()
+	for _, name := range names {
+		f := must(p.disk.OpenReadWrite("/peer/"+name, vfs.WriteCategoryUnspecified))
+		must(f.WriteAt(make([]byte, min(4096, must(f.Stat()).Size()-4096*n)), 4096*n))
+		check(p.sea.t, f.Close())
+	}
+}
+
+func TestALostSectorOfTheJournal(t *testing.T) {
+	for sector := range int64(3) {
+		for _, files := range [][]string{{"commits.journal"}, {"commits.journal", "commits.mirror"}} {
+			s := newSea(t, 4)
+			station, boat := s.add(), s.add()
+			for i := range 30 {
+				boat.commit(put(fmt.Sprint("r", i), `"x":"`+strings.Repeat("x", 100)+`"`))
+			}
+			head := boat.Head()
+			if size := must(boat.disk.Stat("/peer/commits.journal")).Size(); size/4096 != 2 {
+				t.Fatalf("the journal has %d bytes, so its last sector is not tried", size)
+			}
+			zeroSector(boat, sector, files...)
+			boat.restart()
+			boat.restart()
+			lost, got := boat.store.Lost(), boat.all(boat.Head())
+			if len(files) == 1 && (!boat.Head().Equal(head) || len(lost) > 0) {
+				t.Errorf("without sector %d, %d records are left, and the losses are %q", sector, len(got), lost)
+			}
+			// A sector has parts of at most 15 entries.
+			if len(files) == 2 && (len(lost) == 0 || len(got) < 15 || sector > 0 && got["r0"] == "" || sector < 2 && got["r29"] == "") {
+				t.Errorf("without sector %d of both files, %d records are left, and the losses are %q", sector, len(got), lost)
+			}
+			boat.commit(put("next", ""))
+			if station.settle(boat.Head()); len(station.all(station.Head())) != len(got)+1 {
+				t.Errorf("without sector %d of %v, not all that is left settles", sector, files)
+			}
+		}
+	}
+}

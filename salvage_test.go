@@ -1,0 +1,70 @@
+package tidewater
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"its block", "its run", "its place on the shelf"} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			boat := f.join("boat")
+			const haul = `{"occurrenceID":"haul","n":1}`
+			boat.commit(`{"op":"put","doc":{"occurrenceID":"before","n":1}}`)
+			must(boat.Import(patient, strings.NewReader(haul), ImportOptions{}))
+			_, parts, err := boat.db.Outgoing(patient)
+			check(t, err)
+			var doomed history.Info
+			for _, p := range parts {
+				if p.Parent.Tips != nil {
+					doomed = p.Info
+				}
+			}
+			for n := 2; n <= 4; n++ {
+				boat.commit(fmt.Sprintf(`{"op":"patch","id":"before","set":{"n":%d}}`, n))
+				boat.commit(fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"after","n":%d}}`, n))
+				check(t, boat.db.Seal())
+			}
+			run := must(history.DecodeRun(must(chunk.GetOne(patient, boat.store, doomed.Hash))))
+			if harm == "its place on the shelf" {
+				check(t, boat.db.Unshelve([]history.Info{doomed}))
+			}
+			boat.reopen(Options{}, func() {
+				boat.corrupt(map[chunk.Hash]bool{run.Blocks[0]: harm == "its block", doomed.Hash: harm == "its run"})
+			})
+			says := func(lines []string, what string) {
+				t.Helper()
+				if !strings.Contains(strings.Join(lines, "\n"), what) {
+					t.Fatalf("%q doesn't say %q", lines, what)
+				}
+			}
+			if _, err := boat.Sync(hasty, SyncOptions{}); err == nil || !strings.Contains(err.Error(), "run repair") {
+				t.Fatalf("sync gives %v", err)
+			}
+			says(must(boat.Status(patient)).Waiting, "run repair")
+
+			_, _ = boat.Repair(hasty) // which may give up waiting for other things
+			boat.reopen(Options{})
+			says(must(boat.Status(patient)).Waiting, "has lost commits")
+			says(boat.sync().Lost, doomed.Tip.Short())
+			if r := must(boat.Import(patient, strings.NewReader(haul), ImportOptions{})); r.Unchanged > 0 {
+				t.Errorf("importing the lost rows again gives %+v", r)
+			}
+			if r := boat.sync(); r.Conflicts > 0 {
+				t.Errorf("%+v", r)
+			}
+			want := []string{`{"occurrenceID":"after","n":4}`, `{"occurrenceID":"before","n":4}`, haul}
+			if got := f.stations[0].all(""); !slices.Equal(strings.Fields(strings.Join(got, " ")), want) {
+				t.Errorf("the shore has %q", got)
+			}
+		})
+	}
+}
