@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/history"
 )
 
 // Status implements DB.
@@ -35,8 +36,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.Kept = append(st.Kept, Filter(k.Filter))
 	}
 	tags, err := p.db.Tags()
-	if err != nil {
+	if history.SkipUnreadable(err) != nil {
 		return st, err
+	} else if err != nil {
+		st.Waiting = append(st.Waiting, fmt.Sprintf("a tag is not listed: %v", err))
 	}
 	for name, root := range tags {
 		st.Tags[name] = root.Hash.String()

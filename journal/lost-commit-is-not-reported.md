@@ -10,15 +10,18 @@ A loss that was noticed was only a counter in memory. And later commits name the
 
 **Fix.**
 - The two copies of a saved batch lie in different sectors.
+- Small commits that a boat seals into one block get a spare copy in other sectors, until they settle.
+- A sector that keeps giving I/O errors, while others can be read, counts as zeros, and no longer stops the opening.
 - `store/receipt` lists each pack, with the last batch that an fsync has covered. A pack that is gone, or ends before that, is a loss.
 - Losses go to `store/LOST`. `status`, `sync` and `repair` repeat them until that file is deleted.
 - `status` and a failed `sync` say when damage holds up the commits aboard. `repair` then fetches the lost ones or gives them up. It commits this peer's later ones
   again, on their own parents less what is lost, and has the import log forget the lost rows. Other members' later commits are left to their authors.
   This waits for `repair`, as it changes roots, and a peer that is out of reach may still have the commit.
 
-**Tests.** `TestALossIsReportedUntilItIsDismissed` and `TestASavedBatchOutlivesAnySector` in `internal/chunk`, and `TestALostPendingCommitCostsOnlyItself`.
+**Tests.** `TestALossIsReportedUntilItIsDismissed`, `TestASavedBatchOutlivesAnySector` and `TestReadErrorsWhileOpeningLoseNothing` in `internal/chunk`,
+`TestSmallCommitsThatWereSealedTogetherOutliveAnySector` in `internal/atlas`, and `TestALostPendingCommitCostsOnlyItself`.
 
 **Cost.** Up to 4 KiB for each large commit, seal, keep, tag or move of the head. One small write after each fsync of metadata, and one more fsync when a pack is removed.
-`status` reads each pending run's own chunk. Folder 2 has a new kind of record, and two new files. Socket 4 has `Lost` in the results of a sync and a repair.
+Sealed small commits take twice their room on a boat until they settle. `status` reads each pending run's own chunk. Folder 2 has a new kind of record, two new files, and the notes `spare/`. Socket 4 has `Lost` in the results of a sync and a repair.
 
-**What remains.** The unit of loss is a run, so small commits that were sealed together are lost together. A patch of a record that only the lost commit had put finds no record.
+**What remains.** A large commit has one copy, so a lost sector takes it. A patch of a record that only the lost commit had put finds no record.

@@ -75,7 +75,7 @@ func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 		err = m.Keep(ctx, tops(own)...)
 	}
 	if err == nil {
-		err = db.markRuns(ctx, m)
+		err = errors.Join(db.markRuns(ctx, m), db.markSpares(m))
 	}
 	if err != nil {
 		return err

@@ -248,10 +248,14 @@ func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
 	run := open.run
 	if len(open.edits) > 0 {
 		block := chunk.New(editblock.Encode(open.edits))
+		if run.Blocks = []chunk.Hash{block.Hash}; len(open.hashes) > 1 && !db.cfg.Ashore {
+			if err := db.putSpare(b, run.Sign(db.cfg.Signer), block); err != nil {
+				return err
+			}
+		}
 		if err := db.store.PutInReserve(block); err != nil {
 			return err
 		}
-		run.Blocks = []chunk.Hash{block.Hash}
 	}
 	return db.putRun(b, &run, open.hashes)
 }

@@ -202,6 +202,11 @@ func (db *DB) AdvanceOnWord(ctx context.Context, root history.Root, heldBases []
 	if len(next.Head.Tips) == 0 {
 		b.Delete(pinsKey)
 	}
+	if len(next.Head.Tips)+len(next.Carried) == 0 && !db.cfg.Ashore {
+		if err := db.dropSpares(&b); err != nil {
+			return err
+		}
+	}
 	return db.save(&b, next)
 }
 

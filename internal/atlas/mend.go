@@ -47,7 +47,7 @@ func (db *DB) MendRuns(ctx context.Context) error {
 		if err == nil && !slices.ContainsFunc(chunks, func(h chunk.Hash) bool { return !db.store.Has(h) }) {
 			return nil
 		}
-		if err := db.secureRun(ctx, info); err != nil {
+		if err := errors.Join(db.useSpare(ctx, info.Hash), db.secureRun(ctx, info)); err != nil {
 			failure = fmt.Errorf("commits %d to %d of writer %s: %w", info.First, info.Last, info.Writer, err)
 		}
 		return context.Cause(ctx)

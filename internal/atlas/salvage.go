@@ -222,6 +222,11 @@ func (db *DB) Salvage(ctx context.Context) error {
 	} else if err != nil || w.isEmpty() {
 		return err
 	}
+	for _, p := range slices.Concat(w.broken, w.unsound) {
+		if err := db.useSpare(ctx, p.Hash); err != nil {
+			return err
+		}
+	}
 	db.fetchLost(op.WithTimeout(ctx, op.AtMost(ctx, salvagePatience)/2), w)
 
 	ctx, unlock, err := db.takeBothTurns(ctx)

@@ -48,3 +48,30 @@ func TestALostSectorOfTheJournal(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallCommitsThatWereSealedTogetherOutliveAnySector(t *testing.T) {
+	for sector, more := int64(1), true; more; sector++ { // the first has the root of no commits, which a station would supply
+		s := newSea(t, 4)
+		s.add()
+		boat := s.add()
+		boat.offline.Store(true)
+		for i := range 5 {
+			boat.commit(put(fmt.Sprint("r", i), ""))
+		}
+		check(t, boat.Seal())
+		head := boat.Head()
+		for _, name := range must(boat.disk.List("/peer")) {
+			if strings.HasSuffix(name, ".pack") {
+				more = must(boat.disk.Stat("/peer/"+name)).Size() > 4096*(sector+1)
+				zeroSector(boat, sector, name)
+			}
+		}
+		boat.restart()
+		check(t, boat.Salvage(ctx))
+		must(boat.Collect(ctx, Policy{}))
+		if got, err := boat.ask(boat.Head(), Query{}); len(got) != 5 || !boat.Head().Equal(head) {
+			t.Errorf("without sector %d, %d records are left: %v", sector, len(got), err)
+		}
+		s.close()
+	}
+}

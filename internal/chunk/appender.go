@@ -104,6 +104,12 @@ func (a *appender) add(rec []byte) location {
 	return a.buffer(rec)
 }
 
+// endSector fills the pack up to the next sector. The caller holds mu.
+func (a *appender) endSector() {
+	end := a.end().offset + headerSize
+	a.add(appendRecord(nil, kindGap, make([]byte, (sectorSize-end%sectorSize)%sectorSize)))
+}
+
 func (a *appender) buffer(rec []byte) location {
 	at, start := a.end(), len(a.buf)
 	a.buf = append(a.buf, rec...)

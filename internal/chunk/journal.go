@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,9 +65,17 @@ func (j *Journal) read() (entries [][]byte, size int, err error) {
 	if err != nil {
 		return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
 	}
-	mirror, _, err := readWhatIsThere(j.store.disk, j.mirrorPath)
+	mirror, mirrorWhole, err := readWhatIsThere(j.store.disk, j.mirrorPath)
 	if err != nil {
 		return nil, 0, fmt.Errorf("reading %s: %w", j.mirrorPath, err)
+	}
+	if !whole { // the disk may have been away for a moment
+		if data, whole, err = readWhatIsThere(j.store.disk, j.path); err == nil && !whole && (!mirrorWhole || len(mirror) == 0) {
+			err = syscall.EIO
+		}
+		if err != nil {
+			return nil, 0, fmt.Errorf("reading %s: %w", j.path, err)
+		}
 	}
 	entries, damage, _ := decodeJournal(data)
 	for _, offset := range damage {

@@ -159,13 +159,13 @@ func (s *Store) Lost() (lines []string) {
 	s.losses.mu.Lock()
 	defer s.losses.mu.Unlock()
 	path := s.LossFile()
-	data, _, err := readWhatIsThere(s.disk, path)
+	data, whole, _ := readWhatIsThere(s.disk, path)
 	for _, line := range append(strings.Split(string(data), "\n"), s.losses.unsaved...) {
 		if line != "" && !slices.Contains(lines, line) {
 			lines = append(lines, line)
 		}
 	}
-	if len(s.losses.unsaved) > 0 && err == nil &&
+	if len(s.losses.unsaved) > 0 && whole &&
 		replaceFile(s.disk, path, []byte(strings.Join(lines, "\n")+"\n")) == nil && syncDir(s.disk, s.dir) == nil {
 		s.losses.unsaved = nil
 	}

@@ -2,6 +2,8 @@ package chunk
 
 import (
 	"errors"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,6 +52,75 @@ func TestASavedBatchOutlivesAnySector(t *testing.T) {
 		alter(t, harmed, pack.path, func(b []byte) { clear(b[at:min(at+sectorSize, len(b))]) })
 		if s := mustOpen(t, harmed, roomy); len(allMeta(t, s)) != 3 || len(s.Lost()) > 0 {
 			t.Errorf("without the sector at %d, %d batches are left, and the losses are %q", at, len(allMeta(t, s)), s.Lost())
+		}
+	}
+}
+
+// An unreadableFS fails the reads for which fails returns true.
+type unreadableFS struct {
+	vfs.FS
+	fails func(path string, from, to int64) bool
+}
+
+func (d unreadableFS) Open(path string, o ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(path, o...)
+	if err != nil {
+		return nil, err
+	}
+	return unreadableFile{f, d, path}, nil
+}
+
+type unreadableFile struct {
+	vfs.File
+	disk unreadableFS
+	path string
+}
+
+func (f unreadableFile) ReadAt(b []byte, offset int64) (int, error) {
+	if !strings.Contains(f.path, "/index/") && f.disk.fails(f.path, offset, offset+int64(len(b))) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestReadErrorsWhileOpeningLoseNothing(t *testing.T) {
+	disk, unsaved := vfs.NewCrashableMem(), limits{packSize: 1 << 20, backlog: 1 << 20, replay: 1 << 20}
+	s := mustOpen(t, disk, unsaved)
+	var b Batch
+	b.Set("head", []byte("saved"))
+	entry, j := make([]byte, 3000), reopenJournal(t, s)
+	check(t, errors.Join(s.Save(&b), j.Append(entry), j.Close(), s.Close()))
+	opens := func(disk vfs.FS) bool {
+		s, err := tryOpen(disk, unsaved)
+		if err != nil {
+			return false
+		}
+		defer s.Close()
+		j, entries, err := s.Journal("notes")
+		if err != nil {
+			return false
+		}
+		if j.Close(); len(entries) != 1 || len(entries[0]) != len(entry) || allMeta(t, s)["head"] != "saved" || s.Stats().MetaLost > 0 {
+			t.Fatalf("the store opened with %d entries, %v and %+v", len(entries), allMeta(t, s), s.Stats())
+		}
+		return true
+	}
+	for _, suffix := range []string{".pack", ".journal", ".mirror", receiptFile} {
+		for bad := int64(0); bad <= sectorSize; bad += sectorSize {
+			if !opens(unreadableFS{snapshot(disk), func(path string, from, to int64) bool {
+				return strings.HasSuffix(path, suffix) && from <= bad+500 && bad < to
+			}}) {
+				t.Errorf("the store doesn't open with a bad sector at %d of its %s", bad, suffix)
+			}
+		}
+	}
+	for first := range 8 {
+		for burst := range 60 {
+			n, after := 0, snapshot(disk)
+			opens(unreadableFS{after, func(string, int64, int64) bool { n++; return n > first && n <= first+burst }})
+			if !opens(after) {
+				t.Fatalf("the store doesn't open after %d errors in a row", burst)
+			}
 		}
 	}
 }

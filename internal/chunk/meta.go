@@ -154,9 +154,8 @@ func (s *Store) addBatch(body []byte, changes []change, apart bool) {
 	s.out.ordinal++
 	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), body)
 	s.out.add(rec)
-	if apart { // up to the next sector
-		end := s.out.end().offset + headerSize
-		s.out.add(appendRecord(nil, kindGap, make([]byte, (sectorSize-end%sectorSize)%sectorSize)))
+	if apart {
+		s.out.endSector()
 	}
 	s.out.add(rec) // no other peer has a copy to mend it from
 	s.index.apply(changes)

@@ -1,6 +1,11 @@
 package chunk
 
-import "tidewater/internal/wire"
+import (
+	"errors"
+	"syscall"
+
+	"tidewater/internal/wire"
+)
 
 // A survey scans a pack and tells its holes apart: each is damage, or a torn write.
 //
@@ -17,7 +22,7 @@ type survey struct {
 
 // survey starts at an offset that is known to be durable.
 func (p *pack) survey(from int64) *survey {
-	return &survey{scanner: p.scan(from, p.size.Load()), synced: from}
+	return &survey{scanner: newScanner(pastBadSectors{p}, p.salt, from, p.size.Load()), synced: from}
 }
 
 func (sv *survey) next() bool {
@@ -56,4 +61,42 @@ func (sv *survey) noteMark(sc *scanner) {
 func decodeMark(payload []byte) (offset int64, ordinal uint64) {
 	r := wire.NewReader(payload)
 	return int64(r.Uvarint()), r.Uvarint()
+}
+
+// pastBadSectors reads a pack with zeros for its bad sectors.
+type pastBadSectors struct{ *pack }
+
+func (p pastBadSectors) ReadAt(b []byte, offset int64) (int, error) {
+	if n, err := p.pack.ReadAt(b, offset); !errors.Is(err, syscall.EIO) {
+		return n, err
+	}
+	for n := 0; n < len(b); {
+		at := offset + int64(n)
+		part := b[n:min(len(b), n+int(sectorSize-at%sectorSize))]
+		if err := p.readSector(part, at); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return len(b), nil
+}
+
+// readSector takes a sector for bad only if it keeps failing while another can be read in between.
+// Otherwise the whole disk may be away for a moment, and zeros would lose what is intact.
+func (p pastBadSectors) readSector(part []byte, at int64) error {
+	for range 3 {
+		err := readFull(p.pack, part, at)
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		answers := false
+		for other := int64(0); other < p.size.Load() && !answers; other += sectorSize {
+			answers = other/sectorSize != at/sectorSize && readFull(p.pack, make([]byte, 1), other) == nil
+		}
+		if !answers {
+			return err
+		}
+	}
+	clear(part)
+	return nil
 }

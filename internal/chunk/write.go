@@ -59,6 +59,18 @@ func (s *Store) PutInReserve(c Chunk) error {
 	})
 }
 
+// EndSector sees that what is put next shares no sector with what was put before.
+func (s *Store) EndSector() error {
+	return s.shared(func() error {
+		if err := s.out.lockFor(0, true); err != nil {
+			return err
+		}
+		defer s.out.mu.Unlock()
+		s.out.endSector()
+		return nil
+	})
+}
+
 // Renew is Has, but saves the chunk from Collect as a Put would.
 func (s *Store) Renew(h Hash) (held bool, err error) {
 	err = s.shared(func() (err error) {
