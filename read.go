@@ -115,6 +115,11 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 	switch {
 	case errors.Is(err, ErrPartial):
 	case err != nil && p.online() && !atlas.IsOffline(ctx):
+		if op.Timeout(ctx) > 0 { // which the read has spent
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, maxAside)
+			defer cancel()
+		}
 		return p.db.Explain(ctx, err, versions...)
 	case errors.Is(err, ErrUnreachable) && !p.isStation():
 		p.log.Debug("a read failed at sea", "error", err)
@@ -258,12 +263,18 @@ const typicalRecordBytes = 130
 
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return Size{}, err
+	}
 	records, aboard, err := p.db.Measure(ctx, index.Filter(f))
 	return Size{Records: int64(records), Bytes: int64(records) * typicalRecordBytes, Aboard: aboard, Stale: p.stale("")}, err
 }
 
 // Keep implements DB.
 func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
+	if err := p.awaitHead(ctx); err != nil {
+		return KeepResult{}, err
+	}
 	tally := credit.Tally{}
 	version, records, err := p.db.Keep(ctx, index.Filter(f), tally.Add)
 	if err != nil {

@@ -242,7 +242,7 @@ func (db *DB) Salvage(ctx context.Context) error {
 	}
 	var b chunk.Batch
 	next := db.state
-	next.Head, next.Carried, next.Own = w.head(next.Head), w.carried, own{}
+	next.Head, next.Carried, next.Own, next.Imports = w.head(next.Head), w.carried, own{}, own{}
 	again, err := db.commitAgain(ctx, &b, w)
 	if err != nil {
 		return err

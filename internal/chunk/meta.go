@@ -152,6 +152,7 @@ func (s *Store) apply(b *Batch, apart bool, prepare func([]change) error) error 
 // The caller holds out.mu.
 func (s *Store) addBatch(body []byte, changes []change, apart bool) {
 	s.out.ordinal++
+	body, changes = s.counter.count(body, changes)
 	rec := appendRecord(nil, kindMeta, binary.AppendUvarint(nil, s.out.ordinal), body)
 	s.out.add(rec)
 	if apart {
