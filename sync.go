@@ -94,6 +94,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		return result, err
 	}
 	defer end()
+	if !p.isStation() {
+		defer func() { _ = p.store.Sync() }() // for the notes of what was sent, which only a repair needs
+	}
 	sent, received := p.node.Traffic()
 	caller, with := p.boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait = automatic, o.NoWait

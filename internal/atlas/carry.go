@@ -219,7 +219,7 @@ func byWriter(tips []history.Tip) map[record.Writer][]history.Tip {
 	return groups
 }
 
-// EachRunChunk passes f a run's chunk, and then its blocks.
+// EachRunChunk passes f a run's chunk, and then its blocks, to be sent to another peer.
 func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.Chunk) error) error {
 	src := db.reader.Source(info.Key())
 	c, err := chunk.GetOne(ctx, src, info.Hash)
@@ -241,6 +241,7 @@ func (db *DB) EachRunChunk(ctx context.Context, info history.Info, f func(chunk.
 			return err
 		}
 	}
+	db.noteSent(info)
 	return nil
 }
 

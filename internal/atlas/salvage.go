@@ -208,12 +208,31 @@ func (db *DB) Stranded(ctx context.Context) (h Holdings, stranded bool) {
 	return h, true
 }
 
-// salvagePatience is how long other peers have to supply a lost commit.
-const salvagePatience = 20 * time.Second
+// sentPrefix and a writer name the note of the last of its commits that a boat has sent to any peer.
+const sentPrefix = "sent/"
+
+func (db *DB) lastSent(w record.Writer) uint64 {
+	seq, _, _ := history.ReadNote[uint64](db.store, sentPrefix+w.String()) // see noteSent
+	return seq
+}
+
+func (db *DB) noteSent(run history.Info) {
+	if !db.cfg.Ashore && db.lastSent(run.Writer) < run.Last {
+		var b chunk.Batch
+		b.Set(sentPrefix+run.Writer.String(), history.Marshal(run.Last))
+		_ = db.store.Apply(&b) // without it, edits may settle twice, but none is lost
+	}
+}
+
+// salvagePatience bounds the wait for other peers to supply a lost commit.
+const salvagePatience = 30 * time.Second
 
 // Salvage fetches the commits aboard that the store is known to have lost. It gives up those that no
 // peer in reach has, and commits this peer's later ones again without them. The store's Lost says so.
-func (db *DB) Salvage(ctx context.Context) error {
+//
+// A commit that has been sent may settle, and the later ones with it. Their copies would then bring back
+// values that have been replaced since. So it is given up only if inPort says that a station could be asked.
+func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) error {
 	defer db.Work()()
 	s, open := db.snapshot()
 	w, err := db.inspect(ctx, s, open)
@@ -227,7 +246,11 @@ func (db *DB) Salvage(ctx context.Context) error {
 			return err
 		}
 	}
-	db.fetchLost(op.WithTimeout(ctx, op.AtMost(ctx, salvagePatience)/2), w)
+	patience := op.AtMost(ctx, salvagePatience) / 3
+	db.fetchLost(op.WithTimeout(ctx, patience), w)
+	briefly, cancel := context.WithTimeout(ctx, patience)
+	asked := inPort(briefly)
+	cancel()
 
 	ctx, unlock, err := db.takeBothTurns(ctx)
 	if err != nil {
@@ -239,6 +262,10 @@ func (db *DB) Salvage(ctx context.Context) error {
 	}
 	if w, err = db.inspect(ctx, db.state, nil); err != nil || w.isEmpty() {
 		return err
+	}
+	if !asked && (slices.ContainsFunc(w.gaps, func(g history.Stretch) bool { return g.From <= db.lastSent(g.Writer) }) ||
+		slices.ContainsFunc(w.broken, func(p history.Part) bool { return p.From <= db.lastSent(p.Writer) })) {
+		return op.Unreachable("some pending commits are damaged here, but were sent to another peer before that; run repair again in port, to fetch them")
 	}
 	var b chunk.Batch
 	next := db.state

@@ -1,11 +1,17 @@
 package atlas
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
 )
 
 // zeroSector stops a peer, and destroys the nth sector of some of its files.
@@ -67,11 +73,45 @@ func TestSmallCommitsThatWereSealedTogetherOutliveAnySector(t *testing.T) {
 			}
 		}
 		boat.restart()
-		check(t, boat.Salvage(ctx))
+		check(t, boat.Salvage(ctx, func(context.Context) bool { return false }))
 		must(boat.Collect(ctx, Policy{}))
 		if got, err := boat.ask(boat.Head(), Query{}); len(got) != 5 || !boat.Head().Equal(head) {
 			t.Errorf("without sector %d, %d records are left: %v", sector, len(got), err)
 		}
 		s.close()
+	}
+}
+
+func TestALostCommitThatWasSentIsNotGivenUpAtSea(t *testing.T) {
+	for _, sent := range []bool{false, true} {
+		s := newSea(t, 4)
+		station, boat := s.add(), s.add()
+		for _, id := range []string{"lost", "later"} {
+			boat.commit(put(id, ""))
+			check(t, boat.Seal())
+		}
+		h, parts, err := boat.Outgoing(ctx)
+		check(t, err)
+		if sent {
+			check(t, boat.EachRunChunk(ctx, parts[0].Info, func(chunk.Chunk) error { return nil }))
+			station.settle(h.Head)
+		}
+		check(t, boat.Unshelve([]history.Info{parts[0].Info}))
+		boat.offline.Store(true)
+		err = boat.Salvage(ctx, func(context.Context) bool { return false })
+		if !sent {
+			if check(t, err); len(boat.all(boat.Head())) != 1 || len(boat.store.Lost()) != 1 {
+				t.Errorf("at sea, the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
+			}
+			continue
+		}
+		if !errors.Is(err, op.ErrUnreachable) {
+			t.Errorf("at sea, it gives %v", err)
+		}
+		boat.offline.Store(false)
+		check(t, boat.Salvage(ctx, func(context.Context) bool { return true }))
+		if !boat.Head().Equal(h.Head) || len(boat.all(h.Head)) != 2 || len(boat.store.Lost()) > 0 {
+			t.Errorf("in port, the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
+		}
 	}
 }

@@ -42,7 +42,8 @@ func (db *DB) markSpares(m Marker) error {
 	return history.SkipUnreadable(history.ScanNotes(db.store, sparePrefix, func(_ string, h chunk.Hash) error { m.keep(h); return nil }))
 }
 
-// dropSpares lets go of them all, as part of b.
+// dropSpares lets go of them all, and of the notes of what was sent, as part of b. Nothing may be unsettled.
 func (db *DB) dropSpares(b *chunk.Batch) error {
-	return db.store.ScanMeta(sparePrefix, func(key string, _ []byte) error { b.Delete(key); return nil })
+	drop := func(key string, _ []byte) error { b.Delete(key); return nil }
+	return errors.Join(db.store.ScanMeta(sparePrefix, drop), db.store.ScanMeta(sentPrefix, drop))
 }
