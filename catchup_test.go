@@ -100,7 +100,9 @@ func TestAStationAtRestCatchesUpToAnswer(t *testing.T) {
 	}
 	stop(s...)
 	s[2].openAtRest()
-	must(s[2].Writers(patient, "")) // its memo now vouches for it
+	s[2].holdsBackItsHead()
+	s[0].openAtRest()
+	must(s[0].Writers(patient, "")) // its memo vouches for it
 }
 
 // No root is settled after the backup, so the old disk has all the heads of the memo.

@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,21 +61,30 @@ func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
 			return err
 		}
 	}
-	// PEER may be the short form of an id, which is what String gives.
-	if left := p.book.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
-		return op.BadInput("%s is the last station, and has nobody to hand its data to; add another first", id)
+	if err := p.refuseLast(id); err != nil {
+		return err
 	}
 	if id.String() == p.self.ID().String() && p.isStation() {
 		return p.retireSelf(ctx)
 	}
-	return p.retire(ctx, id)
-}
-
-func (p *Peer) retire(ctx context.Context, id member.ID) error {
-	if err := p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) }); err != nil {
+	if err := p.noteRetired(id); err != nil {
 		return err
 	}
-	return p.spreadRoster(ctx)
+	err = p.spreadRoster(ctx)
+	return cmp.Or(p.refuseLast(id), err)
+}
+
+// refuseLast fails if id is the last station. That stays on the roster even if it has been retired.
+func (p *Peer) refuseLast(id member.ID) error {
+	// PEER may be the short form of an id, which is what String gives.
+	if left := p.book.Roster().Stations(); len(left) == 1 && left[0].ID.String() == id.String() {
+		return op.BadInput("%s is the last station, and has nobody to hand its data to; keep it running, and add another first", id)
+	}
+	return nil
+}
+
+func (p *Peer) noteRetired(id member.ID) error {
+	return p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, id) })
 }
 
 func (p *Peer) retireSelf(ctx context.Context) error {
@@ -85,10 +95,14 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 	if _, err := p.Sync(ctx, SyncOptions{}); err != nil {
 		return fmt.Errorf("settle this station's own commits: %w", err)
 	}
-	if err := p.retire(ctx, p.self.ID()); err != nil {
-		return err
+	err := s.Leave(ctx, func() error { return p.noteRetired(p.self.ID()) })
+	if err == nil {
+		err = p.spreadRoster(ctx)
 	}
-	return s.Custody().HandOn(ctx)
+	if err == nil {
+		err = s.Custody().HandOn(ctx)
+	}
+	return cmp.Or(p.refuseLast(p.self.ID()), err)
 }
 
 // spreadRoster tells every station that it can reach of a change, and fails if that is none.

@@ -285,10 +285,14 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		return exchange.Result{}, err
 	}
 	defer stream.Close()
+	hello, err := c.helloTo(ctx, station)
+	if err != nil {
+		return exchange.Result{}, err
+	}
 	up := newUpload(c.DB, stream, c.parts)
 	repeated := c.uploaded.Load()
 	uploading.Go(func() {
-		switch err := up.run(ctx, c.hello, resuming || station == c.X.Self.ID()); {
+		switch err := up.run(ctx, hello, resuming || station == c.X.Self.ID()); {
 		case err == nil:
 			c.uploaded.Store(true)
 		case !errors.Is(err, errStreamEnded):
@@ -311,6 +315,11 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 				err = fmt.Errorf("%w: %v", errGarbled, err)
 			}
 			return exchange.Result{}, err
+		}
+		if len(n.Roster) > 0 {
+			if err := c.meetRoster(ctx, station, n.Roster); err != nil {
+				return exchange.Result{}, err
+			}
 		}
 		if n.Result != nil {
 			return *n.Result, nil

@@ -29,6 +29,8 @@ type Hello struct {
 	Casual bool `cbor:",omitempty"`
 	// Prefetch asks for the station's head in the first Notice, and for no padding: the boat will fetch a query's data during the call.
 	Prefetch bool `cbor:",omitempty"`
+	// Stations is how many stations the boat's roster has ever listed. It asks for the station's roster in the first Notice, if that differs. Since protocol 3.
+	Stations int `cbor:",omitempty"`
 }
 
 // Listed names a run, and its last commit.
@@ -52,9 +54,10 @@ type Notice struct {
 	Working    bool          `cbor:"4,keyasint,omitempty"` // the call is getting somewhere
 	Waiting    string        `cbor:"5,keyasint,omitempty"` // or else, for what
 	Result     *Result       `cbor:"6,keyasint,omitempty"`
-	Padding    []byte        `cbor:"7,keyasint,omitempty"` // opens the downlink for the query to come
-	Place      int           `cbor:"8,keyasint,omitempty"` // in the shore's queue, from 1, while the call waits its turn
-	Head       *history.Root `cbor:"9,keyasint,omitempty"` // the station's, for a boat that prefetches
+	Padding    []byte        `cbor:"7,keyasint,omitempty"`  // opens the downlink for the query to come
+	Place      int           `cbor:"8,keyasint,omitempty"`  // in the shore's queue, from 1, while the call waits its turn
+	Head       *history.Root `cbor:"9,keyasint,omitempty"`  // the station's, for a boat that prefetches
+	Roster     []byte        `cbor:"10,keyasint,omitempty"` // under which the station begins the call
 }
 
 // Held is what need not be sent.

@@ -68,6 +68,12 @@ func newRoster(atlas ID, statements map[slot]*statement) *Roster {
 	for _, s := range entries {
 		r.list(s)
 	}
+	if n := len(r.former); len(r.active) == 0 && n > 0 {
+		// Retirements that were made apart have left nobody. The newest stays until another joins, as the older ones are likelier to be gone.
+		last := r.former[n-1]
+		last.Retired = false
+		r.byID[last.ID], r.active, r.former = last, []Entry{last}, r.former[:n-1]
+	}
 	r.placement = newPlacement(r.active)
 	r.witnesses = r.placement.witnesses()
 	return r
@@ -107,6 +113,23 @@ func (r *Roster) Stations() []Entry { return slices.Clip(r.active) }
 
 // Former lists the retired stations, which keep nothing new but may still be read.
 func (r *Roster) Former() []Entry { return slices.Clip(r.former) }
+
+// Listed counts the stations that the roster has ever listed, retired and revoked ones too.
+func (r *Roster) Listed() (n int) {
+	for at := range r.statements {
+		if at.kind == kindEntry {
+			n++
+		}
+	}
+	return n
+}
+
+// ListsMoreThan reports whether r lists a station whose token an encoded roster knows nothing of.
+func (r *Roster) ListsMoreThan(encoded []byte) bool {
+	theirs, _ := parseStatements(encoded)
+	shared := slices.DeleteFunc(theirs, func(s *statement) bool { return s.kind != kindEntry || !r.has(kindEntry, s.key) })
+	return len(shared) < r.Listed()
+}
 
 // Station finds an active or retired station. Revoked ones are not found.
 func (r *Roster) Station(id ID) (Entry, bool) {

@@ -40,6 +40,7 @@ func (s *Station) AwaitHead(ctx context.Context) error {
 		if text, held := s.recallMemo(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.headIsLevel(ctx) {
 			return nil
 		}
+		s.witness.atRest = true
 		s.resumeLife(ctx)
 		s.spawn(s.witnessLoop)
 	}

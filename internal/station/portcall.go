@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/inbox"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
 )
 
 const (
@@ -36,6 +37,7 @@ type call struct {
 	s      *Station
 	stream *link.Stream
 	hello  exchange.Hello
+	unsure bool // the boat may know of other stations, while this one takes itself for the only one
 	inbox.Progress
 
 	logMu    sync.Mutex
@@ -55,6 +57,9 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
+		return err
+	}
+	if err := c.compareRosters(); err != nil {
 		return err
 	}
 	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
@@ -99,6 +104,25 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		result.Roster = roster.Encode()
 	}
 	return stream.Send(exchange.Notice{Result: &result})
+}
+
+// compareRosters shows the boat the station's roster if theirs differ. A boat that knows of more stations then shares its own, and calls again.
+func (c *call) compareRosters() error {
+	roster := c.s.roster()
+	if roster.Digest() == c.hello.Roster {
+		return nil
+	}
+	if c.hello.Stations == 0 { // a boat of protocol 2 shares its roster only once it has a result
+		c.unsure = c.s.isAlone() && !readWitness(c.s, (*quorum.Witness).Proven)
+		return nil
+	}
+	if err := c.stream.Send(exchange.Notice{Roster: roster.Encode()}); err != nil {
+		return err
+	}
+	if c.hello.Roster = roster.Digest(); c.hello.Stations > roster.Listed() {
+		return op.Unreachable("this station's roster is older than the caller's")
+	}
+	return nil
 }
 
 func checkHello(hello exchange.Hello, from member.Member) error {
@@ -205,14 +229,14 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		defer sub.cancel() // nobody else is waiting for it
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	if err := c.stream.Send(exchange.Notice{HandedOver: v.Stranded == nil && len(v.Refused) == 0, Working: true}); err != nil {
+	if err := c.stream.Send(exchange.Notice{HandedOver: v.Stranded == nil && len(v.Refused) == 0 && !c.unsure, Working: true}); err != nil {
 		return result, err
 	}
 	answer, err := c.await(ctx, sub)
 	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
 	}
-	result.Root, result.Fresh = answer.root, answer.fresh
+	result.Root, result.Fresh = answer.root, answer.fresh && !c.unsure
 	result.Conflicts, result.ConflictIDs = countConflicts(answer.conflicts.Conflicts)
 	return result, nil
 }

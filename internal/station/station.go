@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -61,8 +62,9 @@ type Station struct {
 	memo      *Memo
 	driver    *driver
 	scheduler *task.Scheduler
-	leases    sync.Map // member.ID → when its last call ended
-	doubted   sync.Map // an invite key that no majority has confirmed → when to ask again
+	leases    sync.Map     // member.ID → when its last call ended
+	doubted   sync.Map     // an invite key that no majority has confirmed → when to ask again
+	leaving   atomic.Int32 // requests to retire that are looking for a station that stays
 	opened    time.Time
 }
 
@@ -99,6 +101,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo 
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
+	link.HandleCall(x.Node, stayMethod, s.serveStay)
 	s.custody.Serve()
 	s.heartbeat.Serve()
 	link.HandleCall(x.Node, voteMethod, s.serveVote)

@@ -32,6 +32,7 @@ type witness struct {
 	mu      sync.Mutex // held for an event and its actions
 	machine *quorum.Witness
 	roster  *member.Roster       // the last that the machine was told of
+	atRest  bool                 // it catches up for one command, and leaves no memo
 	forgot  bool                 // a life has begun, and the station has yet to catch up in it
 	unsaved *quorum.Past         // that the disk has failed to take
 	calls   []context.CancelFunc // of the present hearing
@@ -71,7 +72,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 				w.behind.Store(true)
 				w.forgot = s.saveNote(behindKey, a.Memo.Heads) != nil
 			}
-			if !w.forgot {
+			if !w.forgot && !w.atRest {
 				s.memo.write(a.Memo)
 			}
 		case quorum.EraseMemo:

@@ -239,10 +239,15 @@ func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
 			rep.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
 		}
 	}
-	admitted := make(chan error, 1)
-	go func() { admitted <- u.ib.admit(runs) }()
+	// The runs enter the inbox last. A station that is cut off may have missed their author's
+	// revocation, and must not have them settled later if no other would take them now.
+	synced := make(chan error, 1)
+	go func() { synced <- u.ib.store.Sync() }()
 	err := u.ib.secureRuns(ctx, rep, runs, groups)
-	if err = errors.Join(err, <-admitted); err != nil {
+	if err = errors.Join(err, <-synced); err == nil {
+		err = u.ib.admit(runs)
+	}
+	if err != nil {
 		return fmt.Errorf("hand over: %w", err)
 	}
 	return nil

@@ -1,0 +1,134 @@
+package tidewater
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/member"
+)
+
+// aWhile is for a call that must get as far as a station's answer, and must then fail.
+var aWhile = WithTimeout(patient, 4*time.Second)
+
+// grownFleet returns three stations with sighting 1 in a fresh root, a boat that knows of
+// them but not of that, and a function that takes the founder back to when it was alone.
+func grownFleet(t *testing.T) (s []*testPeer, boat *testPeer, restore func()) {
+	f := newFleet(t, 1, 6)
+	stop(f.stations[0])
+	restore = f.stations[0].backUp()
+	start(f.stations[0])
+	for range 2 {
+		f.stations = append(f.stations, f.join("station").serve(ServeOptions{ManualSync: true}))
+	}
+	f.awaitAllCopies()
+	boat = f.join("boat")
+	f.stations[1].settleFresh(1)
+	f.awaitAllCopies()
+	return f.stations, boat, restore
+}
+
+func TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone(t *testing.T) {
+	t.Parallel()
+	for name, o := range map[string]SyncOptions{"fresh": {}, "handed over": {NoWait: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, boat, restore := grownFleet(t)
+			reboot(s...)
+			restore()
+			start(s[0])
+			if o.Peer = s[0].addr(); o.NoWait {
+				boat.commit(put(2))
+			}
+			eventually(t, "the founder learnt of the others", func() bool {
+				if result, err := boat.Sync(aWhile, o); !errors.Is(err, ErrUnreachable) {
+					t.Fatalf("one of three stations answered: %+v, %v", result, err)
+				}
+				return !s[0].isOnlyStation()
+			})
+			s[0].holdsBackItsHead()
+
+			start(s[1:]...)
+			awaitCaughtUp(s...)
+			boat.syncsFresh(1)
+		})
+	}
+}
+
+func TestAMemoGivesARestoredFounderItsRosterBack(t *testing.T) {
+	t.Parallel()
+	s, _, restore := grownFleet(t)
+	s[0].memoPath()
+	restore()
+	s[0].openAtRest()
+	s[0].syncsFresh(1)
+}
+
+func TestARevokedBoatCannotWriteThroughAStationThatMissedIt(t *testing.T) {
+	t.Parallel()
+	for _, disk := range []string{"old", "current"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			f, s := witnesses(t, 3)
+			stolen := f.join("boat")
+			if stop(s[2]); disk == "old" {
+				reboot(s[2])
+			}
+			check(t, s[0].Revoke(patient, stolen.self.ID().String()))
+			stop(s[:2]...)
+			start(s[2])
+			stolen.commit(put(1))
+			if _, err := stolen.Sync(aWhile, SyncOptions{Peer: s[2].addr()}); !errors.Is(err, ErrUnreachable) {
+				t.Fatalf("the call ended with %v", err)
+			}
+			stop(stolen)
+			if st := must(s[2].Status(patient)); st.Unsettled > 0 {
+				t.Fatal("the commit is in the inbox, and will be settled")
+			}
+		})
+	}
+}
+
+func TestOnlyOneOfTheLastTwoStationsRetires(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 2)
+	f.load(5)
+	boat := f.join("boat")
+	var errs [2]error
+	var wg sync.WaitGroup
+	for i := range s {
+		wg.Go(func() { errs[i] = s[i].Retire(patient, "") })
+	}
+	wg.Wait()
+	if errs[0] != nil {
+		errs[0], errs[1] = errs[1], errs[0]
+	}
+	if errs[0] != nil || !errors.Is(errs[1], ErrBadInput) {
+		t.Fatalf("one should retire, and the other be refused: %v", errs)
+	}
+	boat.settleFresh(10)
+}
+
+// Such rosters were made by earlier versions, and still are by two holders of the atlas key.
+func TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 2)
+	boat := f.join("boat")
+	stop(s...)
+	for _, p := range s {
+		p.openAtRest()
+		check(t, p.amendRoster(func(r *member.Roster) (*member.Roster, error) { return r.WithRetired(p.self, p.self.ID()) }))
+		stop(p)
+	}
+	start(s...)
+	eventually(t, "both knew that the newer stays", func() bool {
+		left := s[0].book.Roster().Stations()
+		return len(left) == 1 && left[0].ID == s[1].self.ID() && s[1].isOnlyStation()
+	})
+	boat.commit(put(1))
+	boat.sync()
+	if err := s[1].Retire(patient, ""); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("the last station was told: %v", err)
+	}
+}
