@@ -103,7 +103,10 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	case err != nil:
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
-		if result, err = p.portCall(ctx, caller, peer.ID); err == nil {
+		if result, err = p.portCall(ctx, caller, peer.ID); err == nil && result.Settled {
+			result, err = p.finishImports(ctx, caller, peer.ID, result)
+		}
+		if err == nil {
 			finish()
 			p.claimTags(ctx)
 			p.noteVersions()
@@ -111,16 +114,14 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 	default:
 		result.Peer = peer.ID.String()
-		setbacks := 0 // each attempt starts from the beginning
+		var furthest op.Furthest[string] // each attempt starts from the beginning
 		err = exchange.Retry(ctx, "swap commits", func(ctx context.Context, advanced func()) (bool, error) {
-			var hopeful atomic.Bool
-			if setbacks < boat.MaxSetbacks {
-				ctx = op.WithProgress(ctx, func(Progress) { advanced(); hopeful.Store(true) })
-			}
+			ctx = op.WithProgress(ctx, func(p Progress) {
+				if furthest.Passes(p.Stage, p.Done) {
+					advanced()
+				}
+			})
 			given, err := p.boat.Swap(ctx, link.Target{ID: peer.ID, Addr: with.Addr})
-			if hopeful.Load() {
-				setbacks++
-			}
 			result.Commits, result.Edits = given.Commits, given.Edits
 			return !errors.Is(err, op.ErrUnreachable), err
 		})
@@ -181,6 +182,20 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 		Commits: report.Commits, Edits: report.Edits,
 		Conflicts: report.Conflicts, ConflictIDs: slices.Clip(report.ConflictIDs[:min(len(report.ConflictIDs), 100)]),
 	}, nil
+}
+
+// finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
+func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
+	w, err := p.db.RemoveSpareCopies(ctx)
+	if err != nil || w.Root.IsZero() {
+		return first, err
+	}
+	caller.Prefetcher = nil // it serves one call
+	result, err := p.portCall(ctx, caller, station)
+	result.Commits, result.Edits = result.Commits+first.Commits, result.Edits+first.Edits
+	result.Conflicts, result.ConflictIDs = result.Conflicts+first.Conflicts, append(first.ConflictIDs, result.ConflictIDs...)
+	result.ConflictIDs = result.ConflictIDs[:min(len(result.ConflictIDs), 100)]
+	return result, err
 }
 
 // syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.

@@ -86,8 +86,10 @@ func (o object) number(name string) (float64, bool) {
 
 // usableDate says whether a search by time could match this JSON value. It
 // asks the database's own reader, so that a summary can't disagree with a query.
-func usableDate(value string) bool {
-	return index.IsDate(record.Text{Bytes: []byte(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)), Quoted: strings.HasPrefix(value, `"`)})
+func usableDate(value string) bool { return index.IsDate(dateText(value)) }
+
+func dateText(value string) record.Text {
+	return record.Text{Bytes: []byte(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)), Quoted: strings.HasPrefix(value, `"`)}
 }
 
 // plain returns a JSON string's content, and any other value as it is.
@@ -124,4 +126,16 @@ func appendQuoted(dst []byte, s string) []byte {
 		}
 	}
 	return append(append(dst, s[start:]...), '"')
+}
+
+// names returns o.has, for asking about many names: it doesn't go through a long object each time.
+func (o object) names() func(name string) bool {
+	if len(o) < 256 {
+		return o.has
+	}
+	set := make(map[string]bool, len(o))
+	for _, f := range o {
+		set[f.name] = true
+	}
+	return func(name string) bool { return set[name] }
 }

@@ -63,6 +63,8 @@ type Fleet interface {
 	Size() int
 	// Up reports whether a station can be given a job.
 	Up(member.ID) bool
+	// PassedOver reports whether it can't do its part, although it is up. It gets a job only if no other station can.
+	PassedOver(member.ID) bool
 	// Spared reports whether it should get one only if no other custodian can.
 	Spared(member.ID) bool
 	// Suspect says that a station has held up a job, though it seems to be up. It is then suspected for a while.
@@ -81,8 +83,9 @@ type Fleet interface {
 	Built(segment chunk.Hash, by Builder)
 	// Builder returns who made a segment, unless all its custodians are known to have it.
 	Builder(segment chunk.Hash) (Builder, bool)
-	// Remade returns when some work of making lost segments again last got somewhere.
-	Remade() epoch.Time
+	// Remade returns when some work of making lost segments again last got somewhere: any, for a
+	// replay, and otherwise such as may be of use to the epochs in flight.
+	Remade(forReplay bool) epoch.Time
 	// Mending reports whether a published epoch is making its own lost segments again, or has only just done so.
 	Mending() bool
 }
@@ -111,6 +114,8 @@ type Epoch struct {
 	Published bool
 	// Spare is a station that builds only what no other custodian can, while many are up. It may be zero.
 	Spare member.ID
+	// Here is the sequencer's own station. It may be zero.
+	Here member.ID
 	// Remake makes the epoch a replay. It lists in key order the segments to make again.
 	Remake []prolly.Subtree
 }
@@ -146,21 +151,54 @@ func New(now epoch.Time, e Epoch, fleet Fleet, out *epoch.Outbox) *Assembler {
 	}
 	sorting := &a.stages[epoch.Sort]
 	sorting.divided = true
+	room := epoch.MaxInline
 	for _, o := range e.Offers {
-		sorting.add(&share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station),
-			result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}})
+		sh := &share{name: o.Rows.Name, owner: o.Station, runs: o.Runs, lost: !fleet.Up(o.Station), result: &epoch.Result{Rows: o.Rows, Anchors: o.Anchors}}
+		if fleet.PassedOver(o.Station) || o.Rows.InlineBytes() > room {
+			sh.result, sh.lost = nil, true // whoever sorts them again holds them
+		} else {
+			room -= o.Rows.InlineBytes()
+		}
+		sorting.add(sh)
 	}
 	sorting.offered = len(sorting.all)
-	// Sorting these is shared out by writer, as if some station had done it and been lost.
-	byWriter := history.ByWriter(history.Distinct(e.Unsorted))
-	for _, run := range e.Unsorted {
-		if runs := byWriter[run.Writer]; runs != nil {
-			sorting.add(&share{runs: runs, lost: true})
-			delete(byWriter, run.Writer)
-		}
+	// Sorting these is shared out as if some station had done it and been lost.
+	for _, runs := range sortingShares(e.Unsorted) {
+		sorting.add(&share{runs: runs, lost: true})
 	}
 	a.advance(now)
 	return a
+}
+
+const (
+	// sortBytes bounds the descriptions of the runs in one order to sort, apart from the last.
+	sortBytes = 4 << 20
+	// Beyond manySorts, writers are sorted several at a time, as each order for documents may list all those jobs.
+	manySorts = 1024
+)
+
+// sortingShares divides runs by writer.
+func sortingShares(unsorted []history.Info) (shares [][]history.Info) {
+	byWriter := history.ByWriter(history.Distinct(unsorted))
+	together := (len(byWriter) + manySorts - 1) / manySorts
+	var share []history.Info
+	writers, bytes := 0, 0
+	for _, first := range unsorted {
+		runs := byWriter[first.Writer]
+		delete(byWriter, first.Writer)
+		for i, run := range runs {
+			if share, bytes = append(share, run), bytes+epoch.DescriptionBytes(run); i == len(runs)-1 {
+				writers++
+			}
+			if writers == together || bytes >= sortBytes {
+				shares, share, writers, bytes = append(shares, share), nil, 0, 0
+			}
+		}
+	}
+	if share != nil {
+		shares = append(shares, share)
+	}
+	return shares
 }
 
 // PartialRoot returns the root with the epoch's documents and its base's indexes, once that is made.
@@ -199,6 +237,25 @@ func (a *Assembler) Lacks() (why string) {
 		}
 	}
 	return why
+}
+
+// Awaits reports whether a job that lacks old segments starts from one of those that a replay is making.
+func (a *Assembler) Awaits(replay *Assembler) bool {
+	remade := func(old prolly.Subtree) bool {
+		i, ok := slices.BinarySearchFunc(replay.Remake, old.Anchor, func(seg prolly.Subtree, key []byte) int { return slices.Compare(seg.Anchor, key) })
+		return ok && replay.Remake[i].Hash == old.Hash
+	}
+	for st, sh := range a.shares() {
+		if sh.open() && sh.lacks != "" && slices.ContainsFunc(sh.tasks, func(t int) bool { return slices.ContainsFunc(st.tasks[t].Old, remade) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Computing reports whether the sequencer's own station is listing the epoch's tasks or making its root.
+func (a *Assembler) Computing() bool {
+	return a.assembling || slices.ContainsFunc(a.stages[:], func(st stage) bool { return st.asked && !st.divided })
 }
 
 // rooted reports whether the root has been made, so that other epochs and readers may be waiting for whatever is left to do.
@@ -240,6 +297,19 @@ func (a *Assembler) Owners() (ids []member.ID) {
 	for _, st := range a.stages {
 		for _, sh := range st.all {
 			if st.kind != epoch.Sort || sh.parent != nil {
+				ids = append(ids, sh.owner)
+			}
+		}
+	}
+	slices.SortFunc(ids, member.ID.Compare)
+	return slices.Compact(ids)
+}
+
+// Contributors lists the stations whose rows or segments may have gone into the epoch.
+func (a *Assembler) Contributors() (ids []member.ID) {
+	for _, st := range a.stages {
+		for _, sh := range st.all {
+			if sh.result != nil {
 				ids = append(ids, sh.owner)
 			}
 		}
@@ -330,9 +400,11 @@ func (a *Assembler) shares() iter.Seq2[*stage, *share] {
 
 func (a *Assembler) over() bool { return a.replayed || a.failure != nil }
 
-func (a *Assembler) fail(why string) {
+func (a *Assembler) fail(why string) { a.failAs(epoch.Broken, why) }
+
+func (a *Assembler) failAs(kind epoch.FailureKind, why string) {
 	if !a.over() {
-		a.failure = &epoch.Failure{Why: why}
+		a.failure = &epoch.Failure{Kind: kind, Why: why}
 	}
 }
 
@@ -445,7 +517,7 @@ func (a *Assembler) Tick(now epoch.Time) {
 // may be better placed, but if that lacks them too, then nobody has them.
 func (a *Assembler) awaitOld(now epoch.Time, sh *share) {
 	switch sh.began, sh.sent = now, now; {
-	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade()) <= stallPatience+member.Slack(a.fleet.Size()):
+	case (a.Patient || a.rooted() || a.fleet.Mending()) && now-max(sh.moved, a.fleet.Remade(a.Remake != nil)) <= stallPatience+member.Slack(a.fleet.Size()):
 	case sh.parent == nil || sh.needless():
 		sh.lose(sh.lacks)
 	default:
@@ -468,6 +540,8 @@ func (a *Assembler) Divided(now epoch.Time, e epoch.Divided) {
 // Assembled takes the partial root, and later the whole one.
 func (a *Assembler) Assembled(now epoch.Time, e epoch.Assembled) {
 	switch a.assembling = false; {
+	case e.Wrong:
+		a.failAs(epoch.Wrong, e.Err)
 	case e.Err != "":
 		a.fail(e.Err)
 	case a.partial == nil:
@@ -531,7 +605,7 @@ func (a *Assembler) endReplay(documents, indexes *stage) {
 	}
 	for _, seg := range a.Remake {
 		if !made[seg.Hash] {
-			a.fail("the replay did not give segment " + seg.Hash.Short() + ", which was published")
+			a.failAs(epoch.Wrong, "the replay did not give segment "+seg.Hash.Short()+", which was published")
 			return
 		}
 	}

@@ -83,6 +83,9 @@ func (f *flight) plan(ctx context.Context, a epoch.Plan) epoch.Event {
 		choose = f.planReplay
 	}
 	planned, err := choose(ctx, a)
+	if err == nil {
+		planned.Stored, err = builder.StorePlan(f.store, planned.Plan)
+	}
 	planned.Flight, planned.Err = a.Flight, textOf(err)
 	return planned
 }
@@ -371,7 +374,7 @@ func (f *flight) assemble(ctx context.Context, a epoch.Assemble) epoch.Event {
 	if err == nil {
 		e.Root, err = f.cachingShop().Assemble(ctx, f.sink(), a.From, a.Tasks, a.Segments, a.Log)
 	}
-	if e.Err = textOf(err); err != nil {
+	if e.Err, e.Wrong = textOf(err), errors.Is(err, settle.ErrSums); err != nil {
 		return e
 	}
 	f.kin.Pedigrees.Inherit(e.Root.Hash, a.From.Hash)
