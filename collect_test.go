@@ -32,13 +32,11 @@ func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
 	wantHead := writer.all(head)
 
 	f.stations[1].collect()
-	if f.stations[1].isCollected(plain) {
+	if f.stations[1].hasGivenUp(plain) {
 		t.Fatal("a root was collected within the retention period")
 	}
 	f.reopen(Options{Retention: brief})
-	for _, s := range f.stations {
-		eventually(t, "old roots were collected", func() bool { s.collect(); return s.isCollected(plain) && s.isCollected(first) })
-	}
+	f.awaitCollected(plain, first)
 	fresh := f.join("reader")
 	if !fresh.isCollected(plain) || !stale.isCollected("") {
 		t.Fatal("a read of a collected root did not say so")
@@ -58,7 +56,7 @@ func TestOldRootsGoUnlessTaggedOnAnyPeer(t *testing.T) {
 	}
 
 	check(t, tagger.Untag(patient, "cited"))
-	eventually(t, "the root went with its tag", func() bool { f.stations[2].collect(); return f.stations[2].isCollected(tagged) })
+	f.awaitCollected(tagged)
 }
 
 func TestACommitOnACollectedRootStillSettles(t *testing.T) {
@@ -237,10 +235,8 @@ func TestATagThatComesTooLateIsReported(t *testing.T) {
 	f.cutOff(false)
 	writer.sync()
 	writer.rewrite(20, 1)
-	// Only the station that the boat does not call has collected the root.
-	f.stations[1].reopen(Options{Retention: brief})
-	eventually(t, "the root was collected", func() bool { f.stations[1].collect(); return f.stations[1].isCollected(old) })
-	f.awaitCopies()
+	f.reopen(Options{Retention: brief})
+	f.awaitCollected(old)
 
 	if late := boat.syncWith(f.stations[0].addr()).LateTags; !slices.Equal(late, []string{"at-sea"}) {
 		t.Errorf("sync calls %q late", late)

@@ -45,12 +45,10 @@ func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
 	check(t, founder.Revoke(patient, "Skua"))
 	founder.rewrite(20, 3)
 	f.reopen(Options{Retention: brief})
-	for _, s := range f.stations {
-		eventually(t, "old roots were collected", func() bool { s.collect(); return s.isCollected(later) })
-	}
+	f.awaitCollected(later)
 	rival.shows("paper", want)
 	check(t, away.UnshareTag(patient, "paper"))
-	eventually(t, "the root went with its tag", func() bool { founder.collect(); return founder.isCollected(cited) })
+	f.awaitCollected(cited)
 }
 
 func TestRevertLeavesAloneWhatAnotherMemberHasWritten(t *testing.T) {

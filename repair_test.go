@@ -46,7 +46,7 @@ func TestStationsThatAreWipedInTurnKeepOldRootsTagsAndCommits(t *testing.T) {
 		t.Fatalf("%d of 4 commits are left", len(log))
 	}
 	f.reopen(Options{Retention: brief})
-	eventually(t, "the old root was collected", func() bool { last.collect(); return last.isCollected(old) })
+	f.awaitCollected(old)
 	last.shows(tagged, want[tagged])
 }
 

@@ -102,7 +102,11 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		finish := p.refreshDirectory(ctx, automatic)
 		if result, err = p.portCall(ctx, caller, peer.ID); err == nil {
 			finish()
-			p.claimTags(ctx)
+			if automatic {
+				p.renewClaim(ctx, automaticRenewal)
+			} else {
+				p.renewClaim(ctx, 0)
+			}
 			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}

@@ -20,8 +20,10 @@ const (
 	claimedKey = "upkeep/claimed" // the tags, as the shore last accepted them
 	lateKey    = "upkeep/late"    // those of their roots that it had collected by then
 
-	// renewInterval is how often tags are claimed again, in case a copy of this folder has withdrawn one.
-	renewInterval = 24 * time.Hour
+	// Tags are claimed again in case a copy of this folder has withdrawn one: at every sync that was asked
+	// for, after automaticRenewal at the others, and otherwise after renewInterval.
+	automaticRenewal = time.Minute
+	renewInterval    = 24 * time.Hour
 )
 
 type claimed struct {
@@ -91,6 +93,10 @@ func (p *Peer) UnshareTag(ctx context.Context, name string) error {
 
 // unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.
 func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
+	return p.unclaimedFor(renewInterval)
+}
+
+func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, differ, due bool) {
 	var err error
 	claim.Tags, claim.Withdrawn, err = p.db.TagClaims()
 	if err != nil {
@@ -101,15 +107,19 @@ func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
 		return claim, true, true // claiming again does no harm
 	}
 	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
-	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() > renewInterval
+	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() >= interval
 }
 
 // claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
-func (p *Peer) claimTags(ctx context.Context) {
+func (p *Peer) claimTags(ctx context.Context) { p.renewClaim(ctx, renewInterval) }
+
+// renewClaim is claimTags, also for tags that have not changed if they were last claimed so long ago.
+func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 	p.upkeep.claiming.Lock()
 	defer p.upkeep.claiming.Unlock()
 	for range 2 { // a tag that a copy has withdrawn gets a new id, to be claimed at once
-		claim, _, due := p.unclaimed()
+		claim, _, due := p.unclaimedFor(interval)
+		interval = renewInterval
 		local := p.workingStation() != nil
 		if !due || p.isOnlyStation() && !local {
 			return

@@ -83,6 +83,19 @@ func (p *testPeer) isCollected(root string) bool {
 	return errors.Is(err, ErrCollected)
 }
 
+// awaitCollected has all stations collect, until each has given up some roots and says so to a read.
+func (f *fleet) awaitCollected(roots ...string) {
+	f.t.Helper()
+	for _, root := range roots {
+		for _, s := range f.stations {
+			eventually(f.t, "a station had given up an old root", func() bool { s.collect(); return s.hasGivenUp(root) })
+		}
+		for _, s := range f.stations {
+			eventually(f.t, "a read said that its root was collected", func() bool { return s.isCollected(root) })
+		}
+	}
+}
+
 // collect may fail while stations are finding each other again.
 func (p *testPeer) collect() (result CollectResult) {
 	p.t.Helper()

@@ -181,14 +181,14 @@ No panic was found: 4,000 mangled requests to each of 14 methods caused none. Th
 - **Also:** a station asked for a root only once, and so missed a boat that was between two stations just then. It now asks until its timeout,
   as a boat does: `TestAStationGoesOnLookingForARootUntilItsBoatAttends`.
 
-## A clone's tag was withdrawn by its twin (open)
+## A clone's tag was withdrawn by its twin
 
 - **Seen:** at 11f8728, seed 8124, with short retention: a boat tagged a root and synced, and at the end of the run its query of
   that root waited 130 s and exited 1, "was collected" (promise 30; the checker counts it under 15). No commit was lost.
 - **Cause,** from the history and the code, not reproduced: the boat's folder was a copy of another's, so the two were one
   member. The stations keep one claim for each member, and a new one replaces it (`station/custody/claims.go`). The twin tagged another
   root 37 s later, and so withdrew the first. A peer claims again only when its own tags change, so the boat never noticed.
-- **Not fixed.** Claims need to be kept for each folder, or to name what they add and remove.
+- **Fixed** since: claims name what they add and remove, and [a withdrawal leaves the twin time to object](copied-folder-gives-up-a-tagged-root.md).
 
 ## Found by reviewing the tests that had been changed
 Each was tried against a build with the bug that it is meant to catch.

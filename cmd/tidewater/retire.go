@@ -13,9 +13,10 @@ func (a *app) retireCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "retire [PEER]",
 		Short: "Take a station off the roster",
-		Long: `Retire takes this station off the roster, and returns once it has handed its data
-on; then it may be switched off. With PEER, it takes off a station that is lost,
-and the others copy that station's share from each other.`,
+		Long: `Retire takes this station off the roster, and returns once the others have all
+its commits, retained roots, tags and names; then it may be switched off. With
+PEER, it takes off a station that is lost, and the others copy that station's
+share from each other.`,
 		Example: `  tidewater retire
   tidewater retire 5c1e09a7d2b34f68`,
 		Args: noEmptyArgs(cobra.MaximumNArgs(1)),

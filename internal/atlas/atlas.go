@@ -29,6 +29,8 @@ type Network interface {
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
 	Locate(ctx context.Context, prefix string) ([]history.Named, error)
+	// AnyHasCollected reports whether some other station has collected a root, so that a read of it may well be in vain.
+	AnyHasCollected(ctx context.Context, root chunk.Hash) bool
 	// Rebuild makes as many of an order's segments as it can get recipes for. own
 	// has the entries of the records that the order's pending commits edit.
 	Rebuild(ctx context.Context, order recipe.Order, own *sheet.Set) error

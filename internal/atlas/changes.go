@@ -85,7 +85,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
-		state, err := db.getUnlessCollected(ctx, todo[0], id)
+		state, err := db.getUnlessCollected(ctx, todo[0], id, len(changes) > 0, !whole)
 		if (errors.Is(err, ErrCollected) || notAboard(ctx, err)) && len(changes) > 0 {
 			whole = false
 			continue
@@ -127,10 +127,17 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	return changes, whole, nil
 }
 
-// getUnlessCollected is Get for a root that may well have been collected ashore,
-// which it finds out without first waiting for the whole timeout.
-func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string) (record.State, error) {
+// getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
+// first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
+// has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
+func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
+	if askFirst && db.partlyCollected(ctx, version) {
+		return record.State{}, ErrCollected
+	}
 	state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+	if errors.Is(err, op.ErrUnreachable) && dispensable && db.partlyCollected(ctx, version) {
+		return state, ErrCollected
+	}
 	if err = db.Explain(ctx, err, version); errors.Is(err, op.ErrUnreachable) && op.AtMost(ctx, askPatience) != op.Timeout(ctx) {
 		state, err = db.Get(ctx, version, id)
 		err = db.Explain(ctx, err, version)

@@ -301,3 +301,7 @@ func (l link) Locate(ctx context.Context, prefix string) (found []history.Named,
 	}
 	return found, nil
 }
+
+func (l link) AnyHasCollected(_ context.Context, root chunk.Hash) bool {
+	return slices.ContainsFunc(l.others(), func(p *peer) bool { return p.isCollected(root) })
+}

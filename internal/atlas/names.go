@@ -184,7 +184,11 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	case found[0].Collected && known:
 		return found[0], db.uncollected(ctx, found[0].Version)
 	case found[0].Collected:
-		return head, collectedError(found[0].Hash)
+		for _, h := range found[0].Version.Bases {
+			if err := db.askVerdict(ctx, h).refusal(h); err != nil {
+				return head, err
+			}
+		}
 	}
 	return found[0], nil
 }

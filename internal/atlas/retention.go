@@ -28,8 +28,8 @@ func (db *DB) isCollected(root chunk.Hash) bool {
 	return named.Collected
 }
 
-// uncollected returns ErrCollected unless all of v's bases are retained. What a
-// boat has given up may still be kept ashore, for longer or for another's tag.
+// uncollected fails if this peer has collected one of v's bases, unless another still retains it. That may
+// be a station that keeps roots for longer or for another's tag, or a boat that has been away.
 func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 	for _, h := range v.Bases {
 		named, _, err := db.names.Get(h)
@@ -38,8 +38,17 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		} else if !named.Collected {
 			continue
 		}
-		if db.cfg.Ashore || !slices.Contains(db.askCollected(ctx, h), false) {
-			return collectedError(h)
+		var said verdict
+		if named.MadeOf == nil {
+			said = db.askVerdict(ctx, h)
+		} else { // it was merged here, so no station need know it
+			said = db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h)
+			said.collected = true
+		}
+		if err := said.refusal(h); err != nil {
+			return err
+		} else if db.cfg.Ashore || !said.retained { // only custody takes a root back on a station
+			continue
 		}
 		var b chunk.Batch
 		named.Collected, named.Time = false, time.Now().Unix()
@@ -51,21 +60,44 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 	return nil
 }
 
-// askPatience bounds asking other peers whether a root was collected.
+// askPatience bounds asking other peers why a read has failed.
 const askPatience = 2 * time.Second
 
-// askCollected returns the answer of each peer that was asked and knows the root.
-func (db *DB) askCollected(ctx context.Context, root chunk.Hash) (answers []bool) {
+// A verdict is what the peers in reach say of a settled root.
+type verdict struct {
+	retained  bool // by a station
+	aboard    bool // a boat or reader retains it, and may have any part of it
+	collected bool // by most witnesses; a boat's word, or one station's, doesn't show that
+}
+
+func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
 	if db.reader.Alone() {
-		return nil
+		return verdict{collected: db.isCollected(root)}
 	}
-	claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), root.String())
+	claims, _ := db.cfg.Network.Locate(ctx, root.String())
 	for _, claim := range claims {
-		if !claim.Collected || !claim.Hearsay { // a boat's word can't make anyone give a root up
-			answers = append(answers, claim.Collected)
+		switch {
+		case claim.Hash != root:
+		case claim.Collected:
+			said.collected = said.collected || !claim.Hearsay
+		case claim.Hearsay:
+			said.aboard = true
+		default:
+			said.retained = true
 		}
 	}
-	return answers
+	return said
+}
+
+// refusal returns why a root that some peer has collected is not worth reading, or nil.
+func (said verdict) refusal(root chunk.Hash) error {
+	switch {
+	case said.retained, said.aboard:
+		return nil
+	case said.collected:
+		return collectedError(root)
+	}
+	return op.Unreachable("no peer in reach retains root %s, and too few stations answer to tell whether any other does; try again when they are in reach", root.Short())
 }
 
 // Explain turns the failure of a read at the versions into ErrCollected, if
@@ -76,12 +108,19 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	}
 	for _, v := range versions {
 		for _, h := range v.Bases {
-			if answers := db.askCollected(ctx, h); len(answers) > 0 && !slices.Contains(answers, false) {
+			if said := db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h); said.collected && !said.retained {
 				return collectedError(h)
 			}
 		}
 	}
 	return failure
+}
+
+// partlyCollected reports whether any station has collected a base of v.
+func (db *DB) partlyCollected(ctx context.Context, v history.Version) bool {
+	return slices.ContainsFunc(v.Bases, func(h chunk.Hash) bool {
+		return db.cfg.Ashore && db.isCollected(h) || !db.reader.Alone() && !IsOffline(ctx) && db.cfg.Network.AnyHasCollected(ctx, h)
+	})
 }
 
 // RootsUnder returns the settled roots that a read of the named root depends on.

@@ -76,6 +76,7 @@ type Directory struct {
 
 	mu      sync.Mutex
 	entries map[string]Entry
+	digest  uint64 // of the entries, or 0 if they have changed since
 }
 
 // New returns the directory in x's store.
@@ -137,7 +138,7 @@ func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
 	var b chunk.Batch
 	for _, e := range news {
 		if e.beats(d.entries[e.Key]) {
-			d.entries[e.Key] = e
+			d.entries[e.Key], d.digest = e, 0
 			b.Set(notePrefix+e.Key, history.Marshal(e))
 		}
 	}
@@ -149,6 +150,20 @@ func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
 
 func (d *Directory) successor(key, value string) Entry {
 	return Entry{Key: key, Value: value, Version: d.get(key).Version + 1, Time: time.Now().UnixMilli()}
+}
+
+// Digest is the same for two peers that have the same entries.
+func (d *Directory) Digest() uint64 {
+	_ = d.load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.digest == 0 {
+		d.digest = 1
+		for _, e := range d.entries {
+			d.digest += e.fingerprint()
+		}
+	}
+	return d.digest
 }
 
 // Name returns the name of the member that an invite key admits, or "".

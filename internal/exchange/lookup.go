@@ -194,7 +194,11 @@ type locateRequest struct {
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
 		if x.isStation() {
-			if found = x.locate(ctx, prefix, everyone); len(found) == 0 {
+			var own []history.Named
+			if x.library != nil {
+				own, _ = x.library.Known(ctx, prefix) // the caller has read it, and knows if that fails
+			}
+			if found = x.locate(ctx, prefix, everyone, own); len(found) == 0 {
 				return false, errors.New("no peer in reach knows it")
 			}
 			return true, nil
@@ -211,6 +215,21 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 	})
 	return found, err
 }
+
+// AnyHasCollected implements atlas.Network. In a large fleet only the witnesses are asked.
+func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found bool) {
+	ids := x.others()
+	if len(ids) > member.SmallFleet {
+		ids = x.Book.Roster().Witnesses()
+	}
+	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, custodianStall), func(_ link.Target, known []history.Named) bool {
+		found = slices.ContainsFunc(known, isCollected)
+		return found
+	})
+	return found
+}
+
+func isCollected(n history.Named) bool { return n.Collected }
 
 // MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
 // It takes two at least, as one may have a wrong clock.
@@ -230,26 +249,59 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 
 func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.library.Known(ctx, req.Prefix)
-	if err != nil || len(found) > 0 || req.Reach == itself || !x.isStation() {
+	if err != nil || len(found) > 0 && !slices.ContainsFunc(found, isCollected) || req.Reach == itself || !x.isStation() {
 		return found, err
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return x.locate(ctx, req.Prefix, req.Reach), nil
+	return x.locate(ctx, req.Prefix, req.Reach, found), nil
 }
 
-func (x *Exchange) locate(ctx context.Context, prefix string, r reach) (found []history.Named) {
+// retainerTimeout bounds the search for a peer that retains a root, once most witnesses have said that they collected it.
+const retainerTimeout = time.Second
+
+// locate adds other peers' answers to this station's own. Each station collects in its own time and by its own
+// clock, so the word that a root was collected doesn't end the search, and is hearsay unless most witnesses give it.
+func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named) (found []history.Named) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	limit := time.AfterFunc(askAllTimeout, cancel)
+	defer limit.Stop()
+	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Book.Roster().Witnesses()
+	collected := map[chunk.Hash]int{} // by how many witnesses
+	take := func(from member.ID, named []history.Named) (enough bool) {
+		found = append(found, named...)
+		for _, n := range named {
+			if n.Hearsay {
+				continue
+			}
+			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
+				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
+					limit.Reset(retainerTimeout)
+				}
+			}
+		}
+		return enough
+	}
 	to := x.Node.Attending()
 	if r == everyone {
 		to = append(to, x.others()...)
+	} else if len(own) > 0 {
+		limit.Reset(retainerTimeout / 2) // a silent boat must not keep this station's own answer from the asker
 	}
-	whole := len(prefix) == 2*len(chunk.Hash{})
+	if take(x.Self.ID(), own) {
+		return found
+	}
 	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, askAllTimeout, func(from link.Target, named []history.Named) bool {
 		_, station := x.Book.Roster().Station(from.ID)
 		markHearsay(named, station)
-		found = append(found, named...)
-		return whole && slices.ContainsFunc(named, func(n history.Named) bool { return !n.Hearsay })
+		return take(from.ID, named)
 	})
+	for i, n := range found {
+		if r == everyone && n.Collected && n.Version.IsSettled() && collected[n.Hash] <= len(witnesses)/2 {
+			found[i].Hearsay = true
+		}
+	}
 	return found
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
@@ -26,7 +27,7 @@ func (h host) Unpublished() []history.Root   { return h.s.driver.roots() }
 func (h host) ServingCalls() bool            { return h.s.servingCalls() }
 func (h host) Working() bool                 { return h.s.working() }
 func (h host) CaughtUp() bool                { return h.s.caughtUp() }
-func (h host) Whole() bool                   { return h.s.custody.Whole() && h.s.restIsCopied() }
+func (h host) Whole() bool                   { return h.s.custody.Safe() && h.s.restIsCopied() }
 func (h host) PeerRestarted()                { h.s.inbox.DoubtCopies() }
 func (h host) Holds(heads []chunk.Hash)      { h.s.driver.holds(heads) }
 
@@ -66,6 +67,13 @@ func (h host) Settle(ctx context.Context, runs []history.Info) error {
 func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {
 	return h.s.inbox.Unsettled(ctx)
 }
+
+func (h host) CopyRuns(ctx context.Context, runs []history.Info) {
+	_, _ = h.s.inbox.CopyRuns(ctx, runs) // the caller asks the custodians how that went
+}
+
+func (h host) Directory() *directory.Directory { return h.s.directory }
+func (h host) Custody() *custody.Custodian     { return h.s.custody }
 
 // servingCalls reports whether this station is doing something that a boat waits for.
 func (s *Station) servingCalls() bool {

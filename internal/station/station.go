@@ -109,7 +109,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory) (*Sta
 	s.followHead(s.ctx)
 	for _, loop := range []func(context.Context){
 		s.heartbeat.Loop, s.broadcast.Loop, s.heartbeat.WarmLoop, s.followLoop, s.inbox.Loop,
-		s.custody.CopyLoop, s.custody.RepairLoop, s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
+		s.custody.CopyLoop, s.custody.RepairLoop, s.custody.RecordsLoop, s.barLoop, s.custody.CheckLoop, s.inbox.CopyLoop,
 	} {
 		s.spawn(loop)
 	}

@@ -70,6 +70,10 @@ func (s *Station) Status(ctx context.Context) Status {
 			st.AllWhole = false
 		}
 	}
+	if st.AllWhole && !s.custody.Safe() { // asked last, as its records may just have come to agree by giving it more to fetch
+		wait("this station has not yet heard from all the others which roots are retained")
+		st.AllWhole = false
+	}
 	for w, why := range s.inbox.Waiting() {
 		if why != "" {
 			wait("commits of writer %s: %s", w, why)

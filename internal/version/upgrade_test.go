@@ -126,7 +126,9 @@ func carryOn(t *testing.T, f fleet, r recorded) {
 		}
 		for _, s := range f.stations {
 			eventually(t, "an untagged root was collected", func() bool {
-				s.run("", "gc")
+				for _, s := range f.stations {
+					s.run("", "gc")
+				}
 				_, stderr, _ := s.run("", "query", "--count", "--root", roots[0])
 				return strings.Contains(stderr, "collected")
 			})

@@ -19,6 +19,7 @@ import (
 // Tags are named on each peer, but the trees under them lie ashore. So a member
 // claims the roots that it has tagged. A claim is accepted once most witnesses
 // have it, and no station lets a root expire without hearing from most witnesses.
+// Both majorities count only stations that have caught up, or the one that they share could have forgotten it.
 var claimsMethod = link.Method{Name: "claims"}
 
 const (
@@ -42,7 +43,9 @@ type claim struct {
 func (c claim) with(o claim) claim {
 	sum := claim{Member: o.Member, Tags: map[string][]chunk.Hash{}, Withdrawn: map[string]int64{}}
 	for _, part := range []claim{o, c} {
-		maps.Copy(sum.Tags, part.Tags)
+		for id, roots := range part.Tags { // only a hostile member gives one id different roots, but all stations must still agree
+			sum.Tags[id] = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(sum.Tags[id], roots)), chunk.Hash.Compare))
+		}
 		for id, at := range part.Withdrawn {
 			sum.Withdrawn[id] = max(sum.Withdrawn[id], at)
 		}
@@ -59,6 +62,10 @@ func (c claim) with(o claim) claim {
 	return sum
 }
 
+func (c claim) equal(o claim) bool {
+	return maps.Equal(c.Withdrawn, o.Withdrawn) && maps.EqualFunc(c.Tags, o.Tags, slices.Equal)
+}
+
 func (c claim) roots() []chunk.Hash { return slices.Concat(slices.Collect(maps.Values(c.Tags))...) }
 
 func (cu *Custodian) claimOf(id member.ID) (claim, error) {
@@ -66,49 +73,71 @@ func (cu *Custodian) claimOf(id member.ID) (claim, error) {
 	return c, err
 }
 
-// newClaim checks what a member asks for.
-func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (claim, error) {
-	c := claim{Member: from, Tags: asked.Tags, Withdrawn: map[string]int64{}}
+// newClaim checks what a member asks for, and reports whether it adds to what this station has.
+func (cu *Custodian) newClaim(from member.Member, asked exchange.Claim) (c claim, news bool, err error) {
+	c = claim{Member: from, Tags: asked.Tags, Withdrawn: map[string]int64{}}
 	for _, id := range asked.Withdrawn {
 		c.Withdrawn[id] = time.Now().Unix()
 	}
 	if slices.ContainsFunc(slices.AppendSeq(asked.Withdrawn, maps.Keys(c.Tags)), func(id string) bool { return len(id) > maxTagID }) {
-		return c, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
+		return c, false, op.BadInput("a tag's id is longer than %d bytes", maxTagID)
 	}
 	old, err := cu.claimOf(from.ID)
-	if sum := old.with(c); max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
-		return c, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
+	sum := old.with(c)
+	if max(len(sum.Tags), len(sum.roots())) > maxClaimedRoots {
+		return c, false, op.BadInput("a member can have at most %d roots retained; delete some tags", maxClaimedRoots)
 	}
-	return c, err
+	return c, !sum.equal(old), err
 }
 
-// serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are asked.
+// A savedClaim is one station's answer to a claim.
+type savedClaim struct {
+	CaughtUp  bool
+	Withdrawn []string     // tags that no longer stand
+	Collected []chunk.Hash // of the claim's roots
+	Retained  []chunk.Hash
+}
+
+// serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are told of one that is news.
+// A root is late if it has been collected and no station retains it. If one does, the others take it back.
 func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {
-	c, err := cu.newClaim(from, asked)
-	if err == nil {
-		answer, err = cu.serveClaims(ctx, from, c)
+	c, news, err := cu.newClaim(from, asked)
+	if err != nil {
+		return answer, err
 	}
+	own, err := cu.serveClaims(ctx, from, c)
 	if err != nil {
 		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
 	defer cancel()
-	to := append(slices.DeleteFunc(slices.Clone(peers.Others(cu.x)), cu.x.Health.Down), peers.RecordKeepers(cu.x)...)
+	to := peers.RecordKeepers(cu.x)
+	if news {
+		to = append(to, peers.Up(cu.x, peers.Others(cu.x))...)
+	} else if up := peers.Up(cu.x, to); cu.mostWitnesses(func(id member.ID) bool { return id == cu.self || slices.Contains(up, id) }) {
+		to = up // every sync repeats the claim, and must not wait for a silent station
+	}
 	slices.SortFunc(to, member.ID.Compare)
-	answers := peers.AskEach[claim, exchange.ClaimAnswer](ctx, cu.x, slices.Compact(to), claimsMethod, c)
-	if !peers.IsMajority(cu.x, func(id member.ID) bool { _, ok := answers[id]; return ok }) {
-		return answer, op.Unreachable("most witnesses don't answer")
+	answers := peers.AskEach[claim, savedClaim](ctx, cu.x, slices.Compact(to), claimsMethod, c)
+	if answers[cu.self] = own; !cu.mostWitnesses(func(id member.ID) bool { return answers[id].CaughtUp }) {
+		return answer, op.Unreachable("most witnesses are down or still catching up")
 	}
+	retained := map[chunk.Hash]bool{}
 	for _, a := range answers {
-		answer.Late, answer.Withdrawn = append(answer.Late, a.Late...), append(answer.Withdrawn, a.Withdrawn...)
+		answer.Late, answer.Withdrawn = append(answer.Late, a.Collected...), append(answer.Withdrawn, a.Withdrawn...)
+		for _, root := range a.Retained {
+			retained[root] = true
+		}
 	}
+	answer.Late = slices.DeleteFunc(answer.Late, func(root chunk.Hash) bool { return retained[root] })
 	slices.SortFunc(answer.Late, chunk.Hash.Compare)
 	slices.Sort(answer.Withdrawn)
 	return exchange.ClaimAnswer{Late: slices.Compact(answer.Late), Withdrawn: slices.Compact(answer.Withdrawn)}, nil
 }
 
-// serveClaims saves a claim. This station will collect none of its roots, but for those that the answer excepts.
-func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (answer exchange.ClaimAnswer, err error) {
+// serveClaims saves a claim. This station will collect none of its roots that it retains.
+func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (answer savedClaim, err error) {
+	answer.CaughtUp = cu.host.CaughtUp()
 	if err := cu.mergeClaims([]claim{c}); err != nil {
 		return answer, err
 	}
@@ -122,10 +151,12 @@ func (cu *Custodian) serveClaims(_ context.Context, _ member.Member, c claim) (a
 		}
 	}
 	for _, root := range c.roots() {
-		if named, _, err := (history.Names{Store: cu.store}).Get(root); err != nil {
+		if named, known, err := (history.Names{Store: cu.store}).Get(root); err != nil {
 			return answer, err
 		} else if named.Collected {
-			answer.Late = append(answer.Late, root)
+			answer.Collected = append(answer.Collected, root)
+		} else if known && named.MadeOf == nil {
+			answer.Retained = append(answer.Retained, root)
 		}
 	}
 	return answer, nil
@@ -153,8 +184,17 @@ func (cu *Custodian) mergeClaims(claims []claim) error {
 		if err != nil {
 			return err
 		}
-		if sum := old.with(c); !maps.Equal(sum.Withdrawn, old.Withdrawn) || !maps.EqualFunc(sum.Tags, old.Tags, slices.Equal) {
+		sum := old.with(c)
+		if !sum.equal(old) {
 			b.Set(claimPrefix+c.Member.ID.Hex(), history.Marshal(sum))
+		}
+		// A copy of the member's folder may still have a tag that is withdrawn. It gets a whole retention period to say so.
+		for id, roots := range old.Tags {
+			if _, stands := sum.Tags[id]; !stands {
+				if err := (history.Names{Store: cu.store}).Renew(&b, roots...); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return cu.persist(&b)

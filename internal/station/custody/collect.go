@@ -26,6 +26,7 @@ type collector struct {
 	entrusted atomic.Int64
 	surplus   atomic.Int64 // see Surplus
 	hurried   atomic.Int64 // see HurryCollections
+	takenBack atomic.Int64 // roots that had been collected
 
 	running op.Turn         // guards what follows
 	times   *chunk.Expiries // see dater
@@ -67,7 +68,7 @@ func (cu *Custodian) Settled(run history.Info) {
 func (cu *Custodian) Surplus() int64 { return cu.collector.surplus.Load() }
 
 // Collect lets roots expire, gives up what is not this station's to keep, and
-// frees the disk of both. It needs most witnesses to answer.
+// frees the disk of both. It needs most witnesses to answer, and to have caught up.
 func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cacheBytes int64) (stats chunk.CollectStats, err error) {
 	if ctx, err = cu.collector.running.Take(ctx); err != nil {
 		return stats, err
@@ -78,7 +79,14 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	inv, err := cu.takeInventory(ctx, slices.Compact(everyone))
 	if err != nil {
 		return stats, err
+	} else if !inv.sure {
+		return stats, errNotCaughtUp
 	}
+	defer func(before int64) {
+		if cu.collector.takenBack.Load() != before { // what a pass found of that root may have been dropped since
+			cu.checkAll()
+		}
+	}(cu.collector.takenBack.Load())
 	// Only a collection needs these top trees. In a burst, hundreds would fetch them from the sequencer.
 	for tip, holder := range inv.unnamed {
 		if cu.host.HoldTop(ctx, tip, holder) != nil {

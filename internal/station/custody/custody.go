@@ -16,7 +16,8 @@
 //
 // An inventory (inventory.go) asks other stations which roots exist, which they need, and how long their
 // oldest work has been under way. Heartbeats spread only the heads, so this is how a station hears of roots
-// that it missed, of members' tags (claims.go) and of used tokens (tokens.go).
+// that it missed, of members' tags (claims.go) and of used tokens (tokens.go). Heartbeats also carry a
+// sum of those records, and a station asks any whose sum differs (records.go).
 //
 // Rebalancing (rebalance.go) finds what the station holds beyond its share. It sends nothing, because the
 // rightful custodians fetch for themselves. It only asks them whether they have done so.
@@ -24,14 +25,17 @@
 // A collection (collect.go) takes an inventory, lets old roots expire, rebalances, and has the store drop
 // whatever is then neither retained nor this station's to keep. It remembers what it has walked (expiry.go).
 //
-// They are safe together because of three rules:
+// safe.go says what the shore must keep, and so when a station may be switched off.
+//
+// These activities are safe together because of three rules:
 //
 //  1. A segment that the store holds whole has a mark, and a mark never outlives the segment's chunks.
 //     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
 //     under the same roster as this station's.
-//  3. No root expires unless most witnesses have reported, and none does that any report needs. Nothing is
-//     dropped that is younger than the oldest work reported, as that work may yet put it in a root.
+//  3. No root expires unless most witnesses have caught up and reported, and none does that any report needs.
+//     Nothing is dropped that is younger than the oldest work reported, as that work may yet put it in a root.
+//     A station that has collected a tagged root takes it back if any other retains it.
 //
 // Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
 // verify a root (verify.go, audit.go). It makes the next pass check every mark. All of this work gives way
@@ -46,6 +50,7 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -76,6 +81,10 @@ type Host interface {
 	Unpublished() []history.Root
 	// Unsettled returns the handed-over runs that the head lacks, and takes the others out of the inbox.
 	Unsettled(ctx context.Context) ([]history.Info, error)
+	// CopyRuns relays such runs to those of their custodians that lack them, as far as it can.
+	CopyRuns(ctx context.Context, runs []history.Info)
+	// Directory returns the names and shared tags. It is nil unless the station has been started.
+	Directory() *directory.Directory
 
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool
@@ -106,13 +115,14 @@ type Custodian struct {
 	collector collector
 	arrivals  arrivals
 	auditors  chan struct{} // bounds the segments being verified
-	records   sync.Mutex    // held to change a claim or a redemption
+	records   recordsLock
+	summary   summary
 	counted   counted
 	metrics   metrics
 }
 
 // New returns a custodian that answers nobody and does nothing unasked. It can collect and repair.
-// A running station also calls Serve, and runs CopyLoop, RepairLoop and CheckLoop.
+// A running station also calls Serve, and runs CopyLoop, RepairLoop, RecordsLoop and CheckLoop.
 func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 	held, _, _ := history.ReadNote[[]chunk.Hash](x.Store, checkpointKey) // without it, only retention keeps them
 	return &Custodian{
@@ -131,6 +141,7 @@ func (cu *Custodian) Serve() {
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)
 	link.HandleCall(node, holdsMethod, cu.serveHolds)
+	link.HandleCall(node, keepsMethod, cu.serveKeeps)
 	node.Handle(exchange.VerifyMethod, cu.serveVerify)
 	node.Handle(copyMethod, cu.serveCopy)
 	node.Handle(auditMethod, cu.serveAudit)

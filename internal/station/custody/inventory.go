@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
 )
 
 // Pings spread only the heads. Before a station collects, and when it may have
@@ -32,16 +33,19 @@ const (
 type inventoryRequest struct {
 	Records bool          // send the claims, tokens and roots too
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
+	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is their sum
 }
 
 // A inventoryReport is followed by pages of listedRoot.
 type inventoryReport struct {
-	Busy   time.Duration // how long its oldest work has been under way, repairs aside
-	Heads  []history.Root
-	Tips   []history.Root // that it is working on as sequencer; they may be unknown to any other
-	Wanted []chunk.Hash   // roots to retain
-	Claims []claim        `cbor:",omitempty"`
-	Tokens []Redemption   `cbor:",omitempty"`
+	CaughtUp bool // before it read the rest
+	Roster   chunk.Hash
+	Busy     time.Duration // how long its oldest work has been under way, repairs aside
+	Heads    []history.Root
+	Tips     []history.Root // that it is working on as sequencer; they may be unknown to any other
+	Wanted   []chunk.Hash   // roots to retain
+	Claims   []claim        `cbor:",omitempty"`
+	Tokens   []Redemption   `cbor:",omitempty"`
 
 	unstored bool // the disk that it was asked for is too full to take in its roots
 }
@@ -51,13 +55,34 @@ type listedRoot struct {
 	Root      history.Root
 	Age       int64 // in seconds, as clocks differ
 	Collected bool
+	Keep      bool // it has a tag, or is being handed on, so a station that has collected it takes it back
 }
 
 // inventoryState is when this station last took an inventory, and what it has to tell others.
 type inventoryState struct {
-	asked  sync.Map // member.ID → time.Time of the last complete records from it
+	asked  sync.Map // member.ID → its last hearing
 	last   atomic.Pointer[time.Time]
+	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
+}
+
+// A hearing is when a station that had caught up was asked for its records, and gave them all.
+type hearing struct {
+	at time.Time
+	// former is how many stations had retired. One that retires later may have given that station older roots.
+	former int
+}
+
+// unheard returns the record keepers that have not given their records since an inventory was last due. Any of them may alone know of some root.
+func (cu *Custodian) unheard() []member.ID {
+	needed := cu.inventory.needed.Load()
+	if needed == nil {
+		return nil // the first is still due
+	}
+	return slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool {
+		last, ok := cu.inventory.asked.Load(id)
+		return ok && !last.(hearing).at.Before(*needed)
+	})
 }
 
 // An urgency is how much custody needs to hear of roots that it may have missed.
@@ -103,7 +128,11 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	if last := p.inventory.last.Load(); last != nil && time.Since(*last) < gap {
 		return nil
 	}
+	began := time.Now()
 	_, err := p.takeInventory(ctx, peers.RecordKeepers(p.x))
+	if u > sometime {
+		p.inventory.needed.Store(&began)
+	}
 	if err != nil && u == atOnce {
 		return err
 	}
@@ -121,9 +150,19 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 type inventory struct {
 	busySince time.Time // all work that began before then has ended, repairs aside
 	everyone  bool      // answered
+	sure      bool      // most witnesses have caught up and answered, or all stations have answered, so no accepted claim is missing
 	behind    bool      // there are roots whose top trees this station could not take in
 	wanted    []chunk.Hash
 	unnamed   map[history.Root]member.ID // sequencers' tips that aren't published, and whose they are
+}
+
+var errNotCaughtUp = op.Unreachable("most witnesses are down or still catching up, so it is not known which roots are tagged")
+
+// mostWitnesses reports whether something is true of most witnesses. This station counts like any other.
+func (cu *Custodian) mostWitnesses(are func(member.ID) bool) bool {
+	witnesses := cu.roster().Witnesses()
+	n := len(witnesses)
+	return n-len(slices.DeleteFunc(witnesses, are)) >= quorum.Majority(n)
 }
 
 // takeInventory takes in the reports of the given stations and this one. It fails
@@ -155,6 +194,10 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 		return inventory{}, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained")
 	}
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
+	// With the records of every station there is nothing left to catch up on. So one that doesn't serve can collect in a fleet of two.
+	others := peers.Others(cu.x)
+	inv.sure = cu.mostWitnesses(func(id member.ID) bool { return reports[id].CaughtUp }) ||
+		len(others) > 0 && !slices.ContainsFunc(others, func(id member.ID) bool { _, ok := reports[id]; return !ok || !slices.Contains(keepers, id) })
 	var busy time.Duration
 	for id, r := range reports {
 		busy, inv.wanted = max(busy, r.Busy), append(inv.wanted, r.Wanted...)
@@ -184,9 +227,12 @@ func (cu *Custodian) Pull(ctx context.Context, id member.ID) error {
 }
 
 func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records bool) (report inventoryReport, err error) {
-	began, req := time.Now(), inventoryRequest{Records: records}
-	if last, ok := cu.inventory.asked.Load(id); ok {
-		req.Within = time.Since(last.(time.Time)) + time.Minute
+	now, req := hearing{time.Now(), len(cu.roster().Former())}, inventoryRequest{Records: records}
+	if last, ok := cu.inventory.asked.Load(id); ok && last.(hearing).former == now.former {
+		req.Within = time.Since(last.(hearing).at) + time.Minute
+	}
+	if records && cu.keepsTokens(cu.self) {
+		req.Tokens = cu.sumTokens()
 	}
 	callCtx, timeout := op.Wait(op.WithTimeout(ctx, inventoryTimeout+cu.x.Slack()))
 	defer timeout.End()
@@ -208,6 +254,11 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records boo
 	if err != io.EOF || slices.ContainsFunc(report.Tips, func(r history.Root) bool { return !r.Valid() }) {
 		return report, fmt.Errorf("no whole report: %w", err)
 	}
+	if report.Roster != cu.roster().Digest() { // it decides who the witnesses are
+		if err := cu.x.ShareRosterNews(callCtx, link.Target{ID: id}); err != nil {
+			return report, err
+		}
+	}
 	if err := cmp.Or(cu.mergeClaims(report.Claims), cu.mergeRedemptions(report.Tokens)); err != nil {
 		return report, err
 	}
@@ -218,13 +269,13 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records boo
 	if report.unstored = errors.Is(err, chunk.ErrDiskFull); report.unstored {
 		return report, nil
 	}
-	if err == nil && records {
-		cu.inventory.asked.Store(id, began)
+	if e, _ := cu.roster().Station(id); err == nil && records && (report.CaughtUp || e.Retired) {
+		cu.inventory.asked.Store(id, now)
 	}
 	return report, err
 }
 
-// listRoots names the roots that are news, and has custody see to them.
+// listRoots names the roots that are news, takes back those that it must keep, and has custody see to them.
 func (cu *Custodian) listRoots(roots []listedRoot) error {
 	cu.host.NamesLock().Lock()
 	defer cu.host.NamesLock().Unlock()
@@ -235,16 +286,12 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		if err != nil {
 			return err
 		}
-		if ok && r.Collected && !known.Collected && cu.Retired() { // nobody would take it over
-			if _, err := cu.db.GiveUp(known); err != nil {
-				return err
-			}
-		}
-		if ok && known.MadeOf == nil || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
+		takeBack := known.Collected && r.Keep && !r.Collected
+		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
 			continue
 		}
 		named := history.Named{Hash: r.Root.Hash, Version: history.Settled(r.Root.Hash), Time: time.Now().Unix() - r.Age, Collected: r.Collected}
-		if ok && !known.Collected {
+		if ok && !known.Collected || takeBack {
 			named.Time, named.Collected = max(named.Time, known.Time), false
 		}
 		var b chunk.Batch
@@ -257,6 +304,13 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		}
 		cu.inventory.recent.add(r.Root)
 		c.enqueue(named.Hash)
+		if takeBack {
+			cu.collector.takenBack.Add(1)
+			cu.checkAll()
+		}
+		if known.Collected != named.Collected {
+			cu.records.changes.Add(1)
+		}
 		cu.wake()
 	}
 	return nil
@@ -265,6 +319,7 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 // ownReport reads how long work has been under way before it reads the roots, so
 // that whatever an epoch has built is accounted for by one or the other.
 func (cu *Custodian) ownReport(ctx context.Context) (r inventoryReport, err error) {
+	r.CaughtUp, r.Roster = cu.host.CaughtUp(), cu.roster().Digest()
 	r.Busy = time.Since(cu.db.BuildingSince())
 	r.Tips = cu.host.Unpublished()
 	r.Heads = cu.host.Heads()
@@ -304,7 +359,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	if err == nil && req.Records {
 		report.Claims, err = cu.claims()
 	}
-	if err == nil && req.Records && req.Within == 0 {
+	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.Records().Tokens) {
 		report.Tokens, err = cu.Redemptions()
 	}
 	if err == nil {
@@ -313,22 +368,33 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	if err != nil || !req.Records {
 		return err
 	}
+	tagged, err := cu.tagged()
+	if err != nil {
+		return err
+	}
 	var page []listedRoot
 	pause := cu.pacer(ctx)
-	err = cu.eachRootWithin(req.Within, func(named history.Named) error {
-		pause()
-		age := max(time.Now().Unix()-named.Time, 0)
-		if req.Within > 0 && age > int64(req.Within/time.Second) {
-			return nil
-		}
-		if root, err := history.LoadRoot(ctx, cu.store, named.Hash); err == nil {
-			page = append(page, listedRoot{Root: root, Age: age, Collected: named.Collected})
+	send := func(h chunk.Hash) error {
+		if listed, ok := cu.listed(ctx, h); ok {
+			listed.Keep = tagged[h]
+			page = append(page, listed)
 		}
 		if len(page) < inventoryPage {
 			return nil
 		}
 		defer func() { page = page[:0] }()
 		return stream.Send(page)
+	}
+	for h := range tagged { // whatever their age
+		if err := send(h); err != nil {
+			return err
+		}
+	}
+	err = cu.eachRootWithin(req.Within, func(named history.Named) error {
+		if pause(); tagged[named.Hash] || req.Within > 0 && time.Now().Unix()-named.Time > int64(req.Within/time.Second) {
+			return nil
+		}
+		return send(named.Hash)
 	})
 	if err != nil {
 		return err

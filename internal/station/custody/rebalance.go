@@ -35,6 +35,7 @@ type holdsRequest struct {
 	Segments []chunk.Hash
 	Runs     []commits
 	Root     chunk.Hash // if set, asks after its top tree and log
+	InInbox  bool       `cbor:",omitempty"` // only runs count that it is trying to have settled
 }
 
 // commits are a writer's, from First to Tip, in whatever runs.
@@ -60,7 +61,20 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		}
 	}
 	a.Root = !req.Root.IsZero() && cu.holdsTop(ctx, req.Root)
+	inInbox := map[history.Tip]bool{}
+	if req.InInbox {
+		unsettled, err := cu.host.Unsettled(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)))
+		if err != nil {
+			return a, err
+		}
+		for _, run := range unsettled {
+			inInbox[run.LastTip()] = true
+		}
+	}
 	for i, c := range req.Runs {
+		if req.InInbox && !inInbox[c.Tip] {
+			continue
+		}
 		runs, err := history.Shelf{Store: cu.store}.Runs(history.Stretch{Writer: c.Tip.Writer, From: c.First, To: c.Tip.Seq})
 		if err != nil {
 			return a, err
@@ -290,67 +304,4 @@ func hashesOf(roots []history.Named) []chunk.Hash {
 		hashes[i] = named.Hash
 	}
 	return hashes
-}
-
-// Retired reports whether this station has left the roster.
-func (cu *Custodian) Retired() bool {
-	e, _ := cu.roster().Station(cu.self)
-	return e.Retired
-}
-
-// HandOn waits until the other stations hold all that this one does, which must have retired.
-func (cu *Custodian) HandOn(ctx context.Context) error {
-	waitCtx, timeout := op.Wait(ctx)
-	defer timeout.End()
-	most, least := 0, -1
-	for {
-		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)))
-		if err == nil && left == 0 {
-			return nil
-		}
-		if err == nil && (left < least || least < 0) {
-			least, most = left, max(most, left)
-			timeout.Advanced()
-			op.Report(ctx, op.Progress{Stage: "handing on", Unit: "segments", Done: int64(most - left), Total: int64(most)})
-		} else {
-			cu.inventory.asked.Clear() // the others may have collected old roots that are left
-		}
-		if op.Sleep(waitCtx, repairDelay/2) == nil {
-			continue
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if err == nil {
-			err = fmt.Errorf("%d of its segments and runs are not on all their custodians", left)
-		}
-		return op.Unreachable("this station has retired, but keep it running and run retire again: %v", err)
-	}
-}
-
-// notHandedOn counts what would lose a copy if this station were switched off.
-func (cu *Custodian) notHandedOn(ctx context.Context) (int, error) {
-	if _, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x)); err != nil {
-		return 0, err
-	}
-	roots, err := cu.shoreRoots()
-	if err != nil {
-		return 0, err
-	}
-	l, err := cu.list(ctx, hashesOf(roots), skipNothing, cu.pacer(ctx))
-	if err != nil {
-		return 0, err
-	}
-	sur, err := cu.findSurplus(ctx, l)
-	if err != nil {
-		return 0, err
-	}
-	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
-	safe := cu.confirm(ctx, sur)
-	left := len(sur.segments) - len(safe.segments) + len(sur.runs) - len(safe.runs)
-	if !cu.db.Head().Equal(history.Settled(cu.newest().Hash)) {
-		left++ // findSurplus hasn't seen its latest runs
-	}
-	unsettled, err := cu.host.Unsettled(ctx)
-	return left + len(unsettled), err
 }

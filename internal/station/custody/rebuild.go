@@ -26,7 +26,7 @@ const (
 
 // fillGaps gives up the roots with gaps that other stations have collected, or else
 // replays them, or else rebuilds one that is lost. It reports whether it did any of these.
-func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool, replayed map[chunk.Hash]bool) (bool, error) {
+func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, a *attempts) (bool, error) {
 	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
 		return err == nil, err
 	}
@@ -39,9 +39,9 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, urgent bool, repl
 			c.missed[g.root] = time.Now()
 		}
 	}
-	lost := func(g gap) bool { return urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) }
-	if cu.replayGaps(ctx, gaps, replayed, lost) {
-		return true, nil
+	lost := func(g gap) bool { return a.urgent || cu.x.Alone() || cu.isLost(ctx, g, time.Since(c.missed[g.root])) }
+	if replayed, err := cu.replayGaps(ctx, gaps, a, lost); replayed || err != nil {
+		return err == nil, err
 	}
 	for _, g := range gaps {
 		if lost(g) {
@@ -72,6 +72,9 @@ func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, erro
 
 // needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.
 func (cu *Custodian) needless(ctx context.Context, roots []history.Named) ([]history.Named, error) {
+	if len(roots) == 0 || !cu.host.CaughtUp() { // it may have forgotten their tags
+		return nil, nil
+	}
 	wanted, err := cu.wanted(ctx)
 	if err != nil {
 		return nil, err

@@ -76,6 +76,7 @@ func (cu *Custodian) beginPass(urgent bool) *pass {
 	}
 	if p.depth > quick {
 		c.runsOf, c.inventoryDue, c.lastFull = cu.db.Empty(), atOnce, time.Now()
+		c.runsRoster = chunk.Hash{}
 	}
 	if p.depth > quick || c.seen.len() > maxSeen {
 		c.seen = new(hashSet)
@@ -105,7 +106,9 @@ func (p *pass) run(ctx context.Context) error {
 	failure := p.repairHeads(ctx)
 	runsErr := p.fetchRuns(ctx, c.runsOf, p.head)
 	if runsErr == nil {
-		c.runsOf = p.head
+		c.mu.Lock()
+		c.runsOf, c.runsHeld, c.runsRoster = p.head, p.head, p.rosterWas
+		c.mu.Unlock()
 	}
 	_, _ = p.host.Unsettled(ctx) // custody now answers for the runs that have settled, so they leave the inbox
 	failure = cmp.Or(failure, runsErr, p.takeInventoryIfDue(ctx))

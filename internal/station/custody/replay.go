@@ -9,8 +9,10 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/peers"
 )
@@ -172,13 +174,53 @@ func byAge(a, b datedRoot) int {
 	return cmp.Compare(a.Time, b.Time)
 }
 
-// replayGaps has the segments of gaps made again, oldest root first, and reports whether it did so for any.
-// It passes over the roots in tried, and adds to them.
-func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk.Hash]bool, worthLong func(gap) bool) (replayed bool) {
+// attempts is what one repair has asked of the sequencer.
+type attempts struct {
+	tried map[chunk.Hash]bool
+	// An operator who waits has a root rebuilt as soon as its replay fails. Replays that fail use up that caller's timeout, if there is one.
+	urgent        bool
+	timeout, vain time.Duration
+}
+
+// replayInTime is replay within what is left of the caller's timeout.
+func (cu *Custodian) replayInTime(ctx context.Context, base, root history.Root, a *attempts) (err error) {
+	if a.timeout > 0 {
+		if a.vain >= a.timeout {
+			return op.ErrUnreachable
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, a.timeout-a.vain)
+		defer cancel()
+	}
+	began := time.Now()
+	if err = cu.replay(ctx, base, root); err != nil {
+		a.vain += time.Since(began)
+	}
+	return err
+}
+
+// remake has a gap's segments replayed or, for an operator, rebuilt.
+func (cu *Custodian) remake(ctx context.Context, base, root history.Root, g gap, a *attempts) error {
+	if a.tried[g.root] = true; !a.urgent {
+		return cu.replay(ctx, base, root)
+	}
+	if cu.replayInTime(ctx, base, root, a) == nil {
+		return nil
+	}
+	if err := cu.rebuild(ctx, g); err != nil {
+		return err
+	}
+	_, err := cu.fetchBatch(ctx, fetch.Reader{Store: cu.store}, g.segments) // the next replay goes by their marks
+	return err
+}
+
+// replayGaps has the segments of gaps made again, oldest root first, and reports whether it did so for any. It passes over the
+// roots that have been tried. It stops at the first failure, and returns that if the root could not be rebuilt either.
+func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, a *attempts, worthLong func(gap) bool) (replayed bool, _ error) {
 	var roots []datedRoot
 	byRoot := map[chunk.Hash]gap{}
 	for _, g := range gaps {
-		if named, ok, _ := (history.Names{Store: cu.store}).Get(g.root); ok && len(g.segments) > 0 && !tried[g.root] {
+		if named, ok, _ := (history.Names{Store: cu.store}).Get(g.root); ok && len(g.segments) > 0 && !a.tried[g.root] {
 			roots, byRoot[g.root] = append(roots, cu.dated(named)), g
 		}
 	}
@@ -195,7 +237,9 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk
 			if !short && !worthLong(g) {
 				break
 			}
-			if tried[g.root] = true; cu.replay(ctx, base, root) != nil {
+			if err := cu.remake(ctx, base, root, g, a); err != nil && a.urgent {
+				return replayed, err
+			} else if err != nil {
 				break
 			}
 		}
@@ -204,7 +248,7 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, tried map[chunk
 			made[seg.Hash] = true
 		}
 	}
-	return replayed
+	return replayed, nil
 }
 
 // baseFor returns the newest root that a root contains and of which this station has its

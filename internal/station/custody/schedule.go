@@ -45,6 +45,8 @@ type repairState struct {
 	mu           sync.Mutex
 	head         history.Root
 	roster       chunk.Hash
+	runsHeld     history.Root // runsOf, for others to read
+	runsRoster   chunk.Hash   // under which that was found; zero while it is being checked again
 	problem      error
 	due          depth
 	unsure       bool // something is known to have been lost since the last pass began
@@ -139,6 +141,12 @@ func signal(c chan<- struct{}) {
 	case c <- struct{}{}:
 	default:
 	}
+}
+
+// checkAll has the next pass go through every retained root.
+func (cu *Custodian) checkAll() {
+	cu.state.needs(full)
+	cu.wake()
 }
 
 // Damaged tells the station that its store has lost chunks.
@@ -240,13 +248,14 @@ func (cu *Custodian) queueUnlisted() {
 // repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	timeout := op.AtMost(ctx, peers.FetchTimeout(cu.x))
+	a := &attempts{tried: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Timeout(ctx)}
 	ctx, err := cu.state.running.Take(ctx)
 	if err != nil {
 		return err
 	}
 	defer cu.state.running.Unlock()
 	ctx = op.WithTimeout(ctx, timeout)
-	for replayed := map[chunk.Hash]bool{}; ; {
+	for {
 		cu.queueUnlisted()
 		p := cu.beginPass(urgent)
 		err := p.run(ctx)
@@ -254,7 +263,7 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 		if err == nil || ctx.Err() != nil || p.inTheWay() {
 			return err
 		}
-		if again, lossErr := cu.fillGaps(ctx, p.gaps, urgent, replayed); !again {
+		if again, lossErr := cu.fillGaps(ctx, p.gaps, a); !again {
 			return errors.Join(err, lossErr)
 		}
 	}

@@ -66,7 +66,9 @@ func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (au
 		}
 		err := cu.db.CheckTreesBy(ctx, root, report, c.read)
 		if err == nil && req.AllCopies && len(report.Problems) == 0 {
-			err = c.readOtherCopies(ctx)
+			if err = c.readOtherCopies(ctx); err == nil && len(c.damage.Problems) == 0 {
+				err = cu.awaitSafe(ctx, root)
+			}
 		}
 		return err
 	})

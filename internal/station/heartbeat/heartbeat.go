@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/broadcast"
+	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
@@ -44,6 +45,7 @@ type Ping struct {
 	CaughtUp  bool               `cbor:"3,keyasint,omitempty"`
 	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
+	Records   custody.Records    `cbor:"8,keyasint,omitzero"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
@@ -61,6 +63,8 @@ type Host interface {
 	CaughtUp() bool
 	// Whole reports whether it knows of nothing that is short of copies.
 	Whole() bool
+	// Custody returns the part that keeps the station's records.
+	Custody() *custody.Custodian
 	// PeerRestarted is called, with a lock of the monitor held, when another station is found to have restarted.
 	PeerRestarted()
 }
@@ -167,7 +171,8 @@ func (m *Monitor) Loop(ctx context.Context) {
 
 // OwnPing returns what this station says of itself.
 func (m *Monitor) OwnPing() Ping {
-	p := Ping{Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
+	records := m.host.Custody().Records() // before Whole, as a change in them may give it more to fetch
+	p := Ping{Records: records, Roster: m.roster().Digest(), Heads: m.host.Heads(), CaughtUp: m.host.CaughtUp(), Whole: m.host.Whole(), Life: m.life}
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, m.kin.Pedigrees.Of(head.Hash))
 	}
@@ -237,6 +242,7 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 	}
 	m.last[from] = p
 	m.mu.Unlock()
+	m.host.Custody().Compare(from, p.Records)
 	if from == m.host.Sequencer() {
 		for _, id := range before {
 			m.x.Health.Answered(id)
@@ -261,7 +267,7 @@ func (m *Monitor) heed(from member.ID, p Ping) {
 	}
 }
 
-// WhyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head.
+// WhyIncomplete says if a station is down, has not caught up, or lacks part of its share of this one's head, or has other records.
 func (m *Monitor) WhyIncomplete(id member.ID) string {
 	switch last := m.LastFrom(id); {
 	case m.x.Health.Down(id):
@@ -270,6 +276,8 @@ func (m *Monitor) WhyIncomplete(id member.ID) string {
 		return "is still fetching its share, or has commits that are not settled yet"
 	case !last.CaughtUp:
 		return "has not caught up, so it can't vote; its status says why"
+	case !m.host.Custody().Agrees(id, last.Records):
+		return "has other tags, names or used tokens, which are being exchanged"
 	}
 	return ""
 }

@@ -150,11 +150,7 @@ func (t *Traffic) examine(p *Peer, final string) {
 	t.Must(p, healed, "query", "--scan")
 	if hot := t.Must(p, healed, queryAt(final, hotFilter())...).Stdout; len(hot) > 0 {
 		call := &history.Call{Args: []string{"history", idOf(hot[d.skewed(len(hot))]), "--json", "--root=" + final}, Must: healed, Forgetful: t.Forgetful}
-		timeout := Patient
-		if t.Surveyed > 0 { // it may wait that long for each root that only some stations have collected
-			call.Must, timeout = "", Brief
-		}
-		t.call(p, call, timeout)
+		t.call(p, call, Patient)
 	}
 	for range 4 {
 		t.Must(p, healed, queryAt(final, t.filter(d))...)

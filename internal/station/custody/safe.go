@@ -1,0 +1,292 @@
+package custody
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+	"tidewater/internal/station/peers"
+)
+
+// The shore is safe when all that it must keep is everywhere that it should be:
+//
+//   - every commit, settled or only handed over, on its custodians;
+//   - every retained root: its name, log and top tree on every station, and its segments on their custodians;
+//   - the claims and the directory on every station, and the used tokens on every record keeper (records.go).
+//
+// all_copies is that every station says Safe, and that their Records agree. HandOn waits for the same of all that one
+// station has, and a check of all copies for the same of one root. A collection drops only what is none of these, or is safe elsewhere.
+var keepsMethod = link.Method{Name: "keeps", MaxConcurrent: 4, MaxBytes: 64 << 20, Bulk: true}
+
+// A keepsRequest asks after all but segments and single runs, which a holdsRequest does.
+type keepsRequest struct {
+	Records Records      // the asker's
+	Take    []listedRoot // to be retained from now on
+	Roots   []chunk.Hash
+	Commits *history.Root // asks after the station's share of this root's commits
+}
+
+type keepsAnswer struct {
+	Records   Records
+	Roots     []int // the positions of those that it retains, with their logs and top trees
+	Collected []int // and of those that it has collected
+	Commits   bool
+}
+
+// Safe reports whether this station holds its share of all that is retained, and has heard from every record keeper what that is.
+func (cu *Custodian) Safe() bool { return len(cu.unheard()) == 0 && cu.Whole() }
+
+func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (a keepsAnswer, err error) {
+	cu.Compare(from.ID, req.Records)
+	if err := cu.listRoots(req.Take); err != nil {
+		return a, err
+	}
+	for i, h := range req.Roots {
+		named, known, err := history.Names{Store: cu.store}.Get(h)
+		switch {
+		case err != nil:
+			return a, err
+		case !known || named.MadeOf != nil:
+		case named.Collected:
+			a.Collected = append(a.Collected, i)
+		case cu.hasSeenTo(h) || cu.holdsTop(ctx, h):
+			a.Roots = append(a.Roots, i)
+		}
+	}
+	a.Records, a.Commits = cu.Records(), req.Commits != nil && cu.holdsCommitsOf(ctx, *req.Commits)
+	return a, cu.store.Sync()
+}
+
+// hasSeenTo reports whether a pass has found the share of a retained root complete, with nothing lost since.
+func (cu *Custodian) hasSeenTo(root chunk.Hash) bool {
+	c, losses := &cu.state, cu.store.Losses()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.head.Hash.IsZero() && !c.unsure && c.losses == losses && !c.queued[root]
+}
+
+// holdsCommitsOf reports whether a pass has found this station's share of a root's commits complete, under the present roster.
+func (cu *Custodian) holdsCommitsOf(ctx context.Context, root history.Root) bool {
+	c, losses := &cu.state, cu.store.Losses()
+	c.mu.Lock()
+	held, current := c.runsHeld, c.runsRoster == cu.roster().Digest() && c.losses == losses
+	c.mu.Unlock()
+	if !current {
+		return false
+	}
+	contained, _ := cu.db.Kin().Contains(op.WithTimeout(ctx, peers.FetchTimeout(cu.x)), held, root)
+	return contained
+}
+
+func (cu *Custodian) askKeeps(ctx context.Context, ids []member.ID, req keepsRequest) map[member.ID]keepsAnswer {
+	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
+	defer cancel()
+	req.Records = cu.Records()
+	return peers.AskEach[keepsRequest, keepsAnswer](ctx, cu.x, peers.Up(cu.x, ids), keepsMethod, req)
+}
+
+// awaitSafe waits until every station has what it should of a root apart from its segments, and all have the same records.
+func (cu *Custodian) awaitSafe(ctx context.Context, root history.Root) error {
+	left := append(peers.Others(cu.x), cu.self)
+	if cu.Retired() {
+		left = peers.Others(cu.x)
+	}
+	return exchange.Retry(ctx, "find all copies", func(ctx context.Context, advanced func()) (_ bool, why error) {
+		answers := cu.askKeeps(ctx, left, keepsRequest{Roots: []chunk.Hash{root.Hash}, Commits: &root})
+		left = slices.DeleteFunc(left, func(id member.ID) bool {
+			switch a, answered := answers[id]; {
+			case !answered:
+				why = fmt.Errorf("station %s does not answer", id)
+			case len(a.Roots) == 0:
+				why = fmt.Errorf("station %s does not retain the root with its log and top tree", id)
+			case !a.Commits:
+				why = fmt.Errorf("station %s is not known to hold its share of the commits", id)
+			case !cu.Compare(id, a.Records):
+				why = fmt.Errorf("station %s has other tags, names or used tokens than station %s", id, cu.self)
+			default:
+				advanced()
+				return true
+			}
+			return false
+		})
+		return len(left) == 0, why
+	})
+}
+
+// Retired reports whether this station has left the roster.
+func (cu *Custodian) Retired() bool {
+	e, _ := cu.roster().Station(cu.self)
+	return e.Retired
+}
+
+// leftovers is what would lose a copy if this station were switched off.
+type leftovers struct {
+	segments, runs int
+	roots          int // counted for each record keeper that lacks them
+	records        int // the record keepers whose records differ
+}
+
+func (l leftovers) count() int { return l.segments + l.runs + l.roots + l.records }
+
+func (l leftovers) String() string {
+	return fmt.Sprintf("the others still lack %d of its segments, %d of its runs of commits and %d copies of its roots, and %d of them differ in tags, names or used tokens",
+		l.segments, l.runs, l.roots, l.records)
+}
+
+// HandOn waits until the other stations hold all that this one does, which must have retired.
+func (cu *Custodian) HandOn(ctx context.Context) error {
+	waitCtx, timeout := op.Wait(ctx)
+	defer timeout.End()
+	most, least, why := 0, -1, "the other stations don't answer"
+	for {
+		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)))
+		n := left.count()
+		if err == nil && n == 0 {
+			return nil
+		}
+		if err == nil && (n < least || least < 0) {
+			least, most = n, max(most, n)
+			timeout.Advanced()
+			op.Report(ctx, op.Progress{Stage: "handing on", Done: int64(most - n), Total: int64(most)})
+		}
+		if waitCtx.Err() == nil {
+			if why = left.String(); err != nil {
+				why = err.Error()
+			}
+		}
+		if op.Sleep(waitCtx, repairDelay/2) == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return op.Unreachable("this station has retired, but keep it running and run retire again: %s", why)
+	}
+}
+
+func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error) {
+	if inv, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x)); err != nil {
+		return left, err
+	} else if !inv.sure {
+		return left, errNotCaughtUp
+	}
+	// A run that settles from here on is in the head by the time that it leaves the inbox.
+	if left.runs, err = cu.handOnInbox(ctx); err != nil {
+		return left, err
+	}
+	head := cu.newest()
+	if !cu.db.Head().Equal(history.Settled(head.Hash)) || len(cu.host.Heads()) > 1 {
+		left.runs++ // findSurplus won't see its latest runs
+	}
+	if left.roots, left.records, err = cu.handOnRoots(ctx); err != nil {
+		return left, err
+	}
+	roots, err := cu.shoreRoots()
+	if err != nil {
+		return left, err
+	}
+	l, err := cu.list(ctx, hashesOf(roots), skipNothing, cu.pacer(ctx))
+	if err != nil {
+		return left, err
+	}
+	sur, err := cu.findSurplus(ctx, l)
+	if err != nil {
+		return left, err
+	}
+	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
+	safe := cu.confirm(ctx, sur)
+	left.segments, left.runs = len(sur.segments)-len(safe.segments), left.runs+len(sur.runs)-len(safe.runs)
+	return left, nil
+}
+
+// handOnInbox relays the unsettled runs, and counts those that still depend on this station. One may never
+// settle, so it is enough that all its custodians hold it, and that two of them will go on trying.
+func (cu *Custodian) handOnInbox(ctx context.Context) (left int, err error) {
+	runs, err := cu.host.Unsettled(ctx)
+	if err != nil || len(runs) == 0 {
+		return 0, err
+	}
+	cu.host.CopyRuns(ctx, runs)
+	roster, held := cu.roster(), cu.confirm(ctx, surplus{runs: runs}).runs
+	left = len(runs)
+	for _, n := range cu.countHolders(ctx, roster, len(held), func(i int) []byte { return held[i].Key() }, func(req *holdsRequest, i int) {
+		req.InInbox, req.Runs = true, append(req.Runs, commits{First: held[i].First, Tip: held[i].LastTip()})
+	}) {
+		if n >= min(2, len(roster.Stations())) {
+			left--
+		}
+	}
+	return left, nil
+}
+
+// handOnRoots counts the retained roots and the records that the remaining record keepers lack, and tells them of those roots.
+// One that has collected a root takes it back, unless most have collected it and it has no tag. This station then gives it up too.
+func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, err error) {
+	roots, err := cu.shoreRoots()
+	if err != nil {
+		return 0, 0, err
+	}
+	keepers := slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
+	differs := map[member.ID]bool{}
+	for start := 0; start == 0 || start < len(roots); start += holdsBatch {
+		batch := roots[start:min(start+holdsBatch, len(roots))]
+		answers := cu.askKeeps(ctx, keepers, keepsRequest{Roots: hashesOf(batch)})
+		for _, id := range keepers {
+			if a, answered := answers[id]; !answered || !cu.Compare(id, a.Records) {
+				differs[id] = true
+			}
+		}
+		var missed, collected []history.Named
+		for i, named := range batch {
+			before, isCollected := lacking, false
+			for _, id := range keepers {
+				if _, held := slices.BinarySearch(answers[id].Roots, i); !held {
+					lacking++
+				}
+				_, there := slices.BinarySearch(answers[id].Collected, i)
+				isCollected = isCollected || there
+			}
+			if lacking > before {
+				missed = append(missed, named)
+			}
+			if isCollected {
+				collected = append(collected, named)
+			}
+		}
+		if collected, err = cu.needless(ctx, collected); err == nil {
+			_, err = cu.db.GiveUp(collected...)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		var take []listedRoot
+		for _, named := range missed {
+			if listed, ok := cu.listed(ctx, named.Hash); ok && !listed.Collected {
+				listed.Keep = true
+				take = append(take, listed)
+			}
+		}
+		if len(take) > 0 {
+			cu.askKeeps(ctx, keepers, keepsRequest{Take: take})
+		}
+	}
+	return lacking, len(differs), nil
+}
+
+// listed describes one of the shore's roots to another station.
+func (cu *Custodian) listed(ctx context.Context, h chunk.Hash) (_ listedRoot, ok bool) {
+	named, known, _ := history.Names{Store: cu.store}.Get(h)
+	if !known || !named.Version.IsSettled() || named.MadeOf != nil {
+		return listedRoot{}, false
+	}
+	root, err := history.LoadRoot(ctx, cu.store, h)
+	return listedRoot{Root: root, Age: max(time.Now().Unix()-named.Time, 0), Collected: named.Collected}, err == nil
+}

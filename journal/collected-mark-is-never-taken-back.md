@@ -1,0 +1,18 @@
+# "Collected" was never taken back
+
+Covers `collected-mark-is-never-taken-back`.
+
+**How it showed.** One station collected a root early, and was off when the root was tagged. It called the root collected for ever, `all_copies` was true,
+and stations that refilled copied its mark until none had the root.
+
+**Cause.** An inventory skipped every root that the station knew, whatever its mark.
+
+**Fix.** An inventory lists the tagged roots whatever their age. A station that has collected one that another retains clears its mark, and fetches or replays its share.
+The sum in a ping covers which tagged roots are collected, so `all_copies` is false until that is done, also on a station that has copied the mark.
+A tag is therefore late only if no station in reach retains its root.
+
+Untagged roots are not taken back, or two stations that collect at different times would hand them to and fro for ever. A read goes past that mark instead.
+
+**Test.** `TestAStationTakesBackATaggedRootThatItHasCollected`. `TestATagThatComesTooLateIsReported` had one station of two collect the root, and now has both.
+
+**Cost.** Taking a root back costs a full repair pass, and a replay of whatever all its custodians had dropped.

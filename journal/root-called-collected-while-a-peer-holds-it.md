@@ -1,0 +1,23 @@
+# Roots were called collected when that wasn't known
+
+Covers `root-called-collected-while-a-peer-holds-it` and `tagged-root-called-collected-at-sea`.
+
+**How it showed.** A station refused a root that an attending boat held in full, and every commit on it. At sea, a boat said that a root with a shared tag "was collected and had no tag".
+
+**Cause.** A peer took its own mark, or the first station's, for the fate of the root. A boat also took silence for agreement.
+
+**Fix.** A mark now only starts a question to all stations in reach and their boats.
+
+| They say | A read |
+|---|---|
+| A station retains the root | Goes ahead, and exits 3 if it fails |
+| Only a boat or reader does | Goes ahead. If it fails, the next two rows decide |
+| None does, and most witnesses have collected it | Exits 1: collected |
+| Anything less | Exits 3 |
+
+A peer retains a root that is or was its head, until it collects it itself. One that only has a root's chunks in its cache doesn't say so, and doesn't keep the root readable once the stations have collected it.
+
+**Tests.** `TestARootThatTheStationsHaveCollectedIsReadFromABoatThatHoldsIt` and `TestARootIsNotCalledCollectedWhileAStationMayRetainIt`.
+Tests that had one station collect, and expected a read to say "collected", now have all stations collect.
+
+**Cost.** A read of a collected root asks the whole fleet, which takes up to a second if a station is silent. If a boat retains the root but has only part of it, the read waits for its timeout before it says "collected".
