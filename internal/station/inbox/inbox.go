@@ -11,6 +11,7 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -81,6 +82,8 @@ type Host interface {
 	HoldBasesOf(ctx context.Context, runs []history.Info, from ...[32]byte) error
 	// Settle has runs that the store holds settled, and waits for that.
 	Settle(ctx context.Context, runs []history.Info) error
+	// TokenHolder returns the one member that a token has made, which is r's if the token is new.
+	TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error)
 }
 
 // An Inbox is one station's. It is safe for concurrent use.
@@ -170,7 +173,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 		runs = append(runs, r)
 		return nil
 	})
-	if err != nil {
+	if history.SkipUnreadable(err) != nil { // the others are returned with the error
 		return nil, err
 	}
 	ib.kin.Remember(runs)
@@ -189,7 +192,7 @@ func (ib *Inbox) Unsettled(ctx context.Context) (runs []history.Info, err error)
 		return !stays[r.LastTip()]
 	})
 	if len(runs) < listed {
-		err = ib.store.Apply(&b)
+		err = cmp.Or(ib.store.Apply(&b), err)
 	}
 	return history.Distinct(runs), err
 }
