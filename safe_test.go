@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
@@ -99,6 +100,19 @@ func TestAllCopiesWaitsForTheRootsOfAStationThatAnInventoryMissed(t *testing.T) 
 	if len(must(other.db.Known(patient, alone))) == 0 {
 		t.Error("the station never heard of the root")
 	}
+}
+
+func TestAllCopiesDoesNotWaitForARetiredStationWhoseConnectionLingers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	gone := f.stations[2]
+	f.stations = f.stations[:2]
+	check(t, gone.Retire(patient, ""))
+	gone.workingStation().Close()
+	gone.node.Handle(link.Method{Name: "stock"}, func(context.Context, *link.Stream) error { return errors.New("switched off") })
+	f.stations[0].workingStation().Custody().Damaged()
+	f.awaitAllCopies()
 }
 
 func TestRootsAndTagsOutliveEveryStationThatHadThem(t *testing.T) {
@@ -200,9 +214,27 @@ func TestAStationTakesBackATaggedRootThatItHasCollected(t *testing.T) {
 	early.shows("paper", want)
 }
 
-func TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot(t *testing.T) {
+func TestARefillRetainsARootThatOneStationHasCollectedAndAnotherHasNot(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, 1, 5)
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	keeper, early, refilled := f.stations[0], f.stations[1], f.stations[2]
+	keeper.rewrite(20, 1)
+	f.awaitCheckpoint()
+	early.noteAsGivenUp(f.loaded)
+	stop(keeper)
+	refilled.reopen(refilled.options(), refilled.wipe)
+	eventually(t, "the refill had heard that the root was collected", func() bool { return refilled.hasGivenUp(f.loaded) })
+	start(keeper)
+	f.awaitAllCopies()
+	if refilled.hasGivenUp(f.loaded) {
+		t.Error("the first report counted for more than that of the station which retains the root")
+	}
+}
+
+// untagInACopy has a copy of a boat's folder remove the tag of an old root. retentionPasses makes that root old again.
+func untagInACopy(t *testing.T) (f *fleet, boat *testPeer, retentionPasses func()) {
+	f = newFleet(t, 1, 5)
 	f.load(20)
 	station, boat, twin := f.stations[0], f.join("boat"), f.join("boat")
 	must(boat.Tag(patient, "paper", f.loaded))
@@ -211,9 +243,27 @@ func TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot(t *testing.T) {
 	boat.reopen(Options{}, func() {
 		twin.reopen(Options{}, func() { check(t, errors.Join(os.RemoveAll(twin.dir), os.CopyFS(twin.dir, os.DirFS(boat.dir)))) })
 	})
-	retentionPasses := func() { station.lastHeadAt(must(chunk.ParseHash(f.loaded)), time.Now().Add(-2*DefaultRetention)) }
+	retentionPasses = func() { station.lastHeadAt(must(chunk.ParseHash(f.loaded)), time.Now().Add(-2*DefaultRetention)) }
 	retentionPasses()
 	check(t, twin.Untag(patient, "paper"))
+	return f, boat, retentionPasses
+}
+
+func TestKnownBugATagThatACopyRemovesLapsesWhileTheOriginalIsAway(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the original still has the tag", func(t *testing.T) {
+		f, _, retentionPasses := untagInACopy(t)
+		retentionPasses()
+		if f.stations[0].collect(); f.stations[0].hasGivenUp(f.loaded) {
+			t.Error("the root was collected, although the original still has the tag")
+		}
+	})
+}
+
+func TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot(t *testing.T) {
+	t.Parallel()
+	f, boat, retentionPasses := untagInACopy(t)
+	station := f.stations[0]
 	if station.collect(); station.hasGivenUp(f.loaded) {
 		t.Error("the root went before the original could say that it still has the tag")
 	}
@@ -241,6 +291,23 @@ func TestARootThatTheStationsHaveCollectedIsReadFromABoatThatHoldsIt(t *testing.
 				return err == nil && slices.Equal(got, boat.all(root))
 			})
 		}
+	}
+}
+
+func TestARootThatTheStationsHaveCollectedIsReadFromAReadersCache(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	station := f.stations[0]
+	station.rewrite(20, 1)
+	reader := f.join("reader").serve(ServeOptions{ManualSync: true})
+	want := must(reader.ask(patient, Query{Root: f.loaded, Scan: true}))
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	for _, p := range []*testPeer{reader, station} {
+		eventually(t, "the root was read", func() bool {
+			got, err := p.ask(patient, Query{Root: f.loaded, Scan: true})
+			return err == nil && slices.Equal(got, want)
+		})
 	}
 }
 

@@ -11,8 +11,10 @@ and stations that refilled copied its mark until none had the root.
 The sum in a ping covers which tagged roots are collected, so `all_copies` is false until that is done, also on a station that has copied the mark.
 A tag is therefore late only if no station in reach retains its root.
 
-Untagged roots are not taken back, or two stations that collect at different times would hand them to and fro for ever. A read goes past that mark instead.
+A station that refills also takes back a mark that it has only copied, if a later report retains the root, tagged or not.
+Otherwise untagged roots are not taken back, or two stations that collect at different times would hand them to and fro for ever. A read goes past that mark instead.
 
-**Test.** `TestAStationTakesBackATaggedRootThatItHasCollected`. `TestATagThatComesTooLateIsReported` had one station of two collect the root, and now has both.
+**Tests.** `TestAStationTakesBackATaggedRootThatItHasCollected` and `TestARefillRetainsARootThatOneStationHasCollectedAndAnotherHasNot`.
+ `TestATagThatComesTooLateIsReported` had one station of two collect the root, and now has both.
 
 **Cost.** Taking a root back costs a full repair pass, and a replay of whatever all its custodians had dropped.

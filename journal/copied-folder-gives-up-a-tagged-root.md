@@ -11,6 +11,7 @@ The original so learns of the withdrawal, and gives its tag a new id.
 
 **What is left.** If the original stays away for that whole period, the root goes, and its next sync reports the tag as late. The stations can't
 tell that case from a folder that was never copied, or was restored: the same messages reach them. To keep the root then, they would have to keep every root that ever had a tag.
+`TestKnownBugATagThatACopyRemovesLapsesWhileTheOriginalIsAway` shows it.
 
 **Test.** `TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot`.
 

@@ -23,5 +23,8 @@ Now that one takes it back, unless most have collected it and it has no tag.
 **Tests.** `TestRetireHandsOnRootsThatHaveNoSegmentOfTheirOwn`, `TestAllCopiesAndRetireWaitForNamesAndUsedTokens` and
 `TestAllCopiesWaitsForTheRootsOfAStationThatAnInventoryMissed`. `TestRootsAndTagsOutliveEveryStationThatHadThem` grows from one station, empties the founder, and retires all four.
 
+The first version also waited for a retired station whose connection lingered after it was switched off, which seed 7 found. Such a station now counts only
+while it pings: `TestAllCopiesDoesNotWaitForARetiredStationWhoseConnectionLingers`.
+
 **Cost.** Between stations, a ping is 80 bytes longer, `stock` and `holds` have new fields, and `keeps` is new. `all_copies` is false for a second or so after a tag, a name or a join.
 `retire` needs every remaining record keeper to answer, and `verify --all-copies` every station. Each inventory lists all tagged roots.

@@ -15,9 +15,10 @@ Covers `root-called-collected-while-a-peer-holds-it` and `tagged-root-called-col
 | None does, and most witnesses have collected it | Exits 1: collected |
 | Anything less | Exits 3 |
 
-A peer retains a root that is or was its head, until it collects it itself. One that only has a root's chunks in its cache doesn't say so, and doesn't keep the root readable once the stations have collected it.
+A boat or reader counts if the root is or was its head and it has not collected it, or if its cache has the root's top node. In the second case it answers
+`locate` with the hash and no version, which older builds pass over.
 
-**Tests.** `TestARootThatTheStationsHaveCollectedIsReadFromABoatThatHoldsIt` and `TestARootIsNotCalledCollectedWhileAStationMayRetainIt`.
+**Tests.** `TestARootThatTheStationsHaveCollectedIsReadFromABoatThatHoldsIt`, `…FromAReadersCache` and `TestARootIsNotCalledCollectedWhileAStationMayRetainIt`.
 Tests that had one station collect, and expected a read to say "collected", now have all stations collect.
 
 **Cost.** A read of a collected root asks the whole fleet, which takes up to a second if a station is silent. If a boat retains the root but has only part of it, the read waits for its timeout before it says "collected".

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -134,16 +135,33 @@ func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, i
 	if askFirst && db.partlyCollected(ctx, version) {
 		return record.State{}, ErrCollected
 	}
-	state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
-	if errors.Is(err, op.ErrUnreachable) && dispensable && db.partlyCollected(ctx, version) {
+	// A question follows a wait, which may have been for the whole timeout.
+	aside, rest := op.WithTimeout(ctx, askAfterWaiting), ctx
+	if dispensable {
+		began, timeout := time.Now(), op.Timeout(ctx)
+		state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+		if !errors.Is(err, op.ErrUnreachable) {
+			return state, err
+		} else if db.partlyCollected(aside, version) {
+			return state, ErrCollected
+		}
+		if left := timeout - time.Since(began); timeout > 0 && left <= 0 {
+			return state, err
+		} else if timeout > 0 {
+			rest = op.WithTimeout(ctx, left)
+		}
+	}
+	state, err := db.Get(rest, version, id)
+	if dispensable && errors.Is(err, op.ErrUnreachable) && db.partlyCollected(aside, version) {
 		return state, ErrCollected
 	}
-	if err = db.Explain(ctx, err, version); errors.Is(err, op.ErrUnreachable) && op.AtMost(ctx, askPatience) != op.Timeout(ctx) {
-		state, err = db.Get(ctx, version, id)
-		err = db.Explain(ctx, err, version)
+	if dispensable || IsOffline(ctx) {
+		return state, err
 	}
-	return state, err
+	return state, db.Explain(aside, err, version)
 }
+
+const askAfterWaiting = 750 * time.Millisecond
 
 // A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
 type dotOn struct {

@@ -47,7 +47,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		}
 		if err := said.refusal(h); err != nil {
 			return err
-		} else if db.cfg.Ashore || !said.retained { // only custody takes a root back on a station
+		} else if db.cfg.Ashore { // only custody takes a root back on a station
 			continue
 		}
 		var b chunk.Batch
@@ -66,7 +66,7 @@ const askPatience = 2 * time.Second
 // A verdict is what the peers in reach say of a settled root.
 type verdict struct {
 	retained  bool // by a station
-	aboard    bool // a boat or reader retains it, and may have any part of it
+	aboard    bool // a boat or reader retains it or has read it, and may have any part of it
 	collected bool // by most witnesses; a boat's word, or one station's, doesn't show that
 }
 
@@ -74,6 +74,7 @@ func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
 	if db.reader.Alone() {
 		return verdict{collected: db.isCollected(root)}
 	}
+	said.aboard = !db.cfg.Ashore && !db.isCollected(root) && history.HasTop(ctx, db.store, root)
 	claims, _ := db.cfg.Network.Locate(ctx, root.String())
 	for _, claim := range claims {
 		switch {

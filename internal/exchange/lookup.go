@@ -215,7 +215,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if x.library != nil {
 				own, _ = x.library.Known(ctx, prefix) // the caller has read it, and knows if that fails
 			}
-			if found = x.locate(ctx, prefix, everyone, own); len(found) == 0 {
+			if found = x.locate(ctx, prefix, everyone, own); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
 			}
 			return true, nil
@@ -224,7 +224,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			var err error
 			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})
 			markHearsay(found, station)
-			if err == nil && len(found) == 0 {
+			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
 			}
 			return err == nil, err
@@ -246,7 +246,8 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	return found
 }
 
-func isCollected(n history.Named) bool { return n.Collected }
+func isCollected(n history.Named) bool  { return n.Collected }
+func saysWhatItIs(n history.Named) bool { return !n.Cached() }
 
 // MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
 // It takes two at least, as one may have a wrong clock.
@@ -266,6 +267,9 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 
 func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
 	found, err := x.library.Known(ctx, req.Prefix)
+	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
+		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
+	}
 	if err != nil || len(found) > 0 && !slices.ContainsFunc(found, isCollected) || req.Reach == itself || !x.isStation() {
 		return found, err
 	}

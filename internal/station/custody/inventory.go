@@ -64,6 +64,11 @@ type inventoryState struct {
 	last   atomic.Pointer[time.Time]
 	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
+
+	// adopted has the roots that it has lately marked as collected on the word of one report, as the next may
+	// retain them. NamesLock guards it.
+	adopted   map[chunk.Hash]bool
+	adoptedAt time.Time
 }
 
 // A hearing is when a station that had caught up was asked for its records, and gave them all.
@@ -80,6 +85,9 @@ func (cu *Custodian) unheard() []member.ID {
 		return nil // the first is still due
 	}
 	return slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool {
+		if e, _ := cu.roster().Station(id); e.Retired && !cu.summary.heardLately(id) {
+			return true // it has been switched off, however long its connection lingers
+		}
 		last, ok := cu.inventory.asked.Load(id)
 		return ok && !last.(hearing).at.Before(*needed)
 	})
@@ -280,13 +288,16 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 	cu.host.NamesLock().Lock()
 	defer cu.host.NamesLock().Unlock()
 	defer cu.db.Work()()
-	names, c := history.Names{Store: cu.store}, &cu.state
+	names, c, inv := history.Names{Store: cu.store}, &cu.state, &cu.inventory
+	if inv.adopted == nil || time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
+		inv.adopted = map[chunk.Hash]bool{}
+	}
 	for _, r := range roots {
 		known, ok, err := names.Get(r.Root.Hash)
 		if err != nil {
 			return err
 		}
-		takeBack := known.Collected && r.Keep && !r.Collected
+		takeBack := known.Collected && !r.Collected && (r.Keep || inv.adopted[known.Hash])
 		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
 			continue
 		}
@@ -304,6 +315,9 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		}
 		cu.inventory.recent.add(r.Root)
 		c.enqueue(named.Hash)
+		if delete(inv.adopted, named.Hash); named.Collected {
+			inv.adopted[named.Hash], inv.adoptedAt = true, time.Now()
+		}
 		if takeBack {
 			cu.collector.takenBack.Add(1)
 			cu.checkAll()

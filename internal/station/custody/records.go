@@ -44,6 +44,12 @@ type summary struct {
 	roster  chunk.Hash
 
 	differing sync.Map // the stations whose Records were last said to be others
+	said      sync.Map // member.ID → when it last said what they are
+}
+
+func (s *summary) heardLately(id member.ID) bool {
+	at, ok := s.said.Load(id)
+	return ok && time.Since(at.(time.Time)) < peers.PingTimeout
 }
 
 // Records returns this station's. The station must have been started.
@@ -117,7 +123,7 @@ func (cu *Custodian) Agrees(id member.ID, theirs Records) bool {
 
 // Compare is Agrees for what a station has just said. If they differ, RecordsLoop asks it for them.
 func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
-	if cu.Agrees(id, theirs) {
+	if cu.summary.said.Store(id, time.Now()); cu.Agrees(id, theirs) {
 		cu.summary.differing.Delete(id)
 		return true
 	}
@@ -128,7 +134,7 @@ func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
 // RecordsLoop asks the stations whose records differ from this one's, and those that the last inventory missed, as soon as they are up.
 func (cu *Custodian) RecordsLoop(ctx context.Context) {
 	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
-		ids := peers.Up(cu.x, cu.unheard())
+		ids := slices.DeleteFunc(cu.unheard(), func(id member.ID) bool { return cu.x.Health.Down(id) && !cu.summary.heardLately(id) })
 		cu.summary.differing.Range(func(id, _ any) bool {
 			cu.summary.differing.Delete(id)
 			if !slices.Contains(ids, id.(member.ID)) {

@@ -130,6 +130,7 @@ func (cu *Custodian) Learned(root history.Root) {
 // Forgot tells the station that its store has lost notes, so that it must ask for all records again.
 func (cu *Custodian) Forgot() {
 	cu.inventory.asked.Clear()
+	cu.records.changes.Add(1)
 	cu.Damaged()
 }
 

@@ -46,6 +46,8 @@ type Ping struct {
 	Whole     bool               `cbor:"4,keyasint,omitempty"` // it knows of nothing that is short of copies
 	Life      uint64             `cbor:"7,keyasint,omitempty"` // changes when it restarts
 	Records   custody.Records    `cbor:"8,keyasint,omitzero"`
+	// From any sequencer:
+	PassedOver []epoch.PassedOver `cbor:"16,keyasint,omitempty"`
 	// From the sequencer of a large fleet, which alone hears from everyone:
 	Down     []member.ID `cbor:"5,keyasint,omitempty"`
 	AllWhole bool        `cbor:"6,keyasint,omitempty"`
@@ -65,6 +67,8 @@ type Host interface {
 	Whole() bool
 	// Custody returns the part that keeps the station's records.
 	Custody() *custody.Custodian
+	// PassedOver lists the stations to which it gives no work, if it is the sequencer.
+	PassedOver() []epoch.PassedOver
 	// PeerRestarted is called, with a lock of the monitor held, when another station is found to have restarted.
 	PeerRestarted()
 }
@@ -176,6 +180,7 @@ func (m *Monitor) OwnPing() Ping {
 	for _, head := range p.Heads {
 		p.Pedigrees = append(p.Pedigrees, m.kin.Pedigrees.Of(head.Hash))
 	}
+	p.PassedOver = m.host.PassedOver()
 	if m.InLargeFleet() && m.host.Sequencer() == m.self {
 		p.Down = m.down()
 		p.AllWhole = p.CaughtUp && !slices.ContainsFunc(peers.Others(m.x), func(id member.ID) bool { return m.WhyIncomplete(id) != "" })
