@@ -118,7 +118,11 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 		if err == nil {
 			finish()
-			p.claimTags(ctx)
+			if automatic {
+				p.renewClaim(ctx, automaticRenewal)
+			} else {
+				p.renewClaim(ctx, 0)
+			}
 			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}

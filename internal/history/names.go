@@ -94,6 +94,21 @@ type Named struct {
 	Hearsay bool `cbor:",omitempty"`
 }
 
+// OnlyCached is the answer of a peer that has chunks of a root, but no name for it. Its version is not well formed, so nobody takes it for one.
+func OnlyCached(h chunk.Hash) Named { return Named{Hash: h, Time: -1} }
+
+// Cached reports whether n came from OnlyCached.
+func (n Named) Cached() bool { return n.Time == -1 && len(n.Version.Bases) == 0 }
+
+// HasTop reports whether a store has a settled root's chunk and the first node of its trees, as any does that has read some of it.
+func HasTop(ctx context.Context, store *chunk.Store, h chunk.Hash) bool {
+	if !store.Has(h) {
+		return false
+	}
+	root, err := LoadRoot(ctx, store, h)
+	return err == nil && store.Has(root.Top)
+}
+
 // Names lists the settled roots and unions that a store knows. Commits are found on the [Shelf].
 type Names struct{ Store *chunk.Store }
 
