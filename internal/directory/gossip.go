@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -132,8 +133,11 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 		}
 		delete(c.ours, fingerprint)
 	}
+	room := gossipMethod.MaxBytes / 2 // what doesn't fit goes with a later exchange
 	for _, e := range c.ours {
-		q.News = append(q.News, e)
+		if room -= int64(len(history.Marshal(e))); room > 0 {
+			q.News = append(q.News, e)
+		}
 	}
 	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: c.with}, gossipMethod, q)
 	if err == nil {
