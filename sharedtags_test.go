@@ -154,3 +154,14 @@ func TestAWitnessWithAnEmptyDiskDoesNotCallATagFree(t *testing.T) {
 		t.Errorf("sharing it with all stations back: %v", err)
 	}
 }
+
+func TestAStationThatIsNotServingCountsItselfOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	f.awaitCopies()
+	idle := f.stations[1]
+	idle.restart()
+	_, err := idle.ShareTag(patient, "paper", f.loaded)
+	check(t, errors.Join(err, idle.UnshareTag(patient, "paper")))
+}

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station"
 )
 
 const (
@@ -70,16 +71,25 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if p.self.Role() < member.Boat {
 		return "", op.BadInput("this peer is a reader, and can't share a tag")
 	}
-	if err := p.directory.Share(ctx, name, named.Hash); err != nil {
+	if err := p.share(ctx, name, named.Hash); err != nil {
 		return "", err
 	}
 	// Its own tag has the root claimed, which tells whether it has been collected already.
 	return p.Tag(ctx, name, named.Hash.String())
 }
 
+// share has a station that isn't serving catch up too, as a majority may need it.
+func (p *Peer) share(ctx context.Context, name string, root chunk.Hash) error {
+	share := func() error { return p.directory.Share(ctx, name, root) }
+	if !p.isStation() || p.isOnlyStation() {
+		return share()
+	}
+	return p.withStation(func(s *station.Station) error { return s.Witnessing(ctx, share) })
+}
+
 // UnshareTag implements DB.
 func (p *Peer) UnshareTag(ctx context.Context, name string) error {
-	if err := p.directory.Share(ctx, name, chunk.Hash{}); err != nil {
+	if err := p.share(ctx, name, chunk.Hash{}); err != nil {
 		return err
 	}
 	// The member who shared it has a tag of its own on that root. One on another root has only the name in common.

@@ -9,7 +9,7 @@ empty disk, or a station that was paused while it saved the tag. Deleting a tag 
 
 **Fix.** The witnesses first agree on the root, by Paxos, and only then is the entry signed. Letting each witness accept just one root would be simpler, but a split vote would
 then spoil the name for good. The votes are entries too, so a station catches up with them as with all others. Only witnesses that say in their answer that they have caught up count.
-An entry is held in memory only once it is on disk. A deleted tag keeps its root, and its name can be shared again only for that.
+A station that isn't serving catches up in order to share a tag. An entry is held in memory only once it is on disk. A deleted tag keeps its root, and its name can be shared again only for that.
 
 **Tests.** `TestAWitnessWithAnEmptyDiskDoesNotCallATagFree` and `TestTheNameOfADeletedTagNeverMeansAnotherRoot`; in `internal/directory`,
 `TestAStationThatIsHeldUpTakesNoTagFromAnother` and `TestOnlyWitnessesThatHaveCaughtUpCount`.

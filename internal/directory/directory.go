@@ -104,13 +104,13 @@ func New(x *exchange.Exchange) *Directory {
 	return d
 }
 
-// SetCaughtUp gives a station's directory the function behind CaughtUp.
+// SetCaughtUp gives a station's directory the function behind CaughtUp, or nil while it is not at work.
 func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
 
 // CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
 // count towards a majority. An answer asks it before it reads the entries.
 func (d *Directory) CaughtUp() bool {
-	if f := d.caughtUp.Load(); f != nil {
+	if f := d.caughtUp.Load(); f != nil && *f != nil {
 		return (*f)()
 	}
 	return slices.Equal(d.stations(), []member.ID{d.x.Self.ID()})

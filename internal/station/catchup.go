@@ -62,6 +62,18 @@ func (s *Station) AwaitHead(ctx context.Context) error {
 	}
 }
 
+// Witnessing runs f, in which the directory counts this station towards a majority once it has caught up.
+// A station that is only open catches up for the purpose, and must then be closed.
+func (s *Station) Witnessing(ctx context.Context, f func() error) error {
+	if !s.witness.started.Load() {
+		s.resumeLife(ctx)
+		s.spawn(s.witnessLoop)
+		s.directory.SetCaughtUp(s.caughtUp)
+		defer s.directory.SetCaughtUp(nil)
+	}
+	return f()
+}
+
 // awaitHeadBriefly is AwaitHead for a member that calls, and can turn to another station.
 func (s *Station) awaitHeadBriefly(ctx context.Context, caller member.Member) error {
 	if err := s.AwaitHead(op.WithTimeout(ctx, quorum.VoteWait)); err != nil {
