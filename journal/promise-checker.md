@@ -557,7 +557,7 @@ Reading the changes found no way to a wrong answer or a lost commit. It did find
 
 No answer was wrong, and no commit was lost. The 70 seeds from 67000 on merged 190,874 commits.
 
-**Seed 67018 is open.** After `total-loss`, three syncs were killed 92 to 94 s after they began. That used to happen in one seed of eight, and now did in one of 60.
+**Seed 67018 has [since been mended](other-replays-hide-a-stuck-lane.md).** After `total-loss`, three syncs were killed 92 to 94 s after they began. That used to happen in one seed of eight, and now did in one of 60.
 This is from the sequencer's log; the calls were not traced, and the seed was not run again.
 
 - Stations were refilling their old roots, and the sequencer ran 463 small replays in one minute. Only three failed.

@@ -60,7 +60,7 @@ func (h host) RunsBeyond(ctx context.Context, base, root history.Root) ([]histor
 }
 
 func (h host) Settle(ctx context.Context, runs []history.Info) error {
-	return h.s.driver.deliver(ctx, runs, true, func(epoch.Tell) {})
+	return h.s.driver.deliver(ctx, h.s.Head(), runs, true, func(epoch.Tell) {})
 }
 
 func (h host) Unsettled(ctx context.Context) ([]history.Info, error) {

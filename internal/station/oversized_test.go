@@ -8,7 +8,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/record"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/epoch"
 )
@@ -64,5 +66,29 @@ func TestAVoteFitsInAMessage(t *testing.T) {
 	}
 	if first, bytes := firstFrames(frames); len(first) == 0 || len(first)*len(body) > bytes || bytes > link.MaxMessage {
 		t.Errorf("it has %d frames, of %d bytes", len(first), bytes)
+	}
+}
+
+func TestALongHistoryIsOfferedInPartsThatCanSettle(t *testing.T) {
+	store, err := chunk.Open(t.TempDir(), chunk.Options{Small: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	empty := history.NewRoot(8, chunk.Hash{}, chunk.Hash{})
+	if err := store.Put(empty.Chunk(), chunk.Chunk{}); err != nil {
+		t.Fatal(err)
+	}
+	var runs []history.Info // each builds on the next
+	for n := range byte(10) {
+		run := history.Info{Hash: chunk.Hash{n}, Writer: record.Writer{n}, First: 1, Last: 1}
+		if n < 9 {
+			run.Parent.Tips = []history.Tip{{Writer: record.Writer{n + 1}, Seq: 1}}
+		}
+		runs = append(runs, run)
+	}
+	first, err := firstRuns(t.Context(), store, empty, runs, 700)
+	if err != nil || len(first) != 3 || first[0].Hash != runs[9].Hash || first[2].Hash != runs[7].Hash {
+		t.Errorf("it offers %v (%v)", first, err)
 	}
 }

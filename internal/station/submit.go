@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/settle"
@@ -21,6 +22,8 @@ const (
 	needsDelay = time.Second
 	// maxNeedsPause bounds the time between two searches for the commits of such a root.
 	maxNeedsPause = 15 * time.Second
+	// offerBytes bounds the descriptions of the runs that a station offers of its own accord.
+	offerBytes = 16 << 20
 )
 
 // A request asks for a root that holds an offer's runs and some other roots.
@@ -182,7 +185,7 @@ func (d *driver) bringIn(ctx context.Context, base, root history.Root) error {
 	if err != nil || len(runs) == 0 {
 		return err
 	}
-	return d.deliver(ctx, runs, false, func(t epoch.Tell) {
+	return d.deliver(ctx, base, runs, false, func(t epoch.Tell) {
 		if t.Waiting != "" {
 			cancel(errors.New(t.Waiting))
 		}
@@ -200,7 +203,12 @@ func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]hi
 }
 
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
-func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
+// Of more runs than one offer should have, it takes the first that can be applied to base. Its callers come back for the rest.
+func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
+	runs, err := firstRuns(ctx, d.shop.Reader, base, runs, offerBytes)
+	if err != nil {
+		return err
+	}
 	// The station that took them may have lost its disk, or they may have come from a boat.
 	if _, err := d.inbox.CopyRuns(ctx, runs); err != nil {
 		return err
@@ -227,6 +235,26 @@ func (d *driver) deliver(ctx context.Context, runs []history.Info, bases bool, p
 	req.Casual = true
 	_, err = d.submit(ctx, req, progress, func() {})
 	return err
+}
+
+// firstRuns returns as many runs as can be described in about so many bytes, and none without those of them that it builds on.
+func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []history.Info, bytes int) ([]history.Info, error) {
+	fit := func(runs []history.Info) (n int) {
+		for left := bytes; n < len(runs) && left > 0; n++ {
+			left -= epoch.DescriptionBytes(runs[n])
+		}
+		return n
+	}
+	if fit(runs) == len(runs) {
+		return runs, nil
+	}
+	parts := make([]history.Part, len(runs))
+	for i, run := range runs {
+		parts[i] = run.Whole()
+	}
+	ready, waiting, err := history.Order(ctx, src, base, parts)
+	runs = history.RunsOf(append(ready, waiting...))
+	return runs[:fit(runs)], err
 }
 
 // newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
