@@ -253,7 +253,10 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 		parts[i] = run.Whole()
 	}
 	ready, waiting, err := history.Order(ctx, src, base, parts)
-	runs = history.RunsOf(append(ready, waiting...))
+	runs = nil
+	for _, part := range append(ready, waiting...) {
+		runs = append(runs, part.Info)
+	}
 	return runs[:fit(runs)], err
 }
 
