@@ -6,9 +6,9 @@ Covers `undialable-station-keeps-new-segments`.
 
 **Cause.** The station's own stream to the sequencer was taken as proof that it could do a job. Nobody could fetch what it built, and the replays went to it again.
 
-**Fix.** The sequencer passes over a station that doesn't answer its pings: no jobs, no replays, and no handing back of the lead. Its calls' edits are sorted again elsewhere.
+**Fix.** The sequencer passes over a station that hasn't answered its pings for 3 s: no jobs, no replays, and no handing back of the lead. Its calls' edits are sorted again elsewhere.
 What it built before that was noticed is replayed by others. `status` names it.
 
 **Tests.** `TestWorkGoesOnBesideAStationThatCannotDoItsPart` and `TestTheSequencerNamesAStationThatItPassesOver` in `test/sim`.
 
-**Cost.** A station that has just come back, or misses a ping, gets no jobs until its next answer, about a second later. Only the sequencer's view counts: a station that it can dial, and some others can't, still gets jobs.
+**Cost.** A station that is too busy to answer pings gets no jobs until it does. Only the sequencer's view counts: a station that it can dial, and some others can't, still gets jobs.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/member"
@@ -18,8 +19,6 @@ const (
 	fitnessInterval = 500 * time.Millisecond
 	// doubtfulLag is how far the copies may lag before the disk is tried.
 	doubtfulLag = 30 * time.Second
-	// maxWhy bounds the reason that other stations are given.
-	maxWhy = 400
 )
 
 // A diskWatch finds out whether a store takes writes. Only a write can show that
@@ -59,7 +58,7 @@ func (d *driver) watchFitness(ctx context.Context) {
 		if err := d.disk.check(d.store); err != nil && !failing {
 			d.log.Warn("this station can't write, and leaves the settling to others", "error", err)
 			failing = true
-			d.step(epoch.DiskChanged{Why: fmt.Sprintf("%.*s", maxWhy, err)})
+			d.step(epoch.DiskChanged{Why: fmt.Sprintf("%.*s", epoch.MaxDiskText/utf8.UTFMax, err)})
 		} else if err == nil && failing {
 			failing = false
 			d.step(epoch.DiskChanged{})

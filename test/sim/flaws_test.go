@@ -28,6 +28,7 @@ func TestTheSequencerNamesAStationThatItPassesOver(t *testing.T) {
 			w := loaded(1, 6, 400)
 			w.fleet[4].flaw = f
 			play(t, w, func() {
+				w.run(5 * time.Second)
 				w.newCall(w.fleet[1], w.someDocuments(100), 50_000)
 				w.awaitCalls()
 			})

@@ -43,20 +43,21 @@ type fleet struct {
 }
 
 type station struct {
-	id       member.ID
-	distance time.Duration
-	open     bool // it has a stream
-	attached bool // and has said hello on it
-	up       bool // it is attached, or was until a moment ago
-	joined   epoch.Time
-	left     epoch.Time
-	moved    epoch.Time // when any of its jobs last did
-	ready    bool
-	disk     string // why it can't write
-	calls    int
-	suspect  epoch.Time   // until when; 0 if it is not
-	holds    []chunk.Hash // the latest roots of which it has its share
-	copied   uint64       // the number of the latest of them that this term has published
+	id        member.ID
+	distance  time.Duration
+	open      bool // it has a stream
+	attached  bool // and has said hello on it
+	up        bool // it is attached, or was until a moment ago
+	joined    epoch.Time
+	left      epoch.Time
+	moved     epoch.Time // when any of its jobs last did
+	ready     bool
+	disk      string        // why it can't write
+	unreached time.Duration // for how long it has been up, and yet has not answered this station
+	calls     int
+	suspect   epoch.Time   // until when; 0 if it is not
+	holds     []chunk.Hash // the latest roots of which it has its share
+	copied    uint64       // the number of the latest of them that this term has published
 }
 
 func (f *fleet) setRoster(roster epoch.Roster) {

@@ -21,6 +21,8 @@ import (
 // never decides whether a root is right: each is checked as before.
 
 const (
+	// reachPatience is time enough for a station that has just come back, or has missed one ping, to answer the next.
+	reachPatience = 3 * time.Second
 	// Of up to fewSuspects, one is left out at a time, so that the try which succeeds names the station. Of more, half are.
 	fewSuspects = 6
 	// When nothing has gone wrong for groupTime, half of a group that is left out comes back. The last one does after culpritTime.
@@ -73,6 +75,17 @@ func (s *Sequencer) relent() {
 // SetUnreached takes the stations that don't answer this one.
 func (s *Sequencer) SetUnreached(ids []member.ID) { s.unreached = ids }
 
+// noteUnreached is called at each tick.
+func (s *Sequencer) noteUnreached() {
+	for _, st := range s.listed() {
+		if !st.up || !slices.Contains(s.unreached, st.id) {
+			st.unreached = 0
+		} else {
+			st.unreached += epoch.TickInterval
+		}
+	}
+}
+
 func (f *fleet) PassedOver(id member.ID) bool { return f.whyPassedOver(id) != "" }
 
 func (f *fleet) whyPassedOver(id member.ID) string {
@@ -81,7 +94,7 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 		return ""
 	case st.disk != "":
 		return "it can't write: " + st.disk
-	case slices.Contains(f.unreached, id):
+	case st.unreached > reachPatience:
 		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
 	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
 		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))

@@ -239,6 +239,7 @@ func (s *Sequencer) Tick(now epoch.Time) {
 		s.mendedBy = now + mendedPatience
 	}
 	s.mends = now < s.mendedBy
+	s.noteUnreached()
 	s.relent()
 	s.noteProgress()
 	s.noteStuck()
