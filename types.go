@@ -20,7 +20,7 @@ var (
 	ErrNotFound = errors.New("no such record")
 	// ErrCollected matches a read at a root whose trees are no longer kept.
 	ErrCollected = atlas.ErrCollected
-	// ErrPartial comes beside an answer that has only what is aboard, and says what is missing. Such an error matches ErrUnreachable too.
+	// ErrPartial comes beside an answer that has only what is in reach, and says what is missing. Such an error matches ErrUnreachable too.
 	ErrPartial = atlas.ErrPartial
 	// ErrUnconfirmed matches the refusal of a write with Ask, and says what it would do. Such an error matches ErrBadInput too.
 	ErrUnconfirmed = atlas.ErrUnconfirmed
@@ -156,7 +156,7 @@ type ImportResult struct {
 	*ImportCounts
 	Unchecked int64 `json:"unchecked,omitempty"` // written although what was there could not be reached
 	Removed   int64 `json:"removed,omitempty"`   // records of repeated rows, of which there are now fewer copies
-	// NotRemoved counts such records that were out of reach. The next import removes them.
+	// NotRemoved counts such records that were out of reach. The next sync with a station removes them.
 	NotRemoved int64 `json:"not_removed,omitempty"`
 }
 
@@ -165,7 +165,7 @@ type ImportCounts struct {
 	New       int64 `json:"new"`
 	Changed   int64 `json:"changed"`
 	Unchanged int64 `json:"unchanged"` // shown already, or as this peer last imported them
-	Contested int64 `json:"contested"` // changed where other members have written: any differences are conflicts
+	Contested int64 `json:"contested"` // changed where another member has written, or this one has edited: any differences are conflicts
 }
 
 // Conflict is one field of one record with differing concurrent values. A

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +39,21 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	}
 	f := folder{db: db, in: newInput(db.cfg.Space)}
 	defer f.in.close()
-	if err := f.in.read(ctx, edits, parseEdit); err != nil {
+	var reads atomic.Bool // a put reads nothing
+	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := parseEdit(p, line, text)
+		if e.Op != record.Put && !reads.Load() {
+			reads.Store(true)
+		}
+		return e, err
+	}
+	if err := f.in.read(ctx, edits, parse); err != nil {
 		return Written{}, err
+	}
+	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return Written{}, err
+		}
 	}
 	if parent != nil {
 		if err := db.prepareParent(ctx, *parent); err != nil {
@@ -113,14 +127,18 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
-	run, err := db.startRun(ctx, parent)
+	last := db.state.Own
+	if m != nil {
+		last = m.lastCommit()
+	}
+	run, err := db.startRunAfter(ctx, parent, last)
 	if err != nil {
 		return chunk.Hash{}, err
 	}
 	var b chunk.Batch
 	var drafts []*draft
 	g, workCtx := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil); return err })
+	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil && !m.undoing); return err })
 	if m != nil {
 		g.Go(func() error { return m.updateLog(workCtx, &b, run.Writer()) })
 	}
@@ -143,6 +161,12 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		run.First, run.Prev, run.Parent = tip.Seq+1, tip.Hash, parent.With(tip)
 	}
 	next, err := db.withCommit(ctx, parent, run.Nonce, tip)
+	if m != nil {
+		if !m.undoing {
+			next.Imports = next.Own
+		}
+		next.Own = db.state.Own
+	}
 	if err == nil {
 		err = db.save(&b, next)
 	}
@@ -172,9 +196,10 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 	var block []record.Edit
 	var arena []byte
 	var done int64
+	var apart bool // the block must start a commit
 	flush := func() {
-		if len(drafts) == 0 || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
-			drafts = append(drafts, new(draft))
+		if len(drafts) == 0 || apart || importing && len(drafts[len(drafts)-1].blocks) == importBlocks {
+			drafts, apart = append(drafts, new(draft)), false
 		}
 		d, hash, full := drafts[len(drafts)-1], new(chunk.Hash), block
 		d.blocks, d.edits = append(d.blocks, hash), d.edits+uint64(len(full))
@@ -185,7 +210,7 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		block, arena, done = make([]record.Edit, 0, len(full)), nil, done+int64(len(full))
 		op.Report(ctx, op.Progress{Stage: "saving", Unit: "records", Done: done, Total: in.edits})
 	}
-	err := in.each(func(e record.Edit) error {
+	add := func(e record.Edit) error {
 		if len(arena)+e.Size() > blockBytes && len(block) > 0 {
 			if flush(); workCtx.Err() != nil {
 				return context.Cause(workCtx)
@@ -199,6 +224,21 @@ func (db *DB) putBlocks(ctx context.Context, in *input, importing bool) ([]*draf
 		e, err := record.DecodeEdit(arena[start:])
 		block = append(block, e)
 		return err
+	}
+	err := in.each(func(e record.Edit) error {
+		if !importing || e.TooLarge() == nil {
+			return add(e)
+		}
+		for i, part := range e.Split() {
+			if i > 0 { // a commit has one edit of a record
+				flush()
+				apart = true
+			}
+			if err := add(part); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		flush()

@@ -135,6 +135,9 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 		named, err := db.Resolve(ctx, ref)
 		return named, func() {}, err
 	}
+	if err := db.cfg.AwaitHead(ctx); err != nil {
+		return history.Named{}, func() {}, err
+	}
 	head, release := db.holdHead()
 	named, err := db.Name(ctx, head)
 	return named, release, err
@@ -143,19 +146,22 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
+	if ref == "" {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return history.Named{}, err
+		}
+	}
 	head, err := db.Name(ctx, db.Head())
 	if ref == "" || err != nil {
 		return head, err
 	}
-	tagged, isTag, err := history.ReadNote[tag](db.store, tagPrefix+ref)
+	tagged, isTag, isShared, err := db.tagOf(ctx, ref)
 	if err != nil {
 		return head, err
 	}
 	prefix := strings.ToLower(ref)
-	if isTag {
+	if isTag || isShared {
 		prefix = tagged.Hash.String()
-	} else if root, isShared := sharedTag(ctx, db.cfg.Shared, ref); isShared {
-		prefix = root.String()
 	} else if !isHashPrefix(prefix) {
 		return head, op.BadInput("%q is neither a tag nor %d or more digits of a root", ref, minPrefix)
 	}
@@ -163,7 +169,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, nil
 	}
 	if isTag && !tagged.Version.IsSettled() {
-		return tagged.Named, nil // of the bases that this name may have stood on, the tag keeps its own
+		return tagged, nil // of the bases that this name may have stood on, the tag keeps its own
 	}
 	found, err := db.Known(ctx, prefix)
 	known := len(found) > 0

@@ -22,8 +22,6 @@ const (
 	needsDelay = time.Second
 	// maxNeedsPause bounds the time between two searches for the commits of such a root.
 	maxNeedsPause = 15 * time.Second
-	// offerBytes bounds the descriptions of the runs that a station offers of its own accord.
-	offerBytes = 16 << 20
 )
 
 // A request asks for a root that holds an offer's runs and some other roots.
@@ -205,7 +203,7 @@ func (s *Station) runsBeyond(ctx context.Context, base, root history.Root) ([]hi
 // deliver sorts runs that this station holds, and has them settled. With bases, it also brings in the roots that they build on.
 // Of more runs than one offer should have, it takes the first that can be applied to base. Its callers come back for the rest.
 func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.Info, bases bool, progress func(epoch.Tell)) error {
-	runs, err := firstRuns(ctx, d.shop.Reader, base, runs, offerBytes)
+	runs, err := firstRuns(ctx, d.shop.Reader, base, runs, history.InstalmentBytes)
 	if err != nil {
 		return err
 	}
@@ -237,15 +235,9 @@ func (d *driver) deliver(ctx context.Context, base history.Root, runs []history.
 	return err
 }
 
-// firstRuns returns as many runs as can be described in about so many bytes, and none without those of them that it builds on.
+// firstRuns returns as many runs as can be described in so many bytes, and none without those of them that it builds on.
 func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []history.Info, bytes int) ([]history.Info, error) {
-	fit := func(runs []history.Info) (n int) {
-		for left := bytes; n < len(runs) && left > 0; n++ {
-			left -= epoch.DescriptionBytes(runs[n])
-		}
-		return n
-	}
-	if fit(runs) == len(runs) {
+	if len(history.Instalments(runs, bytes)) == 1 {
 		return runs, nil
 	}
 	parts := make([]history.Part, len(runs))
@@ -257,7 +249,7 @@ func firstRuns(ctx context.Context, src chunk.Source, base history.Root, runs []
 	for _, part := range append(ready, waiting...) {
 		runs = append(runs, part.Info)
 	}
-	return runs[:fit(runs)], err
+	return history.Instalments(runs, bytes)[0], err
 }
 
 // newOffer describes the sorted edits of some runs. Jobs may pull from them until withdraw is called.
