@@ -108,7 +108,7 @@ func (in *Intake) Submit(now epoch.Time, offer epoch.Offer) {
 func sizeOf(o epoch.Offer) int {
 	size := 1<<10 + len(o.Rows.Cover.Cells) + 96*(len(o.Rows.Sample)+len(o.Anchors))
 	for _, r := range o.Runs {
-		size += epoch.DescriptionBytes(r)
+		size += r.Size()
 	}
 	return size + o.Rows.InlineBytes()
 }
