@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,13 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 	if o.Recompute {
 		return p.recompute(ctx)
 	}
-	return p.sync(ctx, o, false)
+	result, err := p.sync(ctx, o, false)
+	if err == nil {
+		result.Lost = p.lost()
+	} else if _, stranded := p.db.Stranded(p.ctx); stranded {
+		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
+	}
+	return result, err
 }
 
 func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result SyncResult, err error) {
@@ -88,6 +95,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		return result, err
 	}
 	defer end()
+	if !p.isStation() {
+		defer func() { _ = p.store.Sync() }() // for the notes of what was sent, which only a repair needs
+	}
 	sent, received := p.node.Traffic()
 	caller, with := p.boat, link.Target{Addr: o.Peer}
 	caller.Casual, caller.NoWait = automatic, o.NoWait
@@ -109,7 +119,11 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 		if err == nil {
 			finish()
-			p.claimTags(ctx)
+			if automatic {
+				p.renewClaim(ctx, automaticRenewal)
+			} else {
+				p.renewClaim(ctx, 0)
+			}
 			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}

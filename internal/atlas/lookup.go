@@ -316,7 +316,7 @@ func (db *DB) heldKeys(ctx context.Context, base history.Root, keys prolly.Keys)
 // putPins stores a list of keys, and returns its chunk.
 func (db *DB) putPins(keys prolly.Keys) (chunk.Chunk, error) {
 	c := chunk.New(history.Marshal(keys))
-	return c, db.store.Put(c, chunk.Chunk{})
+	return c, db.store.PutInReserve(c)
 }
 
 // pin notes, as part of b, where the records under the head's pending edits lie.

@@ -88,6 +88,7 @@ type Directory struct {
 
 	mu      sync.Mutex
 	entries map[string]Entry
+	digest  uint64 // of the entries, or 0 if they have changed since
 }
 
 // New returns the directory in x's store.
@@ -104,13 +105,13 @@ func New(x *exchange.Exchange) *Directory {
 	return d
 }
 
-// SetCaughtUp gives a station's directory the function behind CaughtUp.
+// SetCaughtUp gives a station's directory the function behind CaughtUp, or nil while it is not at work.
 func (d *Directory) SetCaughtUp(f func() bool) { d.caughtUp.Store(&f) }
 
 // CaughtUp reports whether this peer is a station that has all that it ever acknowledged, so that it may
 // count towards a majority. An answer asks it before it reads the entries.
 func (d *Directory) CaughtUp() bool {
-	if f := d.caughtUp.Load(); f != nil {
+	if f := d.caughtUp.Load(); f != nil && *f != nil {
 		return (*f)()
 	}
 	return slices.Equal(d.stations(), []member.ID{d.x.Self.ID()})
@@ -178,6 +179,7 @@ func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry
 		return nil, err
 	}
 	maps.Copy(d.entries, saved) // only now, as whoever sees an entry here takes it to be on disk
+	d.digest = 0
 	return news, nil
 }
 
@@ -210,6 +212,20 @@ func (d *Directory) signerRevoked(e Entry) bool {
 
 func (d *Directory) successor(key, value string) Entry {
 	return Entry{Key: key, Value: value, Version: d.get(key).Version + 1, Time: time.Now().UnixMilli()}
+}
+
+// Digest is the same for two peers that have the same entries.
+func (d *Directory) Digest() uint64 {
+	_ = d.load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.digest == 0 {
+		d.digest = 1
+		for _, e := range d.entries {
+			d.digest += e.fingerprint()
+		}
+	}
+	return d.digest
 }
 
 // Name returns the name of the member that an invite key admits, or "".

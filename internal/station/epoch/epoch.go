@@ -118,11 +118,6 @@ func (r Rows) InlineBytes() (n int) {
 	return n
 }
 
-// DescriptionBytes is about how much a run takes in a message.
-func DescriptionBytes(r history.Info) int {
-	return 256 + len(r.Marks) + 32*len(r.Parent.Bases) + 80*len(r.Parent.Tips)
-}
-
 // Held reports whether the rows must be pulled.
 func (r Rows) Held() bool { return !r.Name.IsZero() }
 
