@@ -93,6 +93,9 @@ func checkParquetSizes(ctx context.Context, file *io.SectionReader) (batch int, 
 		var total footprint
 		for i := range group.Columns {
 			column := &group.Columns[i].MetaData
+			if column.Codec != footer.RowGroups[0].Columns[i].MetaData.Codec { // the library takes the first for all
+				return 0, fmt.Errorf("column %d: its compression differs between row groups", i+1)
+			}
 			need, err := pages.checkColumn(ctx, file, end, column, leaves[i])
 			if unclaimed -= min(column.TotalCompressedSize, end); err == nil && unclaimed < -end/8 { // some writers count a little too much
 				err = errors.New("it overlaps others")
@@ -166,6 +169,10 @@ func (c *pageChecker) checkColumn(ctx context.Context, file io.ReaderAt, limit i
 			return need, errors.New("a page runs past its end")
 		}
 		size := max(int64(h.CompressedPageSize), int64(h.UncompressedPageSize), values*l.width)
+		// The library starts to read at this offset, so it must be that of a page that is checked.
+		if start := at - n - int64(h.CompressedPageSize); start < column.DataPageOffset && column.DataPageOffset < at {
+			return need, errors.New("its data starts within a page")
+		}
 		if size > maxPage {
 			return need, fmt.Errorf("a page claims %d MiB, and the most is %d", size>>20, maxPage>>20)
 		}

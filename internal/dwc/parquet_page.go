@@ -47,6 +47,9 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 	var levels [2][]byte
 	var values int
 	var encoding format.Encoding
+	if h.DictionaryPageHeader.Valid && h.Type != format.DictionaryPage {
+		return nil, 0, errors.New("a page is of two kinds")
+	}
 	switch v1, v2 := h.DataPageHeader.V, h.DataPageHeaderV2.V; h.Type {
 	case format.DictionaryPage:
 		if e := h.DictionaryPageHeader.V.Encoding; e != format.Plain && e != format.PlainDictionary {
@@ -76,7 +79,7 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 			body, err = c.unpack(codec, body, h.UncompressedPageSize)
 		}
 	default:
-		return nil, 0, nil // the library refuses it
+		return nil, 0, fmt.Errorf("a page is of the kind %v", h.Type)
 	}
 	for i, highest := range []int{l.repeats, l.optionally} {
 		if highest > 0 && err == nil {
@@ -176,20 +179,26 @@ func checkValues(b []byte, encoding format.Encoding, kind format.Type, values in
 	case format.DeltaBinaryPacked, format.DeltaLengthByteArray:
 		_, err = skipDeltas(b, values)
 	case format.DeltaByteArray: // how much each value shares with the one before, and then the lengths of the rest
-		rest, err := skipDeltas(b, values)
-		if err == nil {
-			_, err = skipDeltas(rest, values)
+		var sums [2]int64
+		for i := range sums {
+			rest, err := skipDeltas(b, values)
+			if err != nil {
+				return 0, err
+			}
+			lengths, err := new(delta.BinaryPackedEncoding).DecodeInt32(nil, b[:len(b)-len(rest)])
+			if err != nil {
+				return 0, err
+			}
+			for _, n := range lengths {
+				sums[i] += int64(uint32(n)) // a negative one is far too long
+			}
+			b = rest
 		}
-		if err != nil {
-			return 0, err
+		if growth = sums[0]; growth > maxPage || sums[1] > int64(len(b)) {
+			err = errPageLong
 		}
-		shared, err := new(delta.BinaryPackedEncoding).DecodeInt32(nil, b[:len(b)-len(rest)])
-		for _, n := range shared {
-			growth += int64(max(n, 0))
-		}
-		return growth, err
 	}
-	return 0, err
+	return growth, err
 }
 
 // checkRuns refuses runs, repeated or packed, of more values than their page has.

@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/encoding/delta"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -79,4 +82,32 @@ func TestAPageCannotHoldMoreThanItClaims(t *testing.T) {
 func TestAnLZ4PageThatCannotBeUnpackedIsRefused(t *testing.T) {
 	file := encodedFile(t, 30, parquet.DataPageVersion(1), parquet.Compression(&parquet.Lz4Raw))
 	refusedCheaply(t, "a.parquet", overwritePage(t, file, 0, []byte{0x0f, 0xff, 0xff}), "can't be unpacked")
+}
+
+func TestLengthsThatOverflowAreRefused(t *testing.T) {
+	lengths := func(each int32) []byte {
+		b, err := new(delta.BinaryPackedEncoding).EncodeInt32(nil, slices.Repeat([]int32{each}, 16))
+		must(t, err)
+		return b
+	}
+	page := append(lengths(0), lengths(1<<28+1)...)
+	refusedCheaply(t, "a.parquet", overwritePage(t, encodedFile(t, 30, parquet.DataPageVersion(1)), 1, page), "more than it claims")
+}
+
+func TestAFooterCannotLeadPastTheCheckOfPages(t *testing.T) {
+	data := encodedFile(t, 30, parquet.MaxRowsPerRowGroup(20))
+	start := len(data) - 8 - int(binary.LittleEndian.Uint32(data[len(data)-8:]))
+	for want, change := range map[string]func(*format.ColumnMetaData){
+		"starts within a page": func(c *format.ColumnMetaData) { c.DataPageOffset++ },
+		"compression differs":  func(c *format.ColumnMetaData) { c.Codec = format.Lz4Raw },
+	} {
+		var footer format.FileMetaData
+		_, err := readThrift(bytes.NewReader(data), int64(start), int64(len(data)-8-start), &footer)
+		must(t, err)
+		change(&footer.RowGroups[1].Columns[0].MetaData)
+		encoded, err := thrift.Marshal(new(thrift.CompactProtocol), &footer)
+		must(t, err)
+		file := binary.LittleEndian.AppendUint32(slices.Concat(data[:start], encoded), uint32(len(encoded)))
+		refusedCheaply(t, "a.parquet", string(file)+"PAR1", want)
+	}
 }
