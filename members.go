@@ -34,10 +34,7 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
-	known, err := p.directory.Known()
-	if err != nil {
-		return err
-	}
+	known, _ := p.directory.Known() // a note that can't be read must not stand in the way of revoking
 	err = p.amendRoster(func(r *member.Roster) (*member.Roster, error) {
 		r, err := r.WithRevoked(p.self, id)
 		// Stations bar the tokens that they have noted. A member who never joined may be known only from its calls.

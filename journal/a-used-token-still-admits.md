@@ -23,3 +23,7 @@ Having the atlas key sign each station's entry would be simpler, but needs that 
 
 **Cost.** One note is read for each request of a boat. A join takes two round trips to the witnesses in place of one. A member's first call at a station that hasn't heard of it takes one, or 2 s if a witness is silent.
 The answer to `redeem` has changed (shore 3). The roster's format has not. Of two boats that share a token today, one must join again.
+
+**Still open.** A bar's proof is a credential for a revoked key, and an invite key can certify any key. So a boat's used token can bar that boat, as the roster doesn't say
+whose the token is (`TestKnownBugAUsedTokenCanHaveItsBoatBarred`). Stations could drop such a bar by their notes of tokens, but one that lacks the note would take it, and the rosters
+would then differ for good. A bar that the revoked key has signed would do, but the rosters of older boats hold the present kind.

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestARivalCannotDisplaceRetireOrBarAStation(t *testing.T) {
@@ -66,4 +68,18 @@ func TestABookThatHeardOfARivalFirstIsPutRight(t *testing.T) {
 	if a.Roster().Digest() != b.Roster().Digest() {
 		t.Error("the rosters still differ")
 	}
+}
+
+func TestKnownBugAUsedTokenCanHaveItsBoatBarred(t *testing.T) {
+	knownbug.Expect(t, "the honest boat is shut out", func(t *testing.T) {
+		founder := found(t)
+		token := must(founder.Invite(Boat))
+		honest, outcast := must(Redeem(token)), invited(founder, Boat)
+		revoked := must(NewRoster(founder.Atlas()).WithRevoked(founder, outcast.ID()))
+		book := must(OpenBook(t.TempDir(), founder.Atlas()))
+		must(book.MergeEncoded(revoked.WithBarred(certify(honest.credential[:grantSize], inviteKeyIn(token), outcast.ID())).Encode()))
+		if err := book.Roster().Admit(honest.Member()); err != nil {
+			t.Errorf("the honest boat is shut out: %v", err)
+		}
+	})
 }
