@@ -15,6 +15,7 @@ that sound files pass.
 
 **Cost.** Every page is unpacked twice. A file whose row groups need over 384 MiB at once is refused.
 
-Damaging the library's own sample files at random then found three ways past the check: lengths whose sum overflows, an offset of the data that
+Damaging the library's own sample files at random then found four ways past the check: an unknown field of a header, which it did not pass over
+(`TestAnUnknownFieldOfAHeaderIsPassedOver`), lengths whose sum overflows, an offset of the data that
 lies within a page, and a codec that differs between row groups (`TestLengthsThatOverflowAreRefused`, `TestAFooterCannotLeadPastTheCheckOfPages`).
 Damage to values in a page without a checksum can't be seen.

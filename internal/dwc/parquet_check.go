@@ -53,6 +53,12 @@ func (r wary) ReadList() (thrift.List, error) {
 	return list, err
 }
 
+// Discard passes over a field that isn't known. Without it the decoder would stay
+// where it is, and so read another header than the library later does.
+func (r wary) Discard(n int) (int, error) {
+	return r.thriftReader.(interface{ Discard(int) (int, error) }).Discard(n)
+}
+
 // readThrift decodes a value from the size bytes at offset, and returns how many it took.
 func readThrift(file io.ReaderAt, offset, size int64, into any) (int64, error) {
 	data := make([]byte, size)

@@ -111,3 +111,10 @@ func TestAFooterCannotLeadPastTheCheckOfPages(t *testing.T) {
 		refusedCheaply(t, "a.parquet", string(file)+"PAR1", want)
 	}
 }
+
+func TestAnUnknownFieldOfAHeaderIsPassedOver(t *testing.T) {
+	const header = "\x15\x00\x15\x02\x15\x02" + "\xf8\x03\x00\x00\x00" + "\x00" // three numbers, three unknown bytes, the end
+	if n, err := readThrift(strings.NewReader(header), 0, int64(len(header)), new(format.PageHeader)); err != nil || n != int64(len(header)) {
+		t.Errorf("read %d of %d bytes, %v", n, len(header), err)
+	}
+}
