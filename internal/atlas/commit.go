@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +39,21 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	}
 	f := folder{db: db, in: newInput(db.cfg.Space)}
 	defer f.in.close()
-	if err := f.in.read(ctx, edits, parseEdit); err != nil {
+	var reads atomic.Bool // a put reads nothing
+	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
+		e, err := parseEdit(p, line, text)
+		if e.Op != record.Put && !reads.Load() {
+			reads.Store(true)
+		}
+		return e, err
+	}
+	if err := f.in.read(ctx, edits, parse); err != nil {
 		return Written{}, err
+	}
+	if parent == nil && (reads.Load() || ctx.Value(askKey{}) != nil && f.in.byID.Rows() >= manyRecords) {
+		if err := db.cfg.AwaitHead(ctx); err != nil {
+			return Written{}, err
+		}
 	}
 	if parent != nil {
 		if err := db.prepareParent(ctx, *parent); err != nil {
@@ -113,14 +127,18 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
-	run, err := db.startRun(ctx, parent)
+	last := db.state.Own
+	if m != nil {
+		last = m.lastCommit()
+	}
+	run, err := db.startRunAfter(ctx, parent, last)
 	if err != nil {
 		return chunk.Hash{}, err
 	}
 	var b chunk.Batch
 	var drafts []*draft
 	g, workCtx := errgroup.WithContext(ctx)
-	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil); return err })
+	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil && !m.undoing); return err })
 	if m != nil {
 		g.Go(func() error { return m.updateLog(workCtx, &b, run.Writer()) })
 	}
@@ -143,6 +161,12 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		run.First, run.Prev, run.Parent = tip.Seq+1, tip.Hash, parent.With(tip)
 	}
 	next, err := db.withCommit(ctx, parent, run.Nonce, tip)
+	if m != nil {
+		if !m.undoing {
+			next.Imports = next.Own
+		}
+		next.Own = db.state.Own
+	}
 	if err == nil {
 		err = db.save(&b, next)
 	}

@@ -31,7 +31,8 @@ type job struct {
 	spans    prolly.Spans
 	began    time.Time
 	fetching time.Duration // how long it took to get the old segments
-	movedAt  atomic.Int64  // when the machine was last told so, in seconds since began
+	tried    bool          // to fetch them
+	movedAt  atomic.Int64  // when the machine was last told so, in intervals since began
 
 	pulled    *sheet.Set
 	pulls     sync.WaitGroup
@@ -77,9 +78,9 @@ func (b *Builder) dropJob(attempt epoch.Attempt) {
 	})
 }
 
-// moved tells the machine that the job is getting somewhere, at most once a second.
+// moved tells the machine that the job is getting somewhere, at most once in epoch.MovedInterval.
 func (j *job) moved() {
-	if now := int64(time.Since(j.began) / time.Second); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
+	if now := int64(time.Since(j.began) / epoch.MovedInterval); j.movedAt.Load() != now && j.movedAt.Swap(now) != now {
 		j.host.Step(epoch.Moved{Attempt: j.attempt})
 	}
 }
@@ -266,12 +267,18 @@ func (j *job) makeDocuments(ctx context.Context, order *epoch.Order, work settle
 	if work.Base, work.Partial = c.Base, c.Partial; c.Forked {
 		forks = c.Base
 	}
-	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, j.shop.Reader.Source(nil, j.host.Sequencer()), forks, c.Plan), derived)
+	src := j.shop.Reader.Source(nil, j.host.Sequencer())
+	plan, err := planOf(ctx, src, c)
 	if err != nil {
 		return nil, err
 	}
+	outcome, err := j.shop.Documents(ctx, work, settle.NewBatch(ctx, src, forks, plan), derived)
+	if err != nil {
+		return nil, err
+	}
+	settle.TrimIDs(outcome.Conflicts, plan.Parts)
 	result := &epoch.Result{Segments: outcome.Segments, Sums: outcome.Total(), Added: outcome.Added, Removed: outcome.Removed, Conflicts: outcome.Conflicts}
-	if order.Hold || derived.Bytes() > 4*InlineBytes {
+	if order.Hold || derived.Bytes() > int64(min(4*InlineBytes, order.InlineShare)) {
 		result.Rows, err = j.hold(ctx, order.Name, derived, outcome.Sample)
 	} else {
 		result.Rows.Inline, err = InlineRows(derived, Everything)

@@ -15,6 +15,9 @@ type Event any
 // TickInterval is how often a station must be told that time has passed.
 const TickInterval = 100 * time.Millisecond
 
+// MovedInterval is how often work that keeps moving says so. A caller hears of it within about twice that.
+const MovedInterval = 400 * time.Millisecond
+
 // What the station knows.
 type (
 	// Tick says only that time has passed.
@@ -25,8 +28,14 @@ type (
 	HeadsChanged struct{ Heads []history.Root }
 	// ReadyChanged says whether the station has caught up, and holds its share. At first it has not.
 	ReadyChanged struct{ Ready bool }
+	// DiskChanged says why the station can't write to its disk, or that it can again, if Why is empty.
+	DiskChanged struct{ Why string }
+	// ReachChanged lists the stations that don't answer this one's own requests, whether or not they have streams to it.
+	ReachChanged struct{ Unreached []member.ID }
 	// HoldsChanged gives the latest roots of which the station holds its share.
 	HoldsChanged struct{ Roots []chunk.Hash }
+	// Copying says that the station, whose copies lag, has fetched more of its share.
+	Copying struct{}
 	// Missed asks for a replay, in place of any earlier one. The action [Replayed] says when it has ended.
 	Missed struct{ Replay }
 )
@@ -80,8 +89,9 @@ type (
 	Planned struct {
 		Flight Flight
 		Plan   history.Plan
-		Log    chunk.Hash // of the root to come
-		Forked bool       // some writer in it has forked
+		Stored []chunk.Hash // as in Commits
+		Log    chunk.Hash   // of the root to come
+		Forked bool         // some writer in it has forked
 		// From is set if the plan starts from another root than the base: the empty one, to recompute everything, or a checkpoint.
 		From *history.Root
 		// Unsorted lists the runs that it needs and no offer has, as when a fork is repaired.
@@ -105,6 +115,7 @@ type (
 		Flight Flight
 		Root   history.Root
 		Err    string
+		Wrong  bool // Err is that the sums disagree
 	}
 	// Voted answers Vote.
 	Voted struct {
@@ -176,6 +187,6 @@ type (
 		Result  *Result
 		Failure *Failure
 	}
-	// Moved says that one of a job's actions has got somewhere. Once a second is often enough.
+	// Moved says that one of a job's actions has got somewhere. Once in MovedInterval is often enough.
 	Moved struct{ Attempt Attempt }
 )

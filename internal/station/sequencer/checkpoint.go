@@ -28,11 +28,12 @@ const (
 // A checkpoint is the newest published root of which all custodians but one have their shares, or those
 // of a later root. It lists what has been published since, which no report or tick looks through.
 type checkpoint struct {
-	published []publication         // oldest first
-	numbers   map[chunk.Hash]uint64 // of the latest of those with each root
-	numbered  uint64                // how many there have been
-	last      history.Root
-	behind    bool // most stations lag by more than maxLag
+	published  []publication         // oldest first
+	numbers    map[chunk.Hash]uint64 // of the latest of those with each root
+	numbered   uint64                // how many there have been
+	last       history.Root
+	behind     bool       // most stations lag by more than maxLag
+	caughtUpAt epoch.Time // when one of those that do last got somewhere
 
 	uncopied []*flight          // the epochs that made those roots, oldest first
 	names    map[epoch.Name]int // how many of them have each name
@@ -98,6 +99,7 @@ func (s *Sequencer) checkMending() {
 	for _, f := range slices.Clone(s.mending) {
 		if failure := f.failed(); failure != nil {
 			s.out.Do(epoch.Warn{Text: "a published epoch can't make its lost segments again", Why: failure.Why})
+			s.inquire(f)
 			s.uncopied = slices.DeleteFunc(s.uncopied, func(other *flight) bool { return other == f })
 			s.endPublished(f)
 		} else if f.adopted && !f.large && !f.remaking() {
@@ -124,9 +126,9 @@ func (s *Sequencer) moveCheckpoint() {
 	for _, id := range s.succession {
 		if st := s.stations[id]; s.Up(id) {
 			// One that has its share of the heads can do no more, even if they are another sequencer's.
-			if up = append(up, st.copied); st.ready && st.hasAll(s.heads) {
+			if up = append(up, st.copied); st.copies() && st.hasAll(s.heads) {
 				ready = append(ready, s.numbered)
-			} else if st.ready {
+			} else if st.copies() {
 				ready = append(ready, st.copied)
 			}
 		}
@@ -141,14 +143,19 @@ func (s *Sequencer) moveCheckpoint() {
 		return
 	}
 	s.behind = len(ready) > 0 && s.lagAfter(ready[len(ready)/2]) > maxLag
-	s.moved = s.moved || s.behind
 	s.letGo(up[0])
 	s.tellLag(s.lagAfter(up[0]))
 }
 
+// copies reports whether a station can be expected to keep up with its share.
+func (st *station) copies() bool { return st.ready && st.disk == "" }
+
 func (st *station) hasAll(roots []history.Root) bool {
 	return !slices.ContainsFunc(roots, func(root history.Root) bool { return !slices.Contains(st.holds, root.Hash) })
 }
+
+// lags reports whether a station is one of those that large calls may have to wait for.
+func (s *Sequencer) lags(st *station) bool { return st.copies() && s.lagAfter(st.copied) > maxLag }
 
 // lagAfter returns the age of the first root that was published after some number.
 func (s *Sequencer) lagAfter(number uint64) epoch.Time {
