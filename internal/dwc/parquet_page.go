@@ -29,6 +29,9 @@ var (
 // padding is how many values a writer may add to a page, to fill its last packed run.
 const padding = 1024
 
+// oldDictionary is PLAIN_DICTIONARY, which is deprecated, and which many files have.
+const oldDictionary format.Encoding = 2
+
 // A pageChecker keeps its buffers from one page to the next.
 type pageChecker struct {
 	unpacked []byte
@@ -52,7 +55,7 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 	}
 	switch v1, v2 := h.DataPageHeader.V, h.DataPageHeaderV2.V; h.Type {
 	case format.DictionaryPage:
-		if e := h.DictionaryPageHeader.V.Encoding; e != format.Plain && e != format.PlainDictionary {
+		if e := h.DictionaryPageHeader.V.Encoding; e != format.Plain && e != oldDictionary {
 			return nil, 0, fmt.Errorf("a dictionary is encoded as %v", e)
 		}
 		_, err = c.unpack(codec, body, h.UncompressedPageSize)
@@ -167,7 +170,7 @@ func checkValues(b []byte, encoding format.Encoding, kind format.Type, values in
 		return 0, nil
 	}
 	switch encoding {
-	case format.PlainDictionary, format.RLEDictionary:
+	case oldDictionary, format.RLEDictionary:
 		err = checkRuns(b[1:], int(b[0]), values)
 	case format.RLE:
 		if kind != format.Boolean {

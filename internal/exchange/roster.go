@@ -47,7 +47,7 @@ func (x *Exchange) deferToWitnesses(ctx context.Context) error {
 		theirs[from.ID] = answer.News
 		return false
 	})
-	return x.Book.Defer(theirs, len(witnesses)/2+1)
+	return x.Book.Defer(theirs, (len(witnesses)+1)/2) // most of them but one, as the station in dispute has no say
 }
 
 func (x *Exchange) serveRosterNews(_ context.Context, _ member.Member, theirs rosterNews) (rosterNews, error) {
