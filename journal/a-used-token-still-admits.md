@@ -18,7 +18,8 @@ or bar it with a credential made for any revoked key.
 
 Having the atlas key sign each station's entry would be simpler, but needs that key online at each join, and a statement that older boats can't read.
 
-**Tests.** `TestAUsedTokenMakesNoSecondMember` and `TestARevokedMemberThatNeverJoinedCannotComeBack` in `internal/attack`; `TestARivalCannotDisplaceRetireOrBarAStation` and
+**Tests.** `TestAUsedTokenMakesNoSecondMember`, `TestARevokedMemberThatNeverJoinedCannotComeBack` and `TestAStationThatWasToldOfARivalFirstTakesTheWitnessesWord` in `internal/attack`;
+`TestARivalCannotDisplaceRetireOrBarAStation` and
 `TestABookThatHeardOfARivalFirstIsPutRight` in `internal/member`.
 
 **Cost.** One note is read for each request of a boat. A join takes two round trips to the witnesses in place of one. A member's first call at a station that hasn't heard of it takes one, or 2 s if a witness is silent.

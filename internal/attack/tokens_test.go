@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/chunk"
@@ -57,5 +58,29 @@ func TestARevokedMemberThatNeverJoinedCannotComeBack(t *testing.T) {
 	check(t, station.Revoke(patient, first.Self.ID().String()))
 	if f.unjoined(token).ShareRoster(patient, station.target()) == nil {
 		t.Error("a new key from the revoked member's token is served")
+	}
+}
+
+func TestAStationThatWasToldOfARivalFirstTakesTheWitnessesWord(t *testing.T) {
+	f := newFleet(t, 3)
+	founder, misled := f.stations[0], f.stations[2]
+	check(t, misled.Close())
+	token := must(founder.Invite(patient, "station"))
+	honest := &peer{t: t, dir: t.TempDir()}
+	honest.adopt(tidewater.Join(patient, honest.dir, token, founder.addr, tidewater.Options{}))
+	id, _ := honest.serve().Member()
+	lists := func(s *peer) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(must(s.Status(patient)).Stations, func(s tidewater.StationStatus) bool { return s.Peer == id })
+		}
+	}
+	eventually(t, "the others met the new station", func() bool { return lists(founder)() && lists(f.stations[1])() })
+
+	rival := must(member.Redeem(token))
+	book := must(member.OpenBook(misled.dir, rival.Atlas()))
+	must(book.Merge(must(book.Roster().WithStation(rival, "127.0.0.1:1", "", time.Unix(0, 1)))))
+	eventually(t, "the misled station listed the honest one", lists(misled.reopen().serve()))
+	if !lists(founder)() {
+		t.Error("the rival has spread")
 	}
 }
