@@ -41,3 +41,21 @@ func TestAnExportWithAMergedRecordCanBeImportedAgain(t *testing.T) {
 		t.Errorf("replacing gave %d bytes of %d", len(got), len(want))
 	}
 }
+
+func TestAnImportWithAMergedRecordIsRevertedAsAWhole(t *testing.T) {
+	half := strings.Repeat("acgt", 150_000)
+	text := `{"occurrenceID":"a"}` + "\n" + `{"occurrenceID":"b","x":"` + half + `","y":"` + half + `","z":"` + half + `"}` + "\n" + `{"occurrenceID":"c"}` + "\n"
+	p, path := newPeer(t), writeFile(t, "a.ndjson", text)
+	res, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{})
+	must(t, err)
+	_, err = p.Revert(t.Context(), tidewater.RevertOptions{Root: res.Root})
+	must(t, err)
+	if got, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{}); got != "" {
+		t.Errorf("%d records are left", strings.Count(got, "\n"))
+	}
+	_, err = Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{})
+	must(t, err)
+	if got, _ := exported(t, p, tidewater.Query{}, NDJSON, Layout{}); got != text {
+		t.Errorf("importing it again gave %d bytes of %d", len(got), len(text))
+	}
+}
