@@ -15,5 +15,4 @@ can have made it.
 **Cost.** A commit for each further MiB of such a record. Lines and rows may have 32 MiB, and long ones are parsed one at a time. No format changes, and `put`
 and `commit` keep their limits.
 
-At first `revert` then undid only such an import's last commit, as it knew an import by its full commits without patches. Its message now starts
-with a sentence that says it is in parts (`TestAnImportWithAMergedRecordIsRevertedAsAWhole`).
+`revert` undoes such an import as a whole (`TestAnImportWithAMergedRecordIsRevertedAsAWhole`).

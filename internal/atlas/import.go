@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -465,26 +464,19 @@ func (m *importer) decide(r *importRow) (err error) {
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 
-// inPartsMark starts the message of an import that splits records, by which Revert knows its commits for one.
-const inPartsMark = "Records of over 1 MiB are imported in parts."
-
 // checkLarge lets a record that merges have made too large for one edit be restored, where there is none.
 // Patches write most of it, and those would replace others' values without a conflict.
 func (m *importer) checkLarge(r *importRow) error {
 	large, ok := m.large.Load(r.line)
 	switch {
-	case !ok || r.surplus || r.same:
+	case !ok || r.surplus || r.same || m.Replace:
 		return nil
-	case m.Replace:
 	case r.unchecked:
 		return op.Unreachable("line %d: %v, unless it is known to be new; import it with a station in reach", r.line, large)
-	case r.live || r.others || r.edited && r.before.flags&entryUndone == 0:
+	case r.live || r.others || r.before.exists():
 		return op.BadInput("line %d: %w, unless it is new or you give --replace", r.line, large.(error))
 	}
-	if !strings.HasPrefix(m.Message, inPartsMark) {
-		m.Message = strings.TrimSuffix(inPartsMark+"\n\n"+m.Message, "\n\n")
-	}
-	return m.db.mayWrite(m.Message)
+	return nil
 }
 
 func (m *importer) count(r *importRow) {

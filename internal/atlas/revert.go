@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -137,17 +136,16 @@ func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, las
 		if err != nil || !found {
 			return first, last, cmp.Or(err, op.Unreachable("no peer in reach has commit %s", tip.Hash.Short()))
 		}
-		run, err := r.db.loadRun(ctx, parts[0].Info)
-		if err != nil || !last.Hash.IsZero() && !goesOnWith(run, last.Commit) {
-			return first, last, err
+		if !last.Hash.IsZero() {
+			run, err := r.db.loadRun(ctx, parts[0].Info)
+			if err != nil || !goesOnWith(run, last.Commit) {
+				return first, last, err
+			}
 		}
 		imported := true
 		commits, err := r.db.readLogged(ctx, parts[0].Info, func(d record.Dot, e record.Edit) error {
 			if d.Seq != tip.Seq {
 				return nil
-			}
-			if e.Op == record.Patch && inParts(run) {
-				e.Op = record.Put // it goes on with a record that an earlier commit of the import began
 			}
 			imported, r.displaces = imported && e.Op != record.Patch, r.displaces || e.Op == record.Import
 			fields, _ := record.CutReplaced(e.Fields)
@@ -170,21 +168,14 @@ func (r *reverter) readCommits(ctx context.Context, tip history.Tip) (first, las
 // goesOnWith reports whether a run is part of an import whose next commit is c.
 // The commits of an import have one time and message, and all but the last are full.
 func goesOnWith(run *history.Run, c history.Commit) bool {
-	return mayGoOn(run) && len(run.Commits) == 1 && run.Commits[0].Time == c.Time && run.Commits[0].Message == c.Message
-}
-
-func mayGoOn(run *history.Run) bool { return len(run.Blocks) == importBlocks || inParts(run) }
-
-// inParts reports whether a run is of an import that has split records. Its commits need not be full, and have patches.
-func inParts(run *history.Run) bool {
-	return len(run.Commits) == 1 && strings.HasPrefix(run.Commits[0].Message, inPartsMark)
+	return len(run.Blocks) == importBlocks && len(run.Commits) == 1 && run.Commits[0].Time == c.Time && run.Commits[0].Message == c.Message
 }
 
 // checkIsLast refuses a commit that is only part of an import. held is the number of its writer's last commit in the head.
 func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
 	dot := r.last.Dot
 	run, _, err := runOf(ctx, r.db, dot)
-	for err == nil && mayGoOn(run) && run.Last() < held {
+	for err == nil && len(run.Blocks) == importBlocks && run.Last() < held {
 		var next *history.Run
 		if next, _, err = runOf(ctx, r.db, record.Dot{Writer: dot.Writer, Seq: run.Last() + 1}); err != nil || next.Prev != run.Tip || !goesOnWith(run, next.Commits[0]) {
 			break
@@ -330,9 +321,6 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing) error 
 		return err
 	}
 	did, digest := record.Op(r.edits.Value()[0]), binary.BigEndian.Uint64(r.edits.Value()[1:])
-	if strings.HasPrefix(r.last.Message, inPartsMark) && !entry.holds(digest) { // the edit has only the row's first fields
-		digest = xxh3.Hash(u.after.AppendShown(nil))
-	}
 	switch writer := r.last.Dot.Writer; {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags ^ entryHeld | entryUndone
