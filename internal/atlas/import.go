@@ -472,7 +472,7 @@ func (m *importer) checkLarge(r *importRow) error {
 		return nil
 	case r.unchecked:
 		return op.Unreachable("line %d: %v, unless it is known to be new; import it with a station in reach", r.line, large)
-	case r.live || r.others || r.before.exists():
+	case r.live || r.others || r.edited && r.before.flags&entryUndone == 0:
 		return op.BadInput("line %d: %w, unless it is new or you give --replace", r.line, large.(error))
 	}
 	return nil
