@@ -78,18 +78,28 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	}
 	db.journal = journal
 	var open *openRun
-	for i, b := range entries {
+	for ; len(entries) > 0; entries = entries[1:] {
 		var entry journalEntry
-		if err = history.Unmarshal(b, &entry); err == nil {
-			open, err = open.with(entry)
+		if history.Unmarshal(entries[0], &entry) != nil {
+			break
 		}
+		next, err := open.with(entry)
 		if err != nil {
-			return fmt.Errorf("entry %d of the commit journal: %w", i+1, err)
+			break
 		}
+		open = next
 	}
-	if open == nil {
-		return nil
+	if open != nil {
+		err = db.reopenRun(ctx, open)
 	}
+	if err == nil && len(entries) > 0 {
+		err = db.salvageJournal(entries)
+	}
+	return err
+}
+
+// reopenRun makes the journal's run the open one again.
+func (db *DB) reopenRun(ctx context.Context, open *openRun) error {
 	tip := open.info.LastTip()
 	// Only the store is asked: a boat must open without a link.
 	head, err := history.Join(ctx, db.store, db.state.Head, open.version())
@@ -164,10 +174,6 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		if err != nil {
 			return chunk.Hash{}, err
 		}
-		// The parent's chunks may have been fetched, and must not be lost before the commit is.
-		if err := db.store.Sync(); err != nil {
-			return chunk.Hash{}, err
-		}
 		entry.Start = &run
 	}
 	open, err := db.open.with(entry)
@@ -177,6 +183,13 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 	next, err := db.withCommit(ctx, parent, open.run.Nonce, open.info.LastTip())
 	if err != nil {
 		return chunk.Hash{}, err
+	}
+	// The parent's chunks may have been fetched, and so may the leaves of the edited
+	// records, which a boat can't fetch again at sea. They must not be lost before the commit is.
+	if entry.Start != nil || !db.cfg.Ashore {
+		if err := db.store.Sync(); err != nil {
+			return chunk.Hash{}, err
+		}
 	}
 	if err := db.journal.Append(history.Marshal(entry)); err != nil {
 		_ = db.seal() // if it can be helped, the entry must not come back after a restart
@@ -220,16 +233,8 @@ func (db *DB) sealInTurn(ctx context.Context) error {
 func (db *DB) seal() error {
 	defer db.Work()()
 	if db.open != nil {
-		run := db.open.run
-		if len(db.open.edits) > 0 {
-			block, err := db.putBlock(editblock.Encode(db.open.edits))
-			if err != nil {
-				return err
-			}
-			run.Blocks = []chunk.Hash{block}
-		}
 		var b chunk.Batch
-		if err := db.putRun(&b, &run, db.open.hashes); err != nil {
+		if err := db.putOpen(&b, db.open); err != nil {
 			return err
 		}
 		if err := db.save(&b, db.state); err != nil {
@@ -242,6 +247,23 @@ func (db *DB) seal() error {
 	return db.journal.Reset()
 }
 
+// putOpen stores a journal's commits as a run, and shelves it as part of b.
+func (db *DB) putOpen(b *chunk.Batch, open *openRun) error {
+	run := open.run
+	if len(open.edits) > 0 {
+		block := chunk.New(editblock.Encode(open.edits))
+		if run.Blocks = []chunk.Hash{block.Hash}; len(open.hashes) > 1 && !db.cfg.Ashore {
+			if err := db.putSpare(b, run.Sign(db.cfg.Signer), block); err != nil {
+				return err
+			}
+		}
+		if err := db.store.PutInReserve(block); err != nil {
+			return err
+		}
+	}
+	return db.putRun(b, &run, open.hashes)
+}
+
 func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 	block := chunk.New(encoded)
 	return block.Hash, db.store.PutFrame(chunk.Raw(block))
@@ -251,5 +273,5 @@ func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
 	c := run.Sign(db.cfg.Signer)
 	db.shelf.Add(b, history.NewInfo(c.Hash, run, commits))
-	return db.store.Put(c, chunk.Chunk{})
+	return db.store.PutInReserve(c)
 }

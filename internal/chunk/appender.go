@@ -39,7 +39,8 @@ type appender struct {
 	added    uint64   // counts records, marks aside
 	durable  uint64   // how many of them an fsync has covered
 	headroom int      // bytes that may be added before the free space is checked again
-	broken   error    // set once accepted records are known to be lost
+	receipt  *receipt
+	broken   error // set once accepted records are known to be lost
 }
 
 // A tail is the state of the newest pack.
@@ -103,6 +104,12 @@ func (a *appender) add(rec []byte) location {
 	return a.buffer(rec)
 }
 
+// endSector fills the pack up to the next sector. The caller holds mu.
+func (a *appender) endSector() {
+	end := a.end().offset + headerSize
+	a.add(appendRecord(nil, kindGap, make([]byte, (sectorSize-end%sectorSize)%sectorSize)))
+}
+
 func (a *appender) buffer(rec []byte) location {
 	at, start := a.end(), len(a.buf)
 	a.buf = append(a.buf, rec...)
@@ -137,7 +144,11 @@ func (a *appender) flush() (err error) {
 	if len(a.buf) == 0 {
 		return nil
 	}
-	if _, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
+	if n, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
+		// What did fit must not come back after a restart. Even a full disk lets it be overwritten.
+		if n > 0 {
+			_, _ = a.file.WriteAt(make([]byte, min(n, headerSize)), a.pack.size.Load())
+		}
 		return writeError(a.pack.path, err)
 	}
 	a.pack.size.Add(int64(len(a.buf)))
@@ -184,7 +195,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 			return err
 		}
 	}
-	added, size := a.added, a.pack.size.Load()
+	added, size, ordinal := a.added, a.pack.size.Load(), a.ordinal
 	err := syncFile(a.file)
 	if err == nil && a.synced == 0 {
 		err = syncNames(a.shelf.disk, a.shelf.dir, a.pack.id == 1)
@@ -193,6 +204,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 		return writeError(a.pack.path, err)
 	}
 	a.durable, a.synced, a.holes = added, size, 0
+	a.receipt.confirm(a.pack.id, ordinal)
 	if !a.torn {
 		a.buffer(appendRecord(nil, kindSynced, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(size)), a.ordinal)))
 		_ = a.flush() // nothing waits for the mark; it stays in the buffer if this fails

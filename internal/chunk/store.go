@@ -52,7 +52,8 @@ type Store struct {
 	gate     sync.RWMutex
 	closed   bool
 	rebuilds int
-	pinned   map[key]bool // during Collect, the bases that new puts rely on; written under out.mu
+	pinned   map[key]bool      // during Collect, the bases that new puts rely on; written under out.mu
+	before   map[string][]byte // the values that each Save under way has replaced; guarded by out.mu
 
 	shelf *shelf
 	out   *appender // its mu also orders changes to the index as their records are ordered
@@ -65,7 +66,10 @@ type Store struct {
 	savedAt  int64         // and its offset
 	mustSave atomic.Bool   // the index knows something that a replay would not find
 
-	chunksRead, chunksWritten, bytesRead, damaged, metaLost atomic.Int64
+	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
+
+	losses losses
+	wrong  sync.Map // the locations of chunks that revive has read in vain
 }
 
 // Stats describes a Store. All but Bytes count from Open.
@@ -93,7 +97,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if o.Log == nil {
 		o.Log = slog.Default()
 	}
-	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now()}
+	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now(), before: map[string][]byte{}}
 	if err := s.disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, writeError(dir, err)
 	}
@@ -103,7 +107,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if s.shelf, err = openShelf(s.disk, dir); err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	s.out = &appender{shelf: s.shelf, packSize: fitPackSize(s.disk, dir, l.packSize)}
+	s.out = &appender{shelf: s.shelf, packSize: fitPackSize(s.disk, dir, l.packSize), receipt: loadReceipt(s.disk, dir)}
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
@@ -125,6 +129,9 @@ func (s *Store) Close() error {
 	s.maintenance.Lock() // Collect and Scrub stop at their next step
 	defer s.maintenance.Unlock()
 	err := s.out.sync()
+	for tries := 1; err != nil && tries < 3; tries++ { // it is the last chance for the undoing of a Save
+		err = s.out.sync()
+	}
 	end := s.out.end()
 	if err == nil && (s.mustSave.Load() || end.pack > max(s.savedIn.Load(), 1) || end.offset-s.savedAt > s.limits.replay) {
 		if err := s.checkpoint(); err != nil {
@@ -138,6 +145,7 @@ func (s *Store) release() error {
 	s.index.lists.replace(nil, ErrClosed)
 	s.index.table.close()
 	s.out.closeFile()
+	s.out.receipt.close()
 	for _, p := range s.shelf.all() {
 		p.close()
 	}

@@ -40,6 +40,7 @@ func (s *Station) AwaitHead(ctx context.Context) error {
 		if text, held := s.recallMemo(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.headIsLevel(ctx) {
 			return nil
 		}
+		s.witness.atRest = true
 		s.resumeLife(ctx)
 		s.spawn(s.witnessLoop)
 	}
@@ -60,6 +61,18 @@ func (s *Station) AwaitHead(ctx context.Context) error {
 		}
 		return op.Unreachable("%s", s.whyNotCaughtUp())
 	}
+}
+
+// Witnessing runs f, in which the directory counts this station towards a majority once it has caught up.
+// A station that is only open catches up for the purpose, and must then be closed.
+func (s *Station) Witnessing(ctx context.Context, f func() error) error {
+	if !s.witness.started.Load() {
+		s.resumeLife(ctx)
+		s.spawn(s.witnessLoop)
+		s.directory.SetCaughtUp(s.caughtUp)
+		defer s.directory.SetCaughtUp(nil)
+	}
+	return f()
 }
 
 // awaitHeadBriefly is AwaitHead for a member that calls, and can turn to another station.
