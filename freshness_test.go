@@ -152,7 +152,7 @@ func TestAMemoThatWasLeftBehindProvesNothing(t *testing.T) {
 	t.Parallel()
 	_, s := witnesses(t, 3)
 	stop(s[0])
-	restore, memo := s[0].backUp(), must(os.ReadFile(s[0].memoPath()))
+	restore, thawMemo := s[0].backUp(), s[0].freezeMemo()
 	reboot(s[0])
 	start(s[0])
 	awaitCaughtUp(s[0])
@@ -160,7 +160,7 @@ func TestAMemoThatWasLeftBehindProvesNothing(t *testing.T) {
 	s[1].settleFresh(1)
 	stop(s[1])
 	restore()
-	check(t, os.WriteFile(s[0].memoPath(), memo, 0o600))
+	thawMemo()
 	start(s[0], s[2])
 	s[2].doubts(s[0], s[1])
 }

@@ -37,6 +37,8 @@ type memoText struct {
 	quorum.Memo
 	Changes uint64 `cbor:",omitempty"`
 	Folder  string `cbor:",omitempty"`
+	// Inode is that of the file as it was written. Each write makes a new one, so a memo that a backup puts back has another.
+	Inode uint64 `cbor:",omitempty"`
 }
 
 // Open finds the memo of the station in dir, and erases it unless the store bears it out. It gives
@@ -63,11 +65,13 @@ func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Boo
 			}
 		}
 		held = err == nil && book.Roster().Merge(known) == book.Roster() && changes >= text.Changes
+		info, err := os.Stat(path)
+		held = held && err == nil && inode(info) == text.Inode
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.path, m.saved = path, held
-	if m.text = (memoText{text.Memo, max(changes, m.text.Changes), folder}); !held {
+	if m.text = (memoText{Memo: text.Memo, Changes: max(changes, m.text.Changes), Folder: folder}); !held {
 		m.eraseLocked()
 	}
 	m.copyRoster(book.Roster())
@@ -106,14 +110,22 @@ func (m *Memo) changes() uint64 {
 }
 
 func (m *Memo) copyRoster(r *member.Roster) {
-	if m.roster = replaceFile(m.path+rosterSuffix, r.Encode()); !m.roster {
+	if m.roster = replaceFile(m.path+rosterSuffix, func(uint64) []byte { return r.Encode() }); !m.roster {
 		m.eraseLocked()
 	}
 }
 
-func replaceFile(path string, content []byte) (ok bool) {
-	draft := path + ".new"
-	return os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(draft, content, 0o600) == nil && os.Rename(draft, path) == nil
+func replaceFile(path string, content func(inode uint64) []byte) (ok bool) {
+	_ = os.MkdirAll(filepath.Dir(path), 0o700) // or the file can't be made
+	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return false
+	}
+	info, err := draft.Stat()
+	if err == nil {
+		_, err = draft.Write(content(inode(info)))
+	}
+	return draft.Close() == nil && err == nil && os.Rename(draft.Name(), path) == nil
 }
 
 func (m *Memo) write(content quorum.Memo) {
@@ -126,7 +138,11 @@ func (m *Memo) write(content quorum.Memo) {
 }
 
 func (m *Memo) writeLocked() {
-	if m.saved = replaceFile(m.path, history.Marshal(m.text)); !m.saved {
+	m.saved = replaceFile(m.path, func(inode uint64) []byte {
+		m.text.Inode = inode
+		return history.Marshal(m.text)
+	})
+	if !m.saved {
 		m.eraseLocked() // it would vouch for a folder that lacks what has changed
 	}
 }

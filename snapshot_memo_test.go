@@ -1,0 +1,50 @@
+package tidewater
+
+import (
+	"os"
+	"testing"
+
+	"tidewater/internal/knownbug"
+)
+
+// freezeMemo returns a function that puts back the very file of a stopped station's memo, as a snapshot of its machine's memory would.
+func (p *testPeer) freezeMemo() (thaw func()) {
+	path := p.memoPath()
+	check(p.t, os.Link(path, path+".frozen"))
+	return func() { check(p.t, os.Rename(path+".frozen", path)) }
+}
+
+// copyMemo is freezeMemo by a backup that takes in the volatile storage.
+func (p *testPeer) copyMemo() (putBack func()) {
+	text := must(os.ReadFile(p.memoPath()))
+	return func() { check(p.t, os.WriteFile(p.memoPath(), text, 0o600)) }
+}
+
+// rollBackAWitness has one of a root's two witnesses go back with its memo, while the other is down.
+func rollBackAWitness(t *testing.T, saveMemo func(*testPeer) func()) {
+	_, s := witnesses(t, 3)
+	stop(s[0], s[2])
+	restore, restoreMemo := s[0].backUp(), saveMemo(s[0])
+	start(s[0])
+	awaitCaughtUp(s[0])
+	s[1].settleFresh(1)
+	stop(s[1])
+	restore()
+	restoreMemo()
+	start(s[0], s[2])
+	for range 2 {
+		if result := s[2].sync(); result.Fresh && !s[2].has(idOf(1)) {
+			t.Fatal("a root is called fresh, and lacks the commit of an earlier fresh sync")
+		}
+	}
+}
+
+func TestAMemoThatWasCopiedBackProvesNothing(t *testing.T) {
+	t.Parallel()
+	rollBackAWitness(t, (*testPeer).copyMemo)
+}
+
+func TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "is called fresh, and lacks", func(t *testing.T) { rollBackAWitness(t, (*testPeer).freezeMemo) })
+}
