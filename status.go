@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/history"
 )
 
 // Status implements DB.
 func (p *Peer) Status(ctx context.Context) (Status, error) {
-	holdings := p.db.Holdings()
+	holdings, stranded := p.db.Stranded(ctx)
 	head, err := p.db.Name(ctx, holdings.Head)
 	if err != nil {
 		return Status{}, err
@@ -33,8 +36,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		st.Kept = append(st.Kept, Filter(k.Filter))
 	}
 	tags, err := p.db.Tags()
-	if err != nil {
+	if history.SkipUnreadable(err) != nil {
 		return st, err
+	} else if err != nil {
+		st.Waiting = append(st.Waiting, fmt.Sprintf("a tag is not listed: %v", err))
 	}
 	for name, root := range tags {
 		st.Tags[name] = root.Hash.String()
@@ -65,6 +70,9 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		if _, listed := roster.Station(id); !listed && id != p.self.ID() {
 			st.Boats[id.String()] = v
 		}
+	}
+	if stranded {
+		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
 	}
 	if st.Waiting = append(st.Waiting, p.troubles()...); station == nil {
 		return st, nil

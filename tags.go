@@ -13,14 +13,17 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station"
 )
 
 const (
 	claimedKey = "upkeep/claimed" // the tags, as the shore last accepted them
 	lateKey    = "upkeep/late"    // those of their roots that it had collected by then
 
-	// renewInterval is how often tags are claimed again, in case a copy of this folder has withdrawn one.
-	renewInterval = 24 * time.Hour
+	// Tags are claimed again in case a copy of this folder has withdrawn one: at every sync that was asked
+	// for, after automaticRenewal at the others, and otherwise after renewInterval.
+	automaticRenewal = time.Minute
+	renewInterval    = 24 * time.Hour
 )
 
 type claimed struct {
@@ -70,16 +73,25 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if p.self.Role() < member.Boat {
 		return "", op.BadInput("this peer is a reader, and can't share a tag")
 	}
-	if err := p.directory.Share(ctx, name, named.Hash); err != nil {
+	if err := p.share(ctx, name, named.Hash); err != nil {
 		return "", err
 	}
 	// Its own tag has the root claimed, which tells whether it has been collected already.
 	return p.Tag(ctx, name, named.Hash.String())
 }
 
+// share has a station that isn't serving catch up too, as a majority may need it.
+func (p *Peer) share(ctx context.Context, name string, root chunk.Hash) error {
+	share := func() error { return p.directory.Share(ctx, name, root) }
+	if !p.isStation() || p.isOnlyStation() {
+		return share()
+	}
+	return p.withStation(func(s *station.Station) error { return s.Witnessing(ctx, share) })
+}
+
 // UnshareTag implements DB.
 func (p *Peer) UnshareTag(ctx context.Context, name string) error {
-	if err := p.directory.Share(ctx, name, chunk.Hash{}); err != nil {
+	if err := p.share(ctx, name, chunk.Hash{}); err != nil {
 		return err
 	}
 	// The member who shared it has a tag of its own on that root. One on another root has only the name in common.
@@ -92,6 +104,10 @@ func (p *Peer) UnshareTag(ctx context.Context, name string) error {
 
 // unclaimed returns this peer's claim, whether the shore was last told of another, and whether it is due to be told again.
 func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
+	return p.unclaimedFor(renewInterval)
+}
+
+func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, differ, due bool) {
 	var err error
 	claim.Tags, claim.Withdrawn, err = p.db.TagClaims()
 	if err != nil {
@@ -102,15 +118,19 @@ func (p *Peer) unclaimed() (claim exchange.Claim, differ, due bool) {
 		return claim, true, true // claiming again does no harm
 	}
 	differ = len(claim.Withdrawn) > 0 || !slices.Equal(slices.Sorted(maps.Keys(claim.Tags)), last.IDs)
-	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() > renewInterval
+	return claim, differ, differ || len(claim.Tags) > 0 && time.Since(last.Time).Abs() >= interval
 }
 
 // claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
-func (p *Peer) claimTags(ctx context.Context) {
+func (p *Peer) claimTags(ctx context.Context) { p.renewClaim(ctx, renewInterval) }
+
+// renewClaim is claimTags, also for tags that have not changed if they were last claimed so long ago.
+func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 	p.upkeep.claiming.Lock()
 	defer p.upkeep.claiming.Unlock()
 	for range 2 { // a tag that a copy has withdrawn gets a new id, to be claimed at once
-		claim, _, due := p.unclaimed()
+		claim, _, due := p.unclaimedFor(interval)
+		interval = renewInterval
 		local := p.workingStation() != nil
 		if !due || p.isOnlyStation() && !local {
 			return

@@ -29,6 +29,8 @@ type Network interface {
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
 	Locate(ctx context.Context, prefix string) ([]history.Named, error)
+	// AnyHasCollected reports whether some other station has collected a root, so that a read of it may well be in vain.
+	AnyHasCollected(ctx context.Context, root chunk.Hash) bool
 	// Rebuild makes as many of an order's segments as it can get recipes for. own
 	// has the entries of the records that the order's pending commits edit.
 	Rebuild(ctx context.Context, order recipe.Order, own *sheet.Set) error
@@ -146,6 +148,12 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 	return db, nil
 }
 
+// CheckNotes fails if this build can't read a store's head or its list of runs. It writes nothing.
+func CheckNotes(store *chunk.Store) error {
+	_, _, err := history.ReadNote[state](store, stateKey)
+	return errors.Join(err, history.Shelf{Store: store}.Each(func(history.Info) error { return nil }))
+}
+
 // start gives a new store the root of no commits as its head.
 func (db *DB) start() error {
 	empty := db.Empty()
@@ -189,22 +197,21 @@ func (db *DB) takeBothTurns(ctx context.Context) (_ context.Context, unlock func
 // save makes b and s durable, and s current. The caller holds writeMu.
 func (db *DB) save(b *chunk.Batch, s state) error {
 	b.Set(stateKey, history.Marshal(s))
-	if err := db.persist(b); err != nil {
-		// A later fsync could still save b. If it can be helped, what failed must not come back.
-		if db.state.Head.WellFormed() {
-			var undo chunk.Batch
-			undo.Set(stateKey, history.Marshal(db.state))
-			_ = db.store.Apply(&undo)
-		}
-		return err
-	}
+	err := db.persist(b)
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.state, db.runs = s, nil
-	return nil
+	if db.runs = nil; err == nil {
+		db.state = s
+	}
+	return err
 }
 
-func (db *DB) persist(b *chunk.Batch) error {
+// persist makes b durable, or changes nothing. The caller holds the lock that guards b's keys.
+func (db *DB) persist(b *chunk.Batch) error { return db.store.Save(b) }
+
+// persistFacts is for notes that only say what the store holds. They stay if the
+// fsync fails: they are true all the same, and others may have seen them meanwhile.
+func (db *DB) persistFacts(b *chunk.Batch) error {
 	if err := db.store.Apply(b); err != nil {
 		return err
 	}

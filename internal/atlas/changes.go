@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -85,7 +86,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
 	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
-		state, err := db.getUnlessCollected(ctx, todo[0], id)
+		state, err := db.getUnlessCollected(ctx, todo[0], id, len(changes) > 0, !whole)
 		if (errors.Is(err, ErrCollected) || notAboard(ctx, err)) && len(changes) > 0 {
 			whole = false
 			continue
@@ -127,16 +128,40 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 	return changes, whole, nil
 }
 
-// getUnlessCollected is Get for a root that may well have been collected ashore,
-// which it finds out without first waiting for the whole timeout.
-func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string) (record.State, error) {
-	state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
-	if err = db.Explain(ctx, err, version); errors.Is(err, op.ErrUnreachable) && op.AtMost(ctx, askPatience) != op.Timeout(ctx) {
-		state, err = db.Get(ctx, version, id)
-		err = db.Explain(ctx, err, version)
+// getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
+// first waiting for the whole timeout. A root that the caller can do without counts as collected if any station
+// has collected it, as the others may then hold only parts. Once there has been one, it asks before it reads.
+func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, id string, dispensable, askFirst bool) (record.State, error) {
+	if askFirst && db.partlyCollected(ctx, version) {
+		return record.State{}, ErrCollected
 	}
-	return state, err
+	// A question follows a wait, which may have been for the whole timeout.
+	aside, rest := op.WithTimeout(ctx, askAfterWaiting), ctx
+	if dispensable {
+		began, timeout := time.Now(), op.Timeout(ctx)
+		state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+		if !errors.Is(err, op.ErrUnreachable) {
+			return state, err
+		} else if db.partlyCollected(aside, version) {
+			return state, ErrCollected
+		}
+		if left := timeout - time.Since(began); timeout > 0 && left <= 0 {
+			return state, err
+		} else if timeout > 0 {
+			rest = op.WithTimeout(ctx, left)
+		}
+	}
+	state, err := db.Get(rest, version, id)
+	if dispensable && errors.Is(err, op.ErrUnreachable) && db.partlyCollected(aside, version) {
+		return state, ErrCollected
+	}
+	if dispensable || IsOffline(ctx) {
+		return state, err
+	}
+	return state, db.Explain(aside, err, version)
 }
+
+const askAfterWaiting = 750 * time.Millisecond
 
 // A dotOn is a dot and, unless any will do, a commit that is or descends from the one that made it.
 type dotOn struct {

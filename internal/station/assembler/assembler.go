@@ -187,7 +187,7 @@ func sortingShares(unsorted []history.Info) (shares [][]history.Info) {
 		runs := byWriter[first.Writer]
 		delete(byWriter, first.Writer)
 		for i, run := range runs {
-			if share, bytes = append(share, run), bytes+epoch.DescriptionBytes(run); i == len(runs)-1 {
+			if share, bytes = append(share, run), bytes+run.Size(); i == len(runs)-1 {
 				writers++
 			}
 			if writers == together || bytes >= sortBytes {
