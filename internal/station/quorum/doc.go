@@ -42,29 +42,35 @@
 //  1. It sends a [Recall] to the witnesses, past and present, and to some others.
 //  2. Each receiver calls [Witness.Recollect], reads its heads after that, and
 //     replies with both.
-//  3. The driver merges the other station's roster, saves its heads durably, and
+//  3. The driver merges the other station's roster, saves its heads and records durably, and
 //     calls [Witness.Recalled]. It does so also when the call fails or times out.
 //  4. The hearing ends when every call has, or a second after the answers became
 //     enough. If they are not enough, another hearing follows shortly.
 //
 // The answers cover a set of witnesses if so many of the set answered and have
 // forgotten nothing that one of them was in any majority: three of five. They
-// also cover it if all of the set answered, since a root that none of them has is
+// also cover it if every station answered, since a root that none of them has is
 // beyond saving. Fewer answers prove nothing, however long the witness waits. A
 // retired station counts as having answered, or a lost majority could never be replaced.
+// But while a majority of a set are retired and unheard, no ballot counts.
 //
 // A witness that may have forgotten must cover the present witnesses, to get back
 // what it voted for. Every witness must also get what was fresh under earlier
 // witnesses, either from one that has done so or by covering those earlier sets.
 // Only answers that name the same present witnesses count, because their senders
-// have stopped voting under any earlier list.
+// have stopped voting under any earlier list. Every station keeps those lists on
+// its disk, as its [Past]. One without a vote covers the present witnesses if it may have forgotten.
+//
+// A roster may be old too. So a station that needed every station's answer
+// must also hear any witness that it comes to know of later: see [Standing.Heard].
 //
 // # The memo
 //
 // If every restart counted as forgetting, a witness could not restart while two
 // others are down. So before each ballot it writes its heads to a [Memo] in volatile
 // storage, which no backup reaches. If its disk holds those heads after a restart,
-// the restart was only a pause. A reboot loses the memo, and with it the proof.
+// and all else that the driver has acknowledged, the restart was only a pause.
+// A reboot loses the memo, and with it the proof.
 //
 // # Lives
 //

@@ -1,0 +1,46 @@
+# A station answered before it had caught up
+
+Covers `station-answers-before-catching-up` and `empty-disk-answers-with-no-records`.
+
+**How it showed.** A station with an empty disk exported an empty atlas, with exit 0. One with an old disk answered without commits that it had itself confirmed.
+
+**Cause.** Only votes and jobs waited for a station to catch up, and catching up brought only the roster and the heads.
+
+**Fix.**
+- In a hearing, an answer counts only once its sender's roster, heads, list of roots, claims, used tokens, names and shared tags are on this disk (`pullRecords`).
+- Whatever uses the head waits in `Station.AwaitHead`, and exits 3 at the timeout. It also waits until the head holds every root that the hearing brought.
+  A folder at rest goes on if its memo vouches for it. Otherwise each command holds a hearing, which leaves no memo.
+- The store counts the changes to a station's notes, and the memo has that count before a change is acknowledged. So it vouches for no disk that has lost one.
+- Stations without a vote have memos too. Without one, they need as many witnesses that remember as a witness does. One used to be enough.
+
+Majorities ask `caughtUp`. The head asks only the part of it that is about the disk (`Witness.Intact`), so that a change of the witnesses during an outage stops no reads.
+
+| Handler | Guard |
+|---|---|
+| `sync`, `join` | Wait up to 2 s for `AwaitHead`, then send the caller to another station. The caller is checked again against the roster |
+| `vote` | Saves the root. The ballot counts only if it has caught up |
+| `stay` | Says no unless its disk is intact |
+| `redeem`, `claims`, `stock`, `directory`, `directory.calls`, `ping` | Answer, and say whether it has caught up |
+| `claim`, `directory.share`, `directory.members` | Need a majority, below |
+| `recall`, `stock`, `directory`, `roster`, `roster.news` | Never held back: stations catch up by them |
+| `follow` | A station owns segments and takes the lead back only once it has caught up. Only a vote makes a root fresh |
+| `walk`, `deliver`, `parcel`, `recipes`, `pages`, `seek`, `count`, `estimate`, `runs`, `rows`, `copy`, `audit`, `verify`, `swap` | None: they are about named hashes, and what is missing is sought elsewhere |
+| `relay`, `in-hand`, the broadcast, `warm`, `attend` | None: they save what comes, or tell of this process |
+| `holds`, `keeps`, `locate` | None: they say what is on this disk now |
+
+| Majority | Guard |
+|---|---|
+| A fresh root (`quorum.Tally`) | Ballots of witnesses that have caught up, in their latest life |
+| Catching up (`quorum.hearing`) | Stations that remember, or else all stations |
+| A claim (`serveClaim`), a token (`mostName`), shared tags and members (`Directory.poll`) | Only answers that say that they have caught up, the asker's too |
+| Collecting and retiring (`inventory.sure`) | The same, or the records of every station |
+| An inventory for a repair pass | None: it only adds roots |
+| "Collected" (`locate`, `MostHaveCollected`) | An empty disk can't say it, and any peer that retains the root outranks it. No root is given up by a station that has not caught up |
+| Which of two stations a token made (`deferToWitnesses`) | None, as rosters are how stations catch up. An old roster lists a rival only if it once did |
+| The line in `status` | None: it goes by who is up |
+
+**Tests.** `catchup_test.go`. `TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired` now expects a sync to wait, where it expected one that is not fresh.
+
+**Cost.** After a reboot, a station answers nothing at its head until it has heard from enough others, and a command on its folder at rest needs them too.
+Catching up takes a whole inventory from each station that is asked. Each change of a station's notes writes some 20 more bytes, and the memo.
+`recall` and the memo have new fields, and there are new notes: `store/count`, `station/behind` and `station/witnesses`. An earlier version's memo proves nothing, so an upgrade counts as a reboot.
