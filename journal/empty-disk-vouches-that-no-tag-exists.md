@@ -11,7 +11,7 @@ Covers `empty-disk-vouches-that-no-tag-exists` and `tagged-root-collected-after-
 | Decision | Needs |
 |---|---|
 | A claim is accepted | Most witnesses, each caught up, the one that took it like any other |
-| A collection, and `retire` | The same, under the merged rosters. Or the records of every station of the fleet, which leaves nothing to catch up on |
+| A collection, and `retire` | The same, under the merged rosters. Or the records of every station of the fleet, which leaves nothing to catch up on, if one of them has caught up and so vouches for the roster |
 | `all_copies` | The records of every record keeper, each caught up |
 | A root with a gap is given up | This station has caught up and knows of no tag, and most other witnesses say that they have collected it |
 | A repair pass goes on | Most witnesses answer. It only fetches, so they need not have caught up |

@@ -33,9 +33,9 @@
 //     All else goes by the marks and not by the chunks. marks.go says how that is kept true.
 //  2. A whole copy of something retained is given up only when all its custodians say that they hold it,
 //     under the same roster as this station's.
-//  3. No root expires unless most witnesses have caught up and reported, and none does that any report needs.
-//     Nothing is dropped that is younger than the oldest work reported, as that work may yet put it in a root.
-//     A station that has collected a tagged root takes it back if any other retains it.
+//  3. No root expires unless most witnesses have caught up and reported, or all stations have reported, and none does
+//     that any report needs. Nothing is dropped that is younger than the oldest work reported, as that work may
+//     yet put it in a root. A station that has collected a tagged root takes it back if any other retains it.
 //
 // Damage is found by reads, by the check of what was copied (arrivals.go), and by a member's request to
 // verify a root (verify.go, audit.go). It makes the next pass check every mark. All of this work gives way

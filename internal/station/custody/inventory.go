@@ -202,10 +202,12 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 		return inventory{}, op.Unreachable("most witnesses don't answer, so it is not known which roots are retained")
 	}
 	inv := inventory{everyone: len(reports) > len(from), unnamed: map[history.Root]member.ID{}}
-	// With the records of every station there is nothing left to catch up on. So one that doesn't serve can collect in a fleet of two.
+	// With the records of every station there is nothing left to catch up on, if one that has caught up vouches for the roster.
+	// So a station that doesn't serve can collect in a fleet of two.
+	caughtUp := func(id member.ID) bool { return reports[id].CaughtUp }
 	others := peers.Others(cu.x)
-	inv.sure = cu.mostWitnesses(func(id member.ID) bool { return reports[id].CaughtUp }) ||
-		len(others) > 0 && !slices.ContainsFunc(others, func(id member.ID) bool { _, ok := reports[id]; return !ok || !slices.Contains(keepers, id) })
+	all := !slices.ContainsFunc(others, func(id member.ID) bool { _, ok := reports[id]; return !ok || !slices.Contains(keepers, id) })
+	inv.sure = cu.mostWitnesses(caughtUp) || all && (own.CaughtUp || slices.ContainsFunc(others, caughtUp))
 	var busy time.Duration
 	for id, r := range reports {
 		busy, inv.wanted = max(busy, r.Busy), append(inv.wanted, r.Wanted...)
