@@ -109,7 +109,9 @@ func TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated(t *testing.T) {
 				station, boat := boatWithAPatch(t, s.on(vfs.NewMem()))
 				defer boat.sea.close()
 				last, settled := boat.commit(patch("r5", `"n":5`)), history.Root{}
-				if name == "sync" {
+				if name == "revert" { // of an import, so that the log changes too
+					last = must(boat.Import(ctx, lines(doc("haul", "")), ImportOptions{})).Root
+				} else if name == "sync" {
 					settled = station.settle(boat.Head())
 				}
 				must(boat.ask(boat.Head(), Query{Filter: keptArea}))

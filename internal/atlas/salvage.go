@@ -252,6 +252,10 @@ func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) er
 	asked := inPort(briefly)
 	cancel()
 
+	if ctx, err = db.importMu.Take(ctx); err != nil { // or an import under way would put the old log back
+		return err
+	}
+	defer db.importMu.Unlock()
 	ctx, unlock, err := db.takeBothTurns(ctx)
 	if err != nil {
 		return err
