@@ -8,7 +8,7 @@
 a commit's hash covers its parent, so those very commits can never settle. Their edits can, as new commits.
 
 **Fix.** The station withholds `HandedOver` until it has the boat's bases, and says `Lost` once every station has answered that it lacks one of
-their commits. If the call then runs out of time, `sync` exits 1 and says how to save the edits. It isn't done unasked, as the missing commit may be on
+their commits. It also has those of their other commits settled that the boat can supply and that build on nothing lost. If the call then runs out of time, `sync` exits 1 and says how to save the edits. It isn't done unasked, as the missing commit may be on
 a boat that is still at sea. The operator's guide has the steps.
 
 **Tests.** `TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore` in `internal/attack`, which also follows the steps.

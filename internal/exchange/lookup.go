@@ -72,15 +72,17 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 	return runs, err
 }
 
-// NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat in reach has them.
-func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) bool {
+// NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat
+// in reach has them. It also returns the runs that it found of the others, unchecked.
+func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found []history.Info, lost bool) {
 	held, err := x.library.HeldRuns(want)
 	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
-		return false
+		return held, false
 	}
-	found, _ := x.findRuns(ctx, want, everyone)
+	found, _ = x.findRuns(ctx, want, everyone)
+	found = append(found, held...)
 	if want = history.Uncovered(want, found); len(want) == 0 {
-		return false
+		return found, false
 	}
 	// That search passes over a station that fails.
 	var others []link.Target
@@ -94,7 +96,7 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) bool {
 		found, answers = append(found, wellFormed(runs)...), answers+1
 		return false
 	})
-	return answers == len(others) && len(history.Uncovered(want, found)) > 0
+	return history.Distinct(found), answers == len(others) && len(history.Uncovered(want, found)) > 0
 }
 
 func wellFormed(runs []history.Info) []history.Info {

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 )
 
@@ -49,8 +51,23 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 			_ = c.stream.Send(exchange.Notice{HandedOver: taken})
 			return
 		}
-		if looks%lostAfter == 0 && c.speaks(3) && slices.ContainsFunc(bases, func(h chunk.Hash) bool { return s.isLost(ctx, h) }) {
-			_ = c.stream.Send(exchange.Notice{Lost: true})
+		for i := 0; i < len(bases) && looks%lostAfter == 0; i++ {
+			remains, lost := s.remainsOf(ctx, bases[i])
+			if !lost {
+				continue
+			}
+			// The boat is told to leave its folder, so the shore takes all that it can. That may outlast the call.
+			if len(remains) > 0 && s.salvaging.CompareAndSwap(false, true) {
+				s.spawn(func(ctx context.Context) {
+					defer s.salvaging.Store(false)
+					if err := s.settleRemains(ctx, remains); err != nil && ctx.Err() == nil {
+						s.log.Warn("can't bring in what is left of a root that a call builds on", "error", err)
+					}
+				})
+			}
+			if c.speaks(3) {
+				_ = c.stream.Send(exchange.Notice{Lost: true})
+			}
 		}
 		if op.Sleep(ctx, basesInterval) != nil {
 			return
@@ -58,11 +75,12 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 	}
 }
 
-// isLost reports whether a root has a commit that neither any station, nor any boat in reach, can supply.
-func (s *Station) isLost(ctx context.Context, h chunk.Hash) bool {
+// remainsOf reports whether a root has a commit that neither any station, nor any boat in reach,
+// can supply. It returns the runs that are to be had of its other commits that the head lacks.
+func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (remains []history.Info, lost bool) {
 	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
 	if err != nil {
-		return false
+		return nil, false
 	}
 	var want []history.Stretch
 	err = history.DiffLogs(ctx, s.shop.Reader, s.Head(), root, func(ours, theirs history.Tip) error {
@@ -71,5 +89,46 @@ func (s *Station) isLost(ctx context.Context, h chunk.Hash) bool {
 		}
 		return nil
 	})
-	return err == nil && s.x.NobodyHas(ctx, want)
+	if err != nil {
+		return nil, false
+	}
+	remains, lost = s.x.NobodyHas(ctx, want)
+	byWriter := history.ByWriter(remains)
+	remains = nil
+	for _, w := range want { // a peer may describe more than it was asked for
+		remains = append(remains, history.RunsOf(history.Tail(byWriter[w.Writer], w.From-1, history.Tip{Writer: w.Writer, Seq: w.To, Hash: w.End}))...)
+	}
+	return remains, lost
+}
+
+// settleRemains has those of the runs settled whose past is whole.
+func (s *Station) settleRemains(ctx context.Context, runs []history.Info) error {
+	defer s.db.Work()()
+	ctx, cancel := context.WithCancelCause(op.WithTimeout(ctx, peers.FetchTimeout(s.x)))
+	defer cancel(nil)
+	if err := s.db.Shelve(ctx, runs); err != nil {
+		return err
+	}
+	var want []history.Stretch
+	for _, r := range runs {
+		want = append(want, history.StretchTo(r.First-1, r.LastTip()))
+	}
+	checked, err := s.db.HeldRuns(want)
+	if err != nil {
+		return err
+	}
+	var offered []history.Part
+	for _, r := range history.Distinct(checked) {
+		offered = append(offered, r.Whole())
+	}
+	head := s.Head()
+	plan, _, err := s.kin.Plan(ctx, head, offered)
+	if err != nil || len(plan.Parts) == 0 {
+		return err
+	}
+	return s.driver.deliver(ctx, head, history.RunsOf(plan.Parts), false, func(t epoch.Tell) {
+		if t.Waiting != "" {
+			cancel(errors.New(t.Waiting))
+		}
+	})
 }

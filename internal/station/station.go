@@ -66,6 +66,8 @@ type Station struct {
 	doubted   sync.Map     // an invite key that no majority has confirmed → when to ask again
 	leaving   atomic.Int32 // requests to retire that are looking for a station that stays
 	opened    time.Time
+
+	salvaging atomic.Bool // settleRemains is under way
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
