@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/atlas"
 	"tidewater/internal/history"
 	"tidewater/internal/station/custody"
 )
@@ -155,5 +156,29 @@ func TestAnEmptyDiskGetsBackTheListOfRootsBeforeItCounts(t *testing.T) {
 	must(s[2].Writers(patient, ""))
 	if _, listed, _ := (history.Names{Store: s[2].store}).Get(old); !listed {
 		t.Error("it has caught up without an older root")
+	}
+}
+
+// The station's machine is resumed from a snapshot, so its next commit forks its writer, and its head can't move until that is settled.
+func TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	s[2].memoPath()
+	s[2].commit(put(1))
+	stop(s[2])
+	restore := s[2].backUp()
+	notes := must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+s[2].db.Head().Tips[0].Hash.String())))
+	start(s[2])
+	s[2].settleFresh(2)
+	f.awaitAllCopies()
+	restore()
+	check(t, os.WriteFile(notes[0], nil, 0o600))
+	s[2].openAtRest()
+	s[2].commit(put(3))
+	stop(s[2])
+	start(s[2])
+	s[2].sync()
+	if !s[2].has(idOf(2)) || !s[2].has(idOf(3)) {
+		t.Error("it lacks one of its two histories")
 	}
 }

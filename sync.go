@@ -106,8 +106,8 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		defer caller.Prefetcher.Close()
 	}
 	peer, err := p.partner(ctx, with)
-	if err == nil && peer.ID == p.self.ID() {
-		err = p.awaitHead(ctx)
+	if s := p.workingStation(); err == nil && s != nil && peer.ID == p.self.ID() {
+		err = s.AwaitIntact(ctx)
 	}
 	switch {
 	case err != nil:

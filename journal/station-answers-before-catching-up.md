@@ -9,6 +9,7 @@ Covers `station-answers-before-catching-up` and `empty-disk-answers-with-no-reco
 **Fix.**
 - In a hearing, an answer counts only once its sender's roster, heads, list of roots, claims, used tokens, names and shared tags are on this disk (`pullRecords`).
 - Whatever uses the head waits in `Station.AwaitHead`, and exits 3 at the timeout. It also waits until the head holds every root that the hearing brought.
+  A call doesn't wait for that, as the head of a station whose own writer has forked moves only by its own sync.
   A folder at rest goes on if its memo vouches for it. Otherwise each command holds a hearing, which leaves no memo.
 - The store counts the changes to a station's notes, and the memo has that count before a change is acknowledged. So it vouches for no disk that has lost one.
 - Stations without a vote have memos too. Without one, they need as many witnesses that remember as a witness does. One used to be enough.
@@ -17,7 +18,7 @@ Majorities ask `caughtUp`. The head asks only the part of it that is about the d
 
 | Handler | Guard |
 |---|---|
-| `sync`, `join` | Wait up to 2 s for `AwaitHead`, then send the caller to another station. The caller is checked again against the roster |
+| `sync`, `join` | Wait up to 2 s for `AwaitIntact`, then send the caller to another station. The caller is checked again against the roster |
 | `vote` | Saves the root. The ballot counts only if it has caught up |
 | `stay` | Says no unless its disk is intact |
 | `redeem`, `claims`, `stock`, `directory`, `directory.calls`, `ping` | Answer, and say whether it has caught up |

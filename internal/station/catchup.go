@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/heartbeat"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
 	"tidewater/internal/station/task"
 )
@@ -32,34 +33,45 @@ func (s *Station) isAlone() bool {
 	return len(stations) == 1 && stations[0].ID == s.self
 }
 
-// AwaitHead returns once this peer's head may be used: the station knows that its disk is neither old nor empty, or has
-// caught up. A change of the witnesses alone doesn't put that in doubt. It fails at the operation's timeout.
-// A station that is only open catches up for the purpose, and must then be closed.
+// AwaitHead returns once this peer's head may be used: the station is intact, and the head holds all that it got back.
+// It fails at the operation's timeout. A station that is only open catches up for the purpose, and must then be closed.
 func (s *Station) AwaitHead(ctx context.Context) error {
 	if !s.witness.started.Load() {
-		if text, held := s.recallMemo(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.headIsLevel(ctx) {
+		if text, held := s.recallMemo(ctx); held && text.Standing.Trusts(s.quorumRoster(s.roster())) && s.ownHeadIsLevel(ctx) {
 			return nil
 		}
 		s.witness.atRest = true
 		s.resumeLife(ctx)
 		s.spawn(s.witnessLoop)
 	}
-	ready := func(ctx context.Context) bool { return readWitness(s, (*quorum.Witness).Intact) && s.headIsLevel(ctx) }
+	return s.awaitIntactAnd(ctx, s.ownHeadIsLevel)
+}
+
+// AwaitIntact returns once the station knows that its disk is neither old nor empty, or has caught up. A change of the
+// witnesses alone doesn't put that in doubt. A call waits for no more, as it may be what the head needs in order to move.
+func (s *Station) AwaitIntact(ctx context.Context) error {
+	return s.awaitIntactAnd(ctx, func(context.Context) bool { return true })
+}
+
+func (s *Station) awaitIntactAnd(ctx context.Context, level func(context.Context) bool) error {
 	waitCtx, patience := op.Wait(ctx)
 	defer patience.End()
 	for {
 		heard, heads := s.witness.heard.Listen(), s.heads.changed.Listen()
-		if ready(waitCtx) {
+		intact := readWitness(s, (*quorum.Witness).Intact)
+		if intact && level(waitCtx) {
 			return nil
 		}
 		op.Report(ctx, op.Progress{Stage: "catching up with the other stations"})
-		if task.Await(waitCtx, time.Second, heard, heads) {
-			continue
-		}
-		if ctx.Err() != nil && context.Cause(ctx) != context.DeadlineExceeded {
+		switch {
+		case task.Await(waitCtx, time.Second, heard, heads):
+		case ctx.Err() != nil && context.Cause(ctx) != context.DeadlineExceeded:
 			return context.Cause(ctx)
+		case intact:
+			return op.Unreachable("this station's head lacks roots that it got back from the others; run sync to merge them")
+		default:
+			return op.Unreachable("%s", s.whyNotCaughtUp())
 		}
-		return op.Unreachable("%s", s.whyNotCaughtUp())
 	}
 }
 
@@ -75,9 +87,9 @@ func (s *Station) Witnessing(ctx context.Context, f func() error) error {
 	return f()
 }
 
-// awaitHeadBriefly is AwaitHead for a member that calls, and can turn to another station.
-func (s *Station) awaitHeadBriefly(ctx context.Context, caller member.Member) error {
-	if err := s.AwaitHead(op.WithTimeout(ctx, quorum.VoteWait)); err != nil {
+// admitOnceIntact holds up a member that calls, briefly, as it can turn to another station.
+func (s *Station) admitOnceIntact(ctx context.Context, caller member.Member) error {
+	if err := s.AwaitIntact(op.WithTimeout(ctx, quorum.VoteWait)); err != nil {
 		return err
 	}
 	if err := s.roster().Admit(caller); err != nil { // it was let in under the roster that the disk had
@@ -86,34 +98,39 @@ func (s *Station) awaitHeadBriefly(ctx context.Context, caller member.Member) er
 	return nil
 }
 
-// headIsLevel reports whether this peer's head holds all that the station got back when it caught up, and moves it if need be.
+// headIsLevel reports whether the station's head holds all that it got back when it caught up.
 func (s *Station) headIsLevel(ctx context.Context) bool {
-	if !s.witness.behind.Load() {
+	if !s.witness.behind.Load() || len(s.heads.list()) == 1 {
 		return true
 	}
 	behind, _, _ := history.ReadNote[[]history.Root](s.store, behindKey)
-	s.followHead(ctx)
-	for _, root := range behind {
-		if !slices.ContainsFunc(s.db.Head().Bases, func(h chunk.Hash) bool {
-			base, err := history.LoadRoot(ctx, s.store, h)
-			if err != nil {
-				return false
-			}
-			held, err := s.supersedes(ctx, base, root)
-			return held && err == nil
-		}) {
-			return false
-		}
+	return !slices.ContainsFunc(behind, func(root history.Root) bool {
+		held, err := s.supersedes(ctx, s.Head(), root)
+		return !held || err != nil
+	})
+}
+
+// ownHeadIsLevel is headIsLevel for this peer's own head, which it moves if need be.
+func (s *Station) ownHeadIsLevel(ctx context.Context) bool {
+	w := &s.witness
+	if !w.behind.Load() {
+		return true
 	}
-	s.witness.mu.Lock()
-	defer s.witness.mu.Unlock()
-	if now, _, _ := history.ReadNote[[]history.Root](s.store, behindKey); !slices.Equal(now, behind) {
-		return false // it has caught up again meanwhile
+	w.mu.Lock()
+	recoveries := w.recoveries
+	w.mu.Unlock()
+	if !s.headIsLevel(ctx) || s.db.Advance(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), s.Head()) != nil {
+		return s.isAlone() // which has got nothing back, and waits for nobody
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.recoveries != recoveries {
+		return false
 	}
 	var b chunk.Batch
 	b.Delete(behindKey)
 	_ = s.store.Apply(&b) // if the note stays, this is only done again
-	s.witness.behind.Store(false)
+	w.behind.Store(false)
 	return true
 }
 

@@ -190,7 +190,7 @@ func (s *Station) followLoop(ctx context.Context) {
 	for {
 		changed, heard := s.heads.changed.Listen(), s.witness.heard.Listen()
 		s.followHead(ctx)
-		s.headIsLevel(ctx) // while the roots that it goes by are still retained
+		s.ownHeadIsLevel(ctx) // while the roots that it goes by are still retained
 		if !task.Await(ctx, 5*time.Second, changed, heard) {
 			return
 		}

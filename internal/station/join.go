@@ -39,7 +39,10 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if err := stream.Recv(new(bool)); err != nil {
 		return err
 	}
-	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
+	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
+		return err
+	}
+	if err := s.awaitIntactAnd(op.WithTimeout(ctx, quorum.VoteWait), s.headIsLevel); err != nil {
 		return err
 	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}

@@ -62,7 +62,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := c.compareRosters(); err != nil {
 		return err
 	}
-	if err := s.awaitHeadBriefly(ctx, stream.Peer()); err != nil {
+	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
 		return err
 	}
 	directory.NoteCall(s.store, stream.Peer())
@@ -166,7 +166,7 @@ func (c *call) held(ctx context.Context, head history.Root) (held exchange.Held)
 
 // contentWith reports whether the call is a casual one that head answers.
 func (c *call) contentWith(ctx context.Context, head history.Root) bool {
-	if !c.hello.Casual || len(c.hello.Runs) > 0 || len(c.hello.Bases) > 1 {
+	if !c.hello.Casual || len(c.hello.Runs) > 0 || len(c.hello.Bases) > 1 || !c.s.headIsLevel(ctx) {
 		return false
 	}
 	base, err := history.LoadRoot(ctx, c.s.store, c.hello.Bases[0])

@@ -29,15 +29,16 @@ type witness struct {
 	behind      atomic.Bool // there may be a note under behindKey
 	pulled      sync.Map    // member.ID → pulled
 
-	mu      sync.Mutex // held for an event and its actions
-	machine *quorum.Witness
-	roster  *member.Roster       // the last that the machine was told of
-	atRest  bool                 // it catches up for one command, and leaves no memo
-	forgot  bool                 // a life has begun, and the station has yet to catch up in it
-	unsaved *quorum.Past         // that the disk has failed to take
-	calls   []context.CancelFunc // of the present hearing
-	votes   uint64
-	ballots map[uint64]chan<- quorum.Ballot // for the votes that wait
+	mu         sync.Mutex // held for an event and its actions
+	machine    *quorum.Witness
+	roster     *member.Roster       // the last that the machine was told of
+	atRest     bool                 // it catches up for one command, and leaves no memo
+	recoveries int                  // how often it has set behind
+	forgot     bool                 // a life has begun, and the station has yet to catch up in it
+	unsaved    *quorum.Past         // that the disk has failed to take
+	calls      []context.CancelFunc // of the present hearing
+	votes      uint64
+	ballots    map[uint64]chan<- quorum.Ballot // for the votes that wait
 }
 
 // A recollection is a station's answer to one that is catching up.
@@ -69,6 +70,7 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 		switch a := action.(type) {
 		case quorum.SaveMemo:
 			if w.forgot {
+				w.recoveries++
 				w.behind.Store(true)
 				w.forgot = s.saveNote(behindKey, a.Memo.Heads) != nil
 			}
