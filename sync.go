@@ -1,6 +1,7 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,6 +127,8 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 			p.noteVersions()
 			result.LateTags = p.lateTags()
 		}
+	case o.NoWait:
+		err = op.BadInput("%s is a %s, and only a station can take commits over; to swap with a boat, leave out --no-wait", with.Addr, peer.Role)
 	default:
 		result.Peer = peer.ID.String()
 		var furthest op.Furthest[string] // each attempt starts from the beginning
@@ -154,6 +157,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 			result.PrefetchError = err.Error()
 		}
 	}
+	if result.Settled && !automatic {
+		p.db.NoteSynced(result.Root)
+	}
 	nowSent, nowReceived := p.node.Traffic()
 	result.Carried, result.SentBytes, result.ReceivedBytes = backlog.Carried, nowSent-sent, nowReceived-received
 	return result, err
@@ -171,7 +177,9 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 		return member.Member{Role: member.Station}, err
 	}
 	err = exchange.Retry(ctx, "reach "+with.Addr, func(ctx context.Context, _ func()) (bool, error) {
-		peer, err = p.node.Connect(ctx, with)
+		if peer, err = p.node.Connect(ctx, with); err == nil && peer.Role != member.Station && p.node.IsStationAddress(with.Addr) {
+			err = op.Unreachable("that is a station's address, but %s %s answers there", peer.Role, peer.ID)
+		}
 		return !errors.Is(err, op.ErrUnreachable), err
 	})
 	if err == nil && peer.Role == member.Station {
@@ -201,8 +209,12 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 // finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
 func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
 	w, err := p.db.RemoveSpareCopies(ctx)
-	if err != nil || w.Root.IsZero() {
-		return first, err
+	contested, contestErr := p.db.ContestRemovedFields(ctx)
+	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
+		p.log.Warn("rows imported at sea could not be checked; the next sync tries again", "error", err)
+	}
+	if w.Root.IsZero() && contested.IsZero() {
+		return first, nil
 	}
 	caller.Prefetcher = nil // it serves one call
 	result, err := p.portCall(ctx, caller, station)

@@ -71,6 +71,7 @@ type DB struct {
 	locators cache[chunk.Hash] // where kept records are, by id
 	ownRows  cache[chunk.Hash] // what pending edits put in the kept ranges
 	merged   sync.Map          // digest of several bases → their history.Root
+	trusted  sync.Map          // hash of a parent's base that this peer doesn't list → the history.Version to read it as
 	unlisted sync.Map          // root hash → the history.Named that a read gave out on a full disk
 
 	holds     holds
@@ -80,6 +81,8 @@ type DB struct {
 
 	// shelfMu is shared by those that count on runs staying shelved. Nobody waits to hold it alone.
 	shelfMu sync.RWMutex
+	// importMu lets one import at a time go by the import log. Take it before writeMu.
+	importMu op.Turn
 	// keepMu orders changes to what is kept with moves of the base. Take it before writeMu.
 	keepMu op.Turn
 	// writeMu is held from choosing a commit's parent until the head holds the

@@ -96,6 +96,8 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 		// No other version stands for a root that joins two branches of a writer.
 		if named = (history.Named{Hash: root.Hash, Version: history.Settled(root.Hash)}); log == root.Log {
 			named.MadeOf = &madeOf
+		} else {
+			named.Hearsay = true
 		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false
@@ -133,6 +135,9 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
 	if ref != "" {
 		named, err := db.Resolve(ctx, ref)
+		if err == nil && !named.Version.IsSettled() {
+			named.Version, err = db.Trusted(ctx, named.Version)
+		}
 		return named, func() {}, err
 	}
 	if err := db.cfg.AwaitHead(ctx); err != nil {

@@ -60,14 +60,7 @@ func (n unlessOffline) Locate(ctx context.Context, prefix string) (found []histo
 // heldStates is states for a store that may lack some of the records. It fetches nothing, and says which it could read.
 func (v *view) heldStates(ctx context.Context, keys prolly.Keys) (states []record.State, held []bool, err error) {
 	ctx = Offline(ctx)
-	readable, lacked, err := v.db.splitHeld(ctx, v.base, keys)
-	if err != nil {
-		return nil, nil, err
-	}
-	hints, err := v.db.hints(ctx, v.base, lacked)
-	if err == nil {
-		err = v.db.readKeys(ctx, v.base, hints, func(place, _ []byte) { readable = append(readable, index.DocKey(nil, index.ID(place))) })
-	}
+	readable, lacked, err := v.db.heldKeys(ctx, v.base, keys)
 	if err == nil && len(lacked) > 0 {
 		err = v.eachEdited(lacked, func(batch []edited) error {
 			for _, e := range batch {
@@ -106,7 +99,7 @@ func (v *view) addEdited(w *sheet.Writer) error {
 	})
 }
 
-// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes.
+// eachKeys passes f the distinct keys of a set, in order, as many at a time as one lookup takes; see inPieces.
 func eachKeys(set *sheet.Set, f func(prolly.Keys) error) error {
 	it := set.Read(nil, nil)
 	defer it.Close()
@@ -119,7 +112,7 @@ func eachKeys(set *sheet.Set, f func(prolly.Keys) error) error {
 		if it.Err() != nil || len(keys) == 0 {
 			return it.Err()
 		}
-		if err := f(keys); err != nil {
+		if err := inPieces(keys, f); err != nil {
 			return err
 		}
 	}
@@ -134,7 +127,7 @@ func HeldConflicts(ctx context.Context, db *DB, version history.Version, f func(
 		return err
 	}
 	defer v.close()
-	v.conflicts = true
+	v.conflicts, v.piecemeal = true, true
 	listed := prolly.Spans{prolly.RangeSpan(byte(index.Conflicts))}
 	missing, err := fetch.Missing(ctx, db.store, history.Tree(v.base.Top), listed, fetch.Leaves)
 	if err != nil {
