@@ -46,6 +46,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	defer f.in.close()
 	rescue := newRescue(db)
 	defer rescue.close()
+	f.rescue = rescue
 	var reads atomic.Bool // a put reads nothing
 	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
 		e, err := rescue.parse(p, line, text)
@@ -71,22 +72,15 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		}
 	}
 
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return Written{}, err
-	}
-	defer db.writeMu.Unlock()
 	defer db.Work()()
-	if f.parent = db.state.Head; parent != nil {
-		f.parent = *parent
-	}
 	w := Written{Lines: f.in.byID.Rows()}
-	if err = f.fold(ctx); err == nil {
-		err = askFirst(ctx, db, f.parent, f.in)
+	unlock, err := f.takeTurn(ctx, parent)
+	if err != nil {
+		return w, err
 	}
+	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case err != nil:
 	case len(rescue.sides) > 0:
 		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
 		w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in)
@@ -115,7 +109,7 @@ func (db *DB) mayWrite(message string) error {
 	return nil
 }
 
-// prepareParent makes sure that the head will be readable once it holds a commit on parent.
+// prepareParent moves the head to those bases of parent that are newer than its own.
 func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 	for _, h := range parent.Bases {
 		if err := db.CheckBase(ctx, h); err != nil {
@@ -125,7 +119,7 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
-			if err = db.vouch(ctx, h); err == nil {
+			if err = db.vouchBase(ctx, maximal[i]); err == nil {
 				err = db.Advance(ctx, maximal[i])
 			}
 		}
