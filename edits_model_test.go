@@ -182,6 +182,16 @@ func (v *season) withDeleted(id string, may facts) facts {
 	return may
 }
 
+// slip deletes a record that has a conflict, and undoes that at once.
+func (v *season) slip(c *crew) {
+	if len(c.seen.conflicts) > 0 {
+		id := oneOf(v.rng, c.seen.conflicts).ID
+		v.tell(c, "deletes %s", id)
+		v.did(c, c.commit(fmt.Sprintf(`{"op":"delete","id":%q}`, id)), c.seen.facts.of(id))
+		v.undo(c, c.deeds[len(c.deeds)-1])
+	}
+}
+
 func (v *season) edit(c *crew) {
 	on := c.seen
 	if v.rng.IntN(4) == 0 {
@@ -256,10 +266,12 @@ func (v *season) importFile(c *crew) {
 }
 
 func (v *season) revert(c *crew) {
-	if len(c.deeds) == 0 {
-		return
+	if len(c.deeds) > 0 {
+		v.undo(c, c.deeds[max(0, len(c.deeds)-1-v.rng.IntN(2)*v.rng.IntN(4))])
 	}
-	d := c.deeds[max(0, len(c.deeds)-1-v.rng.IntN(2)*v.rng.IntN(4))]
+}
+
+func (v *season) undo(c *crew, d deed) {
 	v.tell(c, "revert of %.6s, which brought %v", d.root, d.gained)
 	before, latest := c.seen, d.root == c.seen.root
 	result := must(c.Revert(patient, RevertOptions{Root: d.root, Anyway: true}))
@@ -359,7 +371,7 @@ func TestNoCommandMakesAValueVanish(t *testing.T) {
 				v.crews = append(v.crews, v.recruit())
 			}
 			steps := slices.Concat(slices.Repeat([]func(*crew){v.edit}, 14), slices.Repeat([]func(*crew){v.importFile, v.revert, v.resolve, v.call}, 5),
-				[]func(*crew){v.swap, v.swap, v.rescue})
+				[]func(*crew){v.swap, v.swap, v.slip, v.rescue})
 			for range 150 {
 				c := oneOf(v.rng, v.crews)
 				if v.rng.IntN(3) == 0 {

@@ -87,6 +87,19 @@ func TestUndoingOneSideOfAConflictKeepsTheOther(t *testing.T) {
 	}
 }
 
+func TestUndoingAnImportKeepsAConflictThatItLeftAsItWas(t *testing.T) {
+	d := newDesk(t)
+	empty := must(d.Status(patient)).Root
+	d.bring("", docA(`"x":1,"y":1`))
+	for sightOf(d.Peer).docs["a"]["y"][0] != '2' { // until the clock has moved on
+		d.on(empty, putA(`"y":2`))
+	}
+	if r := d.undo(d.bring("", docA(`"x":2,"y":1`))); fmt.Sprint(r.LeftAlone) != "[{a [y]}]" {
+		t.Errorf("it lists %v", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=1 a.y=1 a.y=2")
+}
+
 func TestOnlyUndoingItsImportMakesARowCountAgain(t *testing.T) {
 	d := newDesk(t)
 	imported := d.bring("", docA(`"x":1`))
@@ -221,18 +234,35 @@ func TestARescueKeepsConflicts(t *testing.T) {
 	const want = "a.x=1 a.x=2 a.y=7 a.y=8 b.x=2 b.y=1 b.y=7 c._deleted=true c.x=2 d.x=1"
 	holdsValues(t, lost.Peer, want)
 
+	operator := f.join("boat")
+	desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+	operator.sync()
+	holdsValues(t, operator.Peer, want)
+}
+
+func (d desk) pendingEdits() (edits []string) {
 	var pending bytes.Buffer
-	var edits []string
-	check(t, lost.Pending(patient, Filter{}, &pending))
+	check(d.t, d.Pending(patient, Filter{}, &pending))
 	for _, r := range decodeLines[PendingRecord](&pending) {
 		for _, e := range r.Edits {
 			edits = append(edits, string(e))
 		}
 	}
-	operator := f.join("boat")
-	desk{operator.Peer, t}.on(base, edits...)
-	operator.sync()
-	holdsValues(t, operator.Peer, want)
+	return edits
+}
+
+func TestARescueKeepsTheConflictsOfARecordWithVeryManyEdits(t *testing.T) {
+	lost := newDesk(t)
+	for range 17 {
+		lost.on("", putA(`"pad":"`+strings.Repeat("x", 1_000_000)+`"`))
+	}
+	base := lost.on("", putA(`"x":0`))
+	lost.on(base, setA(`"x":"one"`))
+	lost.on(base, setA(`"x":2`))
+	other := desk{must(Init(t.TempDir(), 0, Options{})), t}
+	defer other.Close()
+	other.on("", lost.pendingEdits()...)
+	holdsValues(t, other.Peer, `a.x="one" a.x=2`)
 }
 
 func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {

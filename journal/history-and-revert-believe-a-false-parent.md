@@ -7,7 +7,7 @@ Covers `history-and-revert-believe-a-false-parent`.
 **Cause.** Nothing checked that a station had settled a parent's base before its records were read.
 
 **Fix.** `DB.Trusted` asks for a station's word on a base that the peer doesn't know. Failing that, it lays the commits of that base's log over the newest known root that the log holds.
-`history`, `revert`, a conflict's `before`, `merge`, `diff` and every read at a commit's root go through it, so such a commit can still be undone. If a parent lacks its past, `history` searches the commits.
+`history`, `revert`, a conflict's `before`, `merge`, `diff`, `commit --root` and every read at a commit's root go through it, so such a commit can still be undone. If a parent lacks its past, `history` searches the commits.
 
 **Test.** `TestNoReaderBelievesTheTreeOfACommitsParent` in `internal/attack`.
 

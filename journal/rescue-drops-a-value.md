@@ -9,7 +9,7 @@ Covers `rescue-drops-a-value`, `rescue-after-swap-drops-an-edit`, `rescue-drops-
 **Fix.** Where a record's edits are not one plain series on the base, `pending` lists what is left of each, with its side, its root and, for an import, the writers that it replaces.
 `commit` makes a commit for each side and root, in one save. Other lines are as they were.
 
-**Test.** `TestARescueKeepsConflicts`, and `TestNoCommandMakesAValueVanish`.
+**Test.** `TestARescueKeepsConflicts`, `TestARescueKeepsTheConflictsOfARecordWithVeryManyEdits`, and `TestNoCommandMakesAValueVanish`.
 
 **Cost.** Lines of edits have a new optional key, `rescue`, which older builds refuse. Each side is a new writer. A rescue of several sides returns a root that `revert` refuses; its commits are in the log.
-An edit on an older root needs that root. A record with over 16 MiB of pending edits is still rescued as it is shown.
+An edit on an older root needs that root. A record with over 16 MiB of pending edits is rescued as a put of what it shows, and its conflicts aboard.

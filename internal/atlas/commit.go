@@ -71,6 +71,12 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 			return Written{}, err
 		}
 	}
+	if parent != nil && !parent.IsSettled() && reads.Load() {
+		trusted, err := db.Trusted(ctx, *parent)
+		if f.trusted = &trusted; err != nil {
+			return Written{}, err
+		}
+	}
 
 	defer db.Work()()
 	w := Written{Lines: f.in.byID.Rows()}

@@ -26,6 +26,8 @@ type folder struct {
 	db     *DB
 	in     *input
 	parent history.Version
+	// trusted, unless it is nil, is read in the place of a parent that the caller has named.
+	trusted *history.Version
 	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
 	reviving bool
 	// rescue, unless it is nil, has more edits, which are committed beside these.
@@ -68,7 +70,7 @@ func (f *folder) foldOn(ctx context.Context, parent history.Version) error {
 func (f *folder) fold(ctx context.Context) error {
 	var opened *view
 	f.view = sync.OnceValues(func() (_ *view, err error) {
-		opened, err = f.db.view(ctx, f.parent)
+		opened, err = f.db.view(ctx, *cmp.Or(f.trusted, &f.parent))
 		return opened, err
 	})
 	f.amends = f.in.amends.NewWriter()

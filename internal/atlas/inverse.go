@@ -26,7 +26,7 @@ func (u undoing) inverse(ctx context.Context) (e record.Edit, left, ended []stri
 	if was && u.after.Live() && is {
 		ended = u.endedConflicts()
 	}
-	now := valuesOf(u.now)
+	before, now := valuesOf(u.before), valuesOf(u.now)
 	// The record keeps the commits' credit for as long as it has any of their values, even one that it had before.
 	var credited []record.Name
 	for field, values := range now {
@@ -44,9 +44,11 @@ func (u undoing) inverse(ctx context.Context) (e record.Edit, left, ended []stri
 	}
 	for _, name := range sortNames(append(changed, credited...)) {
 		field, old := name.String(), u.before.Lookup(name)
-		// What an import displaced is still there, and in conflict. Only the value that comes back may be written over.
+		// What an import displaced is still there, and in conflict. So is a value of its own that was in conflict before.
+		// Only the value that comes back may be written over.
 		standing := u.now.Crowded() && u.now.HasConflict() || slices.ContainsFunc(now[field], func(v record.Value) bool {
-			return !u.made(v.Dot) && u.past.Has(v.Dot) && !bytes.Equal(v.JSON, old.AppendJSON(nil))
+			wasThere := differ(now[field]) && slices.ContainsFunc(before[field], func(b record.Value) bool { return bytes.Equal(b.JSON, v.JSON) })
+			return (wasThere || !u.made(v.Dot) && u.past.Has(v.Dot)) && !bytes.Equal(v.JSON, old.AppendJSON(nil))
 		})
 		if !standing && !slices.Contains(since, field) {
 			e.Op, e.Fields = record.Patch, record.AppendField(e.Fields, name, old)

@@ -44,6 +44,12 @@ func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error
 			if r.LastOp, r.Edits = record.Put, [][]byte{record.Edit{Op: record.Put, ID: r.ID, Fields: state.AppendShown(nil)}.AppendJSON(nil)}; !state.Live() {
 				r.LastOp, r.Edits = record.Delete, append(r.Edits, record.Edit{Op: record.Delete, ID: r.ID}.AppendJSON(nil))
 			}
+			if state.HasConflict() {
+				sides, err := v.conflictLines(ctx, e.key)
+				if r.Edits = append(r.Edits, sides...); err != nil {
+					return err
+				}
+			}
 			return f(r)
 		}
 		plain, err := v.isPlain(ctx, e.key, steps, pasts)
@@ -140,6 +146,28 @@ func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]b
 		lines = append(lines, how.line(p.edit))
 	}
 	return lines
+}
+
+// conflictLines returns lines that make a record's conflicts again, beside a put of what it shows.
+func (v *view) conflictLines(ctx context.Context, key []byte) (lines [][]byte, err error) {
+	err = v.withCrowd(ctx, key, func(c *settle.Crowd) error {
+		return c.EachConflict(func(field string, value record.Value) error {
+			e := record.Edit{Op: record.Patch, ID: index.ID(key)}
+			switch text := string(value.JSON); {
+			case field == record.DeletedField && text == "true":
+				e.Op = record.Delete
+			case field == record.DeletedField:
+				return nil
+			case text == "null":
+				e.Fields = record.AppendField(nil, record.NameOf(field), record.Text{})
+			default:
+				e.Fields = record.AppendField(nil, record.NameOf(field), record.Text{Bytes: value.JSON})
+			}
+			lines = append(lines, Rescue{Side: -len(lines)}.line(e)) // the value that is shown comes first, and the greatest side is shown
+			return nil
+		})
+	})
+	return lines, err
 }
 
 // joinPatches returns one patch for two that set different fields.

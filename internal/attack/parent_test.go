@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -21,7 +22,7 @@ func TestNoReaderBelievesTheTreeOfACommitsParent(t *testing.T) {
 	boat.sync(station)
 
 	planted := must(record.Apply(nil, nil, parse(`{"op":"put","doc":{"occurrenceID":"cod","n":"planted","m":"planted","k":"planted"}}`), record.Dot{Seq: 1}, nil))
-	segment := must(prolly.BuildSegment(patient, r.Store, r.Store, prolly.RangeSpan('d'), nil, prolly.Changes([]prolly.Change{{Key: []byte("dcod"), Value: planted}})))
+	segment := must(prolly.BuildSegment(patient, r.Store, r.Store, prolly.RangeSpan('d'), nil, prolly.Changes([]prolly.Change{{Key: []byte("dcod"), Value: planted}, {Key: []byte("dghost"), Value: planted}})))
 	tree := must(prolly.EditTop(patient, r.Store, r.Store, chunk.Hash{}, []prolly.Subtree{segment}))
 	parent := r.keep(history.NewRoot(segmentBits, tree, must(r.call(station, r.empty)).Root.Log))
 	run := r.sign(history.Run{Nonce: newNonce(), First: 1, Parent: parent}, []record.Edit{parse(`{"op":"patch","id":"cod","set":{"n":666,"m":666}}`)})
@@ -40,6 +41,9 @@ func TestNoReaderBelievesTheTreeOfACommitsParent(t *testing.T) {
 	}
 	if got := string(must(station.Get(patient, "cod", run.Tip.String())).Doc); strings.Contains(got, "planted") {
 		t.Errorf("at the commit's root, the record is %s", got)
+	}
+	if _, err := station.Commit(patient, strings.NewReader(`{"op":"patch","id":"ghost"}`), tidewater.CommitOptions{Parent: run.Tip.String()}); !errors.Is(err, tidewater.ErrBadInput) {
+		t.Errorf("patching a record that only the false tree has gives %v", err)
 	}
 	must(station.Revert(patient, tidewater.RevertOptions{Root: run.Tip.String()}))
 	if got := string(must(station.Get(patient, "cod", "")).Doc); !strings.Contains(got, `"n":2`) {
