@@ -8,10 +8,11 @@ Covers `one-faulty-station-stops-large-calls`.
 
 **Fix.** All that took part are suspects, and each new try leaves some out (`sequencer/passedover.go`). Of six or fewer it is one at a time, so that the try which succeeds names
 the station in `status`. Halving alone fails if two stations are faulty: with one left out the other spoils the try, and the wrong half is cleared. So once all suspects have been cleared, halves are drawn by lot.
+A single station that is left out comes back when it opens a new stream, as after a restart, and stays the first suspect.
 The same goes for two owners that disagree, and for a replay that gives another hash.
 
 **Tests.** `TestNoRootIsPublishedWithRowsMissing` demanded that the commit not settle while the station was faulty. It now demands that an epoch fails, that the root which comes
-is what its commits give, and that `status` names the station. In `test/sim`: `TestWorkGoesOnBesideAStationThatCannotDoItsPart` and `TestTwoStationsThatLoseRowsAreFoundAmongMany`.
+is what its commits give, and that `status` names the station. The rogues of `TestMangledOffersCrashNoSequencer` and `TestMangledReportsCrashNoSequencer` now open new streams, or they would be left out, and their messages with them. In `test/sim`: `TestWorkGoesOnBesideAStationThatCannotDoItsPart` and `TestTwoStationsThatLoseRowsAreFoundAmongMany`.
 
 **Cost.** A fault that happens once leaves an innocent station without jobs for 30 minutes, or half of a large fleet for two. If the base itself is wrong, half the fleet gets no jobs while the commit that
 meets it keeps being tried. A new sequencer starts the search again. The search doesn't cover a fault in the sequencer's own planning or checking.

@@ -24,3 +24,5 @@ While the sequencer plans, it counts as moving even if it is waiting for data. T
 **Found on the way.** The new messages shifted the simulator's chances, and `TestWhatALostSequencerCosts` met a delay of 8.2 s, where it allows 8. When the sequencer lost its link to one station,
 it gave that one's small shares to itself, as the nearest, although it was the only custodian that could not fetch their old segments. It now prefers another. Over 70 moments
 for each of two links, the worst delays were 7.4 and 9.5 s at `d609c87`, and are 7.1 and 5.4 s.
+Two more such delays, of 8.2 and 8.5 s, came when the sequencer was cut off. A station dropped its request for a replay while it relayed for a moment through one that had yet to notice the loss; it now
+keeps it for 2 s. And a small epoch failed for want of a segment that a replay had just made; it now waits as it does after a published epoch has made one again.

@@ -224,9 +224,10 @@ func TestMangledOffersCrashNoSequencer(t *testing.T) {
 	r := f.enlist()
 	m.stations = r.Book.Roster().Succession()
 	r.Node.Handle(link.Method{Name: "rows"}, rowsAreGone)
-	s := must(r.attach(t.Context()))
-	check(t, s.Send(epoch.Up{Ready: new(false)})) // so that the honest stations get the rows
 	for range 40 {
+		// A station that has spoiled the sums is left out, and its rows with it, until it has a new stream.
+		s := must(r.attach(t.Context()))
+		check(t, s.Send(epoch.Up{Ready: new(false)})) // so that the honest stations get the rows
 		// Each is dealt with before the next, or most would only ever fail for another's fault.
 		offer := m.offer()
 		check(t, s.Send(epoch.Up{Offer: &offer}))
@@ -244,13 +245,16 @@ func TestMangledReportsCrashNoSequencer(t *testing.T) {
 	s, orders := must(r.attach(t.Context())), 0
 	// A large epoch is shared among all custodians, however far away.
 	for call := 0; orders < 60; call++ {
-		run := r.start(r.empty, more...)
+		run, before := r.start(r.empty, more...), orders
 		r.relay(run)
 		check(t, s.Send(heldOffer(uint64(call), run)))
 		outcome(t, s, func(o *epoch.Order) error {
 			orders++
 			return errors.Join(s.Send(epoch.Up{Ready: new(true), Report: new(m.report(o))}), report(s, o, m.report(o)), failing(s, epoch.Broken)(o))
 		})
+		if orders == before { // it has spoiled the sums, and is left out until it has a new stream
+			s = must(r.attach(t.Context()))
+		}
 	}
 	check(t, r.Node.Close())
 	eventually(t, "the commits settled", func() bool { return len(must(f.stations[1].ids(patient, ""))) > len(ids) })

@@ -46,7 +46,7 @@ func (d *driver) watchFitness(ctx context.Context) {
 	var failing bool
 	var unreached []member.ID
 	for op.Sleep(ctx, fitnessInterval) == nil {
-		if now := slices.DeleteFunc(d.others(), func(id member.ID) bool { return !d.x.Health.Down(id) }); !slices.Equal(now, unreached) {
+		if now := d.heartbeat.Unreached(); !slices.Equal(now, unreached) {
 			unreached = now
 			d.step(epoch.ReachChanged{Unreached: unreached})
 		}

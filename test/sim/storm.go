@@ -65,7 +65,9 @@ func (s *storm) blow() {
 	s.checkEnd()
 	s.loseTwo()
 	s.hamperSequencer()
-	s.flawOne(pick(s.dice, flaws...), s.victim())
+	if !s.noSums { // only the sums keep a station that loses rows from making a wrong root
+		s.flawOne(pick(s.dice, flaws...), s.victim())
+	}
 }
 
 // hamperSequencer checks that work goes on while the sequencer's disk stays hung, or one station can't reach it.

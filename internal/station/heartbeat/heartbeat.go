@@ -9,6 +9,7 @@ package heartbeat
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -83,6 +84,8 @@ type Monitor struct {
 	broadcast *broadcast.Relay
 	tasks     *task.Group
 
+	unreached sync.Map // member.ID → whether its last ping got no answer, not even an error
+
 	mu      sync.Mutex
 	pinging map[member.ID]bool
 	hearing map[member.ID]bool
@@ -119,6 +122,14 @@ func (m *Monitor) claim(set *map[member.ID]bool, id member.ID) (release func()) 
 		defer m.mu.Unlock()
 		delete(*set, id)
 	}
+}
+
+// Unreached lists the stations that did not answer their last ping at all.
+func (m *Monitor) Unreached() []member.ID {
+	return slices.DeleteFunc(peers.Others(m.x), func(id member.ID) bool {
+		unreached, _ := m.unreached.Load(id)
+		return unreached != true
+	})
 }
 
 // LastFrom returns the last ping that came from a station.
@@ -191,6 +202,8 @@ func (m *Monitor) OwnPing() Ping {
 // ping asks after one station, and shares the roster with it if theirs differ.
 func (m *Monitor) ping(ctx context.Context, id member.ID) (Ping, error) {
 	answer, err := peers.Probe[Ping, Ping](ctx, m.x, id, pingMethod, m.OwnPing())
+	_, refused := errors.AsType[*link.RemoteError](err)
+	m.unreached.Store(id, err != nil && !refused)
 	if err != nil {
 		return answer, err
 	}

@@ -39,7 +39,7 @@ type fleet struct {
 	stalled  []member.ID                      // since the last tick
 	// How the making of lost segments is getting on: all of it, and what may be of use to the epochs in flight.
 	anyRemaking, wantedRemaking remaking
-	mends                       bool // a published epoch is making lost segments again, or has only just done so
+	mends                       bool // a published epoch is making lost segments again, or it or a replay has only just done so
 }
 
 type station struct {
@@ -150,6 +150,7 @@ func (s *Sequencer) Closed(now epoch.Time, id member.ID, silent bool) {
 func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	if !st.attached {
 		s.attached, st.joined = s.attached+1, s.now
+		s.pardon(st.id)
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.disk = 0, hello.Disk

@@ -72,6 +72,13 @@ func (s *Sequencer) relent() {
 	}
 }
 
+// pardon gives a station that has a new stream another chance, as it may have been mended. It stays the first suspect.
+func (s *Sequencer) pardon(id member.ID) {
+	if slices.Equal(s.leftOut, []member.ID{id}) {
+		s.leftOut = nil
+	}
+}
+
 // SetUnreached takes the stations that don't answer this one.
 func (s *Sequencer) SetUnreached(ids []member.ID) { s.unreached = ids }
 

@@ -89,6 +89,9 @@ func (s *Sequencer) noteReplayed(r *replay) {
 	for _, k := range s.remakings(r) {
 		*k = remaking{moved: s.now}
 	}
+	if r.wanted { // a small epoch's job may be in the middle of a search that began before
+		s.mendedBy, s.mends = s.now+mendedPatience, true
+	}
 }
 
 // noteInVain takes a replay that has failed, or has found nothing to do.

@@ -22,6 +22,7 @@ package shore
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -47,6 +48,7 @@ type Machine struct {
 	backup   *epoch.Backup    // for the next sequencer
 	uncopied []epoch.Uncopied // likewise
 	replay   *epoch.Replay    // that the station waits for
+	directAt epoch.Time       // when it last used no relay
 	heartbeat
 }
 
@@ -94,6 +96,7 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.sequencer.Tick(now)
 		m.owner.Tick(now)
 		m.checkDisk(now)
+		m.giveUpReplay(now)
 	case epoch.DiskChecked:
 		m.checking = false
 		m.say(now, m.callers...)
@@ -140,14 +143,20 @@ func (m *Machine) tell(up epoch.Up) {
 	}
 }
 
-// askReplay passes the station's request on. A relay carries only offers, and other custodians will ask too.
-func (m *Machine) askReplay() {
+// askReplay passes the station's request on, if it has a stream of its own to the sequencer.
+func (m *Machine) askReplay() { m.tell(epoch.Up{Replay: m.replay}) }
+
+// relayPatience outlasts the moment in which a station relays to a lost sequencer, through one that has yet to notice the loss.
+const relayPatience = 2 * time.Second
+
+// giveUpReplay ends the request of a station that goes on using a relay. That carries only offers, and other custodians will ask too.
+func (m *Machine) giveUpReplay(now epoch.Time) {
 	if direct, _ := m.intake.Following(); direct == m.Sequencer() {
-		m.tell(epoch.Up{Replay: m.replay})
-		return
+		m.directAt = now
+	} else if m.replay != nil && now-m.directAt > relayPatience {
+		m.out.Do(epoch.Replayed{Root: m.replay.Root.Hash, Err: "this station has no stream of its own to the sequencer"})
+		m.replay = nil
 	}
-	m.out.Do(epoch.Replayed{Root: m.replay.Root.Hash, Err: "this station has no stream of its own to the sequencer"})
-	m.replay = nil
 }
 
 // stepSequencer takes the events that concern nothing else, and reports whether this was one.
