@@ -14,3 +14,5 @@ can have made it.
 
 **Cost.** A commit for each further MiB of such a record. Lines and rows may have 32 MiB, and long ones are parsed one at a time. No format changes, and `put`
 and `commit` keep their limits.
+
+`revert` undoes such an import as a whole (`TestAnImportWithAMergedRecordIsRevertedAsAWhole`).

@@ -34,14 +34,22 @@ type Written struct {
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
+	return db.commit(ctx, edits, parent, message, nil)
+}
+
+// commit is Commit, or the commit of a revert if r is not nil.
+func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, message string, r *reverter) (Written, error) {
 	if err := db.mayWrite(message); err != nil {
 		return Written{}, err
 	}
-	f := folder{db: db, in: newInput(db.cfg.Space)}
+	f := folder{db: db, in: newInput(db.cfg.Space), reviving: r != nil}
 	defer f.in.close()
+	rescue := newRescue(db)
+	defer rescue.close()
+	f.rescue = rescue
 	var reads atomic.Bool // a put reads nothing
 	parse := func(p *lineParser, line uint64, text []byte) (record.Edit, error) {
-		e, err := parseEdit(p, line, text)
+		e, err := rescue.parse(p, line, text)
 		if e.Op != record.Put && !reads.Load() {
 			reads.Store(true)
 		}
@@ -55,28 +63,31 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 			return Written{}, err
 		}
 	}
+	if err := rescue.prepare(ctx, parent); err != nil {
+		return Written{}, err
+	}
 	if parent != nil {
 		if err := db.prepareParent(ctx, *parent); err != nil {
 			return Written{}, err
 		}
 	}
 
-	ctx, err := db.writeMu.Take(ctx)
-	if err != nil {
-		return Written{}, err
-	}
-	defer db.writeMu.Unlock()
 	defer db.Work()()
-	if f.parent = db.state.Head; parent != nil {
-		f.parent = *parent
-	}
 	w := Written{Lines: f.in.byID.Rows()}
-	if err = f.fold(ctx); err == nil {
-		err = askFirst(ctx, db, f.parent, f.in)
+	unlock, err := f.takeTurn(ctx, parent)
+	if err != nil {
+		return w, err
 	}
+	defer unlock()
 	dataset, _ := credit.Parse(message)
 	switch w.Edits = f.in.edits; {
-	case err != nil:
+	case len(rescue.sides) > 0:
+		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
+		w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in)
+	case r != nil && r.imports.entries.Rows() > 0:
+		if r.imports.log, err = db.importLog(); err == nil {
+			w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, r.imports)
+		}
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
@@ -98,7 +109,7 @@ func (db *DB) mayWrite(message string) error {
 	return nil
 }
 
-// prepareParent makes sure that the head will be readable once it holds a commit on parent.
+// prepareParent moves the head to those bases of parent that are newer than its own.
 func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 	for _, h := range parent.Bases {
 		if err := db.CheckBase(ctx, h); err != nil {
@@ -108,7 +119,7 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
-			if err = db.vouch(ctx, h); err == nil {
+			if err = db.vouchBase(ctx, maximal[i]); err == nil {
 				err = db.Advance(ctx, maximal[i])
 			}
 		}

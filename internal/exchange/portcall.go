@@ -58,6 +58,9 @@ type Notice struct {
 	Place      int           `cbor:"8,keyasint,omitempty"`  // in the shore's queue, from 1, while the call waits its turn
 	Head       *history.Root `cbor:"9,keyasint,omitempty"`  // the station's, for a boat that prefetches
 	Roster     []byte        `cbor:"10,keyasint,omitempty"` // under which the station begins the call
+	// From protocol 3 on:
+	Steps int64 `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
+	Lost  bool  `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
 }
 
 // Held is what need not be sent.
