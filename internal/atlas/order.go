@@ -15,7 +15,7 @@ import (
 
 // Clocks may be wrong. So "newest first" puts a commit before all that it had seen, and goes by the clock only among the rest.
 
-// maxCompared bounds the writers whose parents' logs are read to place one commit: those with the latest
+// maxCompared bounds the writers whose parents' logs are read to place one commit in a log: those with the latest
 // commits, by the clock. Any writer's commit is still put before its own earlier ones, and those that its parent names as pending.
 const maxCompared = 128
 
@@ -42,8 +42,9 @@ type backlist struct {
 
 var errEnough = errors.New("enough are listed")
 
-// eachNewest passes f the entries, newest first. Those that f returns take the place of the one that it was given.
-func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, f func(*listEntry) ([]*listEntry, error)) error {
+// eachNewest passes f the entries, newest first, reading the logs of at most so many writers' parents to place one.
+// Those that f returns take the place of the one that it was given.
+func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, most int, f func(*listEntry) ([]*listEntry, error)) error {
 	pasts := map[chunk.Hash]*history.Past{}
 	prepare := func(entries []*listEntry) {
 		for _, e := range entries {
@@ -70,7 +71,7 @@ func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, f func(*list
 	byClock := func(a, b *backlist) int { return a.entries[0].compare(b.entries[0]) }
 	slices.SortFunc(lists, byClock)
 	for len(lists) > 0 {
-		at, err := newestList(ctx, lists)
+		at, err := newestList(ctx, lists, most)
 		if err != nil {
 			return err
 		}
@@ -101,8 +102,8 @@ func overlap(entries []*listEntry, n int) int {
 }
 
 // newestList returns the first list, unless another's next entry had seen its next; then that one, and so on.
-func newestList(ctx context.Context, lists []*backlist) (at int, err error) {
-	compared := lists[:min(len(lists), maxCompared)]
+func newestList(ctx context.Context, lists []*backlist, most int) (at int, err error) {
+	compared := lists[:min(len(lists), most)]
 	for range lists { // numbers can go round in a circle where a writer has forked
 		l := lists[at]
 		dot := l.entries[0].dot

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -33,6 +34,35 @@ func TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks(t *testing.T) 
 			t.Errorf("a log of %d is out of order", limit)
 		}
 	}
+}
+
+// slowAmongMany returns a peer on which many writers have edited a record. The last edit, which it returns, has seen them all, and has the earliest time.
+func slowAmongMany(t *testing.T) (*peer, chunk.Hash) {
+	p := newSea(t, 4).add()
+	p.clock.Store(1_000_000)
+	empty := p.Head()
+	for range maxCompared + 1 {
+		must(p.Commit(ctx, lines(put("r", `"x":1`)), &empty, ""))
+	}
+	p.settle()
+	p.restart()
+	p.clock.Store(0)
+	return p, p.commit(patch("r", `"x":2`))
+}
+
+func TestAHistoryOfManyWritersIsInOrder(t *testing.T) {
+	p, last := slowAmongMany(t)
+	if changes, _, err := p.History(ctx, p.Head(), "r"); err != nil || changes[0].Hash != last {
+		t.Errorf("the last edit is not the first listed: %v", err)
+	}
+}
+
+func TestKnownBugALogOfManyWritersFollowsASlowClock(t *testing.T) {
+	knownbug.Expect(t, "is not the first listed", func(t *testing.T) {
+		if p, last := slowAmongMany(t); must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
+			t.Error("the last commit is not the first listed")
+		}
+	})
 }
 
 func TestAPartOfAnImportIsNotReverted(t *testing.T) {
