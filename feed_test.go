@@ -68,8 +68,10 @@ func TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { feed.Close() }).Stop()
 	for announced := ""; announced != root; {
 		var bulletin struct {
-			Root     history.Root     `cbor:"2,keyasint"`
-			Pedigree history.Pedigree `cbor:"3,keyasint"`
+			Frames   any              `cbor:"1,keyasint,omitempty"`
+			Root     history.Root     `cbor:"2,keyasint,omitzero"`
+			Pedigree history.Pedigree `cbor:"3,keyasint,omitzero"`
+			Copies   any              `cbor:"4,keyasint,omitempty"`
 		}
 		if err := feed.Recv(&bulletin); err != nil {
 			t.Fatalf("the root was never announced: %v", err)

@@ -17,3 +17,7 @@ No test has more time or fewer checks than it had.
 ## Two tests that skipped by chance
 `TestAReaderCannotMakeAStationDistrustTheOthers` now picks a station that lacks a segment. `TestAStationThatRestartsNeedsNoOtherCustodianToCheckItsRuns`
 starts another fleet if placement gives it no run to try. Both fail where they used to skip.
+
+## Others that were seen later
+`TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot` could read only a bulletin that announces a root. It failed if frames or news of copies came first,
+as they may while the load's root is still being spread. It now reads every kind, and still waits for the new root's announcement.
