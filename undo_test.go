@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 // A desk is the only peer of an atlas.
@@ -137,6 +139,22 @@ func TestUndoingWhatWroteNothingUndoesNothing(t *testing.T) {
 	holdsValues(t, boat.Peer, "a.x=7 b.x=1")
 	must(boat.Revert(patient, RevertOptions{Root: edit, Anyway: true}))
 	holdsValues(t, boat.Peer, "a.x=1 b.x=1")
+}
+
+func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing(t *testing.T) {
+	knownbug.Expect(t, "made 1 edits", func(t *testing.T) {
+		f := newFleet(t, 1, 4)
+		boat, other := f.join("boat"), f.join("boat")
+		aboard := desk{boat.Peer, t}
+		aboard.bring("", docA(`"x":1`))
+		aboard.on("", setA(`"x":7`))
+		idle := aboard.bring("", docA(`"x":1`))
+		boat.sync()
+		other.sync()
+		if r, _ := other.Revert(patient, RevertOptions{Root: idle}); r.Edits > 0 {
+			t.Errorf("undoing an import that wrote nothing made %d edits", r.Edits)
+		}
+	})
 }
 
 func TestUndoingKeepsEveryCredit(t *testing.T) {

@@ -12,4 +12,8 @@ from the log, and so gives it. A settled root stands only for an import: the pee
 **Test.** `TestUndoingWhatWroteNothingUndoesNothing`; `TestAPartOfAnImportIsNotReverted` and `TestAnImportOfARecordTooLargeForOneEditIsRevertedWhole` in `internal/atlas`.
 
 **Cost.** One flag, and a small note for each such root, which is never removed. After an import that wrote nothing, undoing the commit before it takes `--anyway`.
-Only the peer that ran a command knows that it wrote nothing. The head that `status` or a dry run gives is not noted.
+The head that `status` or a dry run gives is not noted.
+
+**Still open** (`revert-of-an-idle-root-on-another-peer`). Only the folder that ran a command knows that it wrote nothing. On another peer, or after a restore, its root is just that of the commit
+before it, which is then undone (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing`). Both commands return the same hash, so no peer can tell from that which is meant.
+An empty commit would give the import a root of its own, but then the same file again would change the head, and leave something to sync. A second name for the head would break the rule that the same commits have one root.
