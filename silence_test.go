@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/prolly"
 )
 
 func TestARequestThatIsNeverAnsweredEndsByTheTimeout(t *testing.T) {
@@ -44,5 +47,25 @@ func TestAReadThatHasSpentItsTimeoutDoesNotWaitLongToSayWhy(t *testing.T) {
 	})
 	if err := boat.explain(patient, ErrUnreachable, history.Settled(root)); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("it waited for the late answer: %v", err)
+	}
+}
+
+func TestAStationThatChecksARootShowsThatItIsStillThere(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	forge := forger{fleet: f, root: f.stations[0].workingStation().Head()}
+	nowhere := prolly.Subtree{Anchor: index.DocKey(nil, nil)[:1], Hash: chunk.Sum(nil), Count: 1, Kind: prolly.Leaf}
+	root := history.NewRoot(forge.root.Bits, must(prolly.EditTop(patient, f.stations[0].store, forge, chunk.Hash{}, []prolly.Subtree{nowhere})), forge.root.Log)
+	forge.name(root.Top, root.Log)
+	stream := must(f.join("boat").node.Open(patient, link.Target{Addr: f.stations[0].addr()}, exchange.VerifyMethod))
+	defer stream.Close()
+	check(t, stream.Send(exchange.VerifyRequest{Root: root, Timeout: 10 * time.Second}))
+	// The check gets nowhere. A caller that heard nothing would give up before the station says why.
+	for i := range 6 {
+		var notice exchange.VerifyNotice
+		if check(t, stream.Recv(&notice)); notice.Progress == nil {
+			t.Fatalf("after %d notices: %+v", i, notice)
+		}
 	}
 }

@@ -13,4 +13,8 @@ gets 0.8 s in all. Time that is lost in measuring comes off the timeout.
 **Tests.** `TestARequestThatIsNeverAnsweredEndsByTheTimeout` and `TestAReadThatHasSpentItsTimeoutDoesNotWaitLongToSayWhy`.
 
 **Cost.** With `--timeout`, on a link whose round trip is over 0.8 s, a read at a root that this peer didn't know to be collected exits 3, and doesn't say "collected".
-`verify --ashore` needs a timeout that is longer than its station takes over the top tree.
+
+**A bug in the first fix.** The caller of a check gave its station the timeout and 0.4 s. The station's own clock starts later, so on a busy machine the caller gave up first, and
+exited 3 where the station was about to report damage. `TestVerifyAshoreFailsOverAndChecksCopies` failed so once. Now a station repeats its progress four times a second, and after the timeout
+the caller waits only while those notices come. The station's waits are under the same timeout. `TestAStationThatChecksARootShowsThatItIsStillThere` shows it.
+A station of protocol 2 doesn't repeat itself, so its report of what it couldn't read may come too late.

@@ -35,26 +35,39 @@ type VerifyNotice struct {
 // verifyAttempts is how many stations are asked, if each is lost before it has a report.
 const verifyAttempts = 3
 
-// noticeSlack is how late a notice may be: a station holds progress back for a moment, and says why when its own timeout ends.
-const noticeSlack = 400 * time.Millisecond
+const (
+	// NoticeInterval is how often a station reports its progress, also when that hasn't changed.
+	NoticeInterval = 250 * time.Millisecond
+	// noticeSlack is how long after a notice the next is waited for, though the timeout is over.
+	// The station's own timeout ends a little later than the caller's, and only the station can say what is wrong.
+	noticeSlack = time.Second
+)
 
 // Verify has the shore check a root, led by the given station or, if that is zero, the nearest.
 // With no timeout it waits as long as the station does, and the link notices if that dies.
 func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequest) (audit.Report, error) {
+	heard := func(advanced bool) {}
 	if timeout := op.Timeout(ctx); timeout > 0 {
-		waitCtx, patience := op.Wait(op.WithTimeout(ctx, timeout+noticeSlack))
-		defer patience.End()
-		outer := ctx
-		ctx = op.WithProgress(waitCtx, func(p op.Progress) { patience.Advanced(); op.Report(outer, p) })
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(context.Canceled)
+		due, timer := time.Now().Add(timeout), time.AfterFunc(timeout, func() { cancel(op.ErrUnreachable) })
+		defer timer.Stop()
+		heard = func(advanced bool) {
+			if advanced {
+				due = time.Now().Add(timeout)
+			}
+			timer.Reset(max(time.Until(due), noticeSlack))
+		}
 	}
-	report, err := x.verify(ctx, station, req)
+	report, err := x.verify(ctx, station, req, heard)
 	if err == op.ErrUnreachable {
 		err = op.Unreachable("no station got on with the check in time")
 	}
 	return report, err
 }
 
-func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest) (audit.Report, error) {
+func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest, heard func(advanced bool)) (audit.Report, error) {
 	for attempt := 1; ; attempt++ {
 		to := station
 		err := Retry(ctx, "reach a station", func(ctx context.Context, _ func()) (done bool, err error) {
@@ -66,7 +79,7 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 		if err != nil {
 			return audit.Report{}, err
 		}
-		last, err := x.askToVerify(ctx, to, req)
+		last, err := x.askToVerify(ctx, to, req, heard)
 		switch {
 		case last.Report != nil:
 			return *last.Report, nil
@@ -80,18 +93,23 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 }
 
 // askToVerify returns the last notice.
-func (x *Exchange) askToVerify(ctx context.Context, to member.ID, req VerifyRequest) (VerifyNotice, error) {
+func (x *Exchange) askToVerify(ctx context.Context, to member.ID, req VerifyRequest, heard func(advanced bool)) (VerifyNotice, error) {
 	stream, err := x.Node.Open(ctx, link.Target{ID: to}, VerifyMethod)
 	if err != nil {
 		return VerifyNotice{}, err
 	}
 	defer stream.Close()
+	var last op.Progress
 	for err = stream.Send(req); err == nil; {
 		var notice VerifyNotice
 		if err = stream.Recv(&notice); err == nil && notice.Progress == nil {
 			return notice, nil
 		} else if err == nil {
-			op.Report(ctx, *notice.Progress)
+			heard(*notice.Progress != last)
+			if *notice.Progress != last {
+				last = *notice.Progress
+				op.Report(ctx, last)
+			}
 		}
 	}
 	if err == io.EOF {

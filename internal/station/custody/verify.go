@@ -24,8 +24,7 @@ const (
 	// auditStall is how long a custodian may answer for no segment before its share goes to others.
 	auditStall = 30 * time.Second
 	// auditStandIns is how many stations after the custodians are asked for a segment that those can't read.
-	auditStandIns    = 2
-	progressInterval = 250 * time.Millisecond
+	auditStandIns = 2
 )
 
 // serveVerify leads the custodians in a check of a root.
@@ -34,24 +33,40 @@ func (cu *Custodian) serveVerify(ctx context.Context, stream *link.Stream) error
 	if err := stream.Recv(&req); err != nil {
 		return err
 	}
-	var mu sync.Mutex
-	var told time.Time
-	ctx = op.WithProgress(op.WithTimeout(ctx, req.Timeout), func(p op.Progress) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(told) > progressInterval || p.Done == p.Total {
-			told = time.Now()
-			_ = stream.Send(exchange.VerifyNotice{Progress: &p}) // a cut stream ends ctx
-		}
-	})
+	ctx, stop := sendProgress(op.WithTimeout(ctx, req.Timeout), stream)
 	cu.log.Info("verifying", "root", req.Root.Hash.Short(), "for", stream.Peer().ID)
 	report, err := cu.verify(ctx, req)
+	stop()
 	if errors.Is(err, op.ErrUnreachable) {
 		return stream.Send(exchange.VerifyNotice{Unreachable: err.Error()})
 	} else if err != nil {
 		return err
 	}
 	return stream.Send(exchange.VerifyNotice{Report: &report})
+}
+
+// sendProgress tells the caller how far the work under the returned context is: at once, at the end of each stage, and at intervals.
+// So the caller can tell a station that waits for others from one that has stopped.
+func sendProgress(ctx context.Context, stream *link.Stream) (_ context.Context, stop func()) {
+	var mu sync.Mutex
+	var latest op.Progress
+	send := func() { _ = stream.Send(exchange.VerifyNotice{Progress: &latest}) } // a cut stream ends ctx
+	ticking, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for ok := true; ok; ok = op.Sleep(ticking, exchange.NoticeInterval) == nil {
+			mu.Lock()
+			send()
+			mu.Unlock()
+		}
+	})
+	return op.WithProgress(ctx, func(p op.Progress) {
+		mu.Lock()
+		defer mu.Unlock()
+		if latest = p; p.Done == p.Total {
+			send()
+		}
+	}), func() { cancel(); wg.Wait() }
 }
 
 func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (audit.Report, error) {
