@@ -12,10 +12,14 @@
 //	2027-01-05  shore 2     Custodians fetch new segments after the vote, in place of being shipped them. Replays.
 //	2027-01-05  protocol 2  Stations answer for the directory: names, shared tags and the list of members.
 //	2027-01-05  socket 3    Pending records, revert, names, members and shared tags. Packed answers.
-//	2027-01-05  folder 2    Notes hold any bytes, and lists of any length.
-//	2027-01-05  protocol 3  A boat hands its commits over in as many calls as it takes.
-//	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers.
-//	2027-01-05  socket 4    A part of an answer is an error.
+//	2027-01-05  folder 2    Notes hold any bytes, and lists of any length. The journal has a mirror, the store a receipt, and packs a
+//	                        record for gaps. A boat keeps spare copies of commits. Imports have a writer of their own. New notes of
+//	                        what a station owes, of ballots for shared tags, and of the conflicts that were shown.
+//	2027-01-05  protocol 3  A boat hands its commits over in as many calls as it takes. Answers say whether a station has caught up.
+//	                        Notices carry the roster, steps of progress and loss. Protocol 1 is refused.
+//	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers. Heartbeats carry records,
+//	                        progress and who is passed over. Asking what a station keeps, and whether it stays. Plans by reference.
+//	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
 package version
 
 import (

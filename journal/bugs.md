@@ -1,0 +1,108 @@
+# The bugs
+
+One file for each: how it showed, its cause, the fix and what that cost, and the test. The README lists [those that are open](../README.md#known-issues).
+
+## A boat's disk
+- [Notes were written that could not be read back](latin1-message-bricks-folder.md)
+- [One bad sector in the journal stopped the peer, or renumbered its commits](damaged-journal-bricks-or-rewrites-commits.md)
+- [One flipped bit lost a pending commit, and stranded the others](one-bit-strands-all-pending-commits.md)
+- [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
+- [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
+- [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
+- [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
+- [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
+- [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
+- [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
+- [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
+
+## Handing over
+- [A boat with many commits could never hand them over](long-voyage-can-never-be-handed-over.md)
+- [After a full restore, boats were told for ever that their commits were safe](restored-stations-strand-boats.md)
+- [A commit on an older root stopped all reads at sea, and then all syncs](commit-on-older-root-blinds-the-boat.md)
+- [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
+- [A swap waited for the shore once for each carried writer, and locked out writes](swap-never-ends-with-many-carried-writers.md)
+- [An early boat of protocol 1 was let in, and misread records](early-protocol-1-boat-misreads-records.md)
+
+## Catching up
+- [A station answered before it had caught up](station-answers-before-catching-up.md)
+- [Old disks and retirements made a stale root fresh](admitted-false-fresh.md)
+- [A change of the witnesses made a stale root fresh](third-site-false-fresh.md)
+- [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
+- [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
+- [A shared tag could be given twice](shared-tag-moves.md)
+- [`members` gave a short list, and said nothing](members-short-without-a-word.md)
+
+## Retiring and collecting
+- [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
+- [The last two stations could both retire](last-two-stations-can-both-retire.md)
+- [A commit that can't settle kept a station from retiring](waiting-commit-blocks-retire.md)
+- [An empty disk let a tagged root be collected](empty-disk-vouches-that-no-tag-exists.md)
+- [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
+- ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
+- [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
+- [Returned roots were not replayed](returned-roots-are-not-replayed.md)
+- [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
+- [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)
+
+## Edits and undo
+- [Keeping both edits dropped one](combine-drops-edits.md)
+- [A rescue dropped concurrent values](rescue-drops-a-value.md)
+- [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
+- [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
+- [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
+- [Undoing lost licences](licences-are-lost.md)
+- [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
+- [An import brought back a field that a put had removed](removed-field-comes-back.md)
+- [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)
+- [The same upload was doubled](upload-ids-follow-working-folder.md)
+- [One merged record made a backup unimportable](export-cannot-be-imported-again.md)
+- [Equal values of a crowded record were listed as conflicts](equal-values-are-conflicts-in-a-crowded-record.md)
+- [Readers believed the tree of a commit's parent](history-and-revert-believe-a-false-parent.md)
+- [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
+
+## Files
+- [Shifted, split and cut rows were imported](csv-shifted-rows.md)
+- [Joins gave a haul its cruise's date, and a fish another's length](joins-give-wrong-values.md)
+- [Cells of a workbook were misread](xlsx-wrong-cells.md)
+- [A damaged archive was imported](damaged-archive-imports.md)
+- [A small Parquet file killed the peer](parquet-kills-the-peer.md)
+- [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
+- [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+
+## Answers
+- [A part of an answer exited 0](partial-answer-exits-0.md)
+- [One silent station made a boat believe that it was at sea](one-paused-station-gives-short-answers.md)
+- [A query with two filters failed at a root that the boat had merged](merged-root-cannot-be-queried.md)
+- [A peer's own tag hid a shared tag of the same name](own-tag-hides-shared-tag.md)
+- [`--taxon` depended on case and authorship](taxon-depends-on-case-and-authorship.md)
+- [`--wkt` left out records on some edges](wkt-edges-left-out.md)
+- [Years disagreed with filters](years-disagree-with-filters.md)
+
+## Waits and stalls
+- [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
+- [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
+- [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
+- [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
+- [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
+- [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
+- [Commands outlived their timeout](calls-outlive-their-timeout.md)
+- [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
+- [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
+- [An import waited for its own lock](import-replace-deadlock.md)
+- [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
+- [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
+
+## Hostile peers, and memory
+- [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
+- [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
+- [A used token admitted again](a-used-token-still-admits.md)
+- [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
+- [A reader's compressed leaves took gigabytes](huge-leaves-exhaust-memory.md)
+- [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
+- [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)
+- [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
+
+## Tests
+- [Five tests failed on a busy machine](tests-fail-on-a-busy-machine.md)
+- [`FuzzDecodeEdit` failed within a second](fuzz-decode-edit-fails.md)
+- [Seed 908497 failed by a fault of the simulator](simulator-seed-908497-stuck-call.md)
