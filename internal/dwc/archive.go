@@ -274,7 +274,7 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	link := cmp.Or(t.ID, t.CoreID, &metaField{})
 	var r row
-	return eachRow(split, width, t.HeaderLines > 0, sum, func(cells []string, at place) error {
+	return eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at place) error {
 		r = row{at: at, link: toUTF8(link.of(cells)), fields: r.fields[:0]}
 		for i, col := range cols {
 			if err := col.add(&r, t.Fields[i].of(cells), split.delimiter == ";", sum); err != nil {

@@ -25,6 +25,8 @@ type row struct {
 	fields object
 	size   int    // of the fields that its cells have made
 	idDate string // the nearest eventDate of its events, which goes into a made id even if the row keeps a date of its own
+	// misread has the fields that earlier builds read otherwise, as they did. Made ids go by those, so that none changes.
+	misread object
 }
 
 // A place is where a row came from.

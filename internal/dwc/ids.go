@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -53,6 +54,9 @@ func (d *identifier) unique(id string) string {
 // row has. Row numbers are never used: one inserted row would shift them all.
 func (d *identifier) make(r row, key string) (string, error) {
 	o := r.fields
+	if len(r.misread) > 0 {
+		o = slices.Concat(r.misread, o) // the first of a name counts
+	}
 	scope := cmp.Or(d.options.Dataset, d.metadata, o.text("datasetID"), o.text("datasetName"), d.fileName)
 	if scope == "" {
 		return "", op.BadInput("%v: no occurrenceID; name the data set with --dataset NAME to have ids made"+

@@ -186,11 +186,11 @@ func (c *pageChecker) checkColumn(ctx context.Context, file io.ReaderAt, limit i
 		if _, err := io.ReadFull(io.NewSectionReader(file, at-int64(len(body)), int64(len(body))), body); err != nil {
 			return need, err
 		}
-		repeats, growth, err := c.check(&h, body, column.Codec, l)
+		repeats, size, err := c.check(&h, body, column.Codec, l)
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return need, err
 		}
-		if size += growth; h.Type == format.DictionaryPage {
+		if h.Type == format.DictionaryPage {
 			dictionary += size
 			continue
 		}

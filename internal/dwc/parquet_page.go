@@ -35,6 +35,7 @@ const oldDictionary format.Encoding = 2
 // A pageChecker keeps its buffers from one page to the next.
 type pageChecker struct {
 	unpacked []byte
+	defined  []byte // levels
 	zstd     *zstd.Decoder
 }
 
@@ -45,10 +46,11 @@ type leaf struct {
 	repeats, optionally int   // its highest levels of repetition and definition
 }
 
-// check returns a page's levels of repetition, if it has any, and by how many bytes its values grow when they are decoded.
-func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.CompressionCodec, l leaf) (repeats []byte, growth int64, err error) {
+// check returns a page's levels of repetition, if it has any, and how many bytes it takes once it is decoded.
+func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.CompressionCodec, l leaf) (repeats []byte, size int64, err error) {
 	var levels [2][]byte
-	var values int
+	var values, nulls int
+	size = int64(max(h.CompressedPageSize, h.UncompressedPageSize))
 	var encoding format.Encoding
 	if h.DictionaryPageHeader.Valid && h.Type != format.DictionaryPage {
 		return nil, 0, errors.New("a page is of two kinds")
@@ -59,7 +61,7 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 			return nil, 0, fmt.Errorf("a dictionary is encoded as %v", e)
 		}
 		_, err = c.unpack(codec, body, h.UncompressedPageSize)
-		return nil, 0, err
+		return nil, max(size, int64(h.DictionaryPageHeader.V.NumValues)*l.width), err
 	case format.DataPage:
 		values, encoding = int(v1.NumValues), v1.Encoding
 		body, err = c.unpack(codec, body, h.UncompressedPageSize)
@@ -69,7 +71,7 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 			}
 		}
 	case format.DataPageV2:
-		values, encoding = int(v2.NumValues), v2.Encoding
+		values, nulls, encoding = int(v2.NumValues), int(v2.NumNulls), v2.Encoding
 		for i, n := range []int32{v2.RepetitionLevelsByteLength, v2.DefinitionLevelsByteLength} {
 			if n < 0 || int(n) > len(body) {
 				return nil, 0, errPageCut
@@ -93,10 +95,20 @@ func (c *pageChecker) check(h *format.PageHeader, body []byte, codec format.Comp
 		repeats, err = (&rle.Encoding{BitWidth: bits.Len(uint(l.repeats))}).DecodeLevels(nil, levels[0])
 		repeats = repeats[:min(len(repeats), max(values, 0))]
 	}
-	if err == nil {
-		growth, err = checkValues(body, encoding, l.kind, values)
+	if l.optionally > 0 && h.Type == format.DataPage && h.DataPageHeader.V.DefinitionLevelEncoding == format.RLE && err == nil {
+		c.defined, err = (&rle.Encoding{BitWidth: bits.Len(uint(l.optionally))}).DecodeLevels(c.defined, levels[1])
+		nulls = values - bytes.Count(c.defined, []byte{byte(l.optionally)})
 	}
-	return repeats, growth, err
+	if err != nil {
+		return nil, 0, err
+	}
+	// A null takes only its levels, and a value of a dictionary its index.
+	present := min(max(values-nulls, 0), values)
+	if encoding == oldDictionary || encoding == format.RLEDictionary {
+		l.width = 4
+	}
+	growth, err := checkValues(body, encoding, l.kind, present)
+	return repeats, growth + max(size, int64(present)*l.width+int64(values)*int64(min(l.repeats, 1)+min(l.optionally, 1))), err
 }
 
 // unpack returns a page's contents, which are valid until the next call.

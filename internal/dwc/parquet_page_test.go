@@ -118,3 +118,26 @@ func TestAnUnknownFieldOfAHeaderIsPassedOver(t *testing.T) {
 		t.Errorf("read %d of %d bytes, %v", n, len(header), err)
 	}
 }
+
+// A table of many columns that are mostly empty, with one page for each, is what DuckDB makes of a wide download.
+func TestEmptyCellsOfAPageTakeLittleRoom(t *testing.T) {
+	const rows = 10_000
+	for version := 1; version <= 2; version++ {
+		var out bytes.Buffer
+		type sparse struct {
+			Remark *string `parquet:"remark"`
+			Sex    string  `parquet:"sex,dict"`
+		}
+		must(t, parquet.Write(&out, make([]sparse, rows), parquet.DataPageVersion(version), parquet.PageBufferSize(1<<20)))
+		file, err := parquet.OpenFile(bytes.NewReader(out.Bytes()), int64(out.Len()))
+		must(t, err)
+		leaves, _, err := leavesOf(nil, file.Metadata().Schema, leaf{}, 0)
+		must(t, err)
+		for i, want := range []int64{rows, 4 * rows} { // a level for each row, or an index
+			need, err := new(pageChecker).checkColumn(t.Context(), file, file.Size(), &file.Metadata().RowGroups[0].Columns[i].MetaData, leaves[i])
+			if err != nil || need.open < want || need.open > want+100 {
+				t.Errorf("version %d, column %d is said to need %d bytes, and needs %d; %v", version, i, need.open, want, err)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package dwc
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 	"strings"
@@ -42,9 +43,12 @@ func (t textTable) each(sum *Summary, f func(row) error) error {
 	if err := t.check(t.file, cols); err != nil {
 		return err
 	}
-	numbered := hasRowNumbers(cols, headings)
+	numbered, first, later := hasRowNumbers(cols, headings), headings[0], slices.Clone(headings[1:])
 	var r row
-	return eachRow(split, len(cols), true, sum, func(cells []string, at place) error {
+	return eachRow(split, len(cols), true, cols, sum, func(cells []string, at place) error {
+		if len(later) > 0 && slices.Equal(cells[1:], later) && strings.TrimPrefix(cells[0], "\ufeff") == first {
+			return op.BadInput("%v: the headings come again, as when files are joined; remove this line", at)
+		}
 		r = row{at: at, fields: r.fields[:0]}
 		for i, cell := range cells {
 			if i > 0 || !numbered || !allDigits(cell) {
@@ -66,17 +70,20 @@ func hasRowNumbers(cols []column, headings []string) bool {
 func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 // eachRow calls f with every row that has something in it. It refuses rows that look shifted, split or cut.
-// If the width isn't exact, the first row may raise it.
-func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]string, place) error) error {
-	var extra surplus
+// If the width isn't exact, the first row may raise it. cols is nil unless they are in the order of the cells.
+func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary, f func([]string, place) error) error {
+	extra := surplus{cols: cols}
+	var short shortage
 	var opened place // the row before, if a cell of it opens a quote that its line doesn't close
 	for {
 		cells, at, err := split.next()
 		switch {
 		case err == io.EOF:
-			return extra.verdict()
+			return cmp.Or(extra.verdict(), short.verdict())
 		case err != nil:
 			return err
+		case !split.ended && strings.HasSuffix(cells[len(cells)-1], "\x00"):
+			return op.BadInput("%v: the file ends in zero bytes, as a copy does that was never finished; get another", at)
 		case !slices.ContainsFunc(cells, filled):
 			sum.noteAt(emptyRow, at, "", "")
 			continue
@@ -99,6 +106,7 @@ func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]stri
 		if !split.unclosed {
 			opened = place{}
 		}
+		short.add(len(cells), width, at)
 		if err := extra.add(cells, width, at, split.delimiter); err != nil {
 			return err
 		}
@@ -108,12 +116,49 @@ func eachRow(split *splitter, width int, exact bool, sum *Summary, f func([]stri
 	}
 }
 
+// A shortage judges rows with fewer cells than headings. Some programs leave out the empty cells at a row's end.
+// But where lines add up to exactly one row, a cell has a line break and no quotes.
+type shortage struct {
+	whole, split, ragged int   // how many rows were whole, were split, and were just short
+	lines, cells         int   // the short lines that may be the start of a row, and the cells that they would make
+	start, previous      place // the first of those, and the line before if it ended a row
+	first                place // of the first split row
+}
+
+func (s *shortage) add(cells, width int, at place) {
+	switch {
+	case cells >= width:
+		s.whole, s.ragged, s.lines, s.previous = s.whole+1, s.ragged+s.lines, 0, at
+		return
+	case cells == 1 && s.previous.n > 0: // the rest of its last cell
+		s.split, s.first, s.previous = s.split+1, cmp.Or(s.first, s.previous), at
+		return
+	case s.lines > 0 && s.cells+cells-1 <= width:
+		s.lines, s.cells = s.lines+1, s.cells+cells-1
+	default:
+		s.ragged, s.lines, s.cells, s.start = s.ragged+s.lines, 1, cells, at
+	}
+	if s.previous = (place{}); s.cells == width {
+		s.split, s.first, s.lines, s.previous = s.split+1, cmp.Or(s.first, s.start), 0, at
+	}
+}
+
+// verdict allows for lines that add up by chance, as they do where short rows are the habit.
+func (s *shortage) verdict() error {
+	if s.split <= s.ragged+s.lines || s.whole == 0 && s.split > 1 {
+		return nil
+	}
+	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells", s.first)
+}
+
 // A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably
 // shifted the rest. They are harmless only as a habit of the program that wrote the file, and then every row has them.
 type surplus struct {
 	rows, cells int   // how many rows there were, and how many extra cells each had
 	refusal     error // of the first long row
 	doubtful    bool  // the rows so far may all have shifted alike
+	unnumbered  bool  // some row starts with what is no row number. R's write.table gives those no heading
+	cols        []column
 }
 
 func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
@@ -132,22 +177,25 @@ func (s *surplus) add(cells []string, width int, at place, delimiter string) err
 		return s.refusal
 	}
 	// A row that has shifted by n had n empty cells at its end, and at least one other. One row alone shows no habit.
-	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && hasSplitNumber(cells))
+	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && s.hasSplitNumber(cells))
+	s.unnumbered = s.unnumbered || n != 1 || s.cols == nil || !isWhole(cells[0]) || len(cells[0]) > len("1000000")
 	return nil
 }
 
 func (s *surplus) verdict() error {
-	if s.doubtful {
+	if s.doubtful || !s.unnumbered {
 		return s.refusal
 	}
 	return nil
 }
 
+func isWhole(cell string) bool { return cell != "" && allDigits(cell) }
+
 // hasSplitNumber reports whether two cells could be the halves of a number with a decimal comma.
-func hasSplitNumber(cells []string) bool {
-	digits := func(cell string) bool { return cell != "" && allDigits(cell) }
+func (s *surplus) hasSplitNumber(cells []string) bool {
 	for i := 1; i < len(cells); i++ {
-		if digits(strings.TrimPrefix(cells[i-1], "-")) && digits(cells[i]) {
+		neverDecimal := i <= len(s.cols) && slices.Contains([]string{idField, "eventID", "year", "month", "day"}, s.cols[i-1].name)
+		if !neverDecimal && isWhole(strings.TrimPrefix(cells[i-1], "-")) && isWhole(cells[i]) {
 			return true
 		}
 	}

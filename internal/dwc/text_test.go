@@ -166,3 +166,25 @@ func TestAnUploadsIDsDoNotDependOnTheWorkingFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatWouldMakeUpARecordAreRefused(t *testing.T) {
+	const head, sound = "occurrenceID,remarks,decimalLatitude,locality\n", "a,,55.1,Bergen\n"
+	for text, want := range map[string]string{
+		head + sound + "b,net\ntorn,55.1,Bergen\n":      "line 3: this row seems to go on",
+		head + "b,net\nwas\ntorn,55.1,Bergen\n" + sound: "line 2: this row seems to go on",
+		head + "b,,55.1,North of\nBergen\n" + sound:     "line 2: this row seems to go on",
+		head + "1,a,x,55.1,\n2,b,y,56.1,\n":             "line 2: 5 cells under 4", // as R's write.table numbers them
+		head + sound + "\ufeff" + head + sound:          "line 3: the headings come again",
+		head + sound + "b,,55.1,Ber\x00\x00\x00\x00":    "line 3: the file ends in zero bytes",
+	} {
+		refused(t, "a.csv", text, Options{}, want)
+	}
+	for _, untidy := range []string{
+		head + "a,x\nb,x,55.1\nc,x\nd,x\ne,x,55.1,Bergen\n", // some programs leave out the empty cells at a row's end
+		"occurrenceID,year,month\na,2020,1,\nb,2020,2,\n",
+	} {
+		if got, _ := converted(t, writeFile(t, "a.csv", untidy), Options{}); len(got) != strings.Count(untidy, "\n")-1 {
+			t.Errorf("%q gave %q", untidy, got)
+		}
+	}
+}

@@ -41,13 +41,7 @@ type richText struct {
 	Pieces []string `xml:"r>t"`
 }
 
-func (t richText) String() string {
-	var b strings.Builder
-	for _, piece := range append([]string{t.Whole}, t.Pieces...) {
-		b.WriteString(unescapeCell(piece))
-	}
-	return b.String()
-}
+func (t richText) String() string { return t.Whole + strings.Join(t.Pieces, "") }
 
 var cellEscapes = regexp.MustCompile(`(_x[0-9A-Fa-f]{4}_)+`)
 
@@ -76,8 +70,9 @@ type sheetCell struct {
 }
 
 // uncomputed reports whether the cell is a formula whose result wasn't saved. Only text can be an empty result.
-func (c sheetCell) uncomputed() bool {
-	return c.Formula != nil && c.Value == "" && c.Type != "str" && c.Type != "inlineStr"
+// Programs that can't compute may save 0, and ask for the workbook to be computed when it is opened.
+func (b workbook) uncomputed(c sheetCell) bool {
+	return c.Formula != nil && (c.Value == "" || c.Value == "0" && b.toCompute) && c.Type != "str" && c.Type != "inlineStr"
 }
 
 // noResult stands for such a cell. No text of a cell is like it, as XML has only valid UTF-8.
@@ -92,9 +87,11 @@ const (
 	asDuration
 )
 
+// A sheetRow is a row, or else one of the ranges of merged cells that follow the rows.
 type sheetRow struct {
 	Number int64       `xml:"r,attr"`
 	Cells  []sheetCell `xml:"c"`
+	Merged string      `xml:"ref,attr"` // such as "B2:B7"
 }
 
 // A workbook is what the cells of a sheet refer to.
@@ -103,6 +100,8 @@ type workbook struct {
 	strings   []string
 	styles    []numberStyle
 	dayZero   time.Time
+	leap1900  bool // its days are counted as Excel does, with a 29 February 1900
+	toCompute bool
 }
 
 func (t workbookTable) each(sum *Summary, f func(row) error) error {
@@ -112,10 +111,15 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 	}
 	var cols []column
 	var numbered bool
+	var first, last int64 // of the rows that make records
+	var unheeded Summary
 	r := row{at: place{file: t.file, unit: "row"}}
-	err = eachElement(t, book.sheetFile, "row", func(raw sheetRow) error {
+	err = eachElement(t, book.sheetFile, []string{"row", "mergeCell"}, func(raw sheetRow) error {
+		if raw.Merged != "" {
+			return t.checkMerged(raw.Merged, cols, first, last)
+		}
 		r.at.n = cmp.Or(raw.Number, r.at.n+1)
-		cells, ok := book.cells(raw)
+		cells, misread, ok := book.cells(raw)
 		switch {
 		case !ok:
 			return op.BadInput("%v: a cell is damaged; try saving the sheet as CSV", r.at)
@@ -132,23 +136,49 @@ func (t workbookTable) each(sum *Summary, f func(row) error) error {
 		case len(cells) > len(cols) && slices.ContainsFunc(cells[len(cols):], filled):
 			return op.BadInput("%v: a cell is under no heading; the first row must name every column", r.at)
 		}
-		r = row{at: r.at, fields: r.fields[:0]}
+		r, first, last = row{at: r.at, fields: r.fields[:0]}, cmp.Or(first, r.at.n), r.at.n
+		once := row{at: r.at}
 		for i, cell := range cells[:min(len(cols), len(cells))] {
 			if cell == noResult && cols[i].name != "" {
 				return refuseFormula(r.at, clip(cols[i].name, 80))
 			}
-			if i > 0 || !numbered || !allDigits(cell) {
-				if err := cols[i].add(&r, cell, false, sum); err != nil {
-					return err
-				}
+			was := misread[i]
+			if i == 0 && numbered && allDigits(cell) {
+				cell, was = "", cell
+			}
+			if err := cmp.Or(cols[i].add(&r, cell, false, sum), cols[i].add(&once, was, false, &unheeded)); err != nil {
+				return err
 			}
 		}
+		r.misread = once.fields
 		return f(r)
 	})
 	if err == nil && cols == nil {
 		return op.BadInput("%s: the sheet is empty: its first row should name the columns", t.file)
 	}
 	return err
+}
+
+// checkMerged refuses a cell that stands beside several records. Only the first has its value,
+// which may be meant for each, as a date is, or for all together, as a count may be.
+func (t workbookTable) checkMerged(ref string, cols []column, first, last int64) error {
+	from, to, _ := strings.Cut(ref, ":")
+	column, top := parseRef(from)
+	if _, bottom := parseRef(to); top < first || top >= min(bottom, last) || column < 1 || column > len(cols) || cols[column-1].name == "" {
+		return nil
+	}
+	return op.BadInput("%v: the cells %s are merged; unmerge them and give each row its own value, or leave the column out with --map COLUMN=",
+		place{file: t.file, unit: "row", n: top}, clip(ref, 30))
+}
+
+// parseRef returns the column and row of a cell such as "B7", each counted from 1, or 0 if it is left out.
+func parseRef(ref string) (column int, row int64) {
+	letters := strings.TrimRight(ref, "0123456789")
+	for _, letter := range letters {
+		column = min(26*column+int(letter-'A')+1, maxColumns+1)
+	}
+	row, _ = strconv.ParseInt(ref[len(letters):], 10, 64)
+	return column, row
 }
 
 func refuseFormula(at place, what string) error {
@@ -160,6 +190,12 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 		Properties struct {
 			From1904 bool `xml:"date1904,attr"`
 		} `xml:"workbookPr"`
+		Program struct {
+			Name string `xml:"appName,attr"`
+		} `xml:"fileVersion"`
+		Calculation struct {
+			OnLoad bool `xml:"fullCalcOnLoad,attr"`
+		} `xml:"calcPr"`
 		Sheets []struct {
 			Name string `xml:"name,attr"`
 			Link string `xml:"id,attr"`
@@ -175,6 +211,8 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 	if err := cmp.Or(readXML(t.files, workbookFile, &index), readXML(t.files, "xl/_rels/workbook.xml.rels", &links)); err != nil {
 		return book, op.BadInput("%s is not a workbook that can be read (%w); try saving the sheet as CSV", t.file, err)
 	}
+	// LibreOffice and GDAL call themselves Calc, and keep to the calendar.
+	book.leap1900, book.toCompute = index.Program.Name != "Calc", index.Calculation.OnLoad
 	if index.Properties.From1904 {
 		book.dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
 	}
@@ -197,7 +235,7 @@ func (t workbookTable) open(sum *Summary) (workbook, error) {
 		return book, err
 	}
 	size := 0
-	err = eachElement(t, "xl/sharedStrings.xml", "si", func(text richText) error {
+	err = eachElement(t, "xl/sharedStrings.xml", []string{"si"}, func(text richText) error {
 		book.strings = append(book.strings, text.String())
 		if size += len(text.String()) + 16; size > maxStrings {
 			return op.BadInput("%s has more than 256 MiB of text; save the sheet as CSV", t.file)
@@ -249,8 +287,8 @@ func (t workbookTable) numberStyles() ([]numberStyle, error) {
 	return all, nil
 }
 
-// eachElement streams the elements with a name out of one of the workbook's files.
-func eachElement[T any](t workbookTable, file, name string, f func(T) error) error {
+// eachElement streams the elements with some names out of one of the workbook's files.
+func eachElement[T any](t workbookTable, file string, names []string, f func(T) error) error {
 	in, err := t.files.Open(file)
 	if err != nil {
 		return op.BadInput("%s: %w", t.file, err)
@@ -260,7 +298,7 @@ func eachElement[T any](t workbookTable, file, name string, f func(T) error) err
 	for d, depth := xml.NewDecoder(limited), 0; ; {
 		limited.N = maxCell // a longer element ends as bad XML
 		token, err := d.Token()
-		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
+		if start, ok := token.(xml.StartElement); ok && slices.Contains(names, start.Name.Local) {
 			var element T
 			if err = d.DecodeElement(&element, &start); err == nil {
 				if err := f(element); err != nil {
@@ -282,60 +320,82 @@ func eachElement[T any](t workbookTable, file, name string, f func(T) error) err
 	}
 }
 
-// cells returns a row as the text that a CSV file should have had.
-func (b workbook) cells(r sheetRow) (cells []string, ok bool) {
+// cells returns a row as the text that a CSV file should have had, and by index what earlier builds read instead.
+func (b workbook) cells(r sheetRow) (cells []string, misread map[int]string, ok bool) {
 	for _, c := range r.Cells {
-		column := 0
-		for _, letter := range strings.TrimRight(c.Ref, "0123456789") {
-			column = min(26*column+int(letter-'A')+1, maxColumns+1)
-		}
+		column, _ := parseRef(c.Ref)
 		if column = cmp.Or(column, len(cells)+1); column <= len(cells) || column > maxColumns {
-			return nil, false
+			return nil, nil, false
 		}
-		text, style := c.Value, asNumber
+		text, was, style := c.Value, "", asNumber
 		if c.Style >= 0 && c.Style < len(b.styles) {
 			style = b.styles[c.Style]
 		}
 		switch n, err := strconv.ParseFloat(c.Value, 64); {
-		case c.uncomputed():
+		case b.uncomputed(c):
 			text = noResult
 		case c.Type == "str":
-			text = unescapeCell(text)
+			text, was = unescapeCell(text), text
 		case c.Type == "inlineStr":
-			text = c.Inline.String()
+			was = c.Inline.String()
+			text = unescapeCell(was)
+		case text == "" && c.Type == "b":
+			was = "false"
 		case text == "":
 		case c.Type == "s" && !(err == nil && n >= 0 && n < float64(len(b.strings))):
-			return nil, false
+			return nil, nil, false
 		case c.Type == "s":
-			text = b.strings[int(n)]
+			was = b.strings[int(n)]
+			text = unescapeCell(was)
 		case c.Type == "b":
 			text = strconv.FormatBool(n != 0 || text == "true")
 		case err != nil || c.Type != "" && c.Type != "n":
 		case style == asDuration && math.Abs(n) < 3e6:
-			text = duration(n)
-		case style == asDate && n >= 0 && n < 3e6:
-			text = b.date(n)
-		case !allDigits(text): // Excel keeps 15 digits, and writes 55.1 as 55.100000000000001
-			n, _ = strconv.ParseFloat(strconv.FormatFloat(n, 'g', 15, 64), 64)
-			text = strconv.FormatFloat(n, 'f', -1, 64)
+			text, was = duration(n), b.misreadDays(n)
+		case style == asDate && (n >= 0 && n < 3e6 || n <= -1 && n > -6e5):
+			text, was = b.date(n), b.misreadDays(n)
+		case !allDigits(text):
+			text = rounded(n)
+		}
+		if was != "" && was != text {
+			if misread == nil {
+				misread = map[int]string{}
+			}
+			misread[column-1] = was
 		}
 		cells = append(append(cells, make([]string, column-1-len(cells))...), text)
 	}
-	return cells, true
+	return cells, misread, true
+}
+
+// rounded spells a number with the 15 digits that Excel keeps. It writes 55.1 as 55.100000000000001.
+func rounded(n float64) string {
+	n, _ = strconv.ParseFloat(strconv.FormatFloat(n, 'g', 15, 64), 64)
+	return strconv.FormatFloat(n, 'f', -1, 64)
+}
+
+// misreadDays spells a date or a duration as earlier builds did.
+func (b workbook) misreadDays(days float64) string {
+	if days < 0 {
+		return rounded(days)
+	}
+	b.leap1900 = false
+	return b.date(days)
 }
 
 // date spells a number of days in ISO 8601.
 func (b workbook) date(days float64) string {
 	at := time.Unix(b.dayZero.Unix()+int64(math.Round(days*86400)), 0).UTC()
 	day := at.Format(time.DateOnly)
-	// The format counts a 29 February 1900, which never was. It stays, for the summary to report.
-	if day == "1900-02-28" {
-		day = "1900-02-29"
-	} else if day < "1900-02-28" {
+	switch {
+	case !b.leap1900 || days < 0: // Excel has no days before 1900
+	case day == "1900-02-28":
+		day = "1900-02-29" // which never was. It stays, for the summary to report
+	case day < "1900-02-28":
 		day = at.AddDate(0, 0, 1).Format(time.DateOnly)
 	}
 	switch {
-	case days < 1:
+	case days >= 0 && days < 1:
 		return at.Format(time.TimeOnly)
 	case days == math.Trunc(days):
 		return day

@@ -1,6 +1,10 @@
 package dwc
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
 
 func TestCellsOfAWorkbookAreReadAsTheyAreShown(t *testing.T) {
 	book := func(cell string) string {
@@ -28,4 +32,48 @@ func TestCellsOfAWorkbookAreReadAsTheyAreShown(t *testing.T) {
 		wantRecords(t, got, `{"occurrenceID":"a"`+want+`}`)
 	}
 	refused(t, "a.xlsx", book(`<c><f>2+3</f><v/></c>`), Options{}, "row 2: x is a formula")
+}
+
+// bookOfCod has a record without an id, whose eventDate is the given cell. Style 1 is that of a date.
+func bookOfCod(t *testing.T, properties, name, cell, after string) string {
+	return zipped(t, map[string]string{
+		workbookFile:                 `<workbook>` + properties + `<sheets><sheet name="a" id="a"/></sheets></workbook>`,
+		"xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Target="a.xml"/></Relationships>`,
+		"xl/styles.xml":              `<styleSheet><cellXfs><xf/><xf numFmtId="14"/></cellXfs></styleSheet>`,
+		"xl/sharedStrings.xml":       `<sst><si><t>` + name + `</t></si></sst>`,
+		"xl/a.xml": `<worksheet><sheetData><row><c t="str"><v>scientificName</v></c><c t="str"><v>eventDate</v></c></row>
+			<row><c t="s"><v>0</v></c>` + cell + `</row><row><c t="str"><v>Ling</v></c></row></sheetData>` + after + `</worksheet>`,
+	})
+}
+
+func TestOldDatesAreReadAsTheirProgramMeantAndKeepTheirIDs(t *testing.T) {
+	const calc = `<fileVersion appName="Calc"/>`
+	for _, c := range []struct{ properties, name, days, want, onceName, onceDate string }{
+		{calc, "Cod", "16", "1900-01-15", "Cod", "1900-01-15"},
+		{calc, "Cod", "60", "1900-02-28", "Cod", "1900-02-28"},
+		{"", "Cod", "15", "1900-01-15", "Cod", "1900-01-14"},
+		{calc, "Cod", "-9870", "1872-12-21", "Cod", "-9870"},
+		{"", "Cod", "-9869.5", "1872-12-21T12:00:00", "Cod", "-9869.5"},
+		{"", "Cod_x000D_", "43831", "2020-01-01", "Cod_x000D_", "2020-01-01"},
+	} {
+		o := Options{Dataset: "d"}
+		got, _ := converted(t, writeFile(t, "a.xlsx", bookOfCod(t, c.properties, c.name, `<c s="1"><v>`+c.days+`</v></c>`, "")), o)
+		once, _ := converted(t, writeFile(t, "a.csv", "scientificName,eventDate\n"+c.onceName+","+c.onceDate+"\n"), o)
+		wantRecords(t, got[:1], `{"occurrenceID":`+gjson.Get(once[0], idField).Raw+`,"scientificName":"Cod","eventDate":"`+c.want+`"}`)
+	}
+}
+
+func TestCellsWhoseValueAWorkbookDoesNotGiveAreRefused(t *testing.T) {
+	const recalculate, sum = `<calcPr fullCalcOnLoad="1"/>`, `<c><f>2000+20</f><v>0</v></c>`
+	refused(t, "a.xlsx", bookOfCod(t, recalculate, "Cod", sum, ""), Options{}, "row 2: eventDate is a formula")
+	converted(t, writeFile(t, "a.xlsx", bookOfCod(t, "", "Cod", sum, "")), Options{})
+
+	merged := func(ref string) string {
+		return bookOfCod(t, "", "Cod", `<c><v>2020</v></c>`, `<mergeCells><mergeCell ref="`+ref+`"/></mergeCells>`)
+	}
+	refused(t, "a.xlsx", merged("B2:B3"), Options{}, "row 2: the cells B2:B3 are merged")
+	converted(t, writeFile(t, "a.xlsx", merged("B2:B3")), Options{Map: map[string]string{"eventDate": ""}})
+	for _, harmless := range []string{"A3:B3", "C2:C3", "B3:B9"} {
+		converted(t, writeFile(t, "a.xlsx", merged(harmless)), Options{})
+	}
 }
