@@ -456,3 +456,23 @@ func TestASegmentThatIsDamagedAfterItsRootGotATimeIsMendedAndKept(t *testing.T) 
 		t.Error("part of the root had to be made again")
 	}
 }
+
+func TestAHistoryThatEndsAtCollectedRootsIsAPart(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 10)
+	f.load(1)
+	station := f.stations[0]
+	old := station.rewrite(1, 1)
+	station.rewrite(1, 2)
+	edits := make([]string, 250_000) // more than a history searches
+	for i := range edits {
+		edits[i] = fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"x%d"}}`, i)
+	}
+	station.commit(edits...)
+	station.sync()
+	f.reopen(Options{Retention: brief})
+	f.awaitCollected(old)
+	if h, err := f.stations[0].History(patient, idOf(0), ""); !errors.Is(err, ErrPartial) || !h.Truncated || len(h.Changes) == 0 {
+		t.Errorf("%d of 3 edits came with %v; truncated: %v", len(h.Changes), err, h.Truncated)
+	}
+}

@@ -255,7 +255,11 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 		}
 	}
 	err = unseen(p.explainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
-	return History{Changes: changes, Truncated: !whole && !atlas.IsOffline(ctx)}, err
+	truncated := !whole && !atlas.IsOffline(ctx)
+	if truncated && err == nil {
+		err = partial("Older edits may be left out: the roots that lead to them were collected.")
+	}
+	return History{Changes: changes, Truncated: truncated}, err
 }
 
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.

@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,4 +46,32 @@ func TestAReadThatHasSpentItsTimeoutDoesNotWaitLongToSayWhy(t *testing.T) {
 	if err := boat.explain(patient, ErrUnreachable, history.Settled(root)); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("it waited for the late answer: %v", err)
 	}
+}
+
+func TestAStationsUpkeepEndsByTheTimeoutWhileTheWitnessesAreSilent(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	// An answer after 4 s is in time for a station's own patience.
+	var late atomic.Bool
+	asker := f.stations[0]
+	asker.gate = nil // so that it asks nothing by itself
+	asker.reopen(Options{})
+	for _, s := range f.stations[1:] {
+		s.node.Handle(link.Method{Name: "stock"}, func(ctx context.Context, stream *link.Stream) error {
+			err := op.Sleep(ctx, 4*time.Second)
+			if err == nil && stream.Peer().ID == asker.self.ID() {
+				late.Store(true)
+			}
+			return err
+		})
+	}
+	for range 3 { // a busy machine may stand still for that long, but not every time
+		late.Store(false)
+		if _, err := asker.Collect(hasty); errors.Is(err, ErrUnreachable) && !late.Load() {
+			return
+		}
+	}
+	t.Error("the collection waited for the late answers")
 }

@@ -229,7 +229,7 @@ type Change struct {
 type History struct {
 	Changes []Change `json:"changes"`
 	// Truncated says that older edits may be left out: the roots that lead to them
-	// are collected, and the atlas has too many edits to search them all.
+	// are collected, and the atlas has too many edits to search them all. It comes with ErrPartial.
 	Truncated bool `json:"truncated"`
 }
 

@@ -30,9 +30,6 @@ says so on stderr, and as "truncated" with --json, and exits 3.
 			if err = a.orPart(err); err != nil {
 				return err
 			}
-			if h.Truncated {
-				a.unseen = "Older edits may be left out: the roots that lead to them were collected."
-			}
 			return a.report(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}), func(w io.Writer) {
 				for _, c := range h.Changes {
 					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)

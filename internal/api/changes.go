@@ -76,9 +76,6 @@ func (s *server) history(out *reply, r *http.Request) error {
 		return err
 	}
 	h, err := s.db.History(r.Context(), id, root)
-	if err == nil && h.Truncated {
-		err = part("Older edits may be left out: the roots that lead to them were collected.")
-	}
 	return out.perhapsPartial(r, map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
 }
 

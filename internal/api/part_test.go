@@ -25,7 +25,7 @@ func (shortDB) Members(context.Context) ([]tidewater.MemberInfo, error) { return
 
 func (shortDB) History(_ context.Context, id, _ string) (tidewater.History, error) {
 	if id == "old" {
-		return tidewater.History{Truncated: true}, nil
+		return tidewater.History{Truncated: true}, notAll
 	}
 	return tidewater.History{}, notAll
 }

@@ -48,10 +48,16 @@ var (
 	speciesAuthor = regexp.MustCompile(`^(\p{Lu}\S*\p{Ll}|\S+[,.]|\S+ \d{4})`)
 )
 
-// wellKnownAuthors named much of the sea's life, and are often cited without a year. Names that honour them have other endings.
+// wellKnownAuthors named much of the sea's life, and are often cited without a year. Nearly all names that honour them have other endings.
 var wellKnownAuthors = strings.Fields(`linnaeus linné linne lamarck cuvier valenciennes lacepède lacepede bleeker günther gunther
 	gmelin pallas fabricius müller muller montagu pennant risso rafinesque walbaum bloch forsskål forsskal leach sars krøyer kroyer
 	verrill dall sowerby reeve gray agassiz ehrenberg haeckel dana darwin lütken lutken malmgren mcintosh stimpson rathbun agardh kützing kutzing`)
+
+// isWellKnownAuthor allows for Galeocerdo cuvier and Electrona risso, whose epithets have no ending.
+func isWellKnownAuthor(word string, afterGenus bool) bool {
+	word = strings.ToLower(word)
+	return slices.Contains(wellKnownAuthors, word) && !(afterGenus && (word == "cuvier" || word == "risso"))
+}
 
 func parseTaxon(name string) (taxon, error) {
 	words := nameWords(name)
@@ -63,7 +69,7 @@ func parseTaxon(name string) (taxon, error) {
 		rest := strings.Join(words[i:min(i+lookAhead, len(words))], " ")
 		switch {
 		case placeholder.MatchString(rest):
-		case authorship.MatchString(rest), namedAuthor.MatchString(rest), slices.Contains(wellKnownAuthors, strings.ToLower(words[i])),
+		case authorship.MatchString(rest), namedAuthor.MatchString(rest), isWellKnownAuthor(words[i], i == 1),
 			i > 1 && speciesAuthor.MatchString(rest),
 			beforeYear.MatchString(rest) && (isCapitalised(words[i]) || !isCapitalised(words[0])): // but "Gadus morhua 1758" shows by its case
 			return words[:i], nil

@@ -36,3 +36,12 @@ func TestADoubtfulTaxonIsExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpithetThatIsAnAuthorsNameStays(t *testing.T) {
+	for name, want := range map[string]string{
+		"Galeocerdo cuvier": "galeocerdo cuvier", "Electrona risso (Cocco, 1829)": "electrona risso",
+		"Sebastes Cuvier, 1829": "sebastes", "Sebastes mentella Cuvier": "sebastes mentella",
+	} {
+		wantTaxonInAnyCase(t, name, want)
+	}
+}

@@ -120,6 +120,13 @@ test('a season', { skip }, async t => {
     await press(page, 'Reset');
     await press(page, 'Import');
     const rows = Array.from({ length: 12 }, (_, i) => `Abra nova,55°${i}'N,3,2024-06-01,${i - 1}\n`).join('');
+    await page.locator('[type=file]').setInputFiles({ name: 'occurrence.csv', mimeType: 'text/csv', buffer: Buffer.from('id,scientificName\n1,Abra nova\n') });
+    await shows(page, '#preview', 'name the data set with “Name for the ids that are made”');
+    await page.getByLabel('Name for the ids that are made').fill('skua');
+    await page.keyboard.press('Tab');
+    await shows(page, '#preview tr', 'skua:1');
+    await page.locator('#importer .close').click();
+    await press(page, 'Import');
     await page.locator('[type=file]').setInputFiles({ name: 'haul.csv', mimeType: 'text/csv', buffer: Buffer.from(`species,lat,lon,date,count\n${rows}`) });
     await press(page, 'Use these columns');
     await shows(page, '#preview tr', /Abra nova.*55.016667/);

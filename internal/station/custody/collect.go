@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -74,8 +75,8 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 		return stats, err
 	}
 	defer cu.collector.running.Unlock()
-	patience := max(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
-	ctx = op.WithTimeout(ctx, peers.FetchTimeout(cu.x))
+	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
+	ctx = op.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
 	inv, err := cu.takeInventory(ctx, slices.Compact(everyone))
 	if err != nil {

@@ -244,7 +244,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records boo
 	if records && cu.keepsTokens(cu.self) {
 		req.Tokens = cu.sumTokens()
 	}
-	callCtx, timeout := op.Wait(op.WithTimeout(ctx, inventoryTimeout+cu.x.Slack()))
+	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
 	defer timeout.End()
 	stream, err := cu.x.Node.Open(callCtx, link.Target{ID: id}, inventoryMethod)
 	if err != nil {
