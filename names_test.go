@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -146,4 +148,21 @@ func TestRevertSaysWhenWhatCameBeforeWasCollected(t *testing.T) {
 	if _, err := station.Revert(patient, RevertOptions{Root: slip}); err == nil || !strings.Contains(err.Error(), "was collected after the retention period, so nothing was undone") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestKnownBugAMemberThatJoinedInACutOffHarbourIsNotListedElsewhere(t *testing.T) {
+	knownbug.Expect(t, "lists 3 of 4 members", func(t *testing.T) {
+		f := newFleet(t, 3, 5)
+		founder, harbour := f.stations[0], f.stations[2]
+		token := must(founder.Invite(patient, "boat"))
+		founder.reopen(Options{}, func() {
+			f.stations[1].reopen(Options{}, func() {
+				boat := must(Join(patient, t.TempDir(), token, harbour.addr(), Options{}))
+				check(t, errors.Join(boat.Close(), harbour.Close()))
+			})
+		})
+		if members, err := founder.Members(patient); err == nil && len(members) != 4 {
+			t.Errorf("a station lists %d of 4 members, as if they were all", len(members))
+		}
+	})
 }

@@ -290,6 +290,24 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }
 
+// noteKeptCredits does for a new head what Keep does. It reads only what is aboard, and fetches only credits that are new.
+func (p *Peer) noteKeptCredits(ctx context.Context) {
+	kept, _ := p.db.Kept()
+	if len(kept) == 0 || p.isStation() {
+		return
+	}
+	head, release, err := p.db.ResolveToRead(ctx, "")
+	defer release()
+	if err != nil {
+		return
+	}
+	tally := credit.Tally{}
+	for _, k := range kept {
+		_, _ = p.db.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
+	}
+	_, _ = p.credits(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), tally)
+}
+
 // Release implements DB.
 func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
 	return p.db.Release(ctx, (*index.Filter)(f))

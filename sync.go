@@ -113,12 +113,15 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		finish := p.refreshDirectory(ctx, automatic)
+		finish, before := p.refreshDirectory(ctx, automatic), p.db.Head().Bases
 		if result, err = p.portCall(ctx, caller, peer.ID); err == nil && result.Settled {
 			result, err = p.finishImports(ctx, caller, peer.ID, result)
 		}
 		if err == nil {
 			finish()
+			if !slices.Equal(before, p.db.Head().Bases) {
+				p.noteKeptCredits(ctx)
+			}
 			if automatic {
 				p.renewClaim(ctx, automaticRenewal)
 			} else {

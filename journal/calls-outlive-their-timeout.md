@@ -18,3 +18,8 @@ gets 0.8 s in all. Time that is lost in measuring comes off the timeout.
 exited 3 where the station was about to report damage. `TestVerifyAshoreFailsOverAndChecksCopies` failed so once. Now a station repeats its progress four times a second, and after the timeout
 the caller waits only while those notices come. The station's waits are under the same timeout. `TestAStationThatChecksARootShowsThatItIsStillThere` shows it.
 A station of protocol 2 doesn't repeat itself, so its report of what it couldn't read may come too late.
+
+## Attempts to break it
+About thirty commands were timed on a station whose four fellows were paused, and on boats, serving and not, with all five paused. All ended within 1.5 s of their timeout but the station's `gc` and `repair`,
+which gave each witness 5 s whatever the timeout. They now give no more than the timeout. Test: `TestAStationsUpkeepEndsByTheTimeoutWhileTheWitnessesAreSilent`.
+The cost is that with a short `--timeout` they go without a slow station's report, or exit 3.

@@ -14,3 +14,11 @@ unclosed quote, or if the file ends in it. A cut inside the very last cell of a 
 **Test.** `TestShiftedSplitAndCutRowsAreRefused` in `internal/dwc`.
 
 **Cost.** Some untidy files that imported before are now refused, with their line.
+
+## Attempts to break it
+Files from R, pandas and GDAL, and damaged ones, were imported by `d609c87` and by this build. The real files import as before. Four kinds still made up records, and are now refused:
+a line break in a cell without quotes; R's `write.table` with row numbers and an empty last column, which shifted every row; a second line of headings; and a tail of zero bytes.
+One sound kind was refused, and is taken again: rows that all end in a comma, whose year and month passed for a split number.
+
+**Test.** `TestRowsThatWouldMakeUpARecordAreRefused`. **Cost.** A file whose rows all start with a small number and end in one cell too many is refused, even if that number is its id.
+A split row still can't be told in a file that has as many rows that are merely short.

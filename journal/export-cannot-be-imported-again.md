@@ -16,3 +16,6 @@ can have made it.
 and `commit` keep their limits.
 
 `revert` undoes such an import as a whole (`TestAnImportWithAMergedRecordIsRevertedAsAWhole`).
+
+## Attempts to break it
+A boat imported a record of 1.8 MB. Another committed its `pending --edits`, and had the whole record, without conflicts, before and after a sync.

@@ -19,3 +19,8 @@ Damaging the library's own sample files at random then found four ways past the 
 (`TestAnUnknownFieldOfAHeaderIsPassedOver`), lengths whose sum overflows, an offset of the data that
 lies within a page, and a codec that differs between row groups (`TestLengthsThatOverflowAreRefused`, `TestAFooterCannotLeadPastTheCheckOfPages`).
 Damage to values in a page without a checksum can't be seen.
+
+## Attempts to break it
+Files from DuckDB and the Rust Arrow library, with both versions of page, and the Go library's own samples give what they gave at `d609c87`. But a DuckDB file of 420 mostly empty
+columns, which takes 160 MB to read, was refused as needing over 384 MiB: each empty cell was counted as 8 bytes. Now a null counts only its levels, and a value of a dictionary
+its index. Runs of values are bounded by the cells that aren't null. Test: `TestEmptyCellsOfAPageTakeLittleRoom`. Files from pyarrow were not tried.

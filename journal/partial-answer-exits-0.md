@@ -10,9 +10,19 @@ for conflicts, as when there are none, and `resolve --combine` said that a recor
 
 **Fix.** A command now has to take a part on purpose (`orPart`), and then exits 3 after printing it. HTTP gives 503 unless the request has `partial=true`, as the page's do.
 The page says "Conflicts unknown" or "At least 2 conflicts", and asks again when the link comes or goes. The conflicts of one record that is aboard are a whole answer, and exit 0.
-In port, credits are waited for as long as any other data, and no longer for only 3 s. An export at sea has all its records, so it still exits 0, and says so if a credit may be missing.
+In port, credits are waited for as long as any other data, and no longer for only 3 s.
 
 **Tests.** `part.txtar` and `season.txtar` in `cmd/tidewater`; `TestAPartOfAnAnswerIs503UnlessItIsAskedFor` in `internal/api`; and, in a browser,
 "conflicts that are not aboard are unknown" in `web/test/season.test.js`. The checker wants exit 3 of a truncated history, and judges its list as before.
 
 **Cost.** Scripts that read these answers at sea must accept exit 3, or add `partial=true`.
+
+## Attempts to break it
+Two parts still passed for the whole.
+
+- A truncated history came without an error in the Go API. It now comes with `ErrPartial` (`TestAHistoryThatEndsAtCollectedRootsIsAPart`).
+- `export` exited 0 without some licences, which happened at sea after any sync that brought new records. A sync that moves the head now brings the credits of what is kept
+  (`TestASyncBringsTheCreditsOfWhatIsKept`), and an export that may still lack one writes its file and exits 3 (`credits.txtar`). That costs such a sync a local read of the kept areas, and
+  two round trips if they have new commits. `query`, on every path, promises only records; its result and its files say if their credits are incomplete.
+
+In Chromium, with the station paused, the page showed its conflicts, changes and members as parts.

@@ -13,3 +13,7 @@ yet be made, and exits 1, as it does when the peer dies: exit 3 of a write means
 **Tests.** `TestACommandEndsWhileItsPeerIsStopped` and `TestAPeerThatIsWorkingSendsSignsOfLife`, in `internal/control`.
 
 **Cost.** One more local round trip for each command. Socket 4 has the call `ping` and an empty frame.
+
+## Attempts to break it
+With `--timeout 200ms`, uploads that paused for 4 s and a reader that did were not cut off. Nor, with `--timeout 1s`, were an import of 200,000 records and twelve scans at once,
+on a peer that shared one core with six busy loops.

@@ -15,3 +15,7 @@ genus. The command line says on stderr how it read such a name; the API and the 
 `TestKnownBugALittleKnownAuthorWithoutAYearIsTakenForAName` shows what is open.
 
 **Cost.** `gadus morhua 1758`, in lower case and with a year but no author, now means the genus, as it did in capitals.
+
+## Attempts to break it
+The list of authors made *Galeocerdo cuvier* and *Electrona risso* match their whole genera. After a genus those two words are now epithets, so `Sebastes Cuvier` needs its year.
+Test: `TestAnEpithetThatIsAnAuthorsNameStays`. The list has not been held against a register of names.

@@ -12,3 +12,7 @@ Leaving the folder out would have doubled each such data set once more, and let 
 **Test.** `TestAnUploadsIDsDoNotDependOnTheWorkingFolder` in `internal/dwc`.
 
 **Cost.** Such an upload needs a name.
+
+## Attempts to break it
+In Chromium, at sea, `occurrence.csv` and `data.csv` with ids were taken. Without ids they were refused with advice to give `--dataset`, while the field for that was folded away under another name.
+The page now names the field and opens it (`web/test/season.test.js`).

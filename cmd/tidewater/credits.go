@@ -29,10 +29,8 @@ missing, as can happen at sea, credits says so and exits 3.
 			r, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.QueryResult, error) {
 				return db.Query(ctx, q, io.Discard)
 			})
-			if err == nil && r.Credits.Incomplete {
-				a.unseen = "Some commits are out of reach, so a data set may be missing."
-			}
 			if err == nil {
+				a.partUnlessCredited(r.Credits)
 				err = a.report(r.Credits, func(w io.Writer) {
 					for _, line := range r.Credits.Lines() {
 						fmt.Fprintln(w, line)
@@ -48,6 +46,13 @@ missing, as can happen at sea, credits says so and exits 3.
 	addFilterFlags(cmd, &q.Filter)
 	addRootFlag(cmd, &q.Root)
 	return cmd
+}
+
+// partUnlessCredited has a command that promises the credits end with exitUnreachable if it may lack some.
+func (a *app) partUnlessCredited(c *tidewater.Credits) {
+	if c.Incomplete {
+		a.unseen = "Some commits are out of reach, so a data set's credit may be missing."
+	}
 }
 
 func (a *app) noteCredits(c *tidewater.Credits) {

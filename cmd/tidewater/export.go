@@ -24,7 +24,8 @@ func (a *app) exportCommand() *cobra.Command {
 for: .csv, .geojson, .parquet (GeoParquet), .zip (a Darwin Core Archive) or
 .ndjson. All but the last name the root inside the file, so that it can be cited,
 and the licences and citations of the records' data sets; for NDJSON those go to
-FILE.credits.txt. FILE appears only when it is whole; - is stdout.
+FILE.credits.txt. FILE appears only when it is whole; - is stdout. If a credit
+is out of reach, FILE has all the records and says so, and export exits 3.
 
 ` + filterHelp,
 		Example: `  tidewater export cod.parquet --species "Gadus morhua" --from 2020
@@ -58,6 +59,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 		}
 		a.explainNothing(q.Filter, result.Records)
 		a.noteCredits(result.Credits)
+		a.partUnlessCredited(result.Credits)
 		return a.describeAnswer(result, false)
 	}
 	answer, err := a.answer(q, format)
@@ -76,6 +78,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
 	a.noteCredits(answer.Credits)
+	a.partUnlessCredited(answer.Credits)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
