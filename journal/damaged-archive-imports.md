@@ -16,3 +16,7 @@ such a file, and double its records.
 in `internal/dwc`.
 
 **Cost.** An archive with a malformed `eml.xml` needs two flags.
+
+## Attempts to break it
+A real archive was packed again in eight ways (Zip64, streamed, in a folder, by Info-ZIP, with metadata in UTF-16, and so on), and each imported as at `d609c87`.
+Of 24 copies with one flipped bit, 21 were refused, and 3 imported, all with the same records and credits.

@@ -6,7 +6,7 @@ Reproduction: `fuzz-decode-edit-fails`.
 
 **Cause.** The test was wrong. It wanted every edit back from its JSON, but an import prints as a put on purpose.
 
-**Fix.** An import must still survive its binary form, and is excused only from the JSON. That input is now a seed. 300,000 inputs pass.
+**Fix.** An import must still survive its binary form, and must come back from its JSON as a put of the same fields. That input is now a seed. 300,000 inputs pass.
 Give `-fuzztime` a count, such as `300000x`: at the end of a duration, Go's fuzzer can fail by itself with `context deadline exceeded`.
 
 **Test.** `FuzzDecodeEdit`. **Cost.** None.

@@ -14,3 +14,6 @@ occurrence.
 **Test.** `TestAHaulKeepsItsOwnDate` and `TestOccurrencesWithOneIDGetTheirOwnMeasurements` in `internal/dwc`.
 
 **Cost.** With measurements or other extensions, the table of occurrences is read twice, and a stream of them is spooled first.
+
+## Attempts to break it
+Hauls and occurrences with their own year, month or day, under a cruise across New Year, a time with a zone and an overnight interval, got dates that agree with their own parts, and the ids of `d609c87`.

@@ -51,7 +51,7 @@ missing, as can happen at sea, credits says so and exits 3.
 // partUnlessCredited has a command that promises the credits end with exitUnreachable if it may lack some.
 func (a *app) partUnlessCredited(c *tidewater.Credits) {
 	if c.Incomplete {
-		a.unseen = "Some commits are out of reach, so a data set's credit may be missing."
+		a.unseen = "Some commits are out of reach, so a data set may be missing."
 	}
 }
 
