@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -95,6 +96,31 @@ func (r walkRequest) want() (fetch.Want, error) {
 		}
 	}
 	return w, nil
+}
+
+// walkPiece is how many chunks of a list are served at a time. Looking for one takes forty times the room of its hash.
+const walkPiece = 1 << 15
+
+// pieces splits a request for many chunks into some whose answers, one after another, are its answer.
+func (r walkRequest) pieces() iter.Seq[walkRequest] {
+	return func(yield func(walkRequest) bool) {
+		piece, room := r, walkPiece*len(chunk.Hash{})
+		piece.Chunks = nil
+		for _, list := range r.Chunks {
+			for rest := list.Hashes; len(rest) > 0; {
+				if room == 0 {
+					if !yield(piece) {
+						return
+					}
+					piece.From, piece.Chunks, room = nil, nil, walkPiece*len(chunk.Hash{})
+				}
+				n := min(len(rest), room)
+				piece.Chunks = append(piece.Chunks, chunkList{Anchor: list.Anchor, Hashes: rest[:n]})
+				rest, room = rest[n:], room-n
+			}
+		}
+		yield(piece)
+	}
 }
 
 // traverse goes through a walk as both its ends do. next supplies each node in
@@ -269,18 +295,39 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	if err := s.Recv(&req); err != nil {
 		return err
 	}
+	var out *batchSender
+	if req.Batched {
+		out = newBatchSender(ctx, s)
+	}
+	var failure error
+	for piece := range req.pieces() {
+		if failure != nil {
+			piece.Gather = 0 // it has had its time
+		}
+		lacks, err := x.servePiece(ctx, s, out, piece)
+		if failure = cmp.Or(err, failure, lacks); err != nil {
+			break
+		}
+	}
+	if out != nil {
+		return cmp.Or(out.close(), failure)
+	}
+	return failure
+}
+
+// servePiece sends through out, unless that is nil. lacks says why chunks that were to be gathered are marked as lacking.
+func (x *Exchange) servePiece(ctx context.Context, s *link.Stream, out *batchSender, req walkRequest) (lacks, err error) {
 	w, err := req.want()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Gathering lists all that is missing, so it must not meet a node twice.
 	if req.Gather > 0 && w.Depth != fetch.Single && !disjoint(w.From) {
-		return op.BadInput("the subtrees of a walk overlap")
+		return nil, op.BadInput("the subtrees of a walk overlap")
 	}
-	if !req.Batched {
-		return x.sendStored(ctx, s, w)
+	if out == nil {
+		return nil, x.sendStored(ctx, s, w)
 	}
-	out := newBatchSender(ctx, s)
 	send := func(h chunk.Hash) (chunk.Chunk, bool, error) {
 		c, err := chunk.GetOne(ctx, x.Store, h)
 		if err = lacking(err); err != nil {
@@ -295,12 +342,12 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	case w.Depth == fetch.Single:
 		_, err = x.gathers.do(ctx, chunk.Sum(history.Marshal(req)), func() (struct{}, error) { return struct{}{}, x.reader().Ensure(ctx, w) })
 		if err == nil || errors.Is(err, op.ErrUnreachable) {
-			err = cmp.Or(x.sendHeld(ctx, w, send), err)
+			return err, x.sendHeld(ctx, w, send)
 		}
 	default:
 		_, err = x.reader().Walk(ctx, w, func(_ prolly.Subtree, n *prolly.Node) error { return out.send(n.Chunk().Data) })
 	}
-	return cmp.Or(out.close(), err)
+	return nil, err
 }
 
 // sendStored sends what this peer holds of w, as self-contained frames.
@@ -344,11 +391,16 @@ func (x *Exchange) sendHeld(ctx context.Context, w fetch.Want, send func(chunk.H
 	if err != nil {
 		return err
 	}
-	_, err = traverse(w.From, sel, w.Depth, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
-		if ctx.Err() != nil {
-			return chunk.Chunk{}, false, context.Cause(ctx)
+	for from := range slices.Chunk(w.From, walkPiece) {
+		_, err := traverse(from, sel, w.Depth, func(s prolly.Subtree) (chunk.Chunk, bool, error) {
+			if ctx.Err() != nil {
+				return chunk.Chunk{}, false, context.Cause(ctx)
+			}
+			return send(s.Hash)
+		})
+		if err != nil {
+			return err
 		}
-		return send(s.Hash)
-	})
-	return err
+	}
+	return nil
 }

@@ -1,8 +1,11 @@
 package index
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"tidewater/internal/op"
 )
 
 func TestEveryEdgeOfAPolygonIsInside(t *testing.T) {
@@ -29,5 +32,18 @@ func TestACollectionIsRefusedWithoutBeingParsed(t *testing.T) {
 	})
 	if allocations > 500 {
 		t.Errorf("refusing 1,000 nested collections took %v allocations", allocations)
+	}
+}
+
+func TestAHugeFilterIsRefusedWithoutBeingParsed(t *testing.T) {
+	commas := strings.Repeat(",", 16<<20)
+	for name, f := range map[string]Filter{
+		"polygon": {WKT: "POLYGON((0 0" + strings.Repeat(",9 9,0 9", 2<<20) + ",0 0))"},
+		"commas":  {WKT: "POLYGON((" + commas + "))"}, "bbox": {BBox: commas}, "date": {From: commas},
+	} {
+		_, err := Selection{Range: Time, Filter: f}.Selector()
+		if !errors.Is(err, op.ErrBadInput) || len(err.Error()) > 200 || !strings.Contains(err.Error(), "at most") {
+			t.Errorf("%s: %.200v", name, err)
+		}
 	}
 }

@@ -83,10 +83,16 @@ func Doubts(f Filter) (doubts []string) {
 	return doubts
 }
 
+// maxScopeText has room for some 200,000 corners. Any member can have a station parse it, which takes 30 times its size.
+const maxScopeText = 4 << 20
+
 // compileScope reads only the parts of a filter that select keys. Filters are stored with
 // kept queries, and both ends of a walk must select alike, whatever their builds. So what
 // this accepts and selects must not change: new conditions and checks belong in Compile.
 func compileScope(f Filter) (*Matcher, error) {
+	if len(f.WKT)+len(f.BBox)+len(f.From)+len(f.To) > maxScopeText {
+		return nil, op.BadInput("the area and dates may have %d MiB of text at most; give a simpler area", maxScopeText>>20)
+	}
 	m := &Matcher{scope: scope{idFrom: []byte(max(f.IDFrom, "\x00"))}} // no id is empty
 	if f.IDTo != "" {
 		m.scope.idTo = []byte(f.IDTo)

@@ -20,6 +20,8 @@ import (
 const (
 	// MaxMessage bounds one Send. It leaves room for the largest chunk.
 	MaxMessage = 80 << 20
+	// maxRoom bounds the lists of one message from a boat or reader, once decoded. No element takes a kilobyte, so short messages are within it.
+	maxRoom = 256 << 20
 
 	lengthSize = 4
 	// gatherSize is how much a stream gathers before it sends without a Flush.
@@ -94,7 +96,16 @@ func (s *Stream) Recv(v any) error {
 	if cap(b) <= keptBuffer {
 		s.message = b
 	}
-	if err := wire.Unmarshal(s.codec.decoder, b, v); err != nil {
+	if s.peer.Role != member.Station && len(b) > maxRoom>>10 {
+		var room uint64
+		if room, err = wire.Room(s.codec.decoder, b, v); room > maxRoom {
+			return op.BadInput("peer %s sent a message whose lists would take %d MiB; the limit is %d", s.peer.ID, room>>20, maxRoom>>20)
+		}
+	}
+	if err == nil {
+		err = wire.Unmarshal(s.codec.decoder, b, v)
+	}
+	if err != nil {
 		return op.BadInput("peer %s sent an unreadable message: %v", s.peer.ID, err)
 	}
 	return nil

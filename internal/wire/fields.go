@@ -20,11 +20,30 @@ func Unmarshal(mode cbor.DecMode, b []byte, v any) error {
 	if err := mode.Unmarshal(b, v); err != nil {
 		return err
 	}
-	r := NewReader(b)
-	if err := checkFields(&r, reflect.TypeOf(v).Elem()); err != nil {
-		return err
+	_, err := check(b, v)
+	return err
+}
+
+// Room returns the memory that the lists and maps of v would take if b were decoded into it. One byte can stand for a whole struct.
+func Room(mode cbor.DecMode, b []byte, v any) (bytes uint64, err error) {
+	if err := mode.Wellformed(b); err != nil { // which bounds the nesting
+		return 0, err
 	}
-	return r.Close()
+	return check(b, v)
+}
+
+// A checker reads CBOR beside the type that it is for.
+type checker struct {
+	Reader
+	room uint64
+}
+
+func check(b []byte, v any) (room uint64, err error) {
+	r := checker{Reader: NewReader(b)}
+	if err := checkFields(&r, reflect.TypeOf(v).Elem()); err != nil {
+		return 0, err
+	}
+	return r.room, r.Close()
 }
 
 // CBOR's major types, and the head of null.
@@ -33,9 +52,9 @@ const (
 	cborNull                                         = 0xf6
 )
 
-// checkFields reads one item, which has been decoded into a t. If t is nil, it only skips it.
-func checkFields(r *Reader, t reflect.Type) error {
-	head, n, err := readHead(r)
+// checkFields reads one item, which is well-formed, and for a t. If t is nil, it only skips it.
+func checkFields(r *checker, t reflect.Type) error {
+	head, n, err := readHead(&r.Reader)
 	if err != nil {
 		return err
 	}
@@ -65,11 +84,12 @@ func checkFields(r *Reader, t reflect.Type) error {
 		var elem reflect.Type
 		if kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array {
 			elem = t.Elem()
+			r.room += n * uint64(elem.Size())
 		}
 		for i := uint64(0); i < n && err == nil; i++ {
 			if major == cborMap {
 				err = checkFields(r, nil)
-			} else if i < uint64(len(fields)) { // a struct as an array, whose length the decoder has checked
+			} else if i < uint64(len(fields)) { // a struct as an array, whose length the decoder checks
 				elem = fields[i].typ
 			}
 			if err == nil {
@@ -80,10 +100,10 @@ func checkFields(r *Reader, t reflect.Type) error {
 	return err
 }
 
-func checkStruct(r *Reader, n uint64, t reflect.Type, fields []field) error {
+func checkStruct(r *checker, n uint64, t reflect.Type, fields []field) error {
 	seen := make([]bool, len(fields), max(len(fields), 32))
 	for range n {
-		head, number, err := readHead(r)
+		head, number, err := readHead(&r.Reader)
 		var name []byte
 		if head>>5 == cborText {
 			name = r.Take(int(number))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/editblock"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -131,6 +132,8 @@ func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchan
 			return err
 		} else if skipped {
 			return op.BadInput("run %s is cut short", l.Hash.Short())
+		} else if len(block.Data) > 2*editblock.MaxRaw { // many are checked at once
+			return op.BadInput("run %s has a block that is larger than any block of edits", l.Hash.Short())
 		}
 		relay(block)
 		blocks <- h
