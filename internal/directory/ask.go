@@ -152,7 +152,9 @@ func (d *Directory) poll(ctx context.Context, stations []member.ID, need int, li
 			lingering = nil
 		}
 	}
-	if counted < need {
+	if need > 0 && !slices.Equal(witnesses, d.x.Book.Roster().Witnesses()) {
+		return op.Unreachable("the witnesses have just changed")
+	} else if counted < need {
 		return op.Unreachable("only %d of the %d witnesses answer and have caught up", counted, len(witnesses))
 	}
 	return nil

@@ -151,7 +151,7 @@ func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry
 		}
 		// A boat may bring back a tag that the shore has lost. But only a station that
 		// has caught up knows who is revoked, and what a revoked key signs now looks like what it signed before.
-		if sender == member.Station || strings.HasPrefix(e.Key, namePrefix) || !e.isVote() && d.CaughtUp() && !d.signerRevoked(e) {
+		if sender == member.Station || strings.HasPrefix(e.Key, namePrefix) || !e.isVote() && d.CaughtUp() && d.signerListed(e) {
 			news = append(news, e)
 		}
 	}
@@ -206,8 +206,15 @@ func (d *Directory) replaces(e, held Entry, sender member.Role) bool {
 	return held.beats(e) // to move the tag, the false entry had to beat the true one
 }
 
+// signerRevoked is also true of a second member that a station's token has made.
 func (d *Directory) signerRevoked(e Entry) bool {
-	return d.x.Book.Roster().Revoked(member.Claimed(e.Credential))
+	return d.x.Book.Roster().Admit(member.Claimed(e.Credential)) != nil
+}
+
+// signerListed reports whether a station of the roster signed e. A credential alone may come from a used token.
+func (d *Directory) signerListed(e Entry) bool {
+	_, listed := d.x.Book.Roster().Station(member.Claimed(e.Credential).ID)
+	return listed && !d.signerRevoked(e)
 }
 
 func (d *Directory) successor(key, value string) Entry {

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +27,8 @@ type gossip struct {
 	Differ   bool     `cbor:",omitempty"`
 	Confirm  bool     `cbor:",omitempty"` // asks the callee to hear the witnesses first
 	CaughtUp bool     `cbor:",omitempty"` // in an answer to a station
+
+	Witnesses []member.ID `cbor:",omitempty"` // with which it had caught up, and which it still had when it had saved the news
 }
 
 // Serve has a station answer for the directory. joined lists the members that it knows to have redeemed a token.
@@ -69,8 +72,12 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 			return answer, err
 		}
 	}
-	answer.CaughtUp = from.Role == member.Station && d.CaughtUp()
+	witnesses := d.x.Book.Roster().Witnesses()
+	caughtUp := from.Role == member.Station && d.CaughtUp()
 	news, err := d.mergeFrom(from.Role, q.News)
+	if caughtUp && slices.Equal(witnesses, d.x.Book.Roster().Witnesses()) {
+		answer.CaughtUp, answer.Witnesses = true, witnesses
+	}
 	if len(news) > 0 && from.Role != member.Station {
 		d.spread(ctx, news...)
 	}
@@ -101,11 +108,21 @@ func (d *Directory) exchange(ctx context.Context, with member.ID, news ...Entry)
 	for whole := false; !whole && err == nil; {
 		var c comparison
 		if c, err = d.compare(ctx, with, news...); err == nil {
-			caughtUp = c.theirs.CaughtUp
+			caughtUp = d.counts(ctx, with, c.theirs)
 			whole, err = d.reconcile(ctx, c)
 		}
 	}
 	return caughtUp, err
+}
+
+// counts reports whether a station's answer counts towards a majority. One that has other witnesses doesn't,
+// as the new ones may have caught up from it already. The two then compare rosters, for the next try.
+func (d *Directory) counts(ctx context.Context, from member.ID, answer gossip) bool {
+	same := slices.Equal(answer.Witnesses, d.x.Book.Roster().Witnesses())
+	if answer.CaughtUp && !same {
+		_ = d.x.ShareRosterNews(ctx, link.Target{ID: from})
+	}
+	return answer.CaughtUp && same
 }
 
 // A comparison is the first round trip of an exchange, which is small.
@@ -203,7 +220,7 @@ func (d *Directory) spread(ctx context.Context, news ...Entry) {
 func (d *Directory) tell(ctx context.Context, need int, linger time.Duration, news ...Entry) error {
 	return d.poll(ctx, d.stations(), need, linger, func(ctx context.Context, id member.ID) (bool, error) {
 		answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{News: news})
-		return answer.CaughtUp, err
+		return d.counts(ctx, id, answer), err
 	})
 }
 

@@ -23,7 +23,8 @@ import (
 //
 //  1. A station writes a ballot that beats all that it knows, and reads the entries of most witnesses.
 //  2. It writes a proposal with that ballot: the root of the best proposal that it read, or else its own. It reads again.
-//  3. If it has seen no better ballot, the root is agreed: whoever writes a better one will read this proposal.
+//  3. It does that once more, as a witness may have been wiped, and have caught up before the others had the proposal.
+//  4. If it has seen no better ballot, the root is agreed: whoever writes a better one will read this proposal.
 //
 // Version and Time number a ballot. Time is random, so that no two are equal.
 const (
@@ -141,6 +142,9 @@ func (d *Directory) agree(ctx context.Context, name, root string, owner member.I
 			proposal := Entry{Key: proposalPrefix + name, Value: cmp.Or(best.Value, root), Version: ballot.Version, Time: ballot.Time}
 			proposal = d.sign(proposal, cmp.Or(best.Owner, owner))
 			if won, err = d.vote(ctx, ballot, proposal); won {
+				won, err = d.vote(ctx, ballot, proposal)
+			}
+			if won {
 				return proposal, nil
 			}
 		}

@@ -185,3 +185,69 @@ func TestNoVersionIsTooHighToBeDeleted(t *testing.T) {
 		t.Errorf("the tags are %v after deleting the only one: %v", d.Tags(), err)
 	}
 }
+
+func TestAStationsUsedTokenSignsNoTag(t *testing.T) {
+	t.Parallel()
+	founder := stationsOf(t, 1)[0]
+	token, book := must(founder.x.Self.Invite(member.Station)), founder.x.Book
+	check(t, founder.Share(patient, "cited", first))
+	reader := connected(t, must(member.Redeem(must(founder.x.Self.Invite(member.Reader)))), book)
+	attack := func(when string) {
+		thief := must(member.Redeem(token))
+		for _, e := range []Entry{
+			{Key: tagPrefix + "cited", Value: second.String(), Version: 9},
+			{Key: tagPrefix + "cited", Value: deletedMark + first.String(), Version: 10},
+			{Key: tagPrefix + "new", Value: second.String(), Version: 1},
+		} {
+			must(link.Call[gossip, gossip](patient, reader.x.Node, link.Target{ID: founder.x.Self.ID()}, gossipMethod, gossip{News: []Entry{signed(thief, e)}}))
+			if tags := founder.Tags(); len(tags) != 1 || tags["cited"] != first {
+				t.Fatalf("%s the tags are %v", when, tags)
+			}
+		}
+	}
+	attack("before its station is listed")
+	must(book.Merge(must(book.Roster().WithStation(must(member.Redeem(token)), "127.0.0.1:1", "", time.Now()))))
+	attack("once its station is listed")
+}
+
+// The new witnesses may have caught up already, and would never hear of what the old ones take in now.
+func TestStationsThatHaveOtherWitnessesDoNotCount(t *testing.T) {
+	t.Parallel()
+	stations := stationsOf(t, 3)
+	founder, book := stations[0], stations[0].x.Book
+	old := must(member.OpenBook(t.TempDir(), founder.x.Self.Atlas()))
+	must(old.Merge(book.Roster()))
+	behind := connected(t, founder.x.Self, old)
+	behind.SetCaughtUp(func() bool { return true })
+	must(book.Merge(must(book.Roster().WithRetired(founder.x.Self, stations[1].x.Self.ID()))))
+	q := share{Name: "cited", Root: first}
+	if _, err := behind.serveShare(patient, founder.x.Self.Member(), q); !errors.Is(err, op.ErrUnreachable) {
+		t.Errorf("sharing under the old roster: %v", err)
+	}
+}
+
+// A witness is wiped after it has taken the proposal, and catches up before any other has that.
+func TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote(t *testing.T) {
+	t.Parallel()
+	stations := stationsOf(t, 3)
+	asker, wiped, away := stations[0], stations[1], stations[2]
+	link.HandleCall(away.x.Node, gossipMethod, func(context.Context, member.Member, gossip) (gossip, error) {
+		return gossip{}, op.Unreachable("it is away")
+	})
+	var once sync.Once
+	link.HandleCall(wiped.x.Node, gossipMethod, func(ctx context.Context, from member.Member, q gossip) (gossip, error) {
+		answer, err := wiped.serveGossip(ctx, from, q)
+		if wiped.get(proposalPrefix+"cited").Value != "" {
+			once.Do(func() {
+				wiped.mu.Lock()
+				defer wiped.mu.Unlock()
+				clear(wiped.entries)
+			})
+		}
+		return answer, err
+	})
+	must(asker.agree(patient, "cited", first.String(), asker.x.Self.ID()))
+	if wiped.get(proposalPrefix+"cited").Value != first.String() {
+		t.Error("the root counts as agreed, and only one witness of three has the proposal")
+	}
+}
