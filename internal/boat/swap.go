@@ -122,7 +122,7 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 	if !theirs.Holdings.Head.WellFormed() {
 		return theirs.Holdings, op.BadInput("the other boat's head is malformed")
 	}
-	if _, err := b.X.Book.MergeEncoded(theirs.Roster); err != nil {
+	if _, err := b.X.Book.MergeFrom(stream.Peer().ID, theirs.Roster); err != nil {
 		return theirs.Holdings, err
 	}
 	if err := b.X.Book.Roster().Admit(stream.Peer()); err != nil {

@@ -361,12 +361,12 @@ func markHearsay(answers []history.Named, fromStation bool) {
 func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
 	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Book.Roster().Encode())
 	if err == nil {
-		_, err = x.Book.MergeEncoded(theirs)
+		_, err = x.Book.MergeFrom(with.ID, theirs)
 	}
 	return err
 }
 
-func (x *Exchange) serveRoster(_ context.Context, _ member.Member, theirs []byte) ([]byte, error) {
-	_, err := x.Book.MergeEncoded(theirs)
+func (x *Exchange) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
+	_, err := x.Book.MergeFrom(from.ID, theirs)
 	return x.Book.Roster().Encode(), err
 }

@@ -31,7 +31,7 @@ func (x *Exchange) ShareRosterNews(ctx context.Context, with link.Target) error 
 				return err
 			}
 		}
-		if news, err = x.takeRosterNews(answer); news == nil || err != nil {
+		if news, err = x.takeRosterNews(with.ID, answer); news == nil || err != nil {
 			return err
 		}
 	}
@@ -50,15 +50,15 @@ func (x *Exchange) deferToWitnesses(ctx context.Context) error {
 	return x.Book.Defer(theirs, (len(witnesses)+1)/2) // most of them but one, as the station in dispute has no say
 }
 
-func (x *Exchange) serveRosterNews(_ context.Context, _ member.Member, theirs rosterNews) (rosterNews, error) {
-	news, err := x.takeRosterNews(theirs)
+func (x *Exchange) serveRosterNews(_ context.Context, from member.Member, theirs rosterNews) (rosterNews, error) {
+	news, err := x.takeRosterNews(from.ID, theirs)
 	return rosterNews{x.Book.Roster().Prints(), news}, err
 }
 
 // takeRosterNews returns what the sender lacks.
-func (x *Exchange) takeRosterNews(theirs rosterNews) (news []byte, err error) {
+func (x *Exchange) takeRosterNews(from member.ID, theirs rosterNews) (news []byte, err error) {
 	if len(theirs.News) > 0 {
-		_, err = x.Book.MergeEncoded(theirs.News)
+		_, err = x.Book.MergeFrom(from, theirs.News)
 	}
 	return x.Book.Roster().News(theirs.Known), err
 }

@@ -90,6 +90,7 @@ func TestRevokingCutsAMemberAndBarsItsToken(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	station, token := f.station(), must(f.founder.Invite(member.Boat))
+	station.OnRefusal(func(_ member.Member, credential []byte) { must(f.book.Merge(f.book.Roster().WithBarred(credential))) })
 	// The boats don't learn of the revocation.
 	sea := &fleet{t, f.founder, must(member.OpenBook(t.TempDir(), f.founder.Atlas()))}
 	must(sea.book.Merge(f.book.Roster()))

@@ -61,6 +61,7 @@ type Node struct {
 
 	admission admission
 	gate      atomic.Pointer[Gate]
+	onRefusal atomic.Pointer[func(member.Member, []byte)]
 	handlers  sync.Map   // method name to *handler
 	callers   sync.Map   // member.ID → *requests
 	looping   sync.Mutex // held while connecting to itself
@@ -158,15 +159,14 @@ func (n *Node) followRoster() {
 	}
 }
 
-// admit says why the roster shuts p out, or nil. The credential of a revoked
-// member shows which token it came from, so that token is barred here.
+// OnRefusal has f told of each member that the roster shuts out. f must not wait. Whoever showed the credential may lack its key.
+func (n *Node) OnRefusal(f func(m member.Member, credential []byte)) { n.onRefusal.Store(&f) }
+
+// admit says why the roster shuts p out, or nil.
 func (n *Node) admit(p peer) error {
-	roster := n.book.Roster()
-	refusal := roster.Admit(p.Member)
-	if refusal != nil {
-		if _, err := n.book.Merge(roster.WithBarred(p.credential)); err != nil {
-			n.log.Warn("could not bar the token of a revoked member", "member", p.ID, "error", err)
-		}
+	refusal := n.book.Roster().Admit(p.Member)
+	if f := n.onRefusal.Load(); refusal != nil && f != nil {
+		(*f)(p.Member, p.credential)
 	}
 	return refusal
 }

@@ -20,6 +20,7 @@ type Book struct {
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
 	page    atomic.Pointer[page]
+	taken   atomic.Pointer[func(Member) bool]
 }
 
 type page struct {
@@ -85,7 +86,7 @@ func (b *Book) change(amend func(*Roster) *Roster) (changed bool, err error) {
 	return true, nil
 }
 
-// MergeEncoded is Merge for a roster from another peer. It verifies only what is news.
+// MergeEncoded is Merge for an encoded roster that is believed. It verifies only what is news.
 func (b *Book) MergeEncoded(encoded []byte) (changed bool, err error) {
 	o, err := b.Roster().MergeEncoded(encoded)
 	if err != nil {

@@ -76,3 +76,33 @@ func (b *Book) Defer(rosters map[ID][]byte, enough int) error {
 	_, err := b.change(func(r *Roster) *Roster { return r.with(winners) })
 	return err
 }
+
+// KnowTokens gives a station's book a function that reports whether a member's token is known to have made another.
+func (b *Book) KnowTokens(taken func(Member) bool) { b.taken.Store(&taken) }
+
+// MergeFrom is MergeEncoded for a roster from another peer. What a used token can forge counts only if that peer is a listed station.
+func (b *Book) MergeFrom(sender ID, encoded []byte) (changed bool, err error) {
+	o, err := b.Roster().MergeEncoded(encoded)
+	if err != nil {
+		return false, err
+	}
+	return b.change(func(r *Roster) *Roster {
+		if _, listed := r.Station(sender); !listed && o.digest != r.digest {
+			r = r.withoutRivals(o.without(func(s *statement) bool { return !r.knows(s) && b.isHearsay(s, r, o) }))
+		}
+		if _, listed := r.Station(sender); listed {
+			r = r.withoutRivals(o)
+		}
+		return r
+	})
+}
+
+// isHearsay reports whether r needs a station's word to take a statement of o.
+func (b *Book) isHearsay(s *statement, r, o *Roster) bool {
+	if s.kind == kindBar {
+		return !o.names(s.key) // an invite key can certify any key, such as one that is revoked
+	}
+	_, listed := r.holder(s.key)
+	taken := b.taken.Load()
+	return s.credential != nil && !listed && taken != nil && (*taken)(s.member)
+}

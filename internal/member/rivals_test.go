@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"testing"
-
-	"tidewater/internal/knownbug"
 )
 
 func TestARivalCannotDisplaceRetireOrBarAStation(t *testing.T) {
@@ -70,16 +68,18 @@ func TestABookThatHeardOfARivalFirstIsPutRight(t *testing.T) {
 	}
 }
 
-func TestKnownBugAUsedTokenCanHaveItsBoatBarred(t *testing.T) {
-	knownbug.Expect(t, "the honest boat is shut out", func(t *testing.T) {
-		founder := found(t)
-		token := must(founder.Invite(Boat))
-		honest, outcast := must(Redeem(token)), invited(founder, Boat)
-		revoked := must(NewRoster(founder.Atlas()).WithRevoked(founder, outcast.ID()))
-		book := must(OpenBook(t.TempDir(), founder.Atlas()))
-		must(book.MergeEncoded(revoked.WithBarred(certify(honest.credential[:grantSize], inviteKeyIn(token), outcast.ID())).Encode()))
-		if err := book.Roster().Admit(honest.Member()); err != nil {
-			t.Errorf("the honest boat is shut out: %v", err)
-		}
-	})
+func TestABarCountsOnlyOnAStationsWord(t *testing.T) {
+	founder := found(t)
+	token := must(founder.Invite(Boat))
+	honest, outcast := must(Redeem(token)), invited(founder, Boat)
+	revoked := must(must(NewRoster(founder.Atlas()).WithStation(founder, "f:1", "", at(0))).WithRevoked(founder, outcast.ID()))
+	book := must(OpenBook(t.TempDir(), founder.Atlas()))
+	must(book.MergeFrom(invited(founder, Station).ID(), revoked.WithBarred(certify(honest.credential[:grantSize], inviteKeyIn(token), outcast.ID())).Encode()))
+	if r := book.Roster(); r.Digest() != revoked.Digest() {
+		t.Errorf("more or less than the revocation was taken in; of the honest boat the roster says: %v", r.Admit(honest.Member()))
+	}
+	must(book.MergeFrom(founder.ID(), revoked.WithBarred(outcast.Credential()).Encode()))
+	if !book.Roster().Revoked(Member{Invite: outcast.Member().Invite}) {
+		t.Error("a station's bar was dropped")
+	}
 }

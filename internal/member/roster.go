@@ -36,7 +36,7 @@ type Entry struct {
 }
 
 // A Roster lists an atlas's stations and revocations. It is an immutable set of
-// self-verifying statements, so it may come from anyone, and rosters merge to
+// self-verifying statements, so it may come from anyone (see Book.MergeFrom), and rosters merge to
 // the same result in any order. Callers must not change the slices that it returns.
 type Roster struct {
 	atlas      ID
@@ -326,7 +326,7 @@ func (r *Roster) WithRevoked(i *Identity, id ID) (*Roster, error) {
 }
 
 // WithBarred bars the invite key of a revoked member, so that its token makes
-// no new one. It needs no key: the credential is the proof. It returns r itself
+// no new one. The caller must know that the token made this member, as it can certify any key. It returns r itself
 // if the credential is false, its member is not revoked, or its invite is barred already.
 func (r *Roster) WithBarred(credential []byte) *Roster {
 	if m, ok := claim(credential); ok && r.names(m.ID) && !r.has(kindBar, m.Invite) {

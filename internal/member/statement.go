@@ -22,7 +22,7 @@ const (
 	kindLeave  kind = 2 // credential; signed by the station
 	kindRetire kind = 3 // invite key; signed by the atlas key
 	kindRevoke kind = 4 // short id of a member or an invite; signed by the atlas key
-	kindBar    kind = 5 // a revoked member's credential, which proves which invite it came from; unsigned
+	kindBar    kind = 5 // a revoked member's credential, which names its invite; unsigned, and so taken only from stations
 )
 
 const maxName = 255 // of an address or a site

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/directory"
@@ -15,18 +16,25 @@ import (
 	"tidewater/internal/station/custody"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/quorum"
-	"tidewater/internal/station/task"
 )
 
 // A token admits one member: the first that the stations hear of, whether it joins, calls, or has a commit carried ashore.
-// A station that meets a token for the first time, or meets a second member of one, asks the witnesses, and takes
+// A station that meets a token for the first time since it started asks the witnesses, and takes
 // the word of most of them. It doesn't insist on an answer, as a harbour that is cut off must work, but then asks again later.
 var redeemMethod = link.Method{Name: "redeem"}
 
 const (
 	redeemPatience = 2 * time.Second
+	notedPatience  = 500 * time.Millisecond // at first, for the member that this station has noted
 	doubtInterval  = 30 * time.Second
 )
+
+// A holder is the member that a token was found to have made.
+type holder struct {
+	id    member.ID
+	sure  bool      // most witnesses have named it
+	until time.Time // if they have not, when to ask again
+}
 
 // redeemAnswer is the member that a station knows a token to have made: the zero one if none.
 type redeemAnswer struct {
@@ -55,9 +63,13 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
 }
 
-// admitCaller refuses a boat or reader whose token has made another member. The roster does that for stations.
+// admitCaller refuses a member whose token has made another. The roster does that once it lists a station.
 func (s *Station) admitCaller(ctx context.Context, method string, caller member.Member, credential []byte) error {
-	if caller.Role == member.Station || method == exchange.JoinMethod.Name {
+	if method == exchange.JoinMethod.Name {
+		return nil
+	}
+	// Stations catch up from each other, so they wait for no witness unless there is cause.
+	if _, listed := s.roster().Station(caller.ID); listed || caller.Role == member.Station && !s.tokenTaken(caller) {
 		return nil
 	}
 	first, err := s.tokenHolder(ctx, custody.Redemption{Member: caller, Credential: credential})
@@ -67,20 +79,35 @@ func (s *Station) admitCaller(ctx context.Context, method string, caller member.
 	return err
 }
 
+// tokenTaken reports whether this station has noted another member for m's token.
+func (s *Station) tokenTaken(m member.Member) bool {
+	noted, known, _ := s.custody.Redeemed(m.Invite)
+	return known && noted.Member.ID != m.ID
+}
+
 // tokenHolder returns the one member that r's token has made, which is r's if the token is new.
 func (s *Station) tokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error) {
+	h, err := s.findHolder(ctx, r)
+	return h.id, err
+}
+
+func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder, error) {
 	invite := r.Member.Invite
+	last, asked := s.holders.Load(invite)
+	if h, _ := last.(holder); h.sure || h.id == r.Member.ID && time.Now().Before(h.until) {
+		return h, nil
+	}
 	ours, known, err := s.custody.Redeemed(invite)
 	if err != nil {
-		return member.ID{}, err
+		return holder{}, err
 	}
-	if again, doubted := s.doubted.Load(invite); known && ours.Member.ID == r.Member.ID && (!doubted || time.Now().Before(again.(time.Time))) {
-		return r.Member.ID, nil
+	patience := redeemPatience
+	if !asked && ours.Member == r.Member {
+		patience = notedPatience
 	}
-	s.doubted.Store(invite, time.Time{}) // so that the caller's other requests don't pass on the note alone
 
 	// Ask before telling, or a latecomer would win wherever the first member is not yet known.
-	answers, err := s.askRedeem(ctx, peers.Up(s.x, peers.RecordKeepers(s.x)), custody.Redemption{Member: member.Member{Invite: invite}})
+	answers, err := s.askRedeem(ctx, patience, peers.Up(s.x, peers.RecordKeepers(s.x)), custody.Redemption{Member: member.Member{Invite: invite}})
 	first, sure := s.mostName(answers)
 	if err == nil && !sure {
 		first = r
@@ -93,7 +120,7 @@ func (s *Station) tokenHolder(ctx context.Context, r custody.Redemption) (member
 			first = ours
 		}
 		delete(answers, s.self)
-		if answers, err = s.askRedeem(ctx, slices.Collect(maps.Keys(answers)), first); err == nil {
+		if answers, err = s.askRedeem(ctx, patience, slices.Collect(maps.Keys(answers)), first); err == nil {
 			if first, sure = s.mostName(answers); !sure {
 				first = answers[s.self].First
 			}
@@ -103,29 +130,49 @@ func (s *Station) tokenHolder(ctx context.Context, r custody.Redemption) (member
 		err = s.custody.CorrectRedemption(first)
 	}
 	if err != nil {
-		return member.ID{}, err
+		return holder{}, err
 	}
+	h := holder{first.Member.ID, sure, time.Now().Add(doubtInterval)}
 	if sure {
-		s.doubted.Delete(invite)
+		s.holders.Store(invite, h)
+	} else if asked { // what another request has found out meanwhile stays
+		s.holders.CompareAndSwap(invite, last, h)
 	} else {
-		s.doubted.Store(invite, time.Now().Add(doubtInterval))
+		s.holders.LoadOrStore(invite, h)
 	}
-	return first.Member.ID, nil
+	return h, nil
 }
 
-// askRedeem returns this station's answer with those that come in time.
-func (s *Station) askRedeem(ctx context.Context, others []member.ID, r custody.Redemption) (map[member.ID]redeemAnswer, error) {
+// askRedeem returns this station's answer with those that come in time. A question ends once most witnesses agree.
+func (s *Station) askRedeem(ctx context.Context, patience time.Duration, others []member.ID, r custody.Redemption) (map[member.ID]redeemAnswer, error) {
 	own, err := s.serveRedeem(ctx, r.Member, r)
 	if err != nil {
 		return nil, err
 	}
-	if !r.Member.ID.IsZero() {
+	question := r.Member.ID.IsZero()
+	if !question {
 		r = own.First // another request may have come first
 	}
-	askCtx, cancel := context.WithTimeout(ctx, redeemPatience)
+	askCtx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answers := peers.AskEach[custody.Redemption, redeemAnswer](askCtx, s.x, others, redeemMethod, r)
-	answers[s.self] = own
+	answers := map[member.ID]redeemAnswer{s.self: own}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, id := range others {
+		wg.Go(func() {
+			a, err := link.Call[custody.Redemption, redeemAnswer](askCtx, s.x.Node, link.Target{ID: id}, redeemMethod, r)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers[id] = a
+			if _, sure := s.mostName(answers); sure && question {
+				cancel()
+			}
+		})
+	}
+	wg.Wait()
 	return answers, ctx.Err()
 }
 
@@ -152,25 +199,59 @@ func (s *Station) serveRedeem(_ context.Context, _ member.Member, r custody.Rede
 	return a, err
 }
 
+func (s *Station) noteRefused(m member.Member, credential []byte) {
+	select {
+	case s.refused <- custody.Redemption{Member: m, Credential: credential}:
+	default: // it is noted when it next calls
+	}
+}
+
 // barLoop bars the tokens of revoked members, so that none comes back under a new key.
 func (s *Station) barLoop(ctx context.Context) {
 	for {
-		changed := s.x.Book.Changed()
+		changed, pause := s.x.Book.Changed(), time.Hour
 		all, err := s.custody.Redemptions()
-		roster := s.roster()
 		for _, r := range all {
-			if roster.Revoked(r.Member) {
-				roster = roster.WithBarred(r.Credential)
+			if !s.bar(ctx, r) {
+				pause = doubtInterval
 			}
-		}
-		if err == nil {
-			_, err = s.x.Book.Merge(roster)
 		}
 		if err != nil {
 			s.log.Warn("can't bar the tokens of revoked members", "error", err)
 		}
-		if !task.Await(ctx, time.Hour, changed, nil) {
-			return
+		for again := time.After(pause); changed != nil; {
+			select {
+			case r := <-s.refused:
+				if !s.bar(ctx, r) && pause > doubtInterval {
+					changed = nil
+				}
+			case <-changed:
+				changed = nil
+			case <-again:
+				changed = nil
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
+}
+
+// bar bars the token of a revoked member, if most witnesses say that it made that member: it can certify any key.
+// It reports false if that is yet to be decided.
+func (s *Station) bar(ctx context.Context, r custody.Redemption) (decided bool) {
+	roster := s.roster()
+	barred := roster.WithBarred(r.Credential)
+	if barred == roster {
+		return true
+	}
+	if !roster.Revoked(member.Member{Invite: r.Member.Invite}) {
+		if h, err := s.findHolder(ctx, r); err != nil || !h.sure || h.id != r.Member.ID {
+			return h.sure
+		}
+	}
+	_, err := s.x.Book.Merge(barred)
+	if err != nil {
+		s.log.Warn("can't bar the token of a revoked member", "member", r.Member.ID, "error", err)
+	}
+	return err == nil
 }

@@ -62,9 +62,10 @@ type Station struct {
 	memo      *Memo
 	driver    *driver
 	scheduler *task.Scheduler
-	leases    sync.Map     // member.ID → when its last call ended
-	doubted   sync.Map     // an invite key that no majority has confirmed → when to ask again
-	leaving   atomic.Int32 // requests to retire that are looking for a station that stays
+	leases    sync.Map                // member.ID → when its last call ended
+	holders   sync.Map                // an invite key → holder
+	refused   chan custody.Redemption // members that were turned away, for barLoop
+	leaving   atomic.Int32            // requests to retire that are looking for a station that stays
 	opened    time.Time
 }
 
@@ -74,6 +75,8 @@ func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
+	s.refused = make(chan custody.Redemption, 16)
+	x.Book.KnowTokens(s.tokenTaken)
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
@@ -98,6 +101,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo 
 	names.SetCaughtUp(s.caughtUp)
 	s.driver.start()
 	x.Node.Guard(s.admitCaller)
+	x.Node.OnRefusal(s.noteRefused)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)

@@ -1,0 +1,103 @@
+package attack
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater"
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/station/custody"
+)
+
+func (f *fleet) joinWith(token string) *peer {
+	p := &peer{t: f.t, dir: f.t.TempDir()}
+	p.adopt(tidewater.Join(patient, p.dir, token, f.stations[0].addr, tidewater.Options{}))
+	return p
+}
+
+// certifiedBy returns the credential that a token gives to any key.
+func certifiedBy(token string, id member.ID) []byte {
+	raw := must(base64.RawURLEncoding.DecodeString(token[len("tw1"):]))
+	grant, seed := raw[len(id):len(raw)-ed25519.SeedSize], raw[len(raw)-ed25519.SeedSize:]
+	certified := slices.Concat(grant, id[:])
+	return append(certified, ed25519.Sign(ed25519.NewKeyFromSeed(seed), append([]byte("tidewater member\x00"), certified...))...)
+}
+
+func TestAUsedTokenCannotHaveItsBoatBarred(t *testing.T) {
+	f := newFleet(t, 3)
+	founder := f.stations[0]
+	token := must(founder.Invite(patient, "boat"))
+	honest, other, outcast, forger := f.joinWith(token), f.join("boat").serve(), f.rogue("boat"), f.rogue("boat")
+	check(t, founder.Revoke(patient, outcast.Self.ID().String()))
+	check(t, forger.ShareRoster(patient, founder.target()))
+	if !must(forger.Book.Merge(forger.Book.Roster().WithBarred(certifiedBy(token, outcast.Self.ID())))) {
+		t.Fatal("no bar was forged")
+	}
+	for _, s := range f.stations {
+		check(t, forger.ShareRoster(patient, s.target()))
+	}
+	forger.swap(other, nil, nil)
+	honest.put("cod")
+	must(honest.Sync(patient, tidewater.SyncOptions{Peer: other.addr}))
+	for _, s := range f.stations {
+		honest.sync(s)
+	}
+}
+
+func TestARevokedKeyThatShowsItselfHasItsUnusedTokenBarred(t *testing.T) {
+	f := newFleet(t, 3)
+	founder := f.stations[0]
+	token := must(founder.Invite(patient, "boat"))
+	outcast, onlooker := f.unjoined(token), f.rogue("reader")
+	check(t, founder.Revoke(patient, outcast.Self.ID().String()))
+	if outcast.ShareRoster(patient, founder.target()) == nil {
+		t.Fatal("a revoked member is served")
+	}
+	eventually(t, "the token was barred", func() bool {
+		check(t, onlooker.ShareRoster(patient, link.Target{ID: onlooker.Book.Roster().Stations()[0].ID}))
+		return onlooker.Book.Roster().Revoked(must(member.Redeem(token)).Member())
+	})
+}
+
+func TestAStationsTokenIsItsOwnBeforeItFirstServes(t *testing.T) {
+	f := newFleet(t, 1)
+	founder := f.stations[0]
+	token := must(founder.Invite(patient, "station"))
+	honest, thief, reader := f.joinWith(token), f.unjoined(token), f.rogue("reader")
+	if _, err := link.Call[custody.Redemption, any](patient, thief.Node, founder.target(), link.Method{Name: "redeem"}, custody.Redemption{}); err == nil {
+		t.Error("the thief may call what only stations may")
+	}
+	must(reader.Book.Merge(must(reader.Book.Roster().WithStation(thief.Self, "127.0.0.1:1", "", time.Unix(0, 1)))))
+	check(t, reader.ShareRoster(patient, founder.target()))
+	if stations := must(founder.Status(patient)).Stations; len(stations) != 1 {
+		t.Fatalf("the thief is listed: %v", stations)
+	}
+	honest.serve()
+	eventually(t, "the honest station was listed", func() bool { return len(must(founder.Status(patient)).Stations) == 2 })
+}
+
+// Such a note is left where a second member has called while the station was cut off.
+func TestAStationsWrongNoteOfATokenIsPutRightAfterARestart(t *testing.T) {
+	f := newFleet(t, 3)
+	token := must(f.stations[0].Invite(patient, "boat"))
+	first, second, misled := f.joinWith(token), f.unjoined(token), f.stations[2]
+	for _, s := range f.stations {
+		first.sync(s)
+	}
+	check(t, misled.Close())
+	store := must(chunk.Open(misled.dir+"/store", chunk.Options{}))
+	var b chunk.Batch
+	b.Set("station/token/"+second.Self.Member().Invite.Hex(), history.Marshal(custody.Redemption{Member: second.Self.Member(), Credential: second.Credential()}))
+	check(t, store.Apply(&b))
+	check(t, store.Close())
+	misled.reopen().serve()
+	eventually(t, "the second member was refused", func() bool { return errors.Is(second.ShareRoster(patient, misled.target()), link.ErrDenied) })
+	first.sync(misled)
+}
