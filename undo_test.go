@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 // A desk is the only peer of an atlas.
@@ -87,6 +89,19 @@ func TestUndoingOneSideOfAConflictKeepsTheOther(t *testing.T) {
 	}
 }
 
+func TestUndoingAnImportKeepsAConflictThatItLeftAsItWas(t *testing.T) {
+	d := newDesk(t)
+	empty := must(d.Status(patient)).Root
+	d.bring("", docA(`"x":1,"y":1`))
+	for sightOf(d.Peer).docs["a"]["y"][0] != '2' { // until the clock has moved on
+		d.on(empty, putA(`"y":2`))
+	}
+	if r := d.undo(d.bring("", docA(`"x":2,"y":1`))); fmt.Sprint(r.LeftAlone) != "[{a [y]}]" {
+		t.Errorf("it lists %v", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=1 a.y=1 a.y=2")
+}
+
 func TestOnlyUndoingItsImportMakesARowCountAgain(t *testing.T) {
 	d := newDesk(t)
 	imported := d.bring("", docA(`"x":1`))
@@ -124,6 +139,22 @@ func TestUndoingWhatWroteNothingUndoesNothing(t *testing.T) {
 	holdsValues(t, boat.Peer, "a.x=7 b.x=1")
 	must(boat.Revert(patient, RevertOptions{Root: edit, Anyway: true}))
 	holdsValues(t, boat.Peer, "a.x=1 b.x=1")
+}
+
+func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing(t *testing.T) {
+	knownbug.Expect(t, "made 1 edits", func(t *testing.T) {
+		f := newFleet(t, 1, 4)
+		boat, other := f.join("boat"), f.join("boat")
+		aboard := desk{boat.Peer, t}
+		aboard.bring("", docA(`"x":1`))
+		aboard.on("", setA(`"x":7`))
+		idle := aboard.bring("", docA(`"x":1`))
+		boat.sync()
+		other.sync()
+		if r, _ := other.Revert(patient, RevertOptions{Root: idle}); r.Edits > 0 {
+			t.Errorf("undoing an import that wrote nothing made %d edits", r.Edits)
+		}
+	})
 }
 
 func TestUndoingKeepsEveryCredit(t *testing.T) {
@@ -221,18 +252,35 @@ func TestARescueKeepsConflicts(t *testing.T) {
 	const want = "a.x=1 a.x=2 a.y=7 a.y=8 b.x=2 b.y=1 b.y=7 c._deleted=true c.x=2 d.x=1"
 	holdsValues(t, lost.Peer, want)
 
+	operator := f.join("boat")
+	desk{operator.Peer, t}.on(base, aboard.pendingEdits()...)
+	operator.sync()
+	holdsValues(t, operator.Peer, want)
+}
+
+func (d desk) pendingEdits() (edits []string) {
 	var pending bytes.Buffer
-	var edits []string
-	check(t, lost.Pending(patient, Filter{}, &pending))
+	check(d.t, d.Pending(patient, Filter{}, &pending))
 	for _, r := range decodeLines[PendingRecord](&pending) {
 		for _, e := range r.Edits {
 			edits = append(edits, string(e))
 		}
 	}
-	operator := f.join("boat")
-	desk{operator.Peer, t}.on(base, edits...)
-	operator.sync()
-	holdsValues(t, operator.Peer, want)
+	return edits
+}
+
+func TestARescueKeepsTheConflictsOfARecordWithVeryManyEdits(t *testing.T) {
+	lost := newDesk(t)
+	for range 17 {
+		lost.on("", putA(`"pad":"`+strings.Repeat("x", 1_000_000)+`"`))
+	}
+	base := lost.on("", putA(`"x":0`))
+	lost.on(base, setA(`"x":"one"`))
+	lost.on(base, setA(`"x":2`))
+	other := desk{must(Init(t.TempDir(), 0, Options{})), t}
+	defer other.Close()
+	other.on("", lost.pendingEdits()...)
+	holdsValues(t, other.Peer, `a.x="one" a.x=2`)
 }
 
 func TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot(t *testing.T) {

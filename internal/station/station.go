@@ -67,6 +67,8 @@ type Station struct {
 	refused   chan custody.Redemption // members that were turned away, for barLoop
 	leaving   atomic.Int32            // requests to retire that are looking for a station that stays
 	opened    time.Time
+
+	salvaging atomic.Bool // settleRemains is under way
 }
 
 // Open returns a station that answers nobody and does nothing unasked. It can collect and repair.
