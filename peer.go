@@ -204,7 +204,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	if p.book, err = member.OpenBook(dir, self.Atlas()); err != nil {
 		return nil, err
 	}
-	if p.isStation() {
+	if !p.isStation() {
+		p.book.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
+	} else {
 		if err := p.memo.Open(dir, self.ID(), changes, p.book); err != nil {
 			return nil, err
 		}

@@ -14,3 +14,10 @@ A version is passed over if it is beyond a limit that rises with the time, so ev
 
 **Cost.** If every station loses its disk, boats can't bring back the tags that a revoked station signed. A station that has not heard of the revocation still believes the
 revoked one, as in everything else.
+
+## Attempts to break it
+**A station's used token moved any tag.** The second member that it makes has a true credential and is not revoked, so any reader could pass its entries on.
+A station now takes a tag from a boat or reader only if the roster lists the signer, and a rival counts as revoked, which puts right what one has moved (`TestAStationsUsedTokenSignsNoTag`).
+
+Read, and not run: where an older build deleted a name and shared it again for another root, and the later signer is then revoked, a station that still has the first entry
+brings that back. The later entry can't be told from a forged one. No name has been able to change its root since.

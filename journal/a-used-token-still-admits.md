@@ -25,6 +25,21 @@ Having the atlas key sign each station's entry would be simpler, but needs that 
 **Cost.** One note is read for each request of a boat. A join takes two round trips to the witnesses in place of one. A member's first call at a station that hasn't heard of it takes one, or 2 s if a witness is silent.
 The answer to `redeem` has changed (shore 3). The roster's format has not. Of two boats that share a token today, one must join again.
 
-**Still open.** A bar's proof is a credential for a revoked key, and an invite key can certify any key. So a boat's used token can bar that boat, as the roster doesn't say
-whose the token is (`TestKnownBugAUsedTokenCanHaveItsBoatBarred`). Stations could drop such a bar by their notes of tokens, but one that lacks the note would take it, and the rosters
-would then differ for good. A bar that the revoked key has signed would do, but the rosters of older boats hold the present kind.
+## Attempts to break it
+Five attacks worked, and are fixed. The tests are in `internal/attack`.
+
+| Attack | Fix | Test |
+|---|---|---|
+| A boat's used token certifies a revoked key, and that credential bars the boat | A bar counts only from a listed station, which makes it only if most witnesses say that the token made that member. Links no longer bar. A bar signed by the revoked key would not do, as the attacker may hold that key | `TestAUsedTokenCannotHaveItsBoatBarred`, `TestARevokedKeyThatShowsItselfHasItsUnusedTokenBarred` |
+| Between `join` and the first `serve`, a thief calls as a station, and has itself listed | A station that has noted another member for the token refuses the call, and takes the entry only from a listed station | `TestAStationsTokenIsItsOwnBeforeItFirstServes` |
+| The thief's entry is given to a boat that doesn't know the true station yet | A boat learns of new stations only from stations. New addresses and revocations still pass at sea | `TestABoatLearnsOfNewStationsOnlyFromAStation` |
+| A station has noted the wrong member, and restarts. It then believed its note for good | It confirms each token with the witnesses once after every start | `TestAStationsWrongNoteOfATokenIsPutRightAfterARestart` |
+| A station's used token signs shared tags | See [shared tags](a-revoked-station-still-moves-shared-tags.md) | |
+
+These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent. A boat whose stations have all been replaced
+needs `sync --peer`. At sea it doesn't believe the vouchers of a station that is new to it. A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
+
+**Still open.** Whoever doesn't know a token's first member can't tell a second from it.
+- A station that is cut off from all who know serves the second until it hears from them (`TestKnownBugACutOffStationServesASecondMemberOfAToken`).
+  To refuse it, the station would have to refuse every join, and every member that is new to it, while most witnesses are out of reach. That was not built.
+- Likewise a boat that is pointed with `--peer` at the thief of a station's token believes it, unless it lists the true station.

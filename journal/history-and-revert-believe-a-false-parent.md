@@ -13,3 +13,7 @@ Covers `history-and-revert-believe-a-false-parent`.
 
 **Cost.** A round trip for each base that is new to the process, and 2 s for a false one. If no known root is within 250,000 edits of a false one, the command exits 3 after 20 s more, and `history` searches or says that it is cut short.
 At sea, the root of another boat's commit can't be read if this boat never knew its base.
+
+## Attempts to break it
+The attack was repeated after the false root had been read by its hash, tagged at a station and at a boat, merged, and claimed by the rogue. `history`, `before` and `revert` stayed right.
+A commit made on the rogue's commit read true values. With `Trusted` taken out, the test fails.

@@ -13,3 +13,7 @@ A walk then reads those siblings one at a time. A diff narrows its window to one
 
 **Cost.** Up to 32 MiB are unpacked twice for each batch that is refused. Such leaves, if they must be fetched, take a round trip each.
 A batch of ordinary records is a tenth of the limit.
+
+## Attempts to break it
+The leaves of 60 MiB were also asked for by hash, 60 times over, and named as bases and as a parent's log. The heap, the rogue's included, stayed under 450 MiB.
+As the blocks of a run they were read and decoded many at a time, so a block of over 16 MiB, twice what any holds, is now refused as it arrives (`TestABlockThatIsLargerThanAnyTrueOneIsRefusedAsItArrives`).

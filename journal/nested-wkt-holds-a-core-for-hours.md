@@ -11,3 +11,8 @@ Covers `nested-wkt-holds-a-core-for-hours`.
 **Test.** `TestACollectionIsRefusedWithoutBeingParsed` in `internal/index`.
 
 **Cost.** None.
+
+## Attempts to break it
+Long rings, many polygons, and runs of brackets, commas and digits all parse in linear time. But 8 MB allocated up to 222 MB, and a request may have 64.
+A filter's area and dates may now have 4 MiB together (`TestAHugeFilterIsRefusedWithoutBeingParsed`). A kept query with more must be released.
+Records are matched against a polygon only by the peer that asks.

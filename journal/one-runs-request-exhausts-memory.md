@@ -11,3 +11,9 @@ Reproduction: `one-runs-request-exhausts-memory`.
 **Test.** `TestARunIsDescribedOnceHoweverOftenItIsAskedFor` in `internal/atlas`.
 
 **Cost.** The runs of an answer are encoded twice, once to count their bytes.
+
+## Attempts to break it
+Two other single requests of a reader took gigabytes.
+- A `walk` for two million chunks took 2.4 GB. Such a list is now served 32,768 at a time, in 280 MB (`TestALongListOfChunksIsServedAPieceAtATime` in `internal/exchange` checks the pieces).
+- An `estimate` with four million empty selections, 4 MB, took 1 GB to decode. A link now works out what the lists in a large message from a boat or reader would take, and refuses more than 256 MiB
+  (`TestAShortMessageCannotClaimHugeLists` in `internal/attack`). Such a message of over 256 kB is scanned once more.

@@ -16,3 +16,10 @@ A station that isn't serving catches up in order to share a tag. An entry is hel
 
 **Cost.** Sharing takes four rounds among the witnesses, in place of three. A name that was shared by mistake is used up. Stations keep two more entries for each tag
 (`ballot/` and `proposal/`), and a deleted tag's value is `deleted ROOT`, which older builds read as no tag. Names that older builds deleted are free.
+
+## Attempts to break it
+Two ways were found to have a root count as agreed that a later vote would miss. The tests are in `internal/directory`.
+- **The witnesses change.** A station with the old roster counted the old witnesses, from which the new ones may have caught up already. An answer now names its witnesses (a new field between stations),
+  and counts only if they are the asker's, from the start of a round to its end (`TestStationsThatHaveOtherWitnessesDoNotCount`). While two stations differ on that, they don't count for each other.
+- **A witness is wiped** after it took the proposal, and catches up before the others have it. The proposal is now sent twice, which costs a fifth round (`TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote`).
+  It would now take a wipe within each of the two rounds.

@@ -11,6 +11,7 @@ import (
 	"tidewater"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
@@ -100,4 +101,32 @@ func TestAStationsWrongNoteOfATokenIsPutRightAfterARestart(t *testing.T) {
 	misled.reopen().serve()
 	eventually(t, "the second member was refused", func() bool { return errors.Is(second.ShareRoster(patient, misled.target()), link.ErrDenied) })
 	first.sync(misled)
+}
+
+func TestABoatLearnsOfNewStationsOnlyFromAStation(t *testing.T) {
+	f := newFleet(t, 1)
+	founder := f.stations[0]
+	boat, forger, token := f.join("boat").serve(), f.rogue("boat"), must(founder.Invite(patient, "station"))
+	f.joinWith(token)
+	must(forger.Book.Merge(must(forger.Book.Roster().WithStation(must(member.Redeem(token)), "127.0.0.1:1", "", time.Unix(0, 1)))))
+	forger.swap(boat, nil, nil)
+	check(t, forger.ShareRoster(patient, boat.target()))
+	if stations := must(member.OpenBook(boat.dir, forger.Self.Atlas())).Roster().Stations(); len(stations) != 1 {
+		t.Errorf("the boat would call at a thief: %v", stations)
+	}
+}
+
+func TestKnownBugACutOffStationServesASecondMemberOfAToken(t *testing.T) {
+	knownbug.Expect(t, "the second member is served", func(t *testing.T) {
+		f := startFleet(t, 3)
+		cutOff := f.stations[2]
+		check(t, cutOff.Close())
+		token := must(f.stations[0].Invite(patient, "boat"))
+		f.joinWith(token)
+		second := f.unjoined(token)
+		check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
+		if second.ShareRoster(patient, cutOff.reopen().serve().target()) == nil {
+			t.Error("the second member is served")
+		}
+	})
 }

@@ -77,7 +77,7 @@ func (b *Book) Defer(rosters map[ID][]byte, enough int) error {
 	return err
 }
 
-// KnowTokens gives a station's book a function that reports whether a member's token is known to have made another.
+// KnowTokens gives the book a function that reports whether a member's token is to be taken for another's.
 func (b *Book) KnowTokens(taken func(Member) bool) { b.taken.Store(&taken) }
 
 // MergeFrom is MergeEncoded for a roster from another peer. What a used token can forge counts only if that peer is a listed station.
