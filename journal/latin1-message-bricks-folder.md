@@ -19,3 +19,10 @@ One such note also ended a scan, and so hid all that came after it.
 `TestAFolderOpensWithTextThatIsNotUTF8` and `TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped` in `internal/atlas`.
 
 **Cost.** None in speed. No bytes change, but earlier builds can't read such notes, which is one reason for folder 2.
+
+## Long lists, tried again
+A call on a root that names 131,073 writers had a station look for each on its shelf, which could not be stopped, so closing it took minutes. That search now ends with its
+context (`TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped` in `internal/atlas`). It still takes a core for as long as it is tried.
+
+The first test of `long-lists-make-notes-unreadable` waits to hear "handed over" of a call whose base has commits that are not ashore. A station rightly no longer says that.
+With the test waiting for the notice that the commit waits, and otherwise unchanged, it passes, as do its other two.

@@ -12,3 +12,7 @@ A revoked member's runs are treated alike, and none is dropped.
 **Test.** `TestACommitThatCannotSettleIsHandedOn`.
 
 **Cost.** A new field in `holds`.
+
+## Attempts to break it
+A boat left such a commit, claimed a made-up root and a tag that is not UTF-8, and was revoked in the middle of another upload. That upload was cut and never settled.
+The station retired in a second, and the others then synced, collected and had all their copies.

@@ -1,6 +1,8 @@
 package atlas
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -25,5 +27,18 @@ func TestARunIsDescribedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 	}
 	if !slices.Equal(firsts, []uint64{1, 11, 16, 26}) {
 		t.Errorf("the runs start at %v", firsts)
+	}
+}
+
+func TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped(t *testing.T) {
+	p := newSea(t, 4).add()
+	tips := make([]history.Tip, 1000)
+	for i := range tips {
+		tips[i].Seq, tips[i].Writer[0], tips[i].Writer[1] = 1, byte(i>>8), byte(i)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, lacking, err := p.coverLocally(ctx, p.Empty(), tips, nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("it went through %d writers, and ended with: %v", len(lacking), err)
 	}
 }

@@ -64,7 +64,10 @@ func (db *DB) cover(ctx context.Context, base history.Root, tips []history.Tip, 
 // coverLocally returns the parts that this peer holds of each writer after its
 // last gap, and the stretches that have a gap. It counts borrowed runs as held.
 func (db *DB) coverLocally(ctx context.Context, base history.Root, tips []history.Tip, open *openRun, borrowed ...history.Info) (parts []history.Part, lacking []history.Stretch, err error) {
-	for _, tip := range tips {
+	for i, tip := range tips {
+		if i >= 256 && ctx.Err() != nil { // a boat can name enough writers to take minutes
+			return nil, nil, context.Cause(ctx)
+		}
 		held, err := base.Tip(ctx, db.reader, tip.Writer)
 		if err != nil {
 			return nil, nil, err

@@ -75,7 +75,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 // NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat
 // in reach has them. It also returns the runs that it found of the others, unchecked.
 func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found []history.Info, lost bool) {
-	held, err := x.library.HeldRuns(want)
+	held, err := x.heldRuns(ctx, want)
 	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
 		return held, false
 	}
