@@ -75,7 +75,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 // NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat
 // in reach has them. It also returns the runs that it found of the others, unchecked.
 func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found []history.Info, lost bool) {
-	held, err := x.library.HeldRuns(want)
+	held, err := x.heldRuns(ctx, want)
 	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
 		return held, false
 	}
@@ -363,12 +363,12 @@ func markHearsay(answers []history.Named, fromStation bool) {
 func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
 	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Book.Roster().Encode())
 	if err == nil {
-		_, err = x.Book.MergeEncoded(theirs)
+		_, err = x.Book.MergeFrom(with.ID, theirs)
 	}
 	return err
 }
 
-func (x *Exchange) serveRoster(_ context.Context, _ member.Member, theirs []byte) ([]byte, error) {
-	_, err := x.Book.MergeEncoded(theirs)
+func (x *Exchange) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
+	_, err := x.Book.MergeFrom(from.ID, theirs)
 	return x.Book.Roster().Encode(), err
 }
