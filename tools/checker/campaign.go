@@ -26,7 +26,7 @@ func campaignCommand(ctx context.Context, args []string) error {
 	binary := flags.String("binary", "", "the tidewater binary (default: build it)")
 	clockBinary := flags.String("clock-binary", "", "the tidewater-clocks of checker build, for every fifth seed (default: build it)")
 	older := flags.String("older", "", "an older tidewater binary, from which about a third of the seeds upgrade")
-	profile := flags.String("profile", "small", "small or large; a large run wants 8 cores, so give --parallel 1")
+	profile := flags.String("profile", "small", "small, large or drills; a large run wants 8 cores, so give --parallel 1")
 	dir := flags.String("dir", "", "a new folder for the runs that fail (default: a temporary one)")
 	first := flags.Int("first", 1, "the first seed")
 	seeds := flags.Int("seeds", 50, "the number of seeds")
@@ -45,7 +45,7 @@ func campaignCommand(ctx context.Context, args []string) error {
 			return err
 		}
 	}
-	c := campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}, Counts: map[string]int{}}}
+	c := newCampaign()
 	var group errgroup.Group
 	group.SetLimit(*parallel)
 	for seed := *first; seed < *first+*seeds && ctx.Err() == nil; seed++ {
@@ -95,6 +95,10 @@ func (c *campaign) run(ctx context.Context, seed int, args []string) {
 		c.failed, result = append(c.failed, seed), "FAILED"
 	}
 	fmt.Printf("seed %d %s: %d faults, %d commits merged, %.0f s\n%s", seed, result, sum(t.Faults), t.Merged, time.Since(start).Seconds(), stderr.Bytes())
+}
+
+func newCampaign() *campaign {
+	return &campaign{totals: judge.Totals{Faults: map[string]int{}, Calls: map[string]int{}, Counts: map[string]int{}}}
 }
 
 func (c *campaign) add(t judge.Totals) {

@@ -73,6 +73,10 @@ func checkRun(dir string) (judge.Verdict, error) {
 
 // report prints the first violations of each promise on stderr, and the totals on stdout.
 func report(v judge.Verdict) error {
+	return errors.Join(complain(v), json.NewEncoder(os.Stdout).Encode(v.Totals))
+}
+
+func complain(v judge.Verdict) error {
 	const shown = 3
 	counts := map[judge.Promise]int{}
 	for _, violation := range v.Violations {
@@ -80,11 +84,8 @@ func report(v judge.Verdict) error {
 			fmt.Fprintf(os.Stderr, "promise %d broken: %s\n", violation.Promise, violation.Text)
 		}
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(v.Totals); err != nil {
-		return err
-	}
 	if len(v.Violations) > 0 {
-		return fmt.Errorf("%d violations (by promise: %v); see docs/promises.md", len(v.Violations), counts)
+		return fmt.Errorf("%d violations (by promise: %v); see docs/all-promises.md", len(v.Violations), counts)
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ type options struct {
 
 func (o *options) isLarge() bool { return o.profile == "large" }
 
+func (o *options) isDrills() bool { return o.profile == "drills" }
+
 func (o *options) trafficFlags(flags *flag.FlagSet) {
 	flags.StringVar(&o.binary, "binary", "", "the tidewater binary (default: build it)")
 	flags.Uint64Var(&o.seed, "seed", 1, "decides the data, the faults and the fleet's settings, though not the timing")
@@ -64,21 +66,21 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
 	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; a --binary must be the tidewater-clocks of checker build")
 	flags.StringVar(&o.older, "older", "", "an older tidewater `binary` that founds the fleet, which is then upgraded under traffic")
-	flags.StringVar(&o.profile, "profile", "small", "small, or large: default segments and large commits, with faults while they settle")
+	flags.StringVar(&o.profile, "profile", "small", "small; large: default segments and large commits, with faults while they settle; or drills: scripts with known answers, each on a new fleet")
 	flags.IntVar(&o.records, "records", 1_000_000, "records that the large profile starts with")
 	flags.IntVar(&o.edits, "edits", 100_000, "edits in each of its commits")
 	flags.Parse(args)
 	switch o.profile {
-	case "small":
+	case "small", "drills":
 	case "large":
 		for name, value := range map[string]string{"stations": "8", "boats": "3", "rounds": "12", "pace": "500ms"} {
 			flags.Set(name, value) // they are all good
 		}
 		flags.Parse(args)
 	default:
-		return fmt.Errorf("--profile is small or large, not %q", o.profile)
+		return fmt.Errorf("--profile is small, large or drills, not %q", o.profile)
 	}
-	if o.isLarge() && (o.clocks || o.older != "") {
+	if o.profile != "small" && (o.clocks || o.older != "") {
 		return errors.New("--clocks and --older go only with the small profile")
 	}
 	if o.stations < 5 || o.boats < 2 {
@@ -106,7 +108,11 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := recordAndCheck(ctx, o); err != nil {
+	play := recordAndCheck
+	if o.isDrills() {
+		play = playDrills
+	}
+	if err := play(ctx, o); err != nil {
 		return fmt.Errorf("seed %d failed; its history and the peers' logs are in %s: %w", o.seed, o.dir, err)
 	}
 	if o.keep {

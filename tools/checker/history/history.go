@@ -68,6 +68,10 @@ type Call struct {
 	Revoked bool `json:"revoked,omitempty"`
 	// OtherRevoked says the same of the far end of a swap.
 	OtherRevoked bool `json:"other_revoked,omitempty"`
+	// Want is what a drill demands of the call.
+	Want *Want `json:"want,omitempty"`
+	// Timeout is the call's --timeout.
+	Timeout time.Duration `json:"timeout,omitempty"`
 	// Final marks the last status of a disk that survived the run.
 	Final  bool      `json:"final,omitempty"`
 	Start  time.Time `json:"start"`
@@ -78,6 +82,25 @@ type Call struct {
 	Stdin, Stdout []string `json:"-"`
 	// Where is the file and line at which the call ends.
 	Where string `json:"-"`
+}
+
+// A Want says how a call must end. A drill knows that, as it makes its edits one after the other.
+type Want struct {
+	// Promise is the number, in docs/all-promises.md, of what is broken otherwise.
+	Promise int    `json:"promise"`
+	Why     string `json:"why"`
+	Exits   []int  `json:"exits"`
+	// Lines, unless nil, are all that it prints if it exits 0, in any order. A conflict
+	// is written as its id, its field and its sorted values, with spaces between.
+	Lines []string `json:"lines,omitzero"`
+	// Never is text that it must not print.
+	Never string `json:"never,omitempty"`
+	// Says is a pattern that its error must match, if it fails.
+	Says string `json:"says,omitempty"`
+	// Stuck is true if it can make no progress, so that its timeout bounds all its time.
+	Stuck bool `json:"stuck,omitempty"`
+	// Within, if set, is the most time that it may take.
+	Within time.Duration `json:"within,omitempty"`
 }
 
 // Flag returns the value of --name, and whether it was given.
@@ -147,6 +170,7 @@ const (
 	Trouble = "trouble" // a peer died by itself, wouldn't start, or never caught up
 	Changed = "changed" // a folder lost something to an upgrade, or was changed by a build that is too old for it
 	Count   = "count"   // a number and what it counts, which shows what the faults brought about
+	Drill   = "drill"   // the history is that of a drill, whose calls say how they must end
 	// Destroyed is a fault after which some data has no copy left.
 	Destroyed = "destroyed"
 )

@@ -106,6 +106,9 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	for _, c := range h.Calls {
 		reports[c] = c.Report()
 	}
+	if slices.ContainsFunc(h.Notes, func(n history.Note) bool { return n.Kind == history.Drill }) {
+		return checkDrill(h, reports)
+	}
 	shares := divide(h.Calls)
 	j := newJudge(h.Calls, reports, shares[0])
 	j.foreign, j.slack = h.Foreign, slack
@@ -114,6 +117,7 @@ func Check(h *history.History, slack time.Duration) Verdict {
 	j.readNotes(h.Notes)
 	for _, c := range j.calls {
 		j.checkStatus(c)
+		j.checkTime(c)
 	}
 	j.checkCommits()
 	j.checkRoots()
@@ -193,7 +197,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Fresh, "a root isn't called fresh, although "+c.Must, c)
 	case c.Exit > 0 && command == "query" && len(c.Stdout) > 0 && !slices.Contains(c.Args, "--stream"):
 		j.fail(Snapshot, "a failed query printed records", c)
-	case c.Exit == 2 && !c.Older && command != "get" && (reads || syncs(c)):
+	case c.Exit == 2 && !c.Older && c.Want == nil && command != "get" && (reads || syncs(c)):
 		j.fail(Statuses, "good input was called bad", c)
 	case c.Exit == 0 && namesRoot && j.reports[c].Root == "":
 		j.fail(Statuses, "a command named no root", c)

@@ -279,6 +279,9 @@ func (t *Traffic) Commands(p *Peer) []*history.Call {
 // Make makes a call on a peer that has no client.
 func (t *Traffic) Make(p *Peer, call *history.Call) { t.run(p, call, Brief) }
 
+// Ask makes any call, and records it.
+func (t *Traffic) Ask(p *Peer, call *history.Call, timeout time.Duration) { t.run(p, call, timeout) }
+
 // Salvage tries each way of reading and mending a root, some of which may be lost for good.
 // It reports whether all the root's commits were found.
 func (t *Traffic) Salvage(p *Peer, root string) (whole bool) {

@@ -122,7 +122,7 @@ func (t *Traffic) run(p *Peer, c *history.Call, timeout time.Duration) {
 	if c.Disk == "" {
 		c.Disk = p.Disk()
 	}
-	c.Revoked = p.Revoked.Load()
+	c.Revoked, c.Timeout = p.Revoked.Load(), timeout
 	p.mu.Lock()
 	binary := cmp.Or(p.older, t.Binary)
 	c.Older = p.older != ""
