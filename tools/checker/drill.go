@@ -50,7 +50,7 @@ func drills() []drill {
 		{"builder-away", 6, false, false, (*exercise).builderAway},
 		{"builder-lost", 6, true, false, (*exercise).builderLost},
 		{"full-sequencer", 5, true, false, (*exercise).fullSequencer},
-		{"undialable", 5, true, false, (*exercise).undialableStation},
+		{"undialable", 6, false, false, (*exercise).undialable},
 		{"one-site-left", 6, false, false, (*exercise).oneSiteLeft},
 		{"decay", 5, false, false, (*exercise).decay},
 		{"one-silent", 5, false, false, (*exercise).oneSilent},

@@ -3,7 +3,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -159,14 +161,18 @@ func (x *exercise) behindAndAlone() {
 	}
 }
 
-// strand pauses a station the moment that a large commit has settled, and returns it.
+// strand leaves new segments on one disk, which it returns. Two stations are down while they are built, and the builder is
+// paused the moment that the last root is returned. The small commits in between make roots that share those segments.
 func (x *exercise) strand() (builder *machine) {
-	builder = x.stationsBut(x.machines[0])[0]
 	x.rest()()
+	builder, back := x.machines[3], x.kill(x.machines[4:6]...)
 	x.voyage(ledgerRecords)
-	x.voyage(3)
-	x.voyage(ledgerRecords / 2)
+	for range 15 {
+		x.voyage(1)
+	}
+	x.voyage(ledgerRecords)
 	x.pause(builder)
+	back()
 	return builder
 }
 
@@ -196,32 +202,38 @@ func (x *exercise) builderLost() {
 	x.voyage(10)
 }
 
+// fullSequencer leaves its disk less than the reserve, and then that of whoever leads next nothing at all.
 func (x *exercise) fullSequencer() {
-	resume, sequencer := x.rest(), x.coordinator()
-	x.note("%s", sequencer.name)
-	defer x.fill(sequencer, 0)()
-	resume()
-	for _, count := range []int{3, ledgerRecords, 3} {
-		x.write(x.a, 0, count)
-		x.remember(x.do(x.a, done(106, "only one disk is full"), "sync", "--json").Report().Root)
+	const why = "only one disk is full"
+	for _, spare := range []int64{8 << 20, 0} {
+		resume, sequencer := x.rest(), x.coordinator()
+		x.note("%s, but for %d bytes", sequencer.name, spare)
+		mend := x.fill(sequencer, spare)
+		resume()
+		for _, count := range []int{3, ledgerRecords, ledgerRecords, 3, ledgerRecords, ledgerRecords, ledgerRecords, 3} {
+			x.write(x.a, 0, count)
+			x.remember(x.do(x.a, done(106, why), "sync", "--json").Report().Root)
+		}
+		x.readPast(x.stranger, 106, why)
+		mend()
 	}
-	x.readPast(x.stranger, 106, "only one disk is full")
 }
 
-// undialableStation adds a station that reaches the others, and that none of them can dial.
-func (x *exercise) undialableStation() {
-	x.rest()()
-	x.undialable = true
-	hidden := x.enrol(fleet.Station, "site2")
-	x.undialable = false
-	x.note("%s", hidden.name)
-	for range 8 {
-		x.sleep(time.Second)
-		x.voyage(60)
+// undialable has a station advertise an address at which nothing listens, and then move back.
+func (x *exercise) undialable() {
+	m := x.stationsBut(x.machines[0])[0]
+	advertise := func(addr string) {
+		defer x.kill(m)()
+		m.server.Advertise = addr
 	}
-	x.readPast(x.stranger, 57, "only one station can't be dialled")
-	x.discard(hidden)
-	x.do(x.machines[0], done(103, "this peer holds the atlas key"), "retire", hidden.id)
+	x.rest()()
+	advertise(m.addr.String() + ":7401")
+	defer advertise(m.server.Listen)
+	x.sleep(10 * time.Second)
+	for range 3 {
+		x.voyage(50)
+		x.readPast(x.stranger, 57, "only one station can't be dialled")
+	}
 }
 
 // oneSiteLeft reads a new root from each site alone. No station is told to sync, so each must have been sent that root.
@@ -254,7 +266,6 @@ func (x *exercise) decay() {
 	for _, path := range paths {
 		x.must(scribble(path))
 	}
-	x.kill(m)()
 	verify := []string{"verify", "--json", "--all-copies"}
 	for end := time.Now().Add(traffic.Patient); time.Now().Before(end) && x.ctx.Err() == nil; x.sleep(time.Second) {
 		call := x.do(x.b, exits(45, "a copy is damaged or mended", 0, 1, 3), verify...)
@@ -269,14 +280,15 @@ func (x *exercise) decay() {
 
 // scribble overwrites 16 bytes in every 20 kB of a file.
 func scribble(path string) error {
-	data, err := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
-	for at := 10_000; at+16 < len(data); at += 20_000 {
-		copy(data[at:], "0123456789abcdef")
+	size, err := file.Seek(0, io.SeekEnd)
+	for at := int64(10_000); at+16 < size && err == nil; at += 20_000 {
+		_, err = file.WriteAt([]byte("0123456789abcdef"), at)
 	}
-	return os.WriteFile(path, data, 0)
+	return errors.Join(err, file.Close())
 }
 
 // oneSilent pauses each station in turn. It must be passed over: within 8 s if it is the sequencer, and 10 s more for its jobs.

@@ -47,8 +47,6 @@ type rig struct {
 	flipped bool
 	// upgraded is true once no peer runs the older build.
 	upgraded bool
-	// undialable, in a drill, puts new machines behind NAT.
-	undialable bool
 }
 
 // A machine is a peer with its own address and, given root, its own network and file system.
@@ -168,7 +166,7 @@ func (r *rig) newMachine(role, site string) *machine {
 	m.server = &fleet.Peer{Binary: r.binary, Dir: folder, Role: role, Site: site, Manual: role == fleet.Boat && (r.made%3 != 0 || r.isLarge()), Timeout: traffic.Patient}
 	if !r.plain {
 		m.addr = netip.AddrFrom4([4]byte{10, 0, 0, byte(r.made)})
-		port, err := r.network.AddMachine(m.addr, netem.Link{NAT: r.undialable || role == fleet.Boat && r.made%4 == 0 && !r.isDrills()})
+		port, err := r.network.AddMachine(m.addr, netem.Link{NAT: role == fleet.Boat && r.made%4 == 0})
 		if r.must(err); err == nil {
 			m.port, m.server.Within = port, port.Do
 		}
