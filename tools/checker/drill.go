@@ -54,6 +54,8 @@ func drills() []drill {
 		{"one-site-left", 6, false, false, (*exercise).oneSiteLeft},
 		{"decay", 5, false, false, (*exercise).decay},
 		{"one-silent", 5, false, false, (*exercise).oneSilent},
+		{"last-copy", 6, false, false, (*exercise).lastCopy},
+		{"lost-for-good", 6, false, false, (*exercise).lostForGood},
 		{"timeouts", 3, false, false, (*exercise).timeouts},
 	}
 }
@@ -91,6 +93,8 @@ type exercise struct {
 	ledger map[string]string
 	// past has what the ledger was, by the roots and tags that must stay readable.
 	past map[string][]string
+	// destroyed is true if some data has no copy left, so that the fleet can't heal.
+	destroyed bool
 
 	busy    sync.Mutex // held for each step of the load
 	loaded  []string   // the records that it has written
@@ -120,8 +124,9 @@ func (d drill) record(ctx context.Context, o options) error {
 		d.play(x)
 	}
 	close(x.over)
-	x.workers.Wait()
-	x.finish()
+	if x.workers.Wait(); !x.destroyed {
+		x.finish()
+	}
 	r.close()
 	return errors.Join(context.Cause(r.ctx), w.Close())
 }

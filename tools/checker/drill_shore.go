@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/tools/checker/history"
@@ -308,6 +309,57 @@ func (x *exercise) oneSilent() {
 		x.write(x.a, 0, 3)
 		x.do(x.a, history.Want{Promise: 62, Why: "only one station is silent", Exits: []int{0}, Within: 20 * time.Second}, "sync", "--json")
 		thaw()
+	}
+}
+
+// lastCopy has a station read a root that only a boat in port has, while another station is silent.
+func (x *exercise) lastCopy() {
+	for _, m := range x.stationsBut(x.machines[0])[:3] {
+		x.rest()()
+		root := x.remember(x.write(x.a, 0, 3))
+		thaw := x.pause(m)
+		want := prints(29, "the boat that has the root is up", x.past[root]...)
+		want.Exits, want.Within = []int{0, 3}, traffic.Brief+1500*time.Millisecond
+		x.do(x.machines[0], want, ledgerQuery("--root="+root)...)
+		thaw()
+		x.do(x.machines[0], prints(29, want.Why, want.Lines...), ledgerQuery("--root="+root)...)
+	}
+}
+
+// lostForGood destroys every copy of most segments and of their commits. Calls that need them can only hand over.
+func (x *exercise) lostForGood() {
+	boats := []*machine{x.b, x.stranger}
+	for len(boats) < 8 {
+		boats = append(boats, x.visitor(fleet.Boat))
+	}
+	for i := range 12 { // each by a new writer, whose commits have custodians of their own
+		writer := x.visitor(fleet.Boat)
+		x.write(writer, i*ledgerRecords/12, ledgerRecords/12)
+		x.do(writer, done(15, undisturbed), "sync", "--json", "--peer="+x.machines[0].server.Listen)
+		x.discard(writer)
+	}
+	defer x.rest()()
+	x.destroyed = true
+	x.discard(x.a)
+	back := x.kill(x.machines[:5]...)
+	for _, m := range x.machines[:5] {
+		x.rewind(m, "")
+	}
+	back()
+	x.sleep(5 * time.Second)
+	want := exits(14, "nothing can be settled", 3)
+	want.Within = 2*traffic.Brief + 1500*time.Millisecond // handing over is progress, and has a timeout of its own
+	for range 3 {
+		var wg sync.WaitGroup
+		for _, m := range boats {
+			var edits []string
+			for i := 0; i < ledgerRecords; i += 50 {
+				edits = append(edits, puts(x.rows(i, 1))...)
+			}
+			x.feed(m, done(76, "a put reads nothing"), edits, "commit", "-", "--json")
+			wg.Go(func() { x.do(m, want, "sync", "--json") })
+		}
+		wg.Wait()
 	}
 }
 
