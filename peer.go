@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/atlas"
 	"tidewater/internal/boat"
 	"tidewater/internal/chunk"
@@ -47,6 +49,8 @@ type Options struct {
 	// Zero means the default while the peer serves, and otherwise what it last served with.
 	CacheBytes int64
 	Retention  time.Duration
+
+	disk vfs.FS // of the store; nil but in tests
 }
 
 // A Peer is one member of an atlas, with its folder open. It is safe for concurrent use.
@@ -180,7 +184,7 @@ func Open(dir string, o Options) (*Peer, error) {
 func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1)}
-	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: !p.isStation(), Log: o.Log})
+	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.disk, Small: !p.isStation(), Log: o.Log})
 	if errors.Is(err, chunk.ErrLocked) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrBusy)
 	} else if err != nil {

@@ -218,13 +218,11 @@ func (db *DB) markPriors(ctx context.Context, m Marker) error {
 	if err != nil {
 		return err
 	}
-	v, err := db.view(ctx, db.Head())
+	base, err := db.base(ctx, db.Head())
 	if err != nil {
 		return err
 	}
-	defer v.close()
-	v.heldOnly = true
-	keepKeys := func(keys prolly.Keys) error { return m.selected(ctx, v.base, index.Selection{Keys: keys}) }
+	keepKeys := func(keys prolly.Keys) error { return m.selected(ctx, base, index.Selection{Keys: keys}) }
 	for _, list := range pins {
 		var keys prolly.Keys
 		m.keep(list)
@@ -235,5 +233,5 @@ func (db *DB) markPriors(ctx context.Context, m Marker) error {
 			}
 		}
 	}
-	return v.eachPrior(ctx, keepKeys)
+	return db.eachHeldPrior(ctx, keepKeys)
 }

@@ -264,18 +264,76 @@ func (db *DB) eachPin(ctx context.Context, lists []chunk.Hash, f func(key []byte
 // fetches those that the store lacks.
 func (v *view) eachPrior(ctx context.Context, f func(places prolly.Keys) error) error {
 	return v.eachEdited(nil, func(batch []edited) error {
-		keys := keysNeedingBase(batch)
-		places, err := v.priorPlaces(ctx, keys)
-		if v.heldOnly && notAboard(ctx, err) {
-			if keys, _, err = v.db.heldKeys(ctx, v.base, keys); err == nil {
-				places, err = v.priorPlaces(ctx, settle.SortKeys(keys))
-			}
+		return v.passPlaces(ctx, keysNeedingBase(batch), f)
+	})
+}
+
+// passPlaces is eachPrior for one batch of documents.
+func (v *view) passPlaces(ctx context.Context, keys prolly.Keys, f func(places prolly.Keys) error) error {
+	places, err := v.priorPlaces(ctx, keys)
+	if v.heldOnly && notAboard(ctx, err) {
+		if keys, _, err = v.db.heldKeys(ctx, v.base, keys); err == nil {
+			places, err = v.priorPlaces(ctx, settle.SortKeys(keys))
 		}
-		if err != nil || len(places) == 0 {
+	}
+	if err != nil || len(places) == 0 {
+		return err
+	}
+	return f(places)
+}
+
+// eachHeldPrior is eachPrior for the head, less the records that the store lacks. A full disk has
+// no room to sort the edits. It then goes through them as they come, and may pass on more than is needed.
+func (db *DB) eachHeldPrior(ctx context.Context, f func(places prolly.Keys) error) error {
+	s, open := db.snapshot()
+	if db.store.Room() == nil {
+		v, err := db.view(ctx, s.Head)
+		if err == nil {
+			v.heldOnly = true
+			err = v.eachPrior(ctx, f)
+			v.close()
+		}
+		if !chunk.IsNoSpace(err) {
 			return err
 		}
-		return f(places)
-	})
+	}
+	v, err := db.view(ctx, history.Version{Bases: s.Head.Bases})
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	v.heldOnly = true
+	parts, err := db.cover(ctx, v.base, s.Head.Tips, open)
+	if err != nil {
+		return err
+	}
+	var keys prolly.Keys
+	flush := func() error {
+		batch := settle.SortKeys(keys)
+		keys = nil
+		return v.passPlaces(ctx, batch, f)
+	}
+	for _, p := range parts {
+		add := func(_ record.Dot, e record.Edit) error {
+			if e.Op == record.Patch || !slices.Equal(p.Parent.Bases, s.Head.Bases) {
+				if keys = append(keys, index.DocKey(nil, e.ID)); len(keys) == lookupKeys {
+					return flush()
+				}
+			}
+			return nil
+		}
+		if p.Hash.IsZero() {
+			for i, e := range open.edits {
+				err = cmp.Or(err, add(open.dots[i], e))
+			}
+		} else {
+			_, _, err = db.shop.ReadRun(ctx, p.Info, add)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
 }
 
 // priorPlaces reads the base's state of some documents, with the shares of those that are crowded. It returns the keys that it read.
@@ -321,14 +379,8 @@ func (db *DB) putPins(keys prolly.Keys) (chunk.Chunk, error) {
 
 // pin notes, as part of b, where the records under the head's pending edits lie.
 func (db *DB) pin(ctx context.Context, b *chunk.Batch) error {
-	v, err := db.view(ctx, db.Head())
-	if err != nil {
-		return err
-	}
-	defer v.close()
-	v.heldOnly = true
 	var lists []chunk.Hash
-	err = v.eachPrior(ctx, func(places prolly.Keys) error {
+	err := db.eachHeldPrior(ctx, func(places prolly.Keys) error {
 		c, err := db.putPins(places)
 		lists = append(lists, c.Hash)
 		return err

@@ -182,7 +182,7 @@ func (db *DB) PrepareRefresh(ctx context.Context, head history.Version) (end fun
 	go func() {
 		defer close(done)
 		kept, err := db.Kept()
-		if err != nil || len(kept) == 0 || len(head.Tips) == 0 || !db.rebuilds(head) {
+		if err != nil || len(kept) == 0 || len(head.Tips) == 0 || !db.rebuilds(head) || db.store.Room() != nil {
 			return
 		}
 		// Advance meets any failure again, and reports it.

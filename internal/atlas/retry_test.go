@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"reflect"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -194,4 +197,28 @@ func TestABoatWithAFullDiskReleasesCollectsAndHandsOver(t *testing.T) {
 	if got := station.all(station.Head())["r1"]; got != doc("r1", `"scientificName":"Species 1","n":3`) {
 		t.Errorf("ashore, the record is %s", got)
 	}
+}
+
+func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
+	disk := &tightDisk{FS: vfs.NewMem()}
+	_, boat := boatWithAPatch(t, disk)
+	boat.commit(patch("r5", `"n":5`))
+	var haul []string
+	for i := range 2000 {
+		haul = append(haul, put(fmt.Sprint("haul", i), `"x":"`+strings.Repeat("x", 500)+`"`))
+	}
+	boat.commit(haul...)
+	boat.commit(patch("r9", `"n":9`)) // in the journal
+
+	roomy := boat.cfg.Space
+	boat.cfg.Space = sheet.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
+	disk.full.Store(true)
+	boat.offline.Store(true)
+	boat.restart()
+	must(boat.Release(ctx, nil))
+	must(boat.Collect(ctx, Policy{}))
+
+	boat.cfg.Space = roomy
+	boat.restart()
+	check(t, boat.fetchPriors(ctx, boat.Head()))
 }

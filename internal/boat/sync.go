@@ -259,7 +259,7 @@ func (c *call) settled(ctx context.Context, report Report) (held []history.Tip, 
 		held = append(held, p.EndTip())
 	}
 	// The next call builds on it, and may come to a station that must ask the boat for it.
-	return held, c.X.Store.Put(root.Chunk(), chunk.Chunk{})
+	return held, c.X.Store.PutInReserve(root.Chunk())
 }
 
 // disown gives up the commits that stations refuse. It fails if this peer wrote some of them.
@@ -360,7 +360,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			return exchange.Result{}, nil
 		}
 		for _, node := range n.Log {
-			if err := c.X.Store.Put(chunk.New(node), chunk.Chunk{}); err != nil {
+			if err := c.X.Store.PutInReserve(chunk.New(node)); err != nil {
 				return exchange.Result{}, err
 			}
 		}

@@ -26,13 +26,14 @@ func writeError(path string, err error) error {
 	switch {
 	case err == nil || errors.Is(err, ErrDiskFull):
 		return err
-	case isNoSpace(err):
+	case IsNoSpace(err):
 		return fmt.Errorf("%w: free some space and try again (writing %s: %w)", ErrDiskFull, path, err)
 	}
 	return fmt.Errorf("writing %s: %w", path, err)
 }
 
-func isNoSpace(err error) bool {
+// IsNoSpace reports whether the operating system has refused a write for want of room.
+func IsNoSpace(err error) bool {
 	const handleDiskFull, diskFull = syscall.Errno(39), syscall.Errno(112)
 	if runtime.GOOS == "windows" && (errors.Is(err, handleDiskFull) || errors.Is(err, diskFull)) {
 		return true

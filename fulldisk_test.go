@@ -1,0 +1,54 @@
+package tidewater
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/chunk"
+)
+
+// A brimmingDisk has less room than the reserve while it is full.
+type brimmingDisk struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (d *brimmingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
+}
+
+func TestAFullBoatHandsOverInSeveralCallsAndMovesOn(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(100)
+	boat, station := f.join("boat"), f.stations[0]
+	boat.sync()
+	must(boat.Keep(patient, west))
+	for n := range 3 {
+		boat.commit(put(100+n), patch(0, `"n":1`))
+		check(t, boat.db.Seal())
+	}
+	disk := &brimmingDisk{FS: vfs.Default}
+	disk.full.Store(true)
+	boat.reopen(Options{disk: disk})
+	boat.boat.InstalmentBytes = 1
+
+	// The kept area can't be refreshed, but the commits settle.
+	if _, err := boat.Sync(patient, SyncOptions{}); !errors.Is(err, chunk.ErrDiskFull) || errors.Is(err, ErrUnreachable) {
+		t.Fatalf("with a kept area, sync gives %v", err)
+	}
+	if station.sync(); !station.has(idOf(102)) {
+		t.Fatal("the last commit is not ashore")
+	}
+	must(boat.Release(patient, nil))
+	must(boat.Collect(patient))
+	if root, st := boat.sync().Root, must(boat.Status(patient)); st.Root != root || st.Pending != 0 {
+		t.Errorf("the head is not root %s: %+v", root, st)
+	}
+}
