@@ -1,10 +1,12 @@
 package tidewater
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -66,5 +68,38 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 				t.Errorf("the shore has %q", got)
 			}
 		})
+	}
+}
+
+func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	boat, holder := f.join("boat"), f.stations[1]
+	boat.sync()
+	for n := range 2 {
+		boat.commit(put(n))
+		check(t, boat.db.Seal())
+	}
+	before, parts, err := boat.db.Outgoing(patient)
+	check(t, err)
+	// The call breaks off when only one station has the first commit.
+	check(t, boat.db.EachRunChunk(patient, parts[0].Info, func(c chunk.Chunk) error { return holder.store.Put(c, chunk.Chunk{}) }))
+	check(t, holder.db.Shelve(patient, []history.Info{parts[0].Info}))
+	check(t, boat.db.Unshelve([]history.Info{parts[0].Info}))
+
+	holder.reopen(Options{}, func() {
+		if r, err := boat.Repair(WithTimeout(patient, 2*time.Second)); !errors.Is(err, ErrUnreachable) || len(r.Lost) > 0 || !boat.db.Head().Equal(before.Head) {
+			t.Errorf("repair gives %+v, %v", r, err)
+		}
+	})
+	eventually(t, "repair fetched the commit", func() bool {
+		r, err := boat.Repair(patient)
+		if len(r.Lost) > 0 {
+			t.Fatalf("repair has given up %q", r.Lost)
+		}
+		return err == nil
+	})
+	if boat.sync(); !boat.has(idOf(0)) || !boat.has(idOf(1)) {
+		t.Error("a record is gone")
 	}
 }

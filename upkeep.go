@@ -169,13 +169,7 @@ func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
 		return result, err
 	}
 	op.Report(ctx, op.Progress{Stage: "fetching what is missing"})
-	err = p.db.Salvage(ctx, func(ctx context.Context) bool {
-		if p.isStation() {
-			return true
-		}
-		_, err := p.x.Nearest(ctx)
-		return err == nil
-	})
+	err = p.db.Salvage(ctx, p.x.NoStationHas)
 	if result.Lost = p.lost(); err == nil && p.isStation() {
 		err = p.withStation(func(s *station.Station) error { return s.Custody().Repair(ctx) })
 	}

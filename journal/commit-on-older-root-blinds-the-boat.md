@@ -15,3 +15,6 @@ Their queries work again after the next sync; at sea the answer can't be known.
 `TestABoatThatCannotReadItsHeadComesBack` in `internal/atlas`.
 
 **Cost.** At sea, a commit on a root from before the last sync is refused unless its records are aboard, even a put of a new record.
+
+## Attempts to break it
+A boat was blinded in this way by `d609c87`, with an import, a put and a patch pending, and then upgraded. Its queries still exited 3 at sea. In port it synced all its commits, after a collection ashore.

@@ -14,3 +14,10 @@ What a full disk took of a write is overwritten. If the disk takes no write at a
 **Test.** `TestACommandThatTheDiskFailsChangesNothingAndCanBeRepeated` in `internal/atlas` fails each read, write and fsync of six commands, once and for good, and repeats the command without a restart.
 
 **Cost.** One lookup for each key that is saved.
+
+## Attempts to break it
+On a serving peer with real sockets, each operation of the disk was failed in turn, once and for good, under put, patch, import, revert, keep, release, sync, a swap and `gc`:
+some 1,600 cases. No command that failed changed a kept area's records, but for a swap, and each worked when it was repeated.
+
+**Open.** If an fsync fails, and the disk then takes no write until the process ends, what was written may or may not be on it. Nothing can be written to take it back.
+A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.

@@ -19,3 +19,11 @@ One such note also ended a scan, and so hid all that came after it.
 `TestAFolderOpensWithTextThatIsNotUTF8` and `TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped` in `internal/atlas`.
 
 **Cost.** None in speed. No bytes change, but earlier builds can't read such notes, which is one reason for folder 2.
+
+## Attempts to break it
+A folder that `d609c87` had locked with a Latin-1 message opened with all its commits, and synced.
+
+A kept query that can't be decoded stops `gc`, and keeps `sync` from moving the head once it has handed over. That stays, as the area would otherwise be dropped in silence. The error names the way out, `release`.
+
+**Open.** A `head` note that can't be decoded stops the opening, which `TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening` shows by writing junk. Damage fails the checksum instead,
+so only a bug in a build could cause it. Opening with an empty head would give wrong answers, and the next save would overwrite a note that a corrected build could still read.

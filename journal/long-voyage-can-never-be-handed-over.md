@@ -17,3 +17,7 @@ given up in one save. A swap tries all its commits on the head at once, and halv
 
 **Cost.** With several calls, `sync --no-wait` waits for all but the last to settle. Protocol 3 has `swapItem.Runs`, and numbers before a swap's last
 word. A boat of protocol 2 gets one message as before, so it must be upgraded to swap, or hand over, that much.
+
+## Attempts to break it
+With each of ten runs a call of its own, the link was cut for good at 16 places, with and without `--no-wait`. No such sync said "handed over".
+After a restart and one more commit, the next settled everything without a conflict.

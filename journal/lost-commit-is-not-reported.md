@@ -17,7 +17,7 @@ A loss that was noticed was only a counter in memory. And later commits name the
 - `status` and a failed `sync` say when damage holds up the commits aboard. `repair` then fetches the lost ones or gives them up. It commits this peer's later ones
   again, on their own parents less what is lost, and has the import log forget the lost rows. Other members' later commits are left to their authors.
   This waits for `repair`, as it changes roots, and a peer that is out of reach may still have the commit.
-  A commit that the boat has sent to anyone is given up only in port: if it settled, the copies of the later ones would bring back replaced values.
+  A commit that the boat has sent to anyone is given up only once every station has said that it lacks it: if it settled, the copies of the later ones would bring back replaced values.
 
 **Tests.** `TestALossIsReportedUntilItIsDismissed`, `TestASavedBatchOutlivesAnySector` and `TestReadErrorsWhileOpeningLoseNothing` in `internal/chunk`,
 `TestSmallCommitsThatWereSealedTogetherOutliveAnySector` and `TestALostCommitThatWasSentIsNotGivenUpAtSea` in `internal/atlas`, and `TestALostPendingCommitCostsOnlyItself`.
@@ -25,5 +25,22 @@ A loss that was noticed was only a counter in memory. And later commits name the
 **Cost.** Up to 4 KiB for each large commit, seal, keep, tag or move of the head. One small write after each fsync of metadata, and one more fsync when a pack is removed.
 Sealed small commits take twice their room on a boat until they settle. `status` reads each pending run's own chunk. Folder 2 has a new kind of record, two new files, and the notes `spare/` and `sent/`. A boat's sync may end with one more fsync. Socket 4 has `Lost` in the results of a sync and a repair.
 
-**What remains.** A large commit has one copy, so a lost sector takes it. A patch of a record that only the lost commit had put finds no record.
-If a commit that was given up settles after all, by way of another boat, the later edits settle twice, and may show as conflicts.
+**What remains.** A large commit has one copy, so a lost sector takes it. A patch of a record that only the lost commit had put leaves a record
+with just the patched fields. Two things are open:
+
+- If a commit that was given up settles after all, by way of another boat, it is concurrent with the copies of the later ones. A record that they deleted comes back,
+  and a value that they replaced is a conflict. A copy can't name the lost commit as its past, as nothing could then settle it, and the other boat may never call.
+  `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` shows it.
+- A patch of a record that the lost commit had put now needs the base's state of that record. If that is not aboard, queries exit 3 until the boat is in port,
+  as their answer can't be known. `TestKnownBugAPatchOfALostRecordStopsReadsAtSea` shows it.
+
+## Attempts to break it
+- 1,500 random voyages of three boats, with swaps, imports, restarts, commits on older roots and port calls, each lost one run or its blocks. All the boat's other commits
+  could be read and settled. `TestAnyOneLostRunLeavesTheOthersToSettle` runs a part of them. They have no forked writer, and no head with several bases.
+- The tests of crashes in `internal/atlas` now also check that no loss is reported after a power cut. Nor was one for 30 copies of a small folder whose peer was writing, though only a stopped one may be copied.
+- **`repair` gave up a commit that only a station which was down had,** as soon as any other station answered. A station asked nobody. Now every station must answer that it lacks the commit,
+  or `repair` exits 3. So one that is down holds that up until it is back or retired. Test: `TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown`.
+- **At sea it gave up another boat's commit,** though ours built on it, and it was sure to settle. A record that we had deleted would then come back. That now waits for the stations too.
+  Test: `TestAnotherBoatsCommitIsNotGivenUpAtSeaIfOursBuildOnIt`.
+- **An import that was committed again kept its old writer in the import log.** A corrected row then conflicted with its own first import. The log now gets the new writer.
+  Test: `TestAnImportThatWasCommittedAgainIsStillKnownToTheLog`. The copies' own edits are not rewritten, so where one corrects an import that was copied from another writer, that is still a conflict.

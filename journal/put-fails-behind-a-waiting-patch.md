@@ -14,3 +14,7 @@ An import decides its rows without the turn, and commits on the head that it rea
 
 **Cost.** A commit whose records must be fetched checks its edits up to three times. So, twice, does one on a boat that patches or deletes ten records or more and asks first.
 What is committed during an import is concurrent with it. If an earlier import is reverted meanwhile, the import fails and changes nothing.
+
+## Attempts to break it
+One serving boat ran puts, patches, deletes, imports, reverts and commits on earlier roots from four clients, beside syncs, swaps, `gc` and `repair`, while it and its station were killed in turn.
+There were three runs of 2,500 edits or more, one with a station and a second boat of `d609c87`, and one with only that boat. Each edit was read back, and in the end all records were as expected, without a conflict. No put exited 3.

@@ -17,10 +17,10 @@ func (a *app) repairCommand() *cobra.Command {
 lacks. It exits 3 if something is still missing afterwards.
 
 A pending commit that is damaged beyond mending, and that no peer in reach has,
-is given up, so that the others can be read and handed over. If it has been sent
-to another peer, that waits until a station is in reach. This peer's later
-commits keep their edits, but get new roots. Status and sync then say what was
-lost, until you delete the file that they name.`,
+is given up, so that the others can be read and handed over. If another peer may
+have it, that waits until every station has said that it doesn't. This peer's
+later commits keep their edits, but get new roots. Status and sync then say what
+was lost, until you delete the file that they name.`,
 		Example: "  tidewater repair",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {

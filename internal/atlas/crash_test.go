@@ -225,6 +225,9 @@ func (v *voyage) recovers() error {
 	if err := v.start(); err != nil {
 		return err
 	}
+	if lost := v.store.Lost(); len(lost) > 0 {
+		return fmt.Errorf("nothing was lost, but the store says %q", lost)
+	}
 	for _, p := range v.promises {
 		named, err := v.Resolve(ctx, p.root.String())
 		if err != nil {

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
+	"tidewater/internal/sheet"
 )
 
 // salvageJournal seals the open run, and the intact ones of the entries that follow it, of which the first is lost.
@@ -230,9 +231,9 @@ const salvagePatience = 30 * time.Second
 // Salvage fetches the commits aboard that the store is known to have lost. It gives up those that no
 // peer in reach has, and commits this peer's later ones again without them. The store's Lost says so.
 //
-// A commit that has been sent may settle, and the later ones with it. Their copies would then bring back
-// values that have been replaced since. So it is given up only if inPort says that a station could be asked.
-func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) error {
+// A commit that another peer has may settle, and the later ones with it. Their copies would then bring back
+// values that have been replaced since. So such a commit is given up only once noStationHas has said so.
+func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []history.Stretch) bool) error {
 	defer db.Work()()
 	s, open := db.snapshot()
 	w, err := db.inspect(ctx, s, open)
@@ -248,8 +249,15 @@ func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) er
 	}
 	patience := op.AtMost(ctx, salvagePatience) / 3
 	db.fetchLost(op.WithTimeout(ctx, patience), w)
+	s, open = db.snapshot()
+	if w, err = db.inspect(ctx, s, open); err != nil || w.isEmpty() {
+		return err
+	}
 	briefly, cancel := context.WithTimeout(ctx, patience)
-	asked := inPort(briefly)
+	notAshore := db.maybeElsewhere(ctx, w)
+	if len(notAshore) > 0 && !noStationHas(briefly, notAshore) {
+		notAshore = nil
+	}
 	cancel()
 
 	if ctx, err = db.importMu.Take(ctx); err != nil { // or an import under way would put the old log back
@@ -267,14 +275,15 @@ func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) er
 	if w, err = db.inspect(ctx, db.state, nil); err != nil || w.isEmpty() {
 		return err
 	}
-	if !asked && (slices.ContainsFunc(w.gaps, func(g history.Stretch) bool { return g.From <= db.lastSent(g.Writer) }) ||
-		slices.ContainsFunc(w.broken, func(p history.Part) bool { return p.From <= db.lastSent(p.Writer) })) {
-		return op.Unreachable("some pending commits are damaged here, but were sent to another peer before that; run repair again in port, to fetch them")
+	if slices.ContainsFunc(db.maybeElsewhere(ctx, w), func(s history.Stretch) bool { return !slices.Contains(notAshore, s) }) {
+		return op.Unreachable("some pending commits are damaged here, and another peer may have them; run repair again when all stations are in reach")
 	}
 	var b chunk.Batch
 	next := db.state
 	next.Head, next.Carried, next.Own, next.Imports = w.head(next.Head), w.carried, own{}, own{}
-	again, err := db.commitAgain(ctx, &b, w)
+	moved := db.cfg.Space.NewSet()
+	defer moved.Close()
+	again, err := db.commitAgain(ctx, &b, w, moved)
 	if err != nil {
 		return err
 	}
@@ -292,7 +301,7 @@ func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) er
 	for _, p := range slices.Concat(w.broken, w.unsound, w.stranded) {
 		db.shelf.Remove(&b, p.Info)
 	}
-	if err := db.forgetImportsOf(ctx, &b, mayBeImports); err != nil {
+	if err := db.mendImportLog(ctx, &b, mayBeImports, moved); err != nil {
 		return err
 	}
 	for _, l := range lost {
@@ -300,6 +309,24 @@ func (db *DB) Salvage(ctx context.Context, inPort func(context.Context) bool) er
 			"unless another peer has them, their edits must be made again; later commits have new roots", l.From, l.To, l.Writer, l.End.Short(), db.today()))
 	}
 	return db.save(&b, next)
+}
+
+// maybeElsewhere returns the lost pending commits that may settle by way of other peers:
+// a station's, those that were sent, and another member's if later ones build on them.
+func (db *DB) maybeElsewhere(ctx context.Context, w *wreck) (lost []history.Stretch) {
+	wasSent := func(writer record.Writer, seq uint64) bool { return db.cfg.Ashore || seq <= db.lastSent(writer) }
+	for _, gap := range w.gaps {
+		if wasSent(gap.Writer, gap.From) {
+			lost = append(lost, gap)
+		}
+	}
+	for _, p := range w.broken {
+		run, err := db.loadRun(Offline(ctx), p.Info)
+		if wasSent(p.Writer, p.From) || len(w.stranded) > 0 && err == nil && run.Author != db.cfg.Signer.PublicKey() {
+			lost = append(lost, history.StretchTo(p.From-1, p.EndTip()))
+		}
+	}
+	return lost
 }
 
 // fetchLost gets what it can. Whatever it can't is still lost afterwards.
@@ -321,7 +348,10 @@ func (db *DB) fetchLost(ctx context.Context, w *wreck) {
 // commitAgain shelves, as part of b, a new run for each of this peer's stranded ones, and returns their tips. Each has
 // the same edits, on the same parent less what is lost, so it replaces no value that it had not seen.
 // Other members' stranded runs are left to their authors, who hold all that they build on.
-func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck) (tips []history.Tip, err error) {
+// moved gets the id of each edit that may be in the import log, with its old writer and its new one.
+func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck, moved *sheet.Set) (tips []history.Tip, err error) {
+	moves := moved.NewWriter()
+	defer func() { err = cmp.Or(err, moves.Close()) }()
 	type stand struct {
 		last uint64 // of the stranded run
 		tip  history.Tip
@@ -335,8 +365,7 @@ func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck) (tips [
 		}))
 		p := left[i]
 		left = slices.Delete(left, i, i+1)
-		digests := make([]history.EditDigest, p.Last-p.First+1)
-		run, _, err := db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error { digests[d.Seq-p.First].Add(e); return nil })
+		run, err := db.loadRun(ctx, p.Info)
 		if err != nil {
 			return nil, err
 		}
@@ -362,34 +391,58 @@ func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck) (tips [
 			nonces[p.Writer] = history.NewNonce(db.cfg.Now())
 		}
 		run.Nonce, run.First, run.Prev, run.Tip = nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash
+		writer, digests := run.Writer(), make([]history.EditDigest, p.Last-p.First+1)
+		move := slices.Concat(p.Writer[:], writer[:])
+		_, _, err = db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+			if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
+				return nil
+			}
+			return moves.Add(e.ID, move)
+		})
+		if err != nil {
+			return nil, err
+		}
 		hashes := make([]chunk.Hash, len(digests))
 		for i := range hashes {
-			run.Tip = run.CommitHash(run.Writer(), i, run.Tip, digests[i].Sum())
+			run.Tip = run.CommitHash(writer, i, run.Tip, digests[i].Sum())
 			hashes[i] = run.Tip
 		}
 		if err := db.putRun(b, run, hashes); err != nil {
 			return nil, err
 		}
-		tip := history.Tip{Writer: run.Writer(), Seq: run.Last(), Hash: run.Tip}
+		tip := history.Tip{Writer: writer, Seq: run.Last(), Hash: run.Tip}
 		standIns[p.Writer], tips = append(standIns[p.Writer], stand{p.Last, tip}), append(tips, tip)
 	}
 	return tips, nil
 }
 
-// forgetImportsOf makes the import log, as part of b, forget the rows that some writers wrote, so that they can be imported again.
-func (db *DB) forgetImportsOf(ctx context.Context, b *chunk.Batch, writers map[record.Writer]bool) (err error) {
+// mendImportLog gives, as part of b, the rows that were committed again their new writers.
+// It forgets the other rows of the writers that have lost commits, so that they can be imported again.
+func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record.Writer]bool, moved *sheet.Set) (err error) {
 	m := &importer{db: db, entries: db.cfg.Space.NewSet()}
 	defer m.entries.Close()
 	if m.log, err = db.importLog(); err != nil {
 		return err
 	}
-	entries := m.entries.NewWriter()
+	entries, moves := m.entries.NewWriter(), moved.Read(nil, nil)
+	defer moves.Close()
 	err = prolly.Scan(ctx, db.store, history.Tree(m.log.root), nil, func(id, value []byte) error {
-		entry := readImportEntry(value)
-		if !writers[entry.writer] {
-			return nil
+		before := readImportEntry(value)
+		entry := before
+		for moves.Seek(id, append(slices.Clip(id), 0)); moves.Next(); {
+			from, to := record.Writer(moves.Value()), record.Writer(moves.Value()[len(record.Writer{}):])
+			if before.writer == from {
+				entry.writer = to
+			} else if before.undoer == from {
+				entry.undoer = to
+			}
 		}
-		entry.flags &^= entryHeld
+		if lost[entry.writer] {
+			entry.flags &^= entryHeld
+		}
+		if entry == before || moves.Err() != nil {
+			return moves.Err()
+		}
 		return entries.Add(id, entry.append(nil))
 	})
 	err = cmp.Or(err, entries.Close())

@@ -73,7 +73,7 @@ func TestSmallCommitsThatWereSealedTogetherOutliveAnySector(t *testing.T) {
 			}
 		}
 		boat.restart()
-		check(t, boat.Salvage(ctx, func(context.Context) bool { return false }))
+		check(t, boat.Salvage(ctx, func(context.Context, []history.Stretch) bool { return false }))
 		must(boat.Collect(ctx, Policy{}))
 		if got, err := boat.ask(boat.Head(), Query{}); len(got) != 5 || !boat.Head().Equal(head) {
 			t.Errorf("without sector %d, %d records are left: %v", sector, len(got), err)
@@ -98,7 +98,7 @@ func TestALostCommitThatWasSentIsNotGivenUpAtSea(t *testing.T) {
 		}
 		check(t, boat.Unshelve([]history.Info{parts[0].Info}))
 		boat.offline.Store(true)
-		err = boat.Salvage(ctx, func(context.Context) bool { return false })
+		err = boat.Salvage(ctx, func(context.Context, []history.Stretch) bool { return false })
 		if !sent {
 			if check(t, err); len(boat.all(boat.Head())) != 1 || len(boat.store.Lost()) != 1 {
 				t.Errorf("at sea, the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
@@ -109,7 +109,7 @@ func TestALostCommitThatWasSentIsNotGivenUpAtSea(t *testing.T) {
 			t.Errorf("at sea, it gives %v", err)
 		}
 		boat.offline.Store(false)
-		check(t, boat.Salvage(ctx, func(context.Context) bool { return true }))
+		check(t, boat.Salvage(ctx, func(context.Context, []history.Stretch) bool { return true }))
 		if !boat.Head().Equal(h.Head) || len(boat.all(h.Head)) != 2 || len(boat.store.Lost()) > 0 {
 			t.Errorf("in port, the head has %v, and the losses are %q", boat.all(boat.Head()), boat.store.Lost())
 		}

@@ -84,7 +84,19 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found
 	if want = history.Uncovered(want, found); len(want) == 0 {
 		return found, false
 	}
-	// That search passes over a station that fails.
+	described, all := x.askEveryStation(ctx, want) // that search passes over one that fails
+	found = append(found, described...)
+	return history.Distinct(found), all && len(history.Uncovered(want, found)) > 0
+}
+
+// NoStationHas reports whether every other station has answered, and none of the stretches is whole among them.
+func (x *Exchange) NoStationHas(ctx context.Context, want []history.Stretch) bool {
+	found, all := x.askEveryStation(ctx, want)
+	return all && len(history.Uncovered(want, found)) == len(want)
+}
+
+// askEveryStation returns what the other stations hold of the stretches, and whether they have all answered.
+func (x *Exchange) askEveryStation(ctx context.Context, want []history.Stretch) (found []history.Info, all bool) {
 	var others []link.Target
 	for _, s := range x.Book.Roster().Stations() {
 		if s.ID != x.Self.ID() {
@@ -96,7 +108,7 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found
 		found, answers = append(found, wellFormed(runs)...), answers+1
 		return false
 	})
-	return history.Distinct(found), answers == len(others) && len(history.Uncovered(want, found)) > 0
+	return found, answers == len(others)
 }
 
 func wellFormed(runs []history.Info) []history.Info {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -131,7 +132,12 @@ func (d disk) restore(from string) error {
 	return errors.Join(os.RemoveAll(d.folder()), command("cp", "-a", from, d.folder()), d.flush())
 }
 
-// flipBits flips one bit in each of some files of the store, and says where.
+// flipAt flips one bit of a byte, which a store mends in place, or at odd offsets two, which it must fetch again.
+func flipAt(data []byte, at, bit int) {
+	data[at] ^= bits.RotateLeft8(byte(1+at%2*2), bit)
+}
+
+// flipBits damages one byte in each of some files of the store, and says where.
 func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
 	var paths []string
 	err = filepath.WalkDir(d.store(), func(path string, entry fs.DirEntry, err error) error {
@@ -145,7 +151,7 @@ func (d disk) flipBits(rng *rand.Rand, count int) (places []string, err error) {
 		var data []byte
 		if data, err = os.ReadFile(path); len(data) > 0 {
 			at := rng.IntN(len(data))
-			data[at] ^= 1 << rng.IntN(8)
+			flipAt(data, at, rng.IntN(8))
 			places = append(places, fmt.Sprintf("%s@%d/%d", path[len(d.store()):], at, len(data)))
 			err = os.WriteFile(path, data, 0)
 		}
@@ -171,7 +177,7 @@ func (d disk) flipNewest(rng *rand.Rand, count int) error {
 		return err
 	}
 	for range count {
-		data[len(data)-1-rng.IntN(min(len(data), 256<<10))] ^= 1 << rng.IntN(8)
+		flipAt(data, len(data)-1-rng.IntN(min(len(data), 256<<10)), rng.IntN(8))
 	}
 	return os.WriteFile(path, data, 0)
 }

@@ -1,0 +1,92 @@
+package atlas
+
+import (
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/knownbug"
+)
+
+func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
+	knownbug.Expect(t, "the deleted record is back", func(t *testing.T) {
+		s := newSea(t, 4)
+		station, boat, other := s.add(), s.add(), s.add()
+		lost := boat.lastRun(boat.commit(put("mistake", "")))
+		swap(boat, other)
+		boat.commit(remove("mistake"))
+		check(t, boat.Seal())
+		boat.loseBlocks(lost)
+		other.offline.Store(true)
+		check(t, boat.Salvage(ctx, noneAshore))
+		other.offline.Store(false)
+		if station.settle(boat.Head(), other.Head()); len(station.all(station.Head())) > 0 {
+			t.Error("the deleted record is back")
+		}
+	})
+}
+
+func TestKnownBugAPatchOfALostRecordStopsReadsAtSea(t *testing.T) {
+	knownbug.Expect(t, "the kept area can't be read", func(t *testing.T) {
+		_, boats := port(t, 1)
+		boat := boats[0]
+		id := boat.farOff()
+		lost := boat.lastRun(boat.commit(put(id, "")))
+		boat.commit(patch(id, `"n":1`))
+		check(t, boat.Seal())
+		boat.loseBlocks(lost)
+		check(t, boat.Salvage(ctx, noAnswer))
+		if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
+			t.Errorf("the kept area can't be read: %v", err)
+		}
+	})
+}
+
+func TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites(t *testing.T) {
+	knownbug.Expect(t, "the commit that failed is there", func(t *testing.T) {
+		var doomed, dead atomic.Bool
+		s := newSea(t, 4)
+		s.add()
+		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".journal") {
+				dead.Store(true)
+			}
+			if dead.Load() && o.Kind != errorfs.OpFileClose {
+				return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		check(t, boat.start())
+		doomed.Store(true)
+		if _, err := boat.Commit(ctx, lines(put("a", "")), nil, ""); err == nil {
+			t.Fatal("the disk did not fail")
+		}
+		boat.stop()
+		doomed.Store(false)
+		dead.Store(false)
+		if boat.restart(); len(boat.all(boat.Head())) > 0 {
+			t.Error("the commit that failed is there")
+		}
+	})
+}
+
+func TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening(t *testing.T) {
+	knownbug.Expect(t, "the folder doesn't open", func(t *testing.T) {
+		s := newSea(t, 4)
+		s.add()
+		boat := s.add()
+		var b chunk.Batch
+		b.Set(stateKey, []byte("junk"))
+		check(t, boat.persist(&b))
+		boat.stop()
+		if err := boat.start(); err != nil {
+			t.Errorf("the folder doesn't open: %v", err)
+		}
+	})
+}
