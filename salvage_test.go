@@ -60,11 +60,12 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 			if r := must(boat.Import(patient, strings.NewReader(haul), ImportOptions{})); r.Unchanged > 0 {
 				t.Errorf("importing the lost rows again gives %+v", r)
 			}
-			if r := boat.sync(); r.Conflicts > 0 {
+			r := boat.sync()
+			if r.Conflicts > 0 {
 				t.Errorf("%+v", r)
 			}
 			want := []string{`{"occurrenceID":"after","n":4}`, `{"occurrenceID":"before","n":4}`, haul}
-			if got := f.stations[0].all(""); !slices.Equal(strings.Fields(strings.Join(got, " ")), want) {
+			if got := f.stations[0].all(r.Root); !slices.Equal(strings.Fields(strings.Join(got, " ")), want) {
 				t.Errorf("the shore has %q", got)
 			}
 		})

@@ -36,7 +36,7 @@ with just the patched fields. Two things are open:
 
 ## Attempts to break it
 - 1,500 random voyages of three boats, with swaps, imports, restarts, commits on older roots and port calls, each lost one run or its blocks. All the boat's other commits
-  could be read and settled. `TestAnyOneLostRunLeavesTheOthersToSettle` runs a part of them. They have no forked writer, and no head with several bases.
+  could be read and settled. `TestAnyOneLostRunLeavesTheOthersToSettle` runs a part of them. Another 1,500, run once, also had forked writers, carried runs and heads with two bases.
 - The tests of crashes in `internal/atlas` now also check that no loss is reported after a power cut. Nor was one for 30 copies of a small folder whose peer was writing, though only a stopped one may be copied.
 - **`repair` gave up a commit that only a station which was down had,** as soon as any other station answered. A station asked nobody. Now every station must answer that it lacks the commit,
   or `repair` exits 3. So one that is down holds that up until it is back or retired. Test: `TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown`.
