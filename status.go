@@ -71,6 +71,10 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 			st.Boats[id.String()] = v
 		}
 	}
+	if lacks, _ := p.db.LostBase(holdings.Head); len(lacks) > 0 { // pending reports a note that can't be read
+		st.BaseLost = true
+		st.Waiting = append(st.Waiting, "this peer's root holds commits that no station has, so nothing that builds on it can settle; sync says what to do")
+	}
 	if stranded {
 		st.Waiting = append(st.Waiting, atlas.ErrStranded.Error())
 	}

@@ -314,6 +314,7 @@ type Status struct {
 	Pending      int64              `json:"pending"` // commits
 	PendingEdits int64              `json:"pending_edits"`
 	Carried      int64              `json:"carried"`
+	BaseLost     bool               `json:"base_lost,omitempty"` // the last sync found that no station has some commits of Base
 	Kept         []Filter           `json:"kept"`
 	Tags         map[string]string  `json:"tags"`
 	SharedTags   map[string]string  `json:"shared_tags,omitempty"`

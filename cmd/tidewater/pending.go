@@ -28,7 +28,10 @@ doc is the record as it now stands. A deleted one has none, and matches no filte
 With --edits it prints only the edits, in the form that commit takes. That rescues
 the work of a revoked boat: another member commits them, on the root that it names.
 A line starts with "rescue" if its edit is an import's, was made on an older root or
-met a concurrent one. Commit then keeps it apart, so that conflicts stay conflicts.`,
+met a concurrent one. Commit then keeps it apart, so that conflicts stay conflicts.
+
+Once sync has found that the stations have lost part of this peer's root, this member's
+commits that were lost with it count as unsettled too. Their records have no doc.`,
 		Example: `  tidewater pending --species "Gadus morhua"
   tidewater pending --edits --dir ./old-laptop > edits.ndjson`,
 		Args: cobra.NoArgs,
@@ -43,7 +46,9 @@ met a concurrent one. Commit then keeps it apart, so that conflicts stay conflic
 				}
 				return printEdits(w, func(w io.Writer) error { return db.Pending(ctx, filter, w) })
 			})
-			if err == nil && status.Pending > 0 {
+			if err == nil && status.BaseLost {
+				a.note("To make these edits in a new folder, run there, without --root: tidewater commit FILE")
+			} else if err == nil && status.Pending > 0 {
 				a.note("To make these edits as another member, run there: tidewater commit FILE --root %s", status.Base)
 			}
 			return err

@@ -749,6 +749,7 @@ components:
         base: {type: string, description: The settled root under the head.}
         pending: {type: integer, description: Commits not yet seen in a settled root.}
         pending_edits: *integer
+        base_lost: {type: boolean, description: The last sync found that no station has some commits of the base.}
         carried: *integer
         kept: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         tags: {type: object, additionalProperties: *string}

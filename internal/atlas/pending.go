@@ -23,10 +23,22 @@ type PendingRecord struct {
 	LastOp record.Op
 }
 
-// EachPending passes f the head's pending records, in order of id. Each is valid during the call.
+// EachPending passes f the head's pending records, and those of this member's orphans, in order of id. Each is valid during the call.
 func EachPending(ctx context.Context, db *DB, f func(PendingRecord) error) error {
 	head, release := db.holdHead()
 	defer release()
+	o, err := db.readOrphans(ctx, head)
+	if err != nil {
+		return err
+	}
+	defer o.close()
+	if err := db.eachPending(ctx, head, func(r PendingRecord) error { return o.upTo(&r, f) }); err != nil {
+		return err
+	}
+	return o.upTo(nil, f)
+}
+
+func (db *DB) eachPending(ctx context.Context, head history.Version, f func(PendingRecord) error) error {
 	v, err := db.view(ctx, head)
 	if err != nil {
 		return err
@@ -137,15 +149,21 @@ func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]b
 	for i, p := range parts {
 		how := Rescue{Side: i, Root: p.root}
 		if p.edit.Op == record.Import {
-			how.Import = new("")
-			_, writers := record.CutReplaced(p.edit.Fields)
-			for _, w := range writers {
-				*how.Import += w.String()
-			}
+			how.Import = replacedBy(p.edit)
 		}
 		lines = append(lines, how.line(p.edit))
 	}
 	return lines
+}
+
+// replacedBy returns Rescue.Import for an import's edit.
+func replacedBy(e record.Edit) *string {
+	digits := ""
+	_, writers := record.CutReplaced(e.Fields)
+	for _, w := range writers {
+		digits += w.String()
+	}
+	return &digits
 }
 
 // conflictLines returns lines that make a record's conflicts again, beside a put of what it shows.

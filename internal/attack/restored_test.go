@@ -52,3 +52,55 @@ func TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore(t *testing.T) {
 	must(anew.Commit(patient, bytes.NewReader(pending.Edits[0]), tidewater.CommitOptions{}))
 	station.holds(anew.sync(station).Root, "before the lost one", "a season of work")
 }
+
+func TestCommitsThatHadSettledOnALostOneAreSavedWithThePendingOnes(t *testing.T) {
+	f := newFleet(t, 1)
+	station, boat, backup := f.stations[0], f.join("boat"), t.TempDir()
+	commit := func(p *peer, lines string) {
+		must(p.Commit(patient, strings.NewReader(lines), tidewater.CommitOptions{}))
+	}
+	boat.put("deleted")
+	boat.put("corrected by another")
+	boat.sync(station)
+	commit(station, `{"op":"patch","id":"corrected by another","set":{"n":1}}`)
+	station.sync(station)
+	check(t, station.Close())
+	check(t, os.CopyFS(backup, os.DirFS(station.dir)))
+	station.adopt(tidewater.Open(station.dir, tidewater.Options{}))
+	station.serve().put("lost")
+	station.sync(station)
+	boat.sync(station)
+	boat.put("settled")
+	boat.put("patched")
+	commit(boat, `{"op":"delete","id":"deleted"}`)
+	must(boat.Import(patient, strings.NewReader(`{"occurrenceID":"imported"}`), tidewater.ImportOptions{}))
+	boat.sync(station)
+	commit(boat, `{"op":"patch","id":"patched","set":{"n":2}}`)
+	check(t, station.Close())
+	station.adopt(tidewater.Open(backup, tidewater.Options{}))
+	station.serve()
+
+	eventually(t, "the boat was told that its base is lost", func() bool {
+		_, err := boat.Sync(tidewater.WithTimeout(patient, 10*time.Second), tidewater.SyncOptions{Peer: station.addr})
+		return err != nil && strings.Contains(err.Error(), "pending --edits")
+	})
+	check(t, boat.Close())
+	boat.adopt(tidewater.Open(boat.dir, tidewater.Options{}))
+	var out, edits bytes.Buffer
+	check(t, boat.Pending(patient, tidewater.Filter{}, &out))
+	for line := range bytes.Lines(out.Bytes()) {
+		var pending tidewater.PendingRecord
+		check(t, json.Unmarshal(line, &pending))
+		for _, e := range pending.Edits {
+			edits.Write(append(e, '\n'))
+		}
+	}
+	anew := f.join("boat")
+	commit(anew, edits.String())
+	station.holds(anew.sync(station).Root, "corrected by another", "imported", "patched", "settled")
+	for _, id := range []string{"corrected by another", "patched"} {
+		if doc := string(must(json.Marshal(must(anew.Get(patient, id, ""))))); !strings.Contains(doc, `"n":`) {
+			t.Errorf("a patch is missing from %s", doc)
+		}
+	}
+}

@@ -55,7 +55,8 @@ type call struct {
 	uploaded   atomic.Bool // to some station
 	last       member.ID   // the station of the last attempt
 	handedOver bool
-	lost       bool // no station has some commits of the bases
+	lost       bool              // no station has some commits of the bases
+	lacks      []history.Stretch // then, all of theirs that are not settled ashore
 	furthest   op.Furthest[uploadTo]
 	hopeful    bool   // it has got somewhere since its last setback
 	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
@@ -133,9 +134,12 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		}
 		return false, err
 	})
+	if lacks, _ := c.DB.LostBase(c.DB.Head()); len(lacks) > 0 && c.handedOver && !c.lost {
+		err = cmp.Or(err, c.DB.NoteLostBase(nil)) // the missing commits have turned up
+	}
 	switch {
 	case errors.Is(err, op.ErrUnreachable) && c.lost:
-		return report, errBaseLost
+		return report, cmp.Or(c.DB.NoteLostBase(c.lacks), errBaseLost)
 	case errors.Is(err, op.ErrUnreachable) && c.handedOver && len(c.parts) > 0 && !c.more:
 		return report, op.Unreachable("the commits are handed over and safe ashore, but not settled yet; sync again later (%v)", c.why(err))
 	case errors.Is(err, op.ErrBadInput):
@@ -380,7 +384,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		if n.HandedOver {
 			c.handedOver, c.lost, settling = true, false, true
 		}
-		c.lost = c.lost || n.Lost
+		if n.Lost {
+			c.lost, c.lacks = true, n.Lacks
+		}
 		if n.Place > 0 {
 			op.Report(ctx, op.Progress{Stage: fmt.Sprintf("waiting ashore, number %d in the queue", n.Place)})
 		} else if settling && n.Working {

@@ -61,6 +61,8 @@ type Notice struct {
 	// From protocol 3 on:
 	Steps int64 `cbor:"11,keyasint,omitempty"` // with Working, the pieces that this attempt has taken and checked
 	Lost  bool  `cbor:"12,keyasint,omitempty"` // every station has answered that it lacks commits of the call's bases
+	// Lacks is, with Lost, all the commits of those bases that the station's head lacks.
+	Lacks []history.Stretch `cbor:"13,keyasint,omitempty"`
 }
 
 // Held is what need not be sent.

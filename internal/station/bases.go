@@ -51,8 +51,10 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 			_ = c.stream.Send(exchange.Notice{HandedOver: taken})
 			return
 		}
+		var notice exchange.Notice
 		for i := 0; i < len(bases) && looks%lostAfter == 0; i++ {
-			remains, lost := s.remainsOf(ctx, bases[i])
+			lacks, remains, lost := s.remainsOf(ctx, bases[i])
+			notice.Lost, notice.Lacks = notice.Lost || lost, append(notice.Lacks, lacks...)
 			if !lost {
 				continue
 			}
@@ -65,9 +67,9 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 					}
 				})
 			}
-			if c.speaks(3) {
-				_ = c.stream.Send(exchange.Notice{Lost: true})
-			}
+		}
+		if notice.Lost && c.speaks(3) {
+			_ = c.stream.Send(notice)
 		}
 		if op.Sleep(ctx, basesInterval) != nil {
 			return
@@ -76,13 +78,12 @@ func (c *call) watchBases(ctx context.Context, taken bool) {
 }
 
 // remainsOf reports whether a root has a commit that neither any station, nor any boat in reach,
-// can supply. It returns the runs that are to be had of its other commits that the head lacks.
-func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (remains []history.Info, lost bool) {
+// can supply. It returns all its commits that the head lacks, and the runs that are to be had of them.
+func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (want []history.Stretch, remains []history.Info, lost bool) {
 	root, err := history.LoadRoot(ctx, s.shop.Reader, h)
 	if err != nil {
-		return nil, false
+		return nil, nil, false
 	}
-	var want []history.Stretch
 	err = history.DiffLogs(ctx, s.shop.Reader, s.Head(), root, func(ours, theirs history.Tip) error {
 		if ours.Seq < theirs.Seq {
 			want = append(want, history.StretchTo(ours.Seq, theirs))
@@ -90,7 +91,7 @@ func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (remains []histor
 		return nil
 	})
 	if err != nil {
-		return nil, false
+		return nil, nil, false
 	}
 	remains, lost = s.x.NobodyHas(ctx, want)
 	byWriter := history.ByWriter(remains)
@@ -98,7 +99,7 @@ func (s *Station) remainsOf(ctx context.Context, h chunk.Hash) (remains []histor
 	for _, w := range want { // a peer may describe more than it was asked for
 		remains = append(remains, history.RunsOf(history.Tail(byWriter[w.Writer], w.From-1, history.Tip{Writer: w.Writer, Seq: w.To, Hash: w.End}))...)
 	}
-	return remains, lost
+	return want, remains, lost
 }
 
 // settleRemains has those of the runs settled whose past is whole.

@@ -1,0 +1,164 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// Once the shore has lost a commit, those that had settled on top of it are orphans: they are in
+// this peer's base, and can never settle again. So their edits are listed with the pending ones.
+const lostBaseKey = "lost-base"
+
+// A lostBase is what the shore last said that it lacks of the head's bases. It lapses when those change.
+type lostBase struct {
+	Bases []chunk.Hash
+	Lacks []history.Stretch
+}
+
+// NoteLostBase saves which commits of the head's bases the shore lacks, when it has said that nobody has some of them.
+func (db *DB) NoteLostBase(lacks []history.Stretch) error {
+	var b chunk.Batch
+	b.Set(lostBaseKey, history.Marshal(lostBase{db.Head().Bases, lacks}))
+	return db.persist(&b)
+}
+
+// LostBase returns what NoteLostBase was given for a version's bases.
+func (db *DB) LostBase(v history.Version) (lacks []history.Stretch, err error) {
+	lost, _, err := history.ReadNote[lostBase](db.store, lostBaseKey)
+	if err != nil || !slices.Equal(lost.Bases, v.Bases) {
+		return nil, err
+	}
+	return lost.Lacks, nil
+}
+
+// orphans reads this member's own orphans a record at a time, in order of id.
+type orphans struct {
+	edits *sheet.Set // an id, a zero and the edit's place → its dot's time, writer and number, and the edit
+	it    *sheet.Iter
+	more  bool
+}
+
+const (
+	placeBytes     = 1 + 8 + 8
+	orphanDotBytes = 8 + len(record.Writer{}) + 8
+)
+
+func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, error) {
+	lacks, err := db.LostBase(head)
+	if err != nil || len(lacks) == 0 {
+		return &orphans{}, err
+	}
+	edits := db.cfg.Space.NewSet()
+	w := edits.NewWriter()
+	var count uint64
+	for _, stretches := range history.JoinByWriter(lacks) {
+		var latest int64 // clocks order the writers, but not the commits of one
+		err = cmp.Or(err, db.eachOwnEdit(ctx, stretches[0].Writer, stretches[0].From, stretches[len(stretches)-1].To, func(d record.Dot, e record.Edit) error {
+			latest, count = max(latest, d.Time), count+1
+			number := binary.BigEndian.AppendUint64
+			return w.Add(number(number(append(slices.Clip(e.ID), 0), uint64(latest)), count), e.Append(number(append(number(nil, uint64(d.Time)), d.Writer[:]...), d.Seq)))
+		}))
+	}
+	if err = cmp.Or(err, w.Close()); err != nil {
+		edits.Close()
+		return nil, err
+	}
+	it := edits.Read(nil, nil)
+	o := &orphans{edits, it, it.Next()}
+	if err := it.Err(); err != nil {
+		o.close()
+		return nil, err
+	}
+	return o, nil
+}
+
+// eachOwnEdit passes f the edits of some commits of a writer, if that is one of this member's.
+func (db *DB) eachOwnEdit(ctx context.Context, w record.Writer, from, to uint64, f func(record.Dot, record.Edit) error) error {
+	runs, err := db.shelf.Runs(history.Stretch{Writer: w, From: from, To: to})
+	if err != nil {
+		return err
+	}
+	for _, info := range history.Distinct(runs) {
+		c, err := chunk.GetOne(ctx, db.store, info.Hash)
+		if err != nil {
+			return err
+		}
+		if run, err := history.ParseRun(c); err != nil || run.Author != db.cfg.Signer.PublicKey() {
+			return err
+		}
+		_, _, err = db.shop.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d.Seq < from || d.Seq > to {
+				return nil
+			}
+			return f(d, e)
+		})
+		if from = max(from, info.Last+1); err != nil { // runs may overlap
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *orphans) close() {
+	if o.edits != nil {
+		o.it.Close()
+		o.edits.Close()
+	}
+}
+
+func (o *orphans) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
+
+// upTo passes f the records before a pending one, and then that, with its orphans' edits first. Without one, it passes all that are left.
+func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) error {
+	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
+		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
+		r, err := o.take(isPending)
+		if err == nil && isPending {
+			pending.Edits = append(r.Edits, pending.Edits...)
+		} else if err == nil {
+			err = f(r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if pending == nil {
+		return nil
+	}
+	return f(*pending)
+}
+
+// take returns the next record, without a state: that is in the base's trees, which are lost too.
+func (o *orphans) take(isPending bool) (r PendingRecord, err error) {
+	var imported record.Edit
+	for r.ID = bytes.Clone(o.id()); o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
+		value := o.it.Value()
+		e, err := record.DecodeEdit(value[orphanDotBytes:])
+		if err != nil {
+			return r, err
+		}
+		r.LastOp, r.Last = e.Op, record.Dot{Time: int64(binary.BigEndian.Uint64(value)), Writer: record.Writer(value[8:]), Seq: binary.BigEndian.Uint64(value[orphanDotBytes-8:])}
+		if e.Op == record.Import {
+			imported = e.Clone()
+		} else {
+			r.Edits = append(r.Edits, e.AppendJSON(nil))
+		}
+	}
+	// An import yields to edits by hand, whenever those were made. They need the record, so it must then be in their commit.
+	switch {
+	case imported.ID == nil:
+	case len(r.Edits) == 0 && !isPending:
+		r.Edits = [][]byte{Rescue{Import: replacedBy(imported)}.line(imported)}
+	default:
+		r.Edits = slices.Insert(r.Edits, 0, imported.AppendJSON(nil))
+	}
+	return r, o.it.Err()
+}
