@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
@@ -334,4 +338,149 @@ func TestARootIsNotCalledCollectedWhileAStationMayRetainIt(t *testing.T) {
 	isOutOfReach("a boat in port", boat)
 	stop(early)
 	isOutOfReach("a boat at sea", boat)
+}
+
+func TestARefillThatRestartsStillTakesBackAMarkThatItHasCopied(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	keeper, early, refilled := f.stations[0], f.stations[1], f.stations[2]
+	keeper.rewrite(20, 1)
+	f.awaitCheckpoint()
+	early.noteAsGivenUp(f.loaded)
+	stop(keeper)
+	refilled.reopen(refilled.options(), refilled.wipe)
+	eventually(t, "the refill had heard that the root was collected", func() bool { return refilled.hasGivenUp(f.loaded) })
+	refilled.reopen(refilled.options())
+	start(keeper)
+	f.awaitAllCopies()
+	if refilled.hasGivenUp(f.loaded) {
+		t.Error("the first report counted for more than that of the station which retains the root")
+	}
+}
+
+func TestARootThatIsTaggedWhileTheOthersAreAskedIsNotGivenUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 4)
+	f.load(10)
+	f.awaitAllCopies()
+	keeper, others, boat := f.stations[0], f.stations[1:], f.join("boat")
+	var root chunk.Hash
+	made, tagged := make(chan struct{}), make(chan struct{})
+	tag := sync.OnceFunc(func() {
+		defer close(tagged)
+		answer, err := link.Call[exchange.Claim, exchange.ClaimAnswer](patient, boat.node, link.Target{ID: keeper.self.ID()}, exchange.ClaimMethod,
+			exchange.Claim{Tags: map[string][]chunk.Hash{"paper": {root}}})
+		if len(answer.Late) > 0 {
+			t.Errorf("the tag came too late: %v", err)
+		}
+	})
+	for _, s := range others {
+		var calls atomic.Int32
+		link.HandleCall(s.node, link.Method{Name: "locate"}, func(context.Context, member.Member, any) ([]history.Named, error) {
+			if <-made; calls.Add(1) > 1 { // the first is to see whether the root is worth a search
+				tag()
+			}
+			return []history.Named{{Hash: root, Version: history.Settled(root), Collected: true}}, nil
+		})
+	}
+	root = keeper.retainWhatOthersHaveCollected(others)
+	close(made)
+	eventually(t, "the root was tagged", func() bool { return !isOpen(tagged) })
+	eventually(t, "a repair had dealt with the root", func() bool {
+		_, err := keeper.Repair(hasty)
+		return err == nil || strings.Contains(err.Error(), "rebuild root "+root.Short())
+	})
+	if keeper.hasGivenUp(root.String()) {
+		t.Error("the root was given up after its tag had been accepted")
+	}
+}
+
+func TestAStationDoesNotVouchForARootThatARunningCollectionMayStillDrop(t *testing.T) {
+	t.Parallel()
+	const n = 600 // some 75 segments of records, so that no station has them all in its custody
+	f := newFleet(t, 4, 3)
+	f.load(n)
+	s, boat := f.stations[3], f.join("boat")
+	want := f.stations[0].all(f.loaded)
+	head := f.stations[0].rewrite(n, 1)
+	f.awaitCheckpoint()
+	s.all(head) // so that its collection asks the others about their segments
+	s.lastHeadAt(must(chunk.ParseHash(f.loaded)), time.Now().Add(-2*DefaultRetention))
+	asked, answer, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	tell := sync.OnceFunc(func() { close(asked) })
+	for _, other := range f.stations[:3] {
+		other.node.Handle(link.Method{Name: "holds"}, func(ctx context.Context, stream *link.Stream) error {
+			if stream.Peer().ID == s.self.ID() && s.hasGivenUp(f.loaded) {
+				tell()
+				select {
+				case <-answer:
+				case <-ctx.Done():
+				}
+			}
+			return errors.New("not now")
+		})
+	}
+	go func() {
+		defer close(ended)
+		for isOpen(asked) && t.Context().Err() == nil {
+			_, _ = s.workingStation().Custody().Collect(patient, brief, 1)
+		}
+	}()
+	eventually(t, "a collection had let the root expire", func() bool { return !isOpen(asked) })
+	eventually(t, "the root had a shared tag", func() bool { _, err := boat.ShareTag(patient, "paper", f.loaded); return err == nil })
+	eventually(t, "the station had taken it back", func() bool { return !s.hasGivenUp(f.loaded) })
+	for range 2 {
+		_, _ = s.Repair(patient)
+	}
+	if must(s.Status(patient)).Replicated && isOpen(ended) {
+		t.Error("the station says that it holds its share, although its collection is about to drop some")
+	}
+	close(answer)
+	<-ended
+	eventually(t, "it held its share", func() bool { return must(s.Status(patient)).Replicated })
+	s.shows("paper", want)
+}
+
+func isOpen(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return false
+	default:
+		return true
+	}
+}
+
+func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, member.SmallFleet+2, 5)
+	f.load(20)
+	f.stations[0].rewrite(20, 1)
+	f.awaitAllCopies()
+	witnesses := f.stations[0].book.Roster().Witnesses()
+	apart := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !slices.Contains(witnesses, s.self.ID()) })]
+	apart.all(f.loaded)
+	alone := apart.retainAlone(f.loaded, time.Now()) // as if it had settled that while it was cut off
+	apart.reopen(apart.options())
+	f.awaitAllCopies()
+	for i, s := range f.stations {
+		if len(must(s.db.Known(patient, alone))) == 0 {
+			t.Fatalf("all_copies is true, but station %d has not heard of a root", i)
+		}
+	}
+}
+
+func TestAllCopiesWaitsForATaggedRootThatOneStationKnows(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	founder, other := f.stations[0], f.stations[1]
+	founder.rewrite(20, 1)
+	f.awaitAllCopies()
+	alone := founder.retainAlone(f.loaded, time.Now().Add(-time.Hour))
+	must(founder.Tag(patient, "mine", alone))
+	f.awaitAllCopies()
+	if len(must(other.db.Known(patient, alone))) == 0 {
+		t.Error("all_copies is true, but a station has not heard of a tagged root")
+	}
 }

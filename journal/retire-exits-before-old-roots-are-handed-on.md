@@ -28,3 +28,18 @@ while it pings: `TestAllCopiesDoesNotWaitForARetiredStationWhoseConnectionLinger
 
 **Cost.** Between stations, a ping is 80 bytes longer, `stock` and `holds` have new fields, and `keeps` is new. `all_copies` is false for a second or so after a tag, a name or a join.
 `retire` needs every remaining record keeper to answer, and `verify --all-copies` every station. Each inventory lists all tagged roots.
+
+## Attempts to break it
+
+With real processes, a founder behind a link of 200 ms grew to 5 and to 28 stations at once, and was killed at the first `all_copies`. It then came back empty, and stations retired
+one, two and up to 23 at a time while a boat synced and tagged, each killed as its `retire` ended. All 40 old roots and all tags could be read after each step.
+
+Two things broke:
+
+- **In a fleet of over 25, `all_copies` was true while returned roots were on two disks.** Two stations without a vote were cut off, and settled four roots. After the split only the last spread, as a
+  large fleet asks only its witnesses which roots there are. With those two killed, three roots were gone. Such a station now asks the witnesses after each inventory whether they know its recent roots, and tells all stations of
+  those that most don't (`offerRoots`). It is not whole, and can't finish retiring, until it finds none. `TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows`.
+- A tagged root that one station alone had heard of left the sums equal. They now cover which tagged roots a station knows. `TestAllCopiesWaitsForATaggedRootThatOneStationKnows`.
+
+In a large fleet, that costs one `keeps` call to each witness for each inventory, and `all_copies` is false for 10 s or more after such a split. `keeps` has a new field. The retention of those roots starts anew.
+If most witnesses restart and catch up from the very station that was cut off, before it has asked them, they hold such a root's name and top tree, but an untagged one's other custodians may hear of it only when they restart.

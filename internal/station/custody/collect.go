@@ -28,12 +28,20 @@ type collector struct {
 	hurried   atomic.Int64 // see HurryCollections
 	takenBack atomic.Int64 // roots that had been collected
 
+	began atomic.Pointer[int64] // takenBack when the running collection began, if one is running
+
 	running op.Turn         // guards what follows
 	times   *chunk.Expiries // see dater
 	roster  chunk.Hash      // under which they were given
 
 	mu      sync.Mutex
 	leaving []unmarked
+}
+
+// mayDropRetained reports whether a root has been taken back since the running collection began.
+func (c *collector) mayDropRetained() bool {
+	began := c.began.Load()
+	return began != nil && *began != c.takenBack.Load()
 }
 
 // unmarked is segments that lost their marks, and when.
@@ -83,11 +91,13 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	} else if !inv.sure {
 		return stats, errNotCaughtUp
 	}
-	defer func(before int64) {
-		if cu.collector.takenBack.Load() != before { // what a pass found of that root may have been dropped since
+	cu.collector.began.Store(new(cu.collector.takenBack.Load()))
+	defer func() {
+		if cu.collector.mayDropRetained() { // what a pass found of that root may have been dropped since
 			cu.checkAll()
 		}
-	}(cu.collector.takenBack.Load())
+		cu.collector.began.Store(nil)
+	}()
 	// Only a collection needs these top trees. In a burst, hundreds would fetch them from the sequencer.
 	for tip, holder := range inv.unnamed {
 		if cu.host.HoldTop(ctx, tip, holder) != nil {

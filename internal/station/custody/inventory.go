@@ -65,10 +65,24 @@ type inventoryState struct {
 	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
 
-	// adopted has the roots that it has lately marked as collected on the word of one report, as the next may
-	// retain them. NamesLock guards it.
-	adopted   map[chunk.Hash]bool
-	adoptedAt time.Time
+	offered   atomic.Pointer[time.Time] // when offerRoots last began, and found nothing left to do
+	adoptedAt time.Time                 // when a note under adoptedPrefix was last written; NamesLock guards it
+}
+
+// adoptedPrefix has the roots that this station has marked as collected on the word of one report, as the next may retain them.
+const adoptedPrefix = "station/adopted/"
+
+// forgetAdopted is for when every record keeper has been heard. A note that stays only makes the station keep more.
+func (cu *Custodian) forgetAdopted() {
+	var keys []string
+	_ = cu.store.ScanMeta(adoptedPrefix, func(key string, _ []byte) error { keys = append(keys, key); return nil })
+	for batch := range slices.Chunk(keys, 4096) {
+		var b chunk.Batch
+		for _, key := range batch {
+			b.Delete(key)
+		}
+		_ = cu.store.Apply(&b)
+	}
 }
 
 // A hearing is when a station that had caught up was asked for its records, and gave them all.
@@ -144,10 +158,13 @@ func (p *pass) takeInventoryIfDue(ctx context.Context) error {
 	if err != nil && u == atOnce {
 		return err
 	}
+	offered := err == nil && p.offerRoots(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil && c.wanted == wanted {
+	if offered && c.wanted == wanted {
 		c.inventoryDue = sometime
+	} else if err == nil && !offered {
+		c.inventoryDue = soon
 	} else {
 		c.inventoryDue = min(c.inventoryDue, soon)
 	}
@@ -187,7 +204,7 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 	var wg sync.WaitGroup
 	for _, id := range from {
 		wg.Go(func() {
-			report, err := cu.askInventory(ctx, id, slices.Contains(keepers, id))
+			report, err := cu.askInventory(ctx, id, inventoryRequest{Records: slices.Contains(keepers, id)})
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -229,16 +246,16 @@ func (cu *Custodian) takeInventory(ctx context.Context, from []member.ID) (inven
 // either has caught up. It is how a station catches up.
 func (cu *Custodian) Pull(ctx context.Context, id member.ID) error {
 	cu.inventory.asked.Delete(id)
-	report, err := cu.askInventory(ctx, id, true)
+	report, err := cu.askInventory(ctx, id, inventoryRequest{Records: true})
 	if err == nil && report.unstored {
 		err = chunk.ErrDiskFull
 	}
 	return cmp.Or(err, cu.store.Sync())
 }
 
-func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records bool) (report inventoryReport, err error) {
-	now, req := hearing{time.Now(), len(cu.roster().Former())}, inventoryRequest{Records: records}
-	if last, ok := cu.inventory.asked.Load(id); ok && last.(hearing).former == now.former {
+func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req inventoryRequest) (report inventoryReport, err error) {
+	now, records, whole := hearing{time.Now(), len(cu.roster().Former())}, req.Records, req.Within == 0
+	if last, ok := cu.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
 		req.Within = time.Since(last.(hearing).at) + time.Minute
 	}
 	if records && cu.keepsTokens(cu.self) {
@@ -279,7 +296,7 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, records boo
 	if report.unstored = errors.Is(err, chunk.ErrDiskFull); report.unstored {
 		return report, nil
 	}
-	if e, _ := cu.roster().Station(id); err == nil && records && (report.CaughtUp || e.Retired) {
+	if e, _ := cu.roster().Station(id); err == nil && records && whole && (report.CaughtUp || e.Retired) {
 		cu.inventory.asked.Store(id, now)
 	}
 	return report, err
@@ -291,15 +308,20 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 	defer cu.host.NamesLock().Unlock()
 	defer cu.db.Work()()
 	names, c, inv := history.Names{Store: cu.store}, &cu.state, &cu.inventory
-	if inv.adopted == nil || time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
-		inv.adopted = map[chunk.Hash]bool{}
+	if time.Since(inv.adoptedAt) > inventoryInterval && cu.Safe() {
+		cu.forgetAdopted()
 	}
 	for _, r := range roots {
 		known, ok, err := names.Get(r.Root.Hash)
 		if err != nil {
 			return err
 		}
-		takeBack := known.Collected && !r.Collected && (r.Keep || inv.adopted[known.Hash])
+		takeBack, adoptedKey := known.Collected && !r.Collected, adoptedPrefix+r.Root.Hash.String()
+		if takeBack && !r.Keep {
+			if _, takeBack, err = cu.store.Meta(adoptedKey); err != nil {
+				return err
+			}
+		}
 		if ok && known.MadeOf == nil && !takeBack || !r.Root.Valid() || r.Root.Bits != cu.db.Shop().Bits {
 			continue
 		}
@@ -308,7 +330,13 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 			named.Time, named.Collected = max(named.Time, known.Time), false
 		}
 		var b chunk.Batch
-		names.Set(&b, named)
+		if names.Set(&b, named); named.Collected {
+			b.Set(adoptedKey, []byte{1})
+			inv.adoptedAt = time.Now()
+		} else if takeBack {
+			b.Delete(adoptedKey)
+			cu.collector.takenBack.Add(1) // before the root is seen to be retained
+		}
 		if err = cu.store.Put(r.Root.Chunk(), chunk.Chunk{}); err == nil {
 			err = cu.store.Apply(&b)
 		}
@@ -317,16 +345,11 @@ func (cu *Custodian) listRoots(roots []listedRoot) error {
 		}
 		cu.inventory.recent.add(r.Root)
 		c.enqueue(named.Hash)
-		if delete(inv.adopted, named.Hash); named.Collected {
-			inv.adopted[named.Hash], inv.adoptedAt = true, time.Now()
-		}
 		if takeBack {
-			cu.collector.takenBack.Add(1)
+			cu.collector.takenBack.Add(1) // for a collection that has begun since
 			cu.checkAll()
 		}
-		if known.Collected != named.Collected {
-			cu.records.changes.Add(1)
-		}
+		cu.records.changes.Add(1) // it may have a tag
 		cu.wake()
 	}
 	return nil

@@ -64,10 +64,24 @@ func (cu *Custodian) giveUpCollected(ctx context.Context, gaps []gap) (int, erro
 		roots = append(roots, named)
 	}
 	collected, err := cu.needless(ctx, roots)
-	if err != nil || len(collected) == 0 {
+	if err != nil {
 		return 0, err
 	}
-	return cu.db.GiveUp(collected...)
+	return cu.giveUp(collected)
+}
+
+// giveUp marks roots as collected, less those that have been tagged since they were found needless. As in expire, no claim can be saved meanwhile.
+func (cu *Custodian) giveUp(roots []history.Named) (int, error) {
+	if len(roots) == 0 {
+		return 0, nil
+	}
+	cu.records.Lock()
+	defer cu.records.Unlock()
+	tagged, err := cu.tagged()
+	if err != nil {
+		return 0, err
+	}
+	return cu.db.GiveUp(slices.DeleteFunc(roots, func(n history.Named) bool { return tagged[n.Hash] })...)
 }
 
 // needless returns those of some roots that most other witnesses have collected, and that this station doesn't know to be wanted.

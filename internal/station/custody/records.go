@@ -20,7 +20,7 @@ import (
 // Records sums up what a station keeps beside trees and commits. Stations put it in their pings, and ask each other when theirs differ.
 type Records struct {
 	_         struct{}   `cbor:",toarray"`
-	Tags      chunk.Hash // the claims, and which tagged roots are marked as collected
+	Tags      chunk.Hash // the claims, which tagged roots are known, and which of those are marked as collected
 	Tokens    chunk.Hash // which are used
 	Directory uint64
 }
@@ -77,8 +77,8 @@ func (cu *Custodian) sumTags() chunk.Hash {
 	}
 	tagged, _ := cu.tagged()
 	for _, h := range slices.SortedFunc(maps.Keys(tagged), chunk.Hash.Compare) {
-		if named, _, _ := (history.Names{Store: cu.store}).Get(h); named.Collected && named.MadeOf == nil {
-			b = append(b, h[:]...)
+		if named, _, _ := (history.Names{Store: cu.store}).Get(h); named.Version.IsSettled() && named.MadeOf == nil {
+			b = fmt.Append(append(b, h[:]...), named.Collected)
 		}
 	}
 	return chunk.Sum(b)
@@ -164,7 +164,12 @@ func (cu *Custodian) askRecords(ctx context.Context, id member.ID) {
 	pullCtx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	pullErr := cu.host.Directory().Pull(pullCtx, id)
-	_, err := cu.askInventory(ctx, id, true)
+	req := inventoryRequest{Records: true}
+	if !slices.Contains(peers.RecordKeepers(cu.x), id) {
+		req.Within = time.Nanosecond // that leaves the tagged roots; it tells all stations of its others, unless the witnesses have them
+	}
+	_, err := cu.askInventory(ctx, id, req)
+	cu.records.changes.Add(1) // the sum may have been taken just before a tagged root came as a head
 	if err = cmp.Or(pullErr, err); err != nil && ctx.Err() == nil {
 		cu.log.Debug("no records", "peer", id, "error", err)
 	}

@@ -38,6 +38,7 @@ type keepsAnswer struct {
 	Records   Records
 	Roots     []int // the positions of those that it retains, with their logs and top trees
 	Collected []int // and of those that it has collected
+	Unknown   []int // and of those that it has not heard of
 	Commits   bool
 }
 
@@ -55,8 +56,10 @@ func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req kee
 		case err != nil:
 			return a, err
 		case !known || named.MadeOf != nil:
+			a.Unknown = append(a.Unknown, i)
 		case named.Collected:
 			a.Collected = append(a.Collected, i)
+		case cu.collector.mayDropRetained():
 		case cu.hasSeenTo(h) || cu.holdsTop(ctx, h):
 			a.Roots = append(a.Roots, i)
 		}
@@ -178,6 +181,7 @@ func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error
 	} else if !inv.sure {
 		return left, errNotCaughtUp
 	}
+	offered := cu.offerRoots(ctx)
 	// A run that settles from here on is in the head by the time that it leaves the inbox.
 	if left.runs, err = cu.handOnInbox(ctx); err != nil {
 		return left, err
@@ -188,6 +192,8 @@ func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error
 	}
 	if left.roots, left.records, err = cu.handOnRoots(ctx); err != nil {
 		return left, err
+	} else if !offered {
+		left.roots++
 	}
 	roots, err := cu.shoreRoots()
 	if err != nil {
@@ -262,7 +268,7 @@ func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, e
 			}
 		}
 		if collected, err = cu.needless(ctx, collected); err == nil {
-			_, err = cu.db.GiveUp(collected...)
+			_, err = cu.giveUp(collected)
 		}
 		if err != nil {
 			return 0, 0, err
@@ -279,6 +285,57 @@ func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, e
 		}
 	}
 	return lacking, len(differs), nil
+}
+
+// offerRoots tells every station of the retained roots that most witnesses have not heard of, such as those that this one settled
+// while it was cut off. In a large fleet only the witnesses are asked which roots there are. It reports whether there were none.
+func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
+	began, witnesses := time.Now(), cu.roster().Witnesses()
+	if !cu.inLargeFleet() || slices.Contains(witnesses, cu.self) {
+		return true
+	}
+	var within time.Duration
+	if last := cu.inventory.offered.Load(); last != nil {
+		within = time.Since(*last) + time.Minute
+	}
+	var roots []chunk.Hash
+	done = cu.eachRootWithin(within, func(named history.Named) error {
+		if !named.Collected {
+			roots = append(roots, named.Hash)
+		}
+		return nil
+	}) == nil
+	for batch := range slices.Chunk(roots, holdsBatch) {
+		answers := cu.askKeeps(ctx, witnesses, keepsRequest{Roots: batch})
+		if !cu.mostWitnesses(func(id member.ID) bool { _, answered := answers[id]; return answered }) {
+			return false
+		}
+		unknown := map[int]int{}
+		for _, a := range answers {
+			for _, i := range a.Unknown {
+				unknown[i]++
+			}
+		}
+		var take []listedRoot
+		for i, h := range batch {
+			if 2*unknown[i] <= len(answers) {
+				continue
+			}
+			if listed, ok := cu.listed(ctx, h); ok {
+				listed.Age = 0 // so that a station which is away finds it among the recent ones
+				take = append(take, listed)
+			}
+		}
+		if len(take) > 0 { // the witnesses are told last, as that ends it
+			cu.askKeeps(ctx, slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return slices.Contains(witnesses, id) }), keepsRequest{Take: take})
+			cu.askKeeps(ctx, witnesses, keepsRequest{Take: take})
+			done = false
+		}
+	}
+	if done {
+		cu.inventory.offered.Store(&began)
+	}
+	return done
 }
 
 // listed describes one of the shore's roots to another station.

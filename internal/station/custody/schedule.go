@@ -102,6 +102,9 @@ func (cu *Custodian) InCustody(key []byte) bool {
 
 // Whole reports whether this station holds its share of all that is retained.
 func (cu *Custodian) Whole() bool {
+	if cu.collector.mayDropRetained() {
+		return false
+	}
 	c, losses := &cu.state, cu.store.Losses()
 	c.mu.Lock()
 	defer c.mu.Unlock()
