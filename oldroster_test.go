@@ -110,6 +110,18 @@ func TestOnlyOneOfTheLastTwoStationsRetires(t *testing.T) {
 	boat.settleFresh(10)
 }
 
+func TestAStationThatIsLeavingDoesNotSayThatItStays(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 2)
+	check(t, s[0].workingStation().Leave(patient, func() error {
+		err := s[1].workingStation().Leave(WithTimeout(patient, 2*time.Second), func() error { return nil })
+		if !errors.Is(err, ErrUnreachable) {
+			t.Errorf("while the one was about to retire, the other was told: %v", err)
+		}
+		return nil
+	}))
+}
+
 // Such rosters were made by earlier versions, and still are by two holders of the atlas key.
 func TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation(t *testing.T) {
 	t.Parallel()

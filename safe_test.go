@@ -62,6 +62,19 @@ func TestRetireHandsOnRootsThatHaveNoSegmentOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestRetireDoesNotEndWhileTheHeirLacksARecord(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	founder := f.stations[0]
+	founder.node.Handle(link.Method{Name: "stock"}, func(context.Context, *link.Stream) error { return errors.New("not now") })
+	has := f.recordAlone(1)
+	if err := founder.Retire(WithTimeout(patient, 5*time.Second), ""); !errors.Is(err, ErrUnreachable) && !has(f.stations[1]) {
+		t.Errorf("the heir lacks a used token, and retire ended with: %v", err)
+	}
+}
+
 func TestAllCopiesAndRetireWaitForNamesAndUsedTokens(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, 5)

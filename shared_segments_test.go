@@ -18,7 +18,17 @@ func (p *testPeer) segmentsOf(root string) []prolly.Subtree {
 // More roots share the segment than are tried as a replay's base, and the head has replaced it.
 func TestASegmentThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, 1, 4)
+	loseASharedSegment(t, 4)
+}
+
+// With so many segments, the roots also share the node of the top tree that lists it.
+func TestASegmentUnderANodeThatManyRootsShareIsReplayedFromBeforeTheOldest(t *testing.T) {
+	t.Parallel()
+	loseASharedSegment(t, 2)
+}
+
+func loseASharedSegment(t *testing.T, segmentBits int) {
+	f := newFleet(t, 1, segmentBits)
 	f.load(100)
 	only := f.stations[0]
 	roots := []string{only.rewrite(100, 1)}

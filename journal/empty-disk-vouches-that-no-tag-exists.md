@@ -19,3 +19,7 @@ Covers `empty-disk-vouches-that-no-tag-exists` and `tagged-root-collected-after-
 **Test.** `TestAnEmptyDiskCountsNeitherForACollectionNorForAClaim`.
 
 **Cost.** Nothing is collected, and no tag is accepted, while most witnesses are down or catching up. The answers to `stock` and `claims` have a new field.
+
+## Attempts to break it
+
+The test fails without either guard, that of a collection or that of a claim. The rule that all stations' records are enough was read for a way to miss an accepted claim, and none was found that leaves a disk with the claim.

@@ -13,3 +13,7 @@ such root, it gave up that root and all older ones, although it held them whole 
 old behaviour in a fleet of two. It now has three stations.
 
 **Cost.** In a fleet of two, or with most witnesses down, a station may make again a root that the others have collected, and keeps it until its own retention ends.
+
+## Attempts to break it
+
+The test fails if one station's word is enough again. `TestARootThatTheOthersHaveCollectedIsGivenUpWithoutASearch` no longer expects older roots to go too, which was the bug. It still allows no search.

@@ -13,3 +13,8 @@ The oldest would often be one that was switched off long ago.
 **Tests.** `TestOnlyOneOfTheLastTwoStationsRetires` and `TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation`.
 
 **Cost.** A new call between stations, `stay`. A peer of an earlier version finds no station on a roster on which all have retired.
+
+## Attempts to break it
+
+With a station saying that it stays even while it is leaving, `TestOnlyOneOfTheLastTwoStationsRetires` still passed, as the newest station then stays anyway.
+`TestAStationThatIsLeavingDoesNotSayThatItStays` fails. With real processes, 3 of 4 and 23 of 25 stations retired at once, and nothing was lost.

@@ -43,3 +43,7 @@ Two things broke:
 
 In a large fleet, that costs one `keeps` call to each witness for each inventory, and `all_copies` is false for 10 s or more after such a split. `keeps` has a new field. The retention of those roots starts anew.
 If most witnesses restart and catch up from the very station that was cut off, before it has asked them, they hold such a root's name and top tree, but an untagged one's other custodians may hear of it only when they restart.
+
+To look for records that never agree, a fleet of `d609c87` with shared, deleted and late tags and a revoked tagger was upgraded, grown, emptied, had a station revoked, and was then replaced.
+`all_copies` came back within 5 s of each step. With `retire` changed so that it doesn't wait for roots and records, its tests still passed. `TestRetireDoesNotEndWhileTheHeirLacksARecord` doesn't.
+The checker's mutant `skip-copies` is still caught.

@@ -16,3 +16,8 @@ Two things made up for the old set, and are gone: the full pass after a root tha
 **Test.** `TestASegmentThatManyRootsShareIsReplayedFromBeforeTheOldest`, with 71 roots.
 
 **Cost.** While a segment is lost, each pass walks the path to it once for each root that lists it. Roots that are fetched together may walk the same new nodes.
+
+## Attempts to break it
+
+With `seen` again given the nodes above a lost segment, the test still passed, as its roots share no node of a top tree.
+`TestASegmentUnderANodeThatManyRootsShareIsReplayedFromBeforeTheOldest` then fails, and passes with the fix.
