@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
+	"tidewater/internal/op"
 )
 
 // silence has a station take in nothing more, as if it were paused, until the test ends.
@@ -164,4 +168,34 @@ func TestAStationThatIsNotServingCountsItselfOnceItHasCaughtUp(t *testing.T) {
 	idle.restart()
 	_, err := idle.ShareTag(patient, "paper", f.loaded)
 	check(t, errors.Join(err, idle.UnshareTag(patient, "paper")))
+}
+
+func TestACollectedRootTakesNoSharedName(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	boat, writer := f.join("boat"), f.join("boat")
+	old := boat.sync().Root
+	writer.sync()
+	writer.rewrite(20, 1)
+	f.reopen(Options{Retention: brief})
+	f.awaitCollected(old)
+	if _, err := boat.ShareTag(patient, "paper", old); !errors.Is(err, ErrCollected) {
+		t.Errorf("sharing it gave %v", err)
+	}
+	if _, err := writer.ShareTag(patient, "paper", writer.sync().Root); err != nil {
+		t.Errorf("the name is not free: %v", err)
+	}
+}
+
+func TestATagIsNotSharedUntilTheStationsKeepItsRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	boat.sync()
+	f.stations[0].node.Handle(exchange.ClaimMethod, func(context.Context, *link.Stream) error { return op.Unreachable("most witnesses are down") })
+	if _, err := boat.ShareTag(WithTimeout(patient, 2*time.Second), "paper", ""); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("sharing gave %v", err)
+	}
 }

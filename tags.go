@@ -1,7 +1,9 @@
 package tidewater
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -76,17 +78,55 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err := p.share(ctx, name, named.Hash); err != nil {
 		return "", err
 	}
-	// Its own tag has the root claimed, which tells whether it has been collected already.
 	return p.Tag(ctx, name, named.Hash.String())
 }
 
 // share has a station that isn't serving catch up too, as a majority may need it.
 func (p *Peer) share(ctx context.Context, name string, root chunk.Hash) error {
-	share := func() error { return p.directory.Share(ctx, name, root) }
-	if !p.isStation() || p.isOnlyStation() {
-		return share()
+	share := func(claim claimer) error {
+		if !root.IsZero() {
+			if err := p.secureAshore(ctx, root, claim); err != nil {
+				return err
+			}
+		}
+		return p.directory.Share(ctx, name, root)
 	}
-	return p.withStation(func(s *station.Station) error { return s.Witnessing(ctx, share) })
+	switch {
+	case !p.isStation():
+		return share(func(ctx context.Context, c exchange.Claim) (exchange.ClaimAnswer, error) {
+			return p.x.Claim(ctx, c, false)
+		})
+	case p.isOnlyStation():
+		if named, _, err := (history.Names{Store: p.store}).Get(root); err != nil || named.Collected {
+			return cmp.Or(err, errTooLateToShare(root))
+		}
+		return p.directory.Share(ctx, name, root)
+	}
+	return p.withStation(func(s *station.Station) error { return s.Witnessing(ctx, func() error { return share(s.Claim) }) })
+}
+
+type claimer func(context.Context, exchange.Claim) (exchange.ClaimAnswer, error)
+
+// secureAshore has the stations retain a root for another retention period, and fails if it is too late for that.
+// It must come before a name is agreed, as that can't be taken back.
+func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer) error {
+	return exchange.Retry(ctx, "have the stations keep the root", func(ctx context.Context, _ func()) (bool, error) {
+		p.upkeep.claiming.Lock() // or the withdrawal could come first
+		defer p.upkeep.claiming.Unlock()
+		id, err := p.db.PassingTagID()
+		if err != nil {
+			return true, err
+		}
+		answer, err := claim(ctx, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}})
+		if err == nil && slices.Contains(answer.Late, root) {
+			err = errTooLateToShare(root)
+		}
+		return !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded), err
+	})
+}
+
+func errTooLateToShare(root chunk.Hash) error {
+	return fmt.Errorf("root %s %w ashore, and can't be relied on, so nothing was shared; share a newer root", root.Short(), ErrCollected)
 }
 
 // UnshareTag implements DB.

@@ -25,7 +25,9 @@ A call on a root that names 131,073 writers had a station look for each on its s
 context (`TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped` in `internal/atlas`). It still takes a core for as long as it is tried.
 
 The first test of `long-lists-make-notes-unreadable` waits to hear "handed over" of a call whose base has commits that are not ashore. A station rightly no longer says that.
-With the test waiting for the notice that the commit waits, and otherwise unchanged, it passes, as do its other two.
+So that reproduction can't finish its set-up. `TestACommitWithVeryManyTipsLeavesEveryInboxReadable` in `internal/attack` is the same test, but waits for the notice that the commit waits.
+It fails at `d609c87` as the reproduction did, and passes now. The reproduction's other two tests pass as they are.
+
 ## Attempts to break it
 A folder that `d609c87` had locked with a Latin-1 message opened with all its commits, and synced.
 

@@ -90,6 +90,14 @@ func (db *DB) Untag(name string) error {
 	return db.persist(&b)
 }
 
+// PassingTagID returns the id for a claim that the next one withdraws.
+func (db *DB) PassingTagID() (string, error) {
+	var b chunk.Batch
+	id := rand.Text()
+	b.Set(withdrawnPrefix+id, history.Marshal(id))
+	return id, db.persist(&b)
+}
+
 // withdraw notes, as part of b, that a tag goes, and reports whether there is one.
 func (db *DB) withdraw(b *chunk.Batch, name string) (bool, error) {
 	old, ok, err := history.ReadNote[tag](db.store, tagPrefix+name)

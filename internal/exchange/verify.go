@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/audit"
@@ -51,20 +52,34 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(context.Canceled)
-		due, timer := time.Now().Add(timeout), time.AfterFunc(timeout, func() { cancel(op.ErrUnreachable) })
-		defer timer.Stop()
-		heard = func(advanced bool) {
-			if advanced {
-				due = time.Now().Add(timeout)
-			}
-			timer.Reset(max(time.Until(due), noticeSlack))
-		}
+		heard = watchNotices(ctx, timeout, func() { cancel(op.ErrUnreachable) })
 	}
 	report, err := x.verify(ctx, station, req, heard)
 	if err == op.ErrUnreachable {
 		err = op.Unreachable("no station got on with the check in time")
 	}
 	return report, err
+}
+
+// watchNotices calls giveUp once nothing has advanced for the timeout, and nothing has been heard for noticeSlack.
+// It counts that silence in short sleeps, so that time in which this process could not run, and so not listen, counts little.
+func watchNotices(ctx context.Context, timeout time.Duration, giveUp func()) (heard func(advanced bool)) {
+	const sleeps = 20
+	var due atomic.Pointer[time.Time]
+	var silence atomic.Int32
+	due.Store(new(time.Now().Add(timeout)))
+	go func() {
+		for op.Sleep(ctx, noticeSlack/sleeps) == nil {
+			if silence.Add(1) > sleeps && time.Now().After(*due.Load()) {
+				giveUp()
+			}
+		}
+	}()
+	return func(advanced bool) {
+		if silence.Store(0); advanced {
+			due.Store(new(time.Now().Add(timeout)))
+		}
+	}
 }
 
 func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest, heard func(advanced bool)) (audit.Report, error) {

@@ -163,3 +163,8 @@ func (s *Station) Sequencer() member.ID {
 	ids := peers.Succession(s.x)
 	return ids[slices.IndexFunc(ids, func(id member.ID) bool { return id == s.self || !s.x.Health.Down(id) })]
 }
+
+// Claim has the stations retain roots for this station's own member. It needn't be serving.
+func (s *Station) Claim(ctx context.Context, c exchange.Claim) (exchange.ClaimAnswer, error) {
+	return s.custody.Claim(ctx, c)
+}

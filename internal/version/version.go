@@ -14,11 +14,12 @@
 //	2027-01-05  socket 3    Pending records, revert, names, members and shared tags. Packed answers.
 //	2027-01-05  folder 2    Notes hold any bytes, and lists of any length. The journal has a mirror, the store a receipt, and packs a
 //	                        record for gaps. A boat keeps spare copies of commits. Imports have a writer of their own. New notes of
-//	                        what a station owes, of ballots for shared tags, and of the conflicts that were shown.
+//	                        what a station owes, of ballots for shared tags, of the conflicts that were shown, and of a lost base.
 //	2027-01-05  protocol 3  A boat hands its commits over in as many calls as it takes. Answers say whether a station has caught up.
-//	                        Notices carry the roster, steps of progress and loss. Protocol 1 is refused.
+//	                        Notices carry the roster, steps of progress, and what the shore has lost. Protocol 1 is refused.
 //	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers. Heartbeats carry records,
 //	                        progress and who is passed over. Asking what a station keeps, and whether it stays. Plans by reference.
+//	                        Gossip names its witnesses. Stations say whom they can't dial, and that they are still sending.
 //	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
 package version
 

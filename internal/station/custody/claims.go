@@ -98,6 +98,11 @@ type savedClaim struct {
 	Retained  []chunk.Hash
 }
 
+// Claim is serveClaim for this station's own member.
+func (cu *Custodian) Claim(ctx context.Context, asked exchange.Claim) (exchange.ClaimAnswer, error) {
+	return cu.serveClaim(ctx, cu.x.Self.Member(), asked)
+}
+
 // serveClaim saves a claim on most witnesses. Each station collects in its own time, so all that are up are told of one that is news.
 // A root is late if it has been collected and no station retains it. If one does, the others take it back.
 func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked exchange.Claim) (answer exchange.ClaimAnswer, err error) {

@@ -1,0 +1,13 @@
+# A collected root could be shared, and took its name for ever
+
+**How it showed.** In a recording of real processes, a boat shared a root that the stations had collected, while two of them were cut off. `tag --share` exited 0, and nobody could
+read that name. With all stations up it exited 1, but the name had been agreed by then, and could never be used for another root.
+
+**Cause.** The name was agreed first, and the root claimed afterwards, as an own tag is. That ignores a claim that fails, as it must at sea.
+
+**Fix.** The root is claimed first, under an id that the member's next claim withdraws, which leaves it a whole retention period. If that claim is late, the command exits 1,
+and if it is not answered, 3. Only then is the name put to the witnesses.
+
+**Tests.** `TestACollectedRootTakesNoSharedName` and `TestATagIsNotSharedUntilTheStationsKeepItsRoot`.
+
+**Cost.** One more round to the stations. A station that has just fallen silent holds that up for 2 s, so a `--timeout` of no more than that may then end in exit 3.
