@@ -52,7 +52,7 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	go r.Node.Serve(l)
 	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", pingOf(nil))
-	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Ping": pingOf(nil)})
+	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Past": struct{}{}, "Changes": 0, "Ping": pingOf(nil)})
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", joined))))
 	for _, s := range f.stations {
 		// One dial has a limit of its own, whatever the caller's patience. Stations try again, and so must the rogue.

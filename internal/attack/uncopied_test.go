@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
+	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 	"tidewater/internal/station/epoch"
 )
@@ -73,29 +74,51 @@ func TestFalseUncopiedEpochsMakeNoRoot(t *testing.T) {
 		more := names(fmt.Sprint(i, "-"), 20)
 		run := r.start(r.empty, more...)
 		r.relayChunks(run) // so that only the false epoch could settle it
-		var revived atomic.Bool
-		r.Node.Handle(link.Method{Name: "rows"}, func(ctx context.Context, s *link.Stream) error {
-			revived.Store(true)
-			return rowsAreGone(ctx, s)
-		})
 		offer := *heldOffer(1, run).Offer
-		offer.Station = r.Self.ID()
+		offer.Station, offer.Rows.Name[1] = r.Self.ID(), byte(i) // the true epochs of earlier turns are revived too, and pull their own rows
+		var pulled atomic.Bool
+		r.Node.Handle(link.Method{Name: "rows"}, func(_ context.Context, s *link.Stream) error {
+			var req struct {
+				Names []epoch.Name
+				Spans prolly.Spans
+			}
+			if err := s.Recv(&req); err != nil {
+				return err
+			}
+			if slices.Contains(req.Names, offer.Rows.Name) {
+				pulled.Store(true)
+			}
+			return s.Send(map[int]any{2: req.Names[0]})
+		})
 		log := must(m.root.AdvanceLog(patient, r.reader(), r.Store, tipsOf(run)))
-		hello := &epoch.Hello{Uncopied: []epoch.Uncopied{{Name: epoch.NameOf(m.root, log), Base: falsify(m.root), Offers: []epoch.Offer{offer}, Large: true}}}
+		name, base := epoch.NameOf(m.root, log), falsify(m.root)
+		hello := &epoch.Hello{Uncopied: []epoch.Uncopied{{Name: name, Base: base, Offers: []epoch.Offer{offer}, Large: true}}}
 		for len(hello.Uncopied) < epoch.MaxUncopied {
 			hello.Uncopied = append(hello.Uncopied, m.uncopied())
 		}
-		s := r.greetRestarted(first, hello)
+		var s *link.Stream
+		eventually(t, "the hello came before the term's work began", func() bool {
+			s = r.greetRestarted(first, hello)
+			var down epoch.Down
+			for down.Live == nil {
+				down = epoch.Down{}
+				check(t, s.Recv(&down))
+			}
+			return slices.Contains(*down.Live, name)
+		})
 		lost := history.NewRoot(segmentBits, r.treeOf(fmt.Sprint("lost", i)), m.root.Log)
 		r.keep(lost)
 		check(t, s.Send(epoch.Up{Replay: &epoch.Replay{Base: history.NewRoot(segmentBits, chunk.Hash{}, chunk.Hash{}), Root: lost}}))
+		givenUp := false
 		for down := (epoch.Down{}); down.Replayed == nil; {
 			down = epoch.Down{}
 			if check(t, s.Recv(&down)); down.Order != nil {
 				check(t, failing(s, epoch.Broken)(down.Order))
 			}
+			givenUp = givenUp || down.Release != nil && *down.Release == name
 		}
-		if !revived.Load() {
+		// An epoch whose base has no top tree fails before it has jobs. One that stayed dormant would not be given up.
+		if noTop := base.Top == base.Log; noTop && !givenUp || !noTop && !pulled.Load() {
 			t.Fatalf("the epoch on base %d was not taken up", i)
 		}
 		if root := first.sync(first).Root; root != m.root.Hash.String() {
