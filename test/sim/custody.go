@@ -403,18 +403,20 @@ func (p *process) planReplay(a epoch.Plan) {
 	})
 }
 
-// lostBeyond lists the segments of a root that another lacks and no station in reach has.
-func (p *process) lostBeyond(base, root history.Root) []prolly.Subtree {
+// lostBeyond lists the segments of a root that another lacks and no station in reach has, apart from hidden ones.
+func (p *process) lostBeyond(base, root history.Root, hidden []member.ID) []prolly.Subtree {
 	m := p.w.model
 	old := map[chunk.Hash]bool{{}: true}
 	for _, seg := range m.tops[base.Top] {
 		old[seg.Hash] = true
 	}
-	return slices.DeleteFunc(slices.Clone(m.tops[root.Top]), func(seg prolly.Subtree) bool { return old[seg.Hash] || p.holderOf(m.byHash[seg.Hash]) != nil })
+	return slices.DeleteFunc(slices.Clone(m.tops[root.Top]), func(seg prolly.Subtree) bool {
+		return old[seg.Hash] || slices.ContainsFunc(p.w.fleet, func(st *station) bool { return p.canGet(m.byHash[seg.Hash], st) && !slices.Contains(hidden, st.id) })
+	})
 }
 
 // wholeBefore returns base if it has lost no segments since the checkpoints, or else the newest of those that hasn't.
-func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash) history.Root {
+func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash, hidden []member.ID) history.Root {
 	var roots []history.Root
 	for _, pub := range p.w.published {
 		if pub.root != base && slices.Contains(checkpoints, pub.root.Hash) && p.lists(pub.root) && p.w.model.contains(base, pub.root) {
@@ -423,7 +425,7 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash) histo
 	}
 	roots = append(roots, base)
 	for _, root := range slices.Backward(roots[1:]) {
-		if len(p.lostBeyond(roots[0], root)) == 0 {
+		if len(p.lostBeyond(roots[0], root, hidden)) == 0 {
 			return root
 		}
 	}
@@ -432,14 +434,14 @@ func (p *process) wholeBefore(base history.Root, checkpoints []chunk.Hash) histo
 
 // findLost plans the lost segments of a root: from the empty root if it has been recomputed since the base, and else from one that is whole.
 func (p *process) findLost(a epoch.Plan) epoch.Planned {
-	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay)
+	m, lost := p.w.model, p.lostBeyond(a.Base, *a.Replay, a.Hidden)
 	if len(lost) == 0 {
 		return epoch.Planned{Flight: a.Flight}
 	}
 	a.Holding = a.Replay
 	planned := m.plan(a)
-	if whole := p.wholeBefore(a.Base, a.Checkpoints); planned.From == nil && whole != a.Base {
-		a.Base, lost = whole, p.lostBeyond(whole, *a.Replay)
+	if whole := p.wholeBefore(a.Base, a.Checkpoints, a.Hidden); planned.From == nil && whole != a.Base {
+		a.Base, lost = whole, p.lostBeyond(whole, *a.Replay, a.Hidden)
 		planned = m.plan(a)
 		planned.From = cmp.Or(planned.From, &whole)
 		p.w.counts["replay planned from an older root"]++

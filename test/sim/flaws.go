@@ -13,15 +13,18 @@ import (
 type flaw string
 
 const (
-	fullDisk   flaw = "disk full"            // its plans, top trees and jobs fail
-	hidden     flaw = "station not dialled"  // it can only dial out
-	losesRows  flaw = "station loses rows"   // it ends each stream of rows as if it had none
-	unsendable flaw = "orders can't be sent" // to it, as if they were too large
+	fullDisk   flaw = "disk full"              // its plans, top trees and jobs fail
+	hidden     flaw = "station not dialled"    // it can only dial out
+	halfHidden flaw = "station hardly dialled" // only the first in rank can dial it, as on one private network
+	losesRows  flaw = "station loses rows"     // it ends each stream of rows as if it had none
+	unsendable flaw = "orders can't be sent"   // to it, as if they were too large
 )
 
-var flaws = []flaw{fullDisk, hidden, losesRows, unsendable}
+var flaws = []flaw{fullDisk, hidden, halfHidden, losesRows, unsendable}
 
-func (st *station) hiddenFrom(other *station) bool { return st.flaw == hidden && st != other }
+func (st *station) hiddenFrom(other *station) bool {
+	return st != other && (st.flaw == hidden || st.flaw == halfHidden && other.id != st.w.roster().Succession()[0])
+}
 
 // watchFlaws stands for the station's look at its disk, and for its pings.
 func (p *process) watchFlaws() {
@@ -55,11 +58,11 @@ func (s *storm) flawOne(f flaw, victim *station) {
 	}
 	s.counts[string(f)]++
 	s.record(victim, "!", string(f))
-	if victim.flaw = f; f == hidden { // it has been started at a wrong address
+	if victim.flaw = f; f == hidden || f == halfHidden { // it has been started at a wrong address
 		s.takeDown(false, victim)()
 		s.run(s.between(0, 10*time.Second))
 	}
-	s.demandProgress(string(f), slices.DeleteFunc(ids, func(id member.ID) bool { return id == victim.id && (f == fullDisk || f == hidden) }))
+	s.demandProgress(string(f), slices.DeleteFunc(ids, func(id member.ID) bool { return id == victim.id && (f == fullDisk || f == hidden || f == halfHidden) }))
 	if !s.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(s.readers, func(r *reader) bool { return len(r.wanted) > 0 }) }) {
 		s.violate("no progress: with %s, a root that was returned can't be read", f)
 	}

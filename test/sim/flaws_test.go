@@ -22,7 +22,7 @@ func TestWorkGoesOnBesideAStationThatCannotDoItsPart(t *testing.T) {
 }
 
 func TestTheSequencerNamesAStationThatItPassesOver(t *testing.T) {
-	for _, f := range []flaw{fullDisk, hidden, losesRows} {
+	for _, f := range []flaw{fullDisk, hidden, halfHidden, losesRows} {
 		t.Run(string(f), func(t *testing.T) {
 			t.Parallel()
 			w := loaded(1, 6, 400)

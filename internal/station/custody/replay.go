@@ -42,21 +42,22 @@ func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error 
 	return err
 }
 
-// Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has.
-func (cu *Custodian) Lost(ctx context.Context, base, root history.Root) ([]prolly.Subtree, error) {
+// Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has, apart from hidden ones.
+func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden []member.ID) ([]prolly.Subtree, error) {
 	added, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	return cu.Locate(ctx, added), context.Cause(ctx)
+	return cu.Locate(ctx, added, hidden...), context.Cause(ctx)
 }
 
 // Locate asks which stations have some segments, and returns those that none in reach has. It asks the likely holders first.
 // Any other that has one is noted as its builder, so that readers and copiers go there. That is how a station
-// finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
-func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) (lost []prolly.Subtree) {
+// finds what was not yet copied when it restarted, as the builders' names are not kept on disk. Hidden stations are not asked.
+func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree, hidden ...member.ID) (lost []prolly.Subtree) {
 	lost = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
 	asked := peers.Up(cu.x, peers.Others(cu.x)) // a silent station would cost each of a series of replays seconds
+	asked = slices.DeleteFunc(asked, func(id member.ID) bool { return slices.Contains(hidden, id) })
 	lost, asked = cu.survey(ctx, lost, asked, cu.sources)
 	lost, _ = cu.survey(ctx, lost, asked, func([]byte) []member.ID { return asked })
 	return lost
@@ -99,7 +100,7 @@ func (cu *Custodian) survey(ctx context.Context, segments []prolly.Subtree, ask 
 
 // WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
 // The station that asks for a replay knows only that its own share of the base is whole.
-func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash) history.Root {
+func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash, hidden []member.ID) history.Root {
 	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
 	var older []history.Named
 	for _, h := range checkpoints {
@@ -109,7 +110,7 @@ func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpo
 	}
 	roots := append(cu.containedIn(ctx, base, older), base)
 	for _, root := range slices.Backward(roots[1:]) {
-		if lost, err := cu.Lost(ctx, roots[0], root); err == nil && len(lost) == 0 {
+		if lost, err := cu.Lost(ctx, roots[0], root, hidden); err == nil && len(lost) == 0 {
 			return root
 		}
 	}

@@ -67,6 +67,8 @@ type (
 		Replay *history.Root
 		// Checkpoints are the roots of which stations have their shares. If Base has lost segments itself, a replay starts from one of these.
 		Checkpoints []chunk.Hash
+		// Hidden are stations that others can't dial. For a replay, what only these have is lost.
+		Hidden []member.ID
 	}
 	// Divide works out which segments of Base a stage must build. It is answered by [Divided].
 	Divide struct {

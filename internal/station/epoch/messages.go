@@ -21,6 +21,7 @@ type Up struct {
 	Report  *Report      `cbor:"4,keyasint,omitempty"`
 	Disk    *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
 	Copying bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
+	Misses  *[]member.ID `cbor:"7,keyasint,omitempty"`  // a change in Hello.Misses
 	Holds   []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
 	Replay  *Replay      `cbor:"11,keyasint,omitempty"`
 }
@@ -35,6 +36,8 @@ type Hello struct {
 	Uncopied []Uncopied `cbor:",omitempty"`
 	// Holds is the latest roots of which the station has its whole share.
 	Holds []chunk.Hash `cbor:",omitempty"`
+	// Misses is the stations that don't answer this one, or the first MaxMisses of them.
+	Misses []member.ID `cbor:",omitempty"`
 }
 
 // Replay asks for those segments of Root to be made again that no station in reach has, and that are not in Base.

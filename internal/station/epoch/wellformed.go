@@ -9,10 +9,13 @@ import (
 // MaxDiskText bounds what a station says of its disk, as that is passed on in pings.
 const MaxDiskText = 1 << 10
 
+// MaxMisses bounds a station's list of those that it can't reach, which the sequencer goes through at each tick.
+const MaxMisses = 1 << 10
+
 // WellFormed reports whether a message from another station is safe to give to a machine.
 func (m Up) WellFormed() bool {
 	return m.Hello.wellFormed() && (m.Disk == nil || len(*m.Disk) <= MaxDiskText) && (m.Offer == nil || m.Offer.wellFormed()) &&
-		(m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
+		(m.Misses == nil || len(*m.Misses) <= MaxMisses) && (m.Replay == nil || m.Replay.Base.Valid() && m.Replay.Root.Valid())
 }
 
 // WellFormed reports whether a message from another station is safe to give to a machine.
@@ -27,7 +30,7 @@ func wellFormed(runs []history.Info) bool {
 func (o Offer) wellFormed() bool { return wellFormed(o.Runs) }
 
 func (h *Hello) wellFormed() bool {
-	return h == nil || len(h.Disk) <= MaxDiskText && h.Backup.wellFormed() && len(h.Uncopied) <= MaxUncopied &&
+	return h == nil || len(h.Disk) <= MaxDiskText && len(h.Misses) <= MaxMisses && h.Backup.wellFormed() && len(h.Uncopied) <= MaxUncopied &&
 		!slices.ContainsFunc(h.Uncopied, func(u Uncopied) bool { return !u.wellFormed() })
 }
 

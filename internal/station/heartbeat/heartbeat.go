@@ -1,8 +1,8 @@
 // Package heartbeat keeps a station in touch with the others.
 //
 // Stations learn who is up, the newest roots and the roster from pings. The
-// sequencer pings everyone. The others ping it, whoever would outrank it, and
-// one more at random; so idle traffic grows with the fleet, not with its square.
+// sequencer pings everyone. The others ping it, whoever would outrank it, any that only they
+// can't reach, and one more at random; so idle traffic grows with the fleet, not with its square.
 //
 // Stations also keep their connections to each other ready for an epoch (warm.go).
 package heartbeat
@@ -160,6 +160,9 @@ func (m *Monitor) Loop(ctx context.Context) {
 		if sequencer != m.self && large {
 			ids := peers.Succession(m.x)
 			targets = append(ids[:slices.Index(ids, sequencer)+1], targets[rand.N(len(targets))])
+			// The sequencer passes over those that this station can't reach, so that news must not go stale.
+			down := m.LastFrom(sequencer).Down
+			targets = append(targets, slices.DeleteFunc(m.Unreached(), func(id member.ID) bool { return slices.Contains(down, id) })...)
 		}
 		rosterChanged := m.x.Book.Changed()
 		if large {

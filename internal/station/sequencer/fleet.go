@@ -53,7 +53,8 @@ type station struct {
 	moved     epoch.Time // when any of its jobs last did
 	ready     bool
 	disk      string        // why it can't write
-	unreached time.Duration // for how long it has been up, and yet has not answered this station
+	misses    []member.ID   // the stations that don't answer it, each once
+	unreached time.Duration // for how long it has been up, and yet has not answered this station, or some others
 	calls     int
 	suspect   epoch.Time   // until when; 0 if it is not
 	holds     []chunk.Hash // the latest roots of which it has its share
@@ -154,6 +155,7 @@ func (s *Sequencer) attach(st *station, hello epoch.Hello) {
 	}
 	st.attached, st.up, st.ready, s.down = true, true, hello.Ready, nil
 	st.copied, st.disk = 0, hello.Disk
+	st.setMisses(hello.Misses)
 	s.noteHolds(st, hello.Holds)
 	if s.inherit(st.id, hello); !s.started {
 		return

@@ -82,10 +82,42 @@ func (s *Sequencer) pardon(id member.ID) {
 // SetUnreached takes the stations that don't answer this one.
 func (s *Sequencer) SetUnreached(ids []member.ID) { s.unreached = ids }
 
-// noteUnreached is called at each tick.
-func (s *Sequencer) noteUnreached() {
+func (st *station) setMisses(ids []member.ID) {
+	st.misses = slices.Compact(slices.SortedFunc(slices.Values(ids), member.ID.Compare))
+}
+
+// countMisses returns how many of the others can't reach each station. One that can't reach most has no say, as the fault is more likely its own.
+func (s *Sequencer) countMisses() map[member.ID]int {
+	counts := map[member.ID]int{}
 	for _, st := range s.listed() {
-		if !st.up || !slices.Contains(s.unreached, st.id) {
+		if !st.up || st.id == s.self || len(st.misses) == 0 {
+			continue
+		}
+		missed := slices.DeleteFunc(slices.Clone(st.misses), func(id member.ID) bool { return !s.Up(id) || id == s.self })
+		if 2*len(missed) < s.Size()-len(s.Down()) {
+			for _, id := range missed {
+				counts[id]++
+			}
+		}
+	}
+	return counts
+}
+
+// hidden lists the stations that are passed over because they can't be reached.
+func (s *Sequencer) hidden() (ids []member.ID) {
+	for _, st := range s.listed() {
+		if st.unreached > reachPatience {
+			ids = append(ids, st.id)
+		}
+	}
+	return ids
+}
+
+// noteUnreached is called at each tick. If the other custodians of a segment can't reach its builder, it stays on one disk, and two stations may be those.
+func (s *Sequencer) noteUnreached() {
+	missedBy := s.countMisses()
+	for _, st := range s.listed() {
+		if !st.up || !slices.Contains(s.unreached, st.id) && missedBy[st.id] < member.Copies-1 {
 			st.unreached = 0
 		} else {
 			st.unreached += epoch.TickInterval
@@ -101,8 +133,10 @@ func (f *fleet) whyPassedOver(id member.ID) string {
 		return ""
 	case st.disk != "":
 		return "it can't write: " + st.disk
-	case st.unreached > reachPatience:
+	case st.unreached > reachPatience && slices.Contains(f.unreached, id):
 		return "the sequencer can't reach it at its address; check its --advertise and its firewall"
+	case st.unreached > reachPatience:
+		return "some stations can't reach it at its address; check its --advertise and its firewall"
 	case slices.Contains(f.leftOut, id) && len(f.leftOut) > 1:
 		return fmt.Sprintf("the sums did not agree, and it is one of %d that are left out to find which is at fault", len(f.leftOut))
 	case slices.Contains(f.leftOut, id):

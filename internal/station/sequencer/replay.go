@@ -123,7 +123,7 @@ func (s *Sequencer) replay() {
 		default:
 			s.flights++
 			r.flight, r.began, r.moved, r.wanted = &flight{number: s.flights, base: r.Base, replays: true}, s.now, s.now, false
-			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root, Checkpoints: s.checkpoints()})
+			s.out.Do(epoch.Plan{Flight: s.flights, Base: r.Base, Thorough: true, Replay: &r.Root, Checkpoints: s.checkpoints(), Hidden: s.hidden()})
 		}
 	}
 }

@@ -42,6 +42,8 @@ import (
 //	firm               shows whether it would keep the lead
 //	progress           shows which stations have been told of which lanes' moves since the last such command
 //	copying c          says that c has fetched more of its share
+//	misses b cd        says that b can't reach c and d
+//	passed-over        shows the stations that get no work
 //	roots              shows what collections must spare
 //	copied abc 12      says that these stations have their shares of that root. All say so of a new head, unless it is "uncopied"
 //	missed b 1 12      has b ask for a replay from one root to another, of which some documents may be "lost".
@@ -157,6 +159,10 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.Lead(w.Now, true)
 	case "copying":
 		s.Got(w.Now, c.Station(1), epoch.Up{Copying: true})
+	case "misses":
+		s.Got(w.Now, c.Station(1), epoch.Up{Misses: new(scenario.IDs(strings.Trim(c[2], "-")))})
+	case "passed-over":
+		w.Say("passed over: %s", cmp.Or(scenario.Join(s.ListPassedOver(), "", func(p epoch.PassedOver) string { return p.Station.String() }), "none"))
 	case "progress":
 		w.Say("progress: %s", cmp.Or(strings.Join(slices.Sorted(maps.Keys(w.moves)), "; "), "none"))
 		w.moves = map[string]bool{}
@@ -299,7 +305,8 @@ func (w *world) carryOut() {
 
 func (w *world) planReplay(a epoch.Plan) epoch.Planned {
 	p := epoch.Planned{Flight: a.Flight}
-	if w.Say("survey what %s adds to %s", scenario.Show(*a.Replay), scenario.Show(a.Base)); !w.lost {
+	without := scenario.If(len(a.Hidden) > 0, ", without asking "+scenario.Letters(a.Hidden...))
+	if w.Say("survey what %s adds to %s%s", scenario.Show(*a.Replay), scenario.Show(a.Base), without); !w.lost {
 		return p
 	}
 	p.Lost, p.Unsorted = []prolly.Subtree{{Span: settle.DocumentKeys[0], Anchor: []byte("de1")}}, scenario.Runs(beyond(*a.Replay, a.Base), w.edits(beyond(*a.Replay, a.Base)))

@@ -181,6 +181,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		st.ready = *m.Ready
 	case m.Disk != nil:
 		st.disk = *m.Disk
+	case m.Misses != nil:
+		st.setMisses(*m.Misses)
 	case m.Offer != nil:
 		s.take(m.Offer.SentBy(from))
 	case m.Report != nil:

@@ -43,7 +43,8 @@ type Machine struct {
 
 	session  int
 	ready    bool
-	disk     string // why the station can't write
+	disk     string      // why the station can't write
+	misses   []member.ID // the stations that don't answer it
 	holds    []chunk.Hash
 	backup   *epoch.Backup    // for the next sequencer
 	uncopied []epoch.Uncopied // likewise
@@ -112,6 +113,8 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.tell(epoch.Up{Disk: &e.Why})
 	case epoch.ReachChanged:
 		m.sequencer.SetUnreached(e.Unreached)
+		m.misses = append([]member.ID{}, e.Unreached[:min(len(e.Unreached), epoch.MaxMisses)]...) // nil would not be sent
+		m.tell(epoch.Up{Misses: new(m.misses)})
 	case epoch.HoldsChanged:
 		m.holds = e.Roots
 		m.tell(epoch.Up{Holds: e.Roots})
@@ -264,7 +267,7 @@ func (m *Machine) follow(now epoch.Time) {
 	m.intake.Restart(now)
 	sequencer, _ := m.intake.Following()
 	m.owner.Follow(sequencer)
-	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds}})
+	m.tell(epoch.Up{Hello: &epoch.Hello{Ready: m.ready, Disk: m.disk, Jobs: m.owner.Jobs(), Backup: m.backup, Uncopied: slices.Clone(m.uncopied), Holds: m.holds, Misses: m.misses}})
 	if m.replay != nil {
 		m.askReplay()
 	}
