@@ -43,7 +43,7 @@ func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error 
 }
 
 // Lost returns, in key order, those segments of a root that are not in base, and that no station in reach has, apart from hidden ones.
-func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden []member.ID) ([]prolly.Subtree, error) {
+func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden ...member.ID) ([]prolly.Subtree, error) {
 	added, err := prolly.AddedSegments(ctx, cu.reader, root.Top, base.Top, func([]byte) bool { return true })
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (cu *Custodian) survey(ctx context.Context, segments []prolly.Subtree, ask 
 
 // WholeBefore returns base if it has lost no segments since the stations' checkpoints, or else the newest of those that hasn't.
 // The station that asks for a replay knows only that its own share of the base is whole.
-func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash, hidden []member.ID) history.Root {
+func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpoints []chunk.Hash, hidden ...member.ID) history.Root {
 	named, _, _ := history.Names{Store: cu.store}.Get(base.Hash)
 	var older []history.Named
 	for _, h := range checkpoints {
@@ -110,7 +110,7 @@ func (cu *Custodian) WholeBefore(ctx context.Context, base history.Root, checkpo
 	}
 	roots := append(cu.containedIn(ctx, base, older), base)
 	for _, root := range slices.Backward(roots[1:]) {
-		if lost, err := cu.Lost(ctx, roots[0], root, hidden); err == nil && len(lost) == 0 {
+		if lost, err := cu.Lost(ctx, roots[0], root, hidden...); err == nil && len(lost) == 0 {
 			return root
 		}
 	}

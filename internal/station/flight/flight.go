@@ -195,12 +195,12 @@ func (f *flight) planReplay(ctx context.Context, a epoch.Plan) (p epoch.Planned,
 			return p, err
 		}
 	}
-	if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden); err != nil || len(p.Lost) == 0 {
+	if p.Lost, err = f.custody.Lost(ctx, a.Base, root, a.Hidden...); err != nil || len(p.Lost) == 0 {
 		return p, err
 	}
-	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints, a.Hidden); whole != a.Base {
+	if whole := f.custody.WholeBefore(ctx, a.Base, a.Checkpoints, a.Hidden...); whole != a.Base {
 		a.Base, p.From = whole, &whole
-		if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden); err != nil {
+		if p.Lost, err = f.custody.Lost(ctx, whole, root, a.Hidden...); err != nil {
 			return p, err
 		}
 	}
