@@ -26,3 +26,21 @@ it gave that one's small shares to itself, as the nearest, although it was the o
 for each of two links, the worst delays were 7.4 and 9.5 s at `d609c87`, and are 7.1 and 5.4 s.
 Two more such delays, of 8.2 and 8.5 s, came when the sequencer was cut off. A station dropped its request for a replay while it relayed for a moment through one that had yet to notice the loss; it now
 keeps it for 2 s. And a small epoch failed for want of a segment that a replay had just made; it now waits as it does after a published epoch has made one again.
+
+## Attempts to break it
+These used six real stations. Nothing was cut off in the first three.
+
+- All on one core, with `--timeout 3s`: three calls of 400,000 records at once, which took up to 27 s, and a `recompute` of 600,000.
+- With the default timeout, around a large call: the sequencer killed, the sequencer paused, the first two stations paused, and the last two.
+- 300 ms each way between stations, with `--timeout 8s`.
+- Three to five stations killed or paused. Calls exited 3 within 0.6 s of their timeout, except the first after a pause, which took up to 5 s more. Its shares are given out again once the pause is noticed.
+
+**Calls on slow links were cut off,** which they were not at `d609c87`. At 60 kB/s between stations, and `--timeout 4s`, a `sync` of 20,000 records exited 3. A small epoch's rows travel inside
+its offers, orders and results, and a message counted only once it was whole. Now a long message that is still arriving counts, in those streams and in a job's pulls and copies.
+The relay of an upload to a second station had never counted, so a `sync` of 60,000 failed in both builds. Its taker now sends pulses. Both calls now end well, after about 25 s.
+The tests are in `internal/attack/slowlink_test.go`, and the scenario `slow-link`. `Up` has a new field. A message from the sequencer that takes over 8 s still ends its stream, as the heartbeats wait behind it.
+
+**A replay that came to nothing counted against others for ten minutes,** where the old doubt lasted one, and each replay that found nothing to do renewed that. It now counts only against
+those that begin within a minute (`vain-replays-forgotten`).
+
+Seeds 2000001 to 2003000 had no violation before these changes.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -53,6 +54,9 @@ type Stream struct {
 	in      *bufio.Reader
 	message []byte
 
+	arriving func() // may be nil
+	every    time.Duration
+
 	writing  sync.Mutex
 	out      bytes.Buffer
 	writeErr error
@@ -73,6 +77,25 @@ func (s *Stream) Read(p []byte) (int, error) { return s.in.Read(p) }
 // ReadByte makes a Stream an io.ByteReader.
 func (s *Stream) ReadByte() (byte, error) { return s.in.ReadByte() }
 
+// Watch has Recv call f every so often while one long message keeps arriving, so that a slow link is not taken for a standstill.
+func (s *Stream) Watch(every time.Duration, f func()) { s.every, s.arriving = every, f }
+
+// watched returns the reader for a message that has just begun.
+func (s *Stream) watched(size uint32) io.Reader {
+	if s.arriving == nil || size <= gatherSize {
+		return s.in
+	}
+	last := time.Now()
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := s.in.Read(p)
+		if n > 0 && time.Since(last) >= s.every {
+			last = time.Now()
+			s.arriving()
+		}
+		return n, err
+	})
+}
+
 // Recv reads one message into v. What v gets is its own. It refuses one with an unknown or missing field.
 func (s *Stream) Recv(v any) error {
 	length, err := s.in.Peek(lengthSize)
@@ -87,7 +110,7 @@ func (s *Stream) Recv(v any) error {
 		return op.BadInput("peer %s sent a message of %d bytes; the limit is %d", s.peer.ID, size, MaxMessage)
 	}
 	s.in.Discard(lengthSize)
-	b, err := readGrowing(s.in, s.message[:0], int(size))
+	b, err := readGrowing(s.watched(size), s.message[:0], int(size))
 	if err != nil {
 		return s.cutShort(err)
 	}

@@ -191,6 +191,11 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 		giveBack := func(down epoch.Down) { d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: down}) }
 		_ = m.deliver(ctx, stream, tooLarge(d.log, giveBack)) // the reader hears of it
 	})
+	// The rows of small epochs travel in these streams. News of the lane waits behind them.
+	stream.Watch(epoch.MovedInterval, func() {
+		m.post(func() (any, error) { return epoch.Up{Conveying: true}, nil })
+		d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: epoch.Down{Moved: &epoch.Lanes{Small: true}}})
+	})
 	for {
 		var down epoch.Down
 		if err := stream.Recv(&down); err != nil {
@@ -224,6 +229,7 @@ func (d *driver) serveFollow(ctx context.Context, stream *link.Stream) error {
 
 func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox) error {
 	from, vetting := stream.Peer().ID, make(chan struct{}, maxVetted)
+	stream.Watch(epoch.MovedInterval, func() { d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: epoch.Up{Conveying: true}}) })
 	for {
 		var up epoch.Up
 		if err := stream.Recv(&up); err != nil {

@@ -418,6 +418,16 @@ func (a *Assembler) Report(now epoch.Time, from member.ID, r epoch.Report) {
 	a.advance(now)
 }
 
+// Conveying says that an order to a station, or its result, may be slowly on its way. It reports whether the station has such a job.
+func (a *Assembler) Conveying(now epoch.Time, id member.ID) (moved bool) {
+	for _, sh := range a.shares() {
+		if sh.owner == id && sh.open() && sh.lacks == "" && !sh.early {
+			sh.moved, moved = now, true
+		}
+	}
+	return moved
+}
+
 func (a *Assembler) heed(now epoch.Time, st *stage, sh *share, r epoch.Report) {
 	if sh.awaits, sh.lacks = r.Awaits, r.Lacks; r.Moved {
 		sh.moved = now

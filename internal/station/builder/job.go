@@ -114,6 +114,7 @@ func (j *job) pull(ctx context.Context, a epoch.Pull, e *epoch.Pulled) error {
 		return err
 	}
 	defer stream.Close()
+	stream.Watch(epoch.MovedInterval, j.moved)
 	req := rowsRequest{Names: a.Names, Spans: j.spans.Intersect(prolly.Spans{{Lo: a.From}})}
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/wire"
 )
 
@@ -257,6 +258,8 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 		return err
 	}
 	defer stream.Close()
+	moved := func() { op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: int64(len(r.frames))}) }
+	stream.Watch(epoch.MovedInterval, moved)
 	req.GiveWay = max(time.Until(r.deadline), 0)
 	if err := errors.Join(stream.Queue(req), stream.CloseSend()); err != nil {
 		return err
@@ -279,7 +282,7 @@ func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied
 			return err
 		}
 		if len(m.Frames) > 0 { // a job whose segment is lost asks again and again, and must not seem to be getting anywhere
-			op.Report(ctx, op.Progress{Stage: "copying", Unit: "chunks", Done: int64(len(r.frames))})
+			moved()
 		}
 	}
 }

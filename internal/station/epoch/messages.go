@@ -15,15 +15,16 @@ import (
 
 // Up is a message to a sequencer. It has one field set.
 type Up struct {
-	Hello   *Hello       `cbor:"1,keyasint,omitempty"`
-	Ready   *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
-	Offer   *Offer       `cbor:"3,keyasint,omitempty"`
-	Report  *Report      `cbor:"4,keyasint,omitempty"`
-	Disk    *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
-	Copying bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
-	Misses  *[]member.ID `cbor:"7,keyasint,omitempty"`  // a change in Hello.Misses
-	Holds   []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
-	Replay  *Replay      `cbor:"11,keyasint,omitempty"`
+	Hello     *Hello       `cbor:"1,keyasint,omitempty"`
+	Ready     *bool        `cbor:"2,keyasint,omitempty"` // a change in Hello.Ready
+	Offer     *Offer       `cbor:"3,keyasint,omitempty"`
+	Report    *Report      `cbor:"4,keyasint,omitempty"`
+	Disk      *string      `cbor:"5,keyasint,omitempty"`  // a change in Hello.Disk
+	Copying   bool         `cbor:"6,keyasint,omitempty"`  // the station has got on with fetching its share
+	Misses    *[]member.ID `cbor:"7,keyasint,omitempty"`  // a change in Hello.Misses
+	Conveying bool         `cbor:"8,keyasint,omitempty"`  // a long message between the two, either way, is getting on
+	Holds     []chunk.Hash `cbor:"10,keyasint,omitempty"` // a change in Hello.Holds
+	Replay    *Replay      `cbor:"11,keyasint,omitempty"`
 }
 
 // Hello says that a station follows this sequencer from now on.

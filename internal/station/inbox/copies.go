@@ -96,7 +96,7 @@ func (ib *Inbox) CopyRuns(ctx context.Context, runs []history.Info) (copied map[
 	defer stopAsking()
 	holders, lackers := ib.custody.FindCopies(askCtx, runs, func(run history.Info) []member.ID { return ib.copyHolders(run.Key(), nil, member.Copies) })
 	copied = map[string]bool{}
-	rep := ib.newReplication(relayMethod(true))
+	rep := ib.newReplication(relayMethod(true), func() {})
 	var alone []history.Info
 	var groups [][]member.ID
 	for i, run := range runs {

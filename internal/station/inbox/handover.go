@@ -31,6 +31,7 @@ type Upload struct {
 	*Progress
 
 	replication *replication
+	securing    atomic.Bool
 	holders     map[string][]member.ID // by the runs' keys
 	runs        []*takenRun
 }
@@ -39,7 +40,7 @@ type Upload struct {
 type Progress struct {
 	Moved    atomic.Bool  // since the boat was last told so
 	Received atomic.Int64 // bytes
-	Steps    atomic.Int64 // pieces taken, and blocks checked
+	Steps    atomic.Int64 // pieces taken, blocks checked, and news of the relay once only that is left
 }
 
 func (p *Progress) step(n int) {
@@ -141,7 +142,7 @@ func (u *Upload) takeRun(ctx context.Context, checkers *errgroup.Group, l exchan
 // relayTo returns a function that passes a chunk on to the custodians of a key.
 func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 	if u.replication == nil {
-		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk)), map[string][]member.ID{}
+		u.replication, u.holders = u.ib.newReplication(relayMethod(u.bulk), u.relayed), map[string][]member.ID{}
 	}
 	if _, ok := u.holders[string(key)]; !ok {
 		u.holders[string(key)] = u.ib.copyHolders(key, nil, member.Copies)
@@ -150,6 +151,13 @@ func (u *Upload) relayTo(key []byte) func(chunk.Chunk) {
 		for _, id := range u.holders[string(key)] {
 			u.replication.to(id).post(relayed{Chunk: c.Data}, len(c.Data))
 		}
+	}
+}
+
+// relayed notes that more has reached a second station, if the call is waiting for that. The way there may be slower than the boat's.
+func (u *Upload) relayed() {
+	if u.securing.Load() {
+		u.step(1)
 	}
 }
 
@@ -236,6 +244,8 @@ func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
 	if u.replication == nil {
 		return nil
 	}
+	u.securing.Store(true)
+	defer u.securing.Store(false)
 	rep := u.replication
 	u.replication = nil
 	groups := make([][]member.ID, len(runs))

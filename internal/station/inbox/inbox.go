@@ -33,6 +33,7 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/epoch"
 	"tidewater/internal/station/peers"
 	"tidewater/internal/station/task"
 )
@@ -139,6 +140,15 @@ func (ib *Inbox) admit(runs []history.Info) error {
 func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 	defer ib.db.Work()()
 	var runs []history.Info
+	pulsed := time.Now()
+	pulse := func() {
+		if time.Since(pulsed) >= epoch.MovedInterval {
+			pulsed = time.Now()
+			_, _ = stream.Write([]byte{0}) // if the stream has broken, Recv says so
+			_ = stream.Flush()
+		}
+	}
+	stream.Watch(0, pulse)
 	for {
 		var m relayed
 		if err := stream.Recv(&m); err == io.EOF {
@@ -146,6 +156,7 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 		} else if err != nil {
 			return err
 		}
+		pulse()
 		if m.Run != nil && !m.Run.WellFormed() {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,13 +25,15 @@ const (
 	spareBytes  = 96 << 20
 	// messageBytes is the least that a message counts as.
 	messageBytes = 1 << 10
+	// A stream may have a pulse for each messageBytes, and sparePulses more before they are taken for garbage.
+	sparePulses = 1 << 12
 	// stallTimeout is how long a sender waits for a station that takes nothing.
 	stallTimeout = 4 * time.Second
 )
 
 // A replicaStream sends messages to one station, which answers by ending the stream
-// once they are on its disk. It carries on after the work that it copies has
-// been confirmed by others, so the slowest copy holds nobody up.
+// once they are on its disk, and until then with a zero byte, a pulse, now and then while they arrive. It carries
+// on after the work that it copies has been confirmed by others, so the slowest copy holds nobody up.
 type replicaStream struct {
 	room, spare *semaphore.Weighted // its own, and the station's
 	ctx         context.Context
@@ -60,10 +63,11 @@ type replication struct {
 	ib     *Inbox
 	method link.Method
 	all    map[member.ID]*replicaStream
+	moved  func() // is called, perhaps concurrently, when a station says that more has arrived
 }
 
-func (ib *Inbox) newReplication(m link.Method) *replication {
-	return &replication{ib: ib, method: m, all: map[member.ID]*replicaStream{}}
+func (ib *Inbox) newReplication(m link.Method, moved func()) *replication {
+	return &replication{ib: ib, method: m, all: map[member.ID]*replicaStream{}, moved: moved}
 }
 
 // to returns the stream to a station, which it starts if need be. It is not safe for concurrent use.
@@ -75,7 +79,7 @@ func (rep *replication) to(id member.ID) *replicaStream {
 	c.ctx, c.abandon = context.WithCancelCause(rep.ib.tasks.Ctx)
 	rep.all[id] = c
 	rep.ib.tasks.Spawn(func(context.Context) {
-		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method))
+		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method, rep.moved))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)
 		}
@@ -86,17 +90,21 @@ func (rep *replication) to(id member.ID) *replicaStream {
 var errDelivered = errors.New("delivered")
 
 // deliver returns errDelivered if all went well.
-func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method) error {
+func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method, moved func()) error {
 	stream, err := node.Open(c.ctx, link.Target{ID: to}, m)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
+	var credit atomic.Int64
+	answered := make(chan error, 1)
+	go func() { answered <- readPulses(stream, &credit, moved) }()
 	for {
 		posted := c.posted.Listen()
 		p, ok, closed := c.take()
 		switch {
 		case ok:
+			credit.Add(p.size / messageBytes)
 			if err = stream.Queue(p.message); err == nil && p.size >= 64<<10 {
 				err = stream.Flush()
 			}
@@ -104,18 +112,32 @@ func (c *replicaStream) deliver(node *link.Node, to member.ID, m link.Method) er
 				return err
 			}
 		case closed:
-			return awaitReceipt(stream)
+			return awaitReceipt(stream, answered)
 		case !task.Await(c.ctx, time.Hour, posted, nil):
 			return context.Cause(c.ctx)
 		}
 	}
 }
 
-func awaitReceipt(stream *link.Stream) error {
+// readPulses returns io.EOF for a receipt. Pulses count only as far as what was sent can explain them, or they could keep a call waiting for ever.
+func readPulses(stream *link.Stream, credit *atomic.Int64, moved func()) error {
+	for {
+		if b, err := stream.ReadByte(); err != nil || b != 0 {
+			return err
+		}
+		if left := credit.Add(-1); left >= 0 {
+			moved()
+		} else if left < -sparePulses {
+			return nil
+		}
+	}
+}
+
+func awaitReceipt(stream *link.Stream, answered <-chan error) error {
 	if err := stream.CloseSend(); err != nil {
 		return err
 	}
-	if _, err := stream.ReadByte(); err != io.EOF {
+	if err := <-answered; err != io.EOF {
 		return errors.Join(errors.New("no receipt"), err)
 	}
 	return errDelivered
@@ -223,7 +245,7 @@ func (rep *replication) secure(ctx context.Context, groups [][]member.ID, key fu
 		if err != nil || len(failed) == 0 || len(peers.Others(ib.x)) == 0 {
 			return err
 		}
-		rep, groups = &replication{ib: ib, method: rep.method, all: map[member.ID]*replicaStream{}}, nil
+		rep, groups = ib.newReplication(rep.method, rep.moved), nil
 		for n, f := range failed {
 			i := items[f]
 			untried := slices.DeleteFunc(ib.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })

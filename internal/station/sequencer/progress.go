@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
 )
 
@@ -16,8 +17,8 @@ import (
 const (
 	// movedInterval is how often the stations with calls hear that a lane has moved.
 	movedInterval = 300 * time.Millisecond
-	// vainMemory is how long a replay that came to nothing is remembered.
-	vainMemory = 10 * time.Minute
+	// A replay that came to nothing counts against those that begin within vainMemory. Stations ask again within seconds.
+	vainMemory = time.Minute
 )
 
 type progress struct {
@@ -33,11 +34,16 @@ type remaking struct {
 	vainAt epoch.Time
 }
 
-func (k *remaking) note(r *replay) {
-	if r.moved-k.vainAt > vainMemory {
-		k.vain = 0
+// vainBefore returns how long the replays moved that r may only be repeating.
+func (k *remaking) vainBefore(r *replay) time.Duration {
+	if r.began-k.vainAt > vainMemory {
+		return 0
 	}
-	if r.moved-r.began >= 2*k.vain {
+	return k.vain
+}
+
+func (k *remaking) note(r *replay) {
+	if r.moved-r.began >= 2*k.vainBefore(r) {
 		k.moved = r.moved
 	}
 }
@@ -97,7 +103,7 @@ func (s *Sequencer) noteReplayed(r *replay) {
 // noteInVain takes a replay that has failed, or has found nothing to do.
 func (s *Sequencer) noteInVain(r *replay) {
 	for _, k := range s.remakings(r) {
-		k.vain, k.vainAt = max(k.vain, r.moved-r.began), s.now
+		k.vain, k.vainAt = max(k.vainBefore(r), r.moved-r.began), s.now
 	}
 }
 
@@ -116,6 +122,16 @@ func (s *Sequencer) noteMoved(f *flight) {
 	if f.published.number == 0 {
 		s.lanes.Small, s.lanes.Large = s.lanes.Small || !f.large, s.lanes.Large || f.large || f.onto != nil
 	}
+}
+
+// noteConveying takes a long message that is on its way to a station or from it. That has the rows of a small job, or of its own call.
+func (s *Sequencer) noteConveying(id member.ID) {
+	for _, f := range s.small.flights {
+		if f.assembler != nil && f.assembler.Conveying(s.now, id) {
+			s.noteMoved(f)
+		}
+	}
+	s.send(id, epoch.Down{Moved: &epoch.Lanes{Small: true}})
 }
 
 // noteProgress is called at each tick, and tells the stations which lanes have moved.

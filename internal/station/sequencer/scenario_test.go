@@ -42,6 +42,7 @@ import (
 //	firm               shows whether it would keep the lead
 //	progress           shows which stations have been told of which lanes' moves since the last such command
 //	copying c          says that c has fetched more of its share
+//	conveying d        says that a long message to d, or from it, is getting on
 //	misses b cd        says that b can't reach c and d
 //	passed-over        shows the stations that get no work
 //	roots              shows what collections must spare
@@ -159,6 +160,8 @@ func (w *world) Do(c scenario.Command) bool {
 		w.sequencer.Lead(w.Now, true)
 	case "copying":
 		s.Got(w.Now, c.Station(1), epoch.Up{Copying: true})
+	case "conveying":
+		s.Got(w.Now, c.Station(1), epoch.Up{Conveying: true})
 	case "misses":
 		s.Got(w.Now, c.Station(1), epoch.Up{Misses: new(scenario.IDs(strings.Trim(c[2], "-")))})
 	case "passed-over":

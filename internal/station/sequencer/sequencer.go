@@ -207,6 +207,8 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		if s.lags(st) {
 			s.caughtUpAt = now
 		}
+	case m.Conveying:
+		s.noteConveying(from)
 	case m.Replay != nil:
 		s.askReplay(from, *m.Replay)
 	}
