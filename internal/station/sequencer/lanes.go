@@ -52,6 +52,7 @@ type lane struct {
 	large   bool
 	queue   []*call
 	flights []*flight // oldest first
+	setbacks
 }
 
 // A flight is an epoch in a lane.
@@ -72,6 +73,8 @@ type flight struct {
 	inherited bool
 	adopted   bool // it is in no lane, as an earlier sequencer has published it
 	replays   bool // it is in no lane, and makes lost segments of a published root again
+
+	cut, moved epoch.Time // in a lane
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan
@@ -261,7 +264,7 @@ func (s *Sequencer) rebase() {
 // plan puts a new flight in its lane. One whose base is an inherited epoch lags, and must take whatever else the tip has.
 func (s *Sequencer) plan(l *lane, f *flight, lagging bool) {
 	s.flights++
-	f.number, l.flights = s.flights, append(l.flights, f)
+	f.number, f.cut, l.flights = s.flights, s.now, append(l.flights, f)
 	plan := epoch.Plan{Flight: f.number, Base: f.base, Offers: f.offers(), Thorough: f.large || f.onto != nil}
 	if lagging {
 		plan.Holding = new(s.tip)
@@ -370,6 +373,9 @@ func (s *Sequencer) land(l *lane) bool {
 // moveTip makes the tip the root of the small lane's first epoch.
 func (s *Sequencer) moveTip(f *flight) {
 	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
+	if s.small.setbacks = (setbacks{}); f.onto != nil {
+		s.large.setbacks = setbacks{}
+	}
 	s.noteMoved(f)
 	landed := []*flight{f}
 	if f.onto != nil {
@@ -427,6 +433,7 @@ func noteConflicts(calls []*call, f *flight) {
 // at fault go again first, together, and the others in halves. One that was alone goes back to its station.
 func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	f := l.flights[i]
+	l.noteFailed(s.now, f)
 	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
 	if len(f.calls) == 1 {
 		s.giveBack(f.calls[0], failure)

@@ -13,17 +13,40 @@ import (
 //
 // Not every replay is of use to a lane. Stations that refill their disks have old roots replayed, perhaps thousands. And if
 // commits are lost for good, they ask for the same replay again and again, and each try works for a while before it fails.
+// So does each half of an epoch that can't be finished.
 
 const (
 	// movedInterval is how often the stations with calls hear that a lane has moved.
 	movedInterval = 300 * time.Millisecond
-	// A replay that came to nothing counts against those that begin within vainMemory. Stations ask again within seconds.
+	// A replay or an epoch that came to nothing counts against those that begin within vainMemory. Stations ask again within seconds.
 	vainMemory = time.Minute
 )
 
 type progress struct {
 	lanes       epoch.Lanes // that have moved since the stations were told
 	toldLanesAt epoch.Time
+}
+
+// setbacks are the epochs of a lane that have failed since one last reached the tip. Work may be done again once.
+// After that an epoch counts only once it has got well past those, or when it reaches the tip.
+type setbacks struct {
+	failures int
+	vain     time.Duration // the longest that one of them had moved, and at least leastVain
+	failedAt epoch.Time
+}
+
+// leastVain keeps epochs that fail at once from counting by the chance of taking twice as long.
+const leastVain = 500 * time.Millisecond
+
+func (b *setbacks) noteFailed(now epoch.Time, f *flight) {
+	if f.cut-b.failedAt > vainMemory {
+		*b = setbacks{}
+	}
+	b.failures, b.vain, b.failedAt = b.failures+1, max(b.vain, f.moved-f.cut, leastVain), now
+}
+
+func (b *setbacks) doubts(f *flight) bool {
+	return b.failures >= 2 && f.cut-b.failedAt <= vainMemory && f.moved-f.cut < 2*b.vain
 }
 
 // remaking is how some replays are getting on. One counts only once it has got well
@@ -118,6 +141,9 @@ func (s *Sequencer) noteMoved(f *flight) {
 	}
 	if f.assembler != nil && f.assembler.Remaking() {
 		s.anyRemaking.moved, s.wantedRemaking.moved = s.now, s.now
+	}
+	if f.moved = s.now; f.large && s.large.doubts(f) || !f.large && s.small.doubts(f) {
+		return
 	}
 	if f.published.number == 0 {
 		s.lanes.Small, s.lanes.Large = s.lanes.Small || !f.large, s.lanes.Large || f.large || f.onto != nil
