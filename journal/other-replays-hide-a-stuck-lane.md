@@ -33,14 +33,14 @@ These used six real stations. Nothing was cut off in the first three.
 - All on one core, with `--timeout 3s`: three calls of 400,000 records at once, which took up to 27 s, and a `recompute` of 600,000.
 - With the default timeout, around a large call: the sequencer killed, the sequencer paused, the first two stations paused, and the last two.
 - 300 ms each way between stations, with `--timeout 8s`.
-- Three to five stations killed or paused. Calls exited 3 within 0.6 s of their timeout, except the first after a pause, which took up to 5 s more. Its shares are given out again once the pause is noticed.
+- Three to five stations killed or paused. Calls with timeouts of 3 and 6 s exited 3 within 0.6 s of their timeout, except the first after a pause, which took up to 5 s more. Its shares are given out again once the pause is noticed.
 
 **Calls on slow links were cut off,** which they were not at `d609c87`. At 60 kB/s between stations, and `--timeout 4s`, a `sync` of 20,000 records exited 3. A small epoch's rows travel inside
 its offers, orders and results, and a message counted only once it was whole. Now a long message that is still arriving counts, in those streams and in a job's pulls and copies.
-The relay of an upload to a second station had never counted, so a `sync` of 60,000 failed in both builds. Its taker now sends pulses. Both calls now end well, after about 25 s.
+The relay of an upload to a second station had never counted, so a `sync` of 60,000 failed in both builds. Its taker now sends pulses. Both calls now end well, after 25 to 40 s.
 The tests are in `internal/attack/slowlink_test.go`, and the scenario `slow-link`. `Up` has a new field. A message from the sequencer that takes over 8 s still ends its stream, as the heartbeats wait behind it.
 
 **A replay that came to nothing counted against others for ten minutes,** where the old doubt lasted one, and each replay that found nothing to do renewed that. It now counts only against
 those that begin within a minute (`vain-replays-forgotten`).
 
-Seeds 2000001 to 2003000 had no violation before these changes.
+Epochs that keep failing [counted too](halving-counts-as-progress.md). Seeds 2000001 to 2003000 had no violation before these changes.

@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,4 +32,33 @@ func TestAnUploadThatGetsNoFurtherRunsOutOfTime(t *testing.T) {
 	if _, err := boat.Sync(ctx, tidewater.SyncOptions{Peer: l.Addr().String()}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
 		t.Fatalf("the sync ended with: %v", err)
 	}
+}
+
+// A true station may tell of an upload's last steps after it has said that the commits are handed over.
+func TestAnUploadThatIsRepeatedIsNoProgressEvenOnceItIsHandedOver(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, r := f.join("boat"), f.enlist()
+	boat.put("own")
+	check(t, f.stations[0].Close())
+	var attempts atomic.Int32
+	r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+		err := errors.Join(s.Send(exchange.Notice{Roster: r.Book.Roster().Encode(), Held: new(exchange.Held)}), swallow(ctx, s))
+		if err != nil || attempts.Add(1) == 1 {
+			return op.Unreachable("not settled yet")
+		}
+		for steps := int64(1); err == nil; steps++ {
+			err = errors.Join(s.Send(exchange.Notice{HandedOver: true, Working: true, Steps: steps}), op.Sleep(ctx, 10*time.Millisecond))
+		}
+		return err
+	})
+	entry, _ := r.Book.Roster().Station(r.Self.ID())
+	eventually(t, "a sync made a second attempt", func() bool {
+		attempts.Store(0)
+		ctx, cancel := context.WithTimeout(tidewater.WithTimeout(patient, 2*time.Second), time.Minute)
+		defer cancel()
+		if _, err := boat.Sync(ctx, tidewater.SyncOptions{Peer: entry.Addr}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
+			t.Fatalf("the sync ended with: %v", err)
+		}
+		return attempts.Load() > 1
+	})
 }

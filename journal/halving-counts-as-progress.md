@@ -1,0 +1,16 @@
+# Tries that kept failing renewed a call's timeout
+
+Covers `halving-counts-as-progress`.
+
+**How it showed.** With a segment lost for good, ten boats' `sync --timeout 5s` took up to 19 s, and longer with each wave. With a group down, one `sync --timeout 10s` took 18 or 27 s.
+
+**Cause.** There were two. An epoch that fails is cut again in halves, and each half's jobs move for a moment before it fails too. That counted for every call in the lane.
+And a boat that has been told for 8 s that its call is waiting tries another station. That one told of the upload's steps after it had said that the commits were handed over, so the boat took them for settling.
+
+**Fix.** Once two of a lane's epochs have failed, and none has reached the tip since, another counts only when it has worked for a second and twice as long as those did, or reaches the tip (`sequencer/progress.go`).
+A notice with `Steps` is always about the upload, so it doesn't count if that is a repeat. The two cases now exit 3 within 0.6 s of their timeouts.
+
+**Tests.** The scenario `vain-epochs` in `sequencer`, and `TestAnUploadThatIsRepeatedIsNoProgressEvenOnceItIsHandedOver` in `internal/attack`.
+
+**Cost.** After two failures, a sound epoch doesn't renew its callers' timeouts until it has outlasted them twice over. Its commits still settle.
+The first two tries of an epoch still count, and so does a plan while it waits for data, for 5 s at most.
