@@ -24,3 +24,4 @@ Stations now tell the sequencer whom they can't reach. It passes over one that t
 One that misses most stations has no say. In a fleet too large for all to ping each other, a station keeps pinging those that it has missed and the sequencer has not.
 The tests are the flaw "station hardly dialled" in `test/sim`, and the scenario `hidden` in `sequencer`. `Up` and `Hello` have a new field each.
 In a large fleet it takes some seconds until two stations have pinged the hidden one, and longer if only a few miss it. Two hostile stations can keep up to half the fleet from getting jobs.
+Seeds 2003001 to 2012000, which have this flaw too, had no violation.

@@ -279,7 +279,8 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			t.Parallel()
 			// A small epoch goes to whoever built the segments last, or else to the nearest custodian.
 			// Distance is measured once, so a busy machine can leave the rogue without work in that fleet for good.
-			for range 8 {
+			// That is one fleet in five on a busy machine, and has been eight in a row.
+			for range 40 {
 				if callUntilAsked(startFleet(t, 3), build) {
 					return
 				}
