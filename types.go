@@ -229,7 +229,7 @@ type Change struct {
 type History struct {
 	Changes []Change `json:"changes"`
 	// Truncated says that older edits may be left out: the roots that lead to them
-	// are collected, and the atlas has too many edits to search them all.
+	// are collected, and the atlas has too many edits to search them all. It comes with ErrPartial.
 	Truncated bool `json:"truncated"`
 }
 
@@ -314,6 +314,7 @@ type Status struct {
 	Pending      int64              `json:"pending"` // commits
 	PendingEdits int64              `json:"pending_edits"`
 	Carried      int64              `json:"carried"`
+	BaseLost     bool               `json:"base_lost,omitempty"` // the last sync found that no station has some commits of Base
 	Kept         []Filter           `json:"kept"`
 	Tags         map[string]string  `json:"tags"`
 	SharedTags   map[string]string  `json:"shared_tags,omitempty"`
