@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -180,5 +181,46 @@ func TestAStationWhoseWriterHasForkedCanSyncAfterCatchingUp(t *testing.T) {
 	s[2].sync()
 	if !s[2].has(idOf(2)) || !s[2].has(idOf(3)) {
 		t.Error("it lacks one of its two histories")
+	}
+}
+
+// At rest, nothing but catching up can bring them.
+func TestAnEmptyDiskGetsBackTagsClaimsAndTokensBeforeItCounts(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	f.load(5)
+	boat := f.join("boat")
+	must(s[0].ShareTag(patient, "survey", f.loaded))
+	f.awaitAllCopies()
+	stop(s[2])
+	s[2].loseStore()
+	s[2].openAtRest()
+	check(t, s[2].awaitHead(patient))
+	claims := 0
+	check(t, s[2].store.ScanMeta("station/claim/", func(string, []byte) error { claims++; return nil }))
+	token := slices.Contains(must(custody.Joined(s[2].store)), boat.self.Member())
+	if _, tag := s[2].directory.Tags()["survey"]; !tag || claims == 0 || !token {
+		t.Errorf("it has caught up with the shared tag: %v, %d claims, and the used token: %v", tag, claims, token)
+	}
+}
+
+// Two witnesses go back to before they took a root back from the third, which is down.
+func TestOldDisksDoNotSayThatARootIsCollected(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	f.load(5)
+	s[0].settleFresh(10)
+	f.awaitAllCopies()
+	boat := f.join("boat")
+	reboot(s...)
+	for _, p := range s[:2] {
+		p.openAtRest()
+		p.noteAsGivenUp(f.loaded)
+	}
+	start(s[:2]...)
+	for _, p := range []*testPeer{s[0], boat} {
+		if _, err := p.Query(aWhile, Query{Root: f.loaded}, io.Discard); errors.Is(err, ErrCollected) {
+			t.Errorf("a %s says: %v", p.self.Role(), err)
+		}
 	}
 }

@@ -2,10 +2,14 @@ package tidewater
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
 	"tidewater/internal/member"
 )
 
@@ -62,6 +66,17 @@ func TestAMemoGivesARestoredFounderItsRosterBack(t *testing.T) {
 	s[0].memoPath()
 	restore()
 	s[0].openAtRest()
+	s[0].syncsFresh(1)
+}
+
+func TestAMemoKnowsItsFolderThroughALink(t *testing.T) {
+	t.Parallel()
+	s, _, restore := grownFleet(t)
+	s[0].memoPath()
+	restore()
+	alias := filepath.Join(t.TempDir(), "link")
+	check(t, os.Symlink(s[0].dir, alias))
+	s[0].adopt(Open(alias, s[0].options()))
 	s[0].syncsFresh(1)
 }
 
@@ -130,5 +145,164 @@ func TestARosterOnWhichAllHaveRetiredKeepsTheNewestStation(t *testing.T) {
 	boat.sync()
 	if err := s[1].Retire(patient, ""); !errors.Is(err, ErrBadInput) {
 		t.Fatalf("the last station was told: %v", err)
+	}
+}
+
+func (p *testPeer) loseRoster() { check(p.t, os.Remove(filepath.Join(p.dir, "roster"))) }
+
+func TestAStationThatHasLostItsRosterDoesNotTakeItselfForAlone(t *testing.T) {
+	t.Parallel()
+	for name, i := range map[string]int{"the founder, with its store": 0, "another, without": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, s := witnesses(t, 3)
+			stop(s[i])
+			s[1].settleFresh(1)
+			reboot(s...)
+			if s[i].loseRoster(); i > 0 {
+				s[i].loseStore()
+			}
+			for range 2 { // by the second start it has listed itself
+				start(s[i])
+				s[i].holdsBackItsHead()
+				if result, err := s[i].Sync(hasty, SyncOptions{}); !errors.Is(err, ErrUnreachable) {
+					t.Fatalf("one of three stations answered: %+v, %v", result, err)
+				}
+				if _, err := s[i].Get(hasty, idOf(1), "0123456789abcdef"); !errors.Is(err, ErrUnreachable) {
+					t.Errorf("of a root that it doesn't know, it says: %v", err)
+				}
+				stop(s[i])
+				s[i].openAtRest()
+				s[i].holdsBackItsHead()
+			}
+			start(s...)
+			awaitCaughtUp(s...)
+			s[i].syncsFresh(1)
+		})
+	}
+}
+
+func TestASecondStationAnswersBeforeItHasEverServed(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	s[0].settleFresh(1)
+	if !f.join("station").has(idOf(1)) {
+		t.Error("it lacks a record")
+	}
+}
+
+func TestTheOnlyStationNeedsNoRoster(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 1)
+	s[0].settleFresh(1)
+	reboot(s...)
+	s[0].loseRoster()
+	check(t, os.Remove(filepath.Join(s[0].dir, "atlas.key")))
+	start(s...)
+	s[0].syncsFresh(1)
+}
+
+// The third witness never saw the root, and the new one is younger than it.
+func TestARestoredFounderThatHasTakenInAStationStillDoubtsItself(t *testing.T) {
+	t.Parallel()
+	s, _, restore := grownFleet(t)
+	stop(s[2])
+	s[1].settleFresh(2)
+	stop(s[1])
+	reboot(s[0])
+	restore()
+	start(s[0])
+	added := (&fleet{t: t, stations: s}).join("station").serve(ServeOptions{ManualSync: true})
+	awaitCaughtUp(added, s[0])
+	start(s[2])
+	eventually(t, "a witness waited for the one that has the root", func() bool {
+		if result, _ := s[2].Sync(aWhile, SyncOptions{}); result.Fresh {
+			t.Fatal("a root is called fresh without the commit of an earlier fresh sync")
+		}
+		return len(s[2].book.Roster().Stations()) == 4 && len(s[0].book.Roster().Stations()) == 4
+	})
+	for range 2 {
+		if result, _ := s[2].Sync(aWhile, SyncOptions{}); result.Fresh {
+			t.Fatal("a root is called fresh without the commit of an earlier fresh sync")
+		}
+	}
+	start(s[1])
+	awaitCaughtUp(append(s, added)...)
+	s[2].syncsFresh(2)
+}
+
+// All that is wrong with the new station is its address.
+func TestAfterAPowerCutNobodyWaitsForAStationThatJoinsLater(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	s[0].settleFresh(1)
+	reboot(s...)
+	start(s...)
+	f.awaitAllCopies()
+	f.join("station").serve(ServeOptions{ManualSync: true, Advertise: "127.0.0.1:1"})
+	for _, p := range s {
+		eventually(t, "a station listed the new one", func() bool { return len(p.book.Roster().Stations()) == 4 })
+	}
+	for _, p := range s {
+		_, err := p.Writers(patient, "")
+		check(t, err)
+	}
+}
+
+// callAsProtocol2 begins a call that doesn't say how many stations the boat knows, and returns its result.
+func (p *testPeer) callAsProtocol2(station *testPeer) (exchange.Result, error) {
+	stream, err := p.node.Open(patient, link.Target{ID: station.self.ID()}, exchange.SyncMethod)
+	if err != nil {
+		return exchange.Result{}, err
+	}
+	defer stream.Close()
+	err = stream.Send(exchange.Hello{Roster: p.book.Roster().Digest(), Bases: p.db.Head().Bases})
+	for err == nil {
+		var n exchange.Notice
+		if err = stream.Recv(&n); n.Result != nil {
+			return *n.Result, nil
+		}
+	}
+	return exchange.Result{}, err
+}
+
+func (p *testPeer) attends(station *testPeer) {
+	go func() {
+		for p.ctx.Err() == nil {
+			_ = p.node.Attend(p.ctx, station.self.ID())
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
+}
+
+// Such a boat takes any result to mean that its commits are handed over.
+func TestAFounderThatTakesItselfForAloneGivesABoatOfProtocol2NoResult(t *testing.T) {
+	t.Parallel()
+	s, boat, restore := grownFleet(t)
+	reboot(s...)
+	restore()
+	start(s[0])
+	refused := func() bool {
+		if result, err := boat.callAsProtocol2(s[0]); !errors.Is(err, ErrUnreachable) {
+			t.Fatalf("one of three stations answered: %v, %v", result.Root.Hash, err)
+		}
+		return !s[0].isOnlyStation()
+	}
+	refused()
+	boat.attends(s[0])
+	eventually(t, "the founder learnt of the others", refused)
+}
+
+func TestTheOnlyStationTellsABoatOfProtocol2WithAnOlderRosterThatItsRootIsFresh(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	boat := f.join("boat")
+	check(t, s[0].Revoke(patient, f.join("boat").self.ID().String()))
+	reboot(s...)
+	start(s...)
+	boat.attends(s[0])
+	eventually(t, "the boat attended", func() bool { return len(s[0].node.Attending()) > 0 })
+	if result, err := boat.callAsProtocol2(s[0]); err != nil || !result.Fresh {
+		t.Fatalf("fresh is %v: %v", result.Fresh, err)
 	}
 }

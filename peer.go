@@ -208,6 +208,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		if err := p.memo.Open(dir, self.ID(), changes, p.book); err != nil {
 			return nil, err
 		}
+		if err := station.ExpectOthers(p.store, p.book, self); err != nil {
+			return nil, err
+		}
 	}
 	if roster := p.book.Roster(); self.HoldsAtlasKey() && p.isStation() && len(roster.Stations())+len(roster.Former()) == 0 {
 		if err := p.enlist("", ""); err != nil {
@@ -245,10 +248,7 @@ func (s signer) PublicKey() [32]byte { return s.ID() }
 func (p *Peer) isStation() bool { return p.self.Role() == member.Station }
 
 // isOnlyStation reports whether this peer settles by itself.
-func (p *Peer) isOnlyStation() bool {
-	stations := p.book.Roster().Stations()
-	return len(stations) == 1 && stations[0].ID == p.self.ID()
-}
+func (p *Peer) isOnlyStation() bool { return p.book.IsOnly(p.self.ID()) }
 
 // enlist puts this station on the roster.
 func (p *Peer) enlist(addr, site string) error {

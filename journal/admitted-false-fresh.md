@@ -16,3 +16,13 @@ To retire a minority is still to give up what only it knows: the rest of a root'
 **Tests.** The quorum's scenarios "All that saved root 1 as witnesses get old disks" and "Most witnesses are retired out of reach".
 
 **Cost.** After most witnesses have rebooted together, they answer nothing at their heads until **every** station is up or retired. Replacing a lost majority takes `revoke` as well as `retire`.
+
+## Attempts to break it
+
+Random scripts for the quorum's scenarios, in which stations got old or empty disks and retired themselves, made no stale root fresh while any station on the roster had the newer one.
+
+## Still open
+
+A and B save a fresh root. A gets an old disk, and B is retired while it is down. A and C then call a stale root fresh (`TestKnownBugRetiringTheLastWitnessThatHasARootMakesAStaleOneFresh`).
+A can't tell its old disk from a reboot. So the stations see just what they do when a power cut has destroyed B, and `fresh` must then come back once B is retired.
+Waiting for `revoke` too would only move the case there.

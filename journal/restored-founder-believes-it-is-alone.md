@@ -8,12 +8,33 @@ Covers `restored-founder-believes-it-is-alone`, `old-roster-backup-says-fresh` a
 
 **Fix.**
 - If the digests differ, a station shows its roster before anything else. A boat that knows of a station that it lacks shares its own and calls again, and the station ends such a call unanswered.
-  With a station of protocol 2, a boat shares its roster first. A boat of protocol 2 with another roster gets neither `HandedOver` nor `fresh` from a lone station that can't prove its disk.
+  With a station of protocol 2, a boat shares its roster first. A lone station that can't prove its disk asks a boat of protocol 2 for its roster first, if theirs differ.
 - A copy of the roster lies beside the memo, and is merged when the folder is opened in the same place.
 - A station that caught up only by hearing from all on its roster notes who those were. If a witness turns up that was not among them, it is no longer intact, and must hear that one, or most witnesses.
 
-A lone station without a memo, which nobody has called, can't know of others. So [operations.md](../docs/operations.md#backup) says to restore the newest roster too.
-
 **Tests.** `TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone`, `TestAMemoGivesARestoredFounderItsRosterBack`, and the last of the quorum's scenarios in `old-disks`.
 
-**Cost.** `Hello.Stations` and `Notice.Roster`, in protocol 3. A round trip more for each call at a station of protocol 2. After a reboot of all, a new witness holds up reads until it has answered once.
+**Cost.** `Hello.Stations` and `Notice.Roster`, in protocol 3. A round trip more for each call at a station of protocol 2. After a reboot of all, a new witness holds up reads until it has answered once, unless most witnesses saw it join.
+
+## Attempts to break it
+
+| What broke | Fix | Test |
+|---|---|---|
+| A boat of `d609c87` still said "handed over" of one disk, as it takes any result to mean that. And a true lone station told it "not fresh" for no reason | The station waits up to 5 s for the boat to attend, which it does after 2 s, and takes its roster. Otherwise it refuses the call | The two tests with `ABoatOfProtocol2` in their names |
+| A restored founder took in a new station, and with that forgot its doubt. When one of the old ones came back, a stale root was fresh | `Standing.Heard` only grows in a life, and counts for earlier sets of witnesses too | `TestARestoredFounderThatHasTakenInAStationStillDoubtsItself` |
+| Of two stations that went back together, the one that caught up from the other had no doubt at all | It takes on that one's `Heard` | The scenario "Both go back to when they were two" |
+| At any time after a power cut or an upgrade, one new witness with a wrong `--advertise` stopped all reads at the others' heads. The fix had caused that | The station through which it joins tells the witnesses (`welcome`). One that is joining knows nothing of earlier times | `TestAfterAPowerCutNobodyWaitsForAStationThatJoinsLater` |
+| A folder that was opened through a symbolic link did not get its roster back from the memo | Links are resolved | `TestAMemoKnowsItsFolderThroughALink` |
+
+These cost a call between stations when one joins, and 2 s for an old boat that isn't serving, once after each change of a lone station's roster.
+A boat of this version was also run against a restored founder of `d609c87`, and rightly exited 3. No test in the repository has a station of protocol 2.
+
+## Still open
+
+A founder that goes back to when it was alone, and has no memo, has the same bytes as one that has always been alone and was rebooted. That one must answer, with nobody to ask.
+So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderFromBeforeTheOthersJoinedTakesItselfForAlone`).
+The same goes for a founder with only its identity and the atlas key, which is what an `init` that was cut short leaves.
+
+The test also shows a backup that is restored to another path on a machine that still has the memo. That could be mended by taking the memo's roster wherever the folder is.
+But then any copy of a lone founder's folder would call the stations of another copy, as a second instance of one station, or wait for them for ever.
+[operations.md](../docs/operations.md#backup) says to restore the newest roster too.

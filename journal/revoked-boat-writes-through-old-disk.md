@@ -12,3 +12,11 @@ a station with a current disk that was down during the revocation. Two stations 
 **Test.** `TestARevokedBoatCannotWriteThroughAStationThatMissedIt`.
 
 **Cost.** A hand-over waits for one more small fsync. Commits of a call that failed are no longer settled unless the boat calls again.
+
+## Still open
+
+`TestKnownBugStationsThatMissedARevocationServeThatBoat` shows two cases. In both, the stations can reach nobody who knows of the revocation.
+
+- Two stations take the boat's commit. They see what a harbour sees that is cut off while nobody is revoked, and that must go on working.
+- A station that has not caught up lets the boat read at a named root. Refusing would stop every boat's queries whenever a power cut leaves one station down,
+  and a station with a current disk would still serve that boat.

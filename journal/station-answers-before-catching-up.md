@@ -27,7 +27,9 @@ Majorities ask `caughtUp`. The head asks only the part of it that is about the d
 | `follow` | A station owns segments and takes the lead back only once it has caught up. Only a vote makes a root fresh |
 | `walk`, `deliver`, `parcel`, `recipes`, `pages`, `seek`, `count`, `estimate`, `runs`, `rows`, `copy`, `audit`, `verify`, `swap` | None: they are about named hashes, and what is missing is sought elsewhere |
 | `relay`, `in-hand`, the broadcast, `warm`, `attend` | None: they save what comes, or tell of this process |
-| `holds`, `keeps`, `locate` | None: they say what is on this disk now |
+| `holds`, `keeps` | None: they say what is on this disk now |
+| `locate` | Answers, but its "collected" is hearsay until it has caught up |
+| `welcome` | None: it notes a station that is joining |
 
 | Majority | Guard |
 |---|---|
@@ -36,7 +38,7 @@ Majorities ask `caughtUp`. The head asks only the part of it that is about the d
 | A claim (`serveClaim`), a token (`mostName`), shared tags and members (`Directory.poll`) | Only answers that say that they have caught up, the asker's too |
 | Collecting and retiring (`inventory.sure`) | The same, or the records of every station |
 | An inventory for a repair pass | None: it only adds roots |
-| "Collected" (`locate`, `MostHaveCollected`) | An empty disk can't say it, and any peer that retains the root outranks it. No root is given up by a station that has not caught up |
+| "Collected" (`locate`, `MostHaveCollected`) | Only stations that have caught up, or an asker at rest. Any peer that retains the root outranks them. No root is given up by a station that has not caught up |
 | Which of two stations a token made (`deferToWitnesses`) | None, as rosters are how stations catch up. An old roster lists a rival only if it once did |
 | The line in `status` | None: it goes by who is up |
 
@@ -45,3 +47,26 @@ Majorities ask `caughtUp`. The head asks only the part of it that is about the d
 **Cost.** After a reboot, a station answers nothing at its head until it has heard from enough others, and a command on its folder at rest needs them too.
 Catching up takes a whole inventory from each station that is asked. Each change of a station's notes writes some 20 more bytes, and the memo.
 `recall` and the memo have new fields, and there are new notes: `store/count`, `station/behind` and `station/witnesses`. An earlier version's memo proves nothing, so an upgrade counts as a reboot.
+
+## Attempts to break it
+
+Three things broke, and are mended.
+
+| What broke | Fix | Test |
+|---|---|---|
+| A station with no `roster` file listed itself on an empty one, and took that for the fleet. It exported an empty atlas with exit 0, and called it fresh. The error for a damaged roster says to move it away | If its store names other witnesses, or says nothing and it lacks the atlas key, it notes that (`station/others`). It then waits until its roster lists another station | `TestAStationThatHasLostItsRosterDoesNotTakeItselfForAlone`, and `TestTheOnlyStationNeedsNoRoster` for the other side |
+| Witnesses whose disks were from before they took a root back said "collected", exit 1, while the station that retains it was down | Their word is hearsay until they have caught up | `TestOldDisksDoNotSayThatARootIsCollected` |
+| A station whose disk was too full to catch up named the healthy stations, and advised retiring them | It says that its disk is full | `TestAStationThatCannotCatchUpForWantOfRoomBlamesNoOther` |
+
+The first costs a note, and a wait for any member's roster if a lone founder has lost its store and roster, and keeps its key elsewhere. After the second, a collected root may exit 3 for as long as most witnesses are catching up.
+
+These held, with real processes:
+- All of 3 and of 30 stations lost their memos, and came back by themselves. With one of the 30 dead, calls exited 3 until it was retired.
+- One of three came back from a power cut with damaged packs, or with a disk that was nearly or wholly full. The others took calls, and it caught up, in the last case once it had room.
+- Five stations of `d609c87` were upgraded one by one under an old boat's calls. Those exited 3 from the third until the fifth, and nothing was lost.
+- One of two was off. The other answered, serving or at rest. A third that joined then took hand-overs, but answered nothing at its head until both were up, as it can't tell its new disk from a wiped one.
+
+Some tens of thousands of random scripts for the quorum's scenarios, with reboots, old and empty disks, joins, retirements and changes of the witnesses, left no station waiting once all were up.
+Their one false `fresh` is in [the founder's file](restored-founder-believes-it-is-alone.md#attempts-to-break-it).
+
+Without `pullRecords`, the test of an old disk still passed, as stations that serve also exchange records unasked. `TestAnEmptyDiskGetsBackTagsClaimsAndTokensBeforeItCounts` doesn't.

@@ -12,3 +12,8 @@ A witness covers all such sets that it is told of, unless one that has done so l
 **Tests.** Three scenarios in `internal/station/quorum/testdata/fleet/witnesses-change`, from "The new witnesses have one station in common".
 
 **Cost.** A note, and an fsync at each change of the witnesses. No root is fresh until enough of every earlier set have answered.
+
+## Attempts to break it
+
+Thousands of random scripts for the quorum's scenarios, which shuffled the witnesses of up to nine stations among reboots and old disks, made no stale root fresh.
+The scenarios fail if a hearing ignores `Past.Since`.

@@ -23,3 +23,8 @@ A and C have the same bytes in both, in memory too, and hear the same. `fresh` i
 | The hypervisor's generation counter | It is the one thing that differs, but only some machines have it, and Linux gives programs no lasting way to read it |
 
 Restart a machine that was resumed from a snapshot before it rejoins the network. That loses its memo, and it catches up.
+
+## Attempts to break it
+
+The test fails without the check of the inode. The argument was gone through again, and holds for five witnesses too, with two down.
+Lives don't help, as none begins in either history, and neither does anything that B tells C, as C is down throughout.

@@ -196,3 +196,24 @@ func TestAFullStationCollectsThoughItLacksTheTopTreeOfARetainedRoot(t *testing.T
 		t.Error("the collection changed the records")
 	}
 }
+
+func TestAStationThatCannotCatchUpForWantOfRoomBlamesNoOther(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	founder := newFolder(t, t.TempDir())
+	addr := founder.serve().ready[1]
+	full := folder{t, filepath.Join(disk, "peer")}
+	full.must("", "join", founder.must("", "invite", "--role", "station"), "--peer", addr)
+	founder.must(puts(records("later", 10, 10)), "commit", "-")
+	founder.must("", "sync")
+	fill(t, filepath.Join(disk, "ballast"), 2<<20)
+	full.serve()
+	for deadline := time.Now().Add(2 * time.Minute); ; {
+		_, stderr, status := full.run("", "query", "--timeout", "1s")
+		if status == exitUnreachable && strings.Contains(stderr, "the disk is full") {
+			return
+		} else if status == 0 || time.Now().After(deadline) {
+			t.Fatalf("exit status %d: %s", status, stderr)
+		}
+	}
+}

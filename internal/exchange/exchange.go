@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -37,6 +38,8 @@ type Exchange struct {
 	Log    *slog.Logger
 	// Builders says who has the segments that may not have reached their custodians yet.
 	Builders Builders
+	// CaughtUp is nil unless this peer works as a station.
+	CaughtUp atomic.Pointer[func() bool]
 
 	library   Library
 	shelf     shelf
@@ -84,7 +87,7 @@ func (x *Exchange) reader() fetch.Reader { return fetch.Reader{Store: x.Store, R
 // Alone implements fetch.Remote: it is true of the only station of an atlas, while no boat is in touch.
 func (x *Exchange) Alone() bool {
 	roster := x.Book.Roster()
-	return x.isStation() && len(roster.Former()) == 0 && len(x.Node.Attending()) == 0 &&
+	return x.isStation() && !x.Book.Lacks(roster) && len(roster.Former()) == 0 && len(x.Node.Attending()) == 0 &&
 		!slices.ContainsFunc(roster.Stations(), func(s member.Entry) bool { return s.ID != x.Self.ID() })
 }
 

@@ -240,7 +240,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 		if x.isStation() {
 			var own []history.Named
 			if x.library != nil {
-				own, _ = x.library.Known(ctx, prefix) // the caller has read it, and knows if that fails
+				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
 			}
 			if found = x.locate(ctx, prefix, everyone, own); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
@@ -273,6 +273,18 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	return found
 }
 
+// known returns this peer's own answer. An old disk may lack that a root was taken back, so until
+// a station has caught up, its word that one is collected is hearsay.
+func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, error) {
+	caughtUp := x.CaughtUp.Load()
+	doubted := caughtUp != nil && !(*caughtUp)()
+	found, err := x.library.Known(ctx, prefix)
+	for i, n := range found {
+		found[i].Hearsay = n.Hearsay || n.Collected && doubted
+	}
+	return found, err
+}
+
 func isCollected(n history.Named) bool  { return n.Collected }
 func saysWhatItIs(n history.Named) bool { return !n.Cached() }
 
@@ -282,7 +294,7 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 	witnesses := slices.DeleteFunc(x.Book.Roster().Witnesses(), func(id member.ID) bool { return id == x.Self.ID() })
 	needed, ayes, against := max(len(witnesses)/2+1, 2), 0, 0
 	askAll(ctx, x, targets(witnesses), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, custodianStall, func(_ link.Target, known []history.Named) bool {
-		if len(known) == 1 && known[0].Collected {
+		if len(known) == 1 && known[0].Collected && !known[0].Hearsay {
 			ayes++
 		} else {
 			against++
@@ -293,7 +305,7 @@ func (x *Exchange) MostHaveCollected(ctx context.Context, root chunk.Hash) bool 
 }
 
 func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
-	found, err := x.library.Known(ctx, req.Prefix)
+	found, err := x.known(ctx, req.Prefix)
 	if h, notWhole := chunk.ParseHash(req.Prefix); len(found) == 0 && notWhole == nil && !x.isStation() && history.HasTop(ctx, x.Store, h) {
 		return []history.Named{history.OnlyCached(h)}, err // it can't say what the root stands for, but may have the last copy in its cache
 	}

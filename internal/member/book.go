@@ -20,6 +20,7 @@ type Book struct {
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
 	page    atomic.Pointer[page]
+	notOnly ID // a station that is known not to be the only one that there has been
 }
 
 type page struct {
@@ -49,6 +50,23 @@ func OpenBook(dir string, atlas ID) (*Book, error) {
 
 // Roster returns the current roster.
 func (b *Book) Roster() *Roster { return b.page.Load().roster }
+
+// ExpectOthers says that the atlas has had other stations than self, whatever the roster lists. Call it before the book is shared.
+func (b *Book) ExpectOthers(self ID) { b.notOnly = self }
+
+// Lacks reports whether one of the book's rosters is known to lack stations.
+func (b *Book) Lacks(r *Roster) bool {
+	if b.notOnly.IsZero() || len(r.byID) > 1 {
+		return false
+	}
+	return r.Listed() == 0 || r.Listed() == 1 && r.entry(b.notOnly) != nil
+}
+
+// IsOnly reports whether id is the atlas's only station.
+func (b *Book) IsOnly(id ID) bool {
+	r := b.Roster()
+	return len(r.active) == 1 && r.active[0].ID == id && !b.Lacks(r)
+}
 
 // Changed returns a channel that is closed at the next change. Call it before
 // Roster, or a change in between is missed.

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,6 +20,9 @@ import (
 // It may have confirmed any of them, so its head is of no use until that holds them all.
 const behindKey = "station/behind"
 
+// othersKey notes that the atlas has had other stations than this one.
+const othersKey = "station/others"
+
 // caughtUp reports whether the station may vote, and count towards a majority.
 func (s *Station) caughtUp() bool {
 	if !s.witness.started.Load() { // it hears from nobody
@@ -28,9 +32,27 @@ func (s *Station) caughtUp() bool {
 	return readWitness(s, (*quorum.Witness).CaughtUp)
 }
 
-func (s *Station) isAlone() bool {
-	stations := s.roster().Stations()
-	return len(stations) == 1 && stations[0].ID == s.self
+func (s *Station) isAlone() bool { return s.x.Book.IsOnly(s.self) }
+
+// ExpectOthers keeps a station that has lost its roster from taking one that lists only itself for the fleet. It goes by the store or, if that
+// says nothing, by whether the folder has the atlas key. It notes what it finds, as the roster won't be empty again.
+func ExpectOthers(store *chunk.Store, book *member.Book, self *member.Identity) error {
+	_, others, _ := store.Meta(othersKey)
+	if !others && book.Roster().Listed() == 0 {
+		past, _, _ := history.ReadNote[quorum.Past](store, pastKey)
+		witnesses := slices.Concat(past.InForce, slices.Concat(past.Since...))
+		others = slices.ContainsFunc(witnesses, func(id member.ID) bool { return id != self.ID() }) || len(witnesses) == 0 && !self.HoldsAtlasKey()
+		var b chunk.Batch
+		if b.Set(othersKey, nil); others {
+			if err := cmp.Or(store.Apply(&b), store.Sync()); err != nil {
+				return err
+			}
+		}
+	}
+	if others {
+		book.ExpectOthers(self.ID())
+	}
+	return nil
 }
 
 // AwaitHead returns once this peer's head may be used: the station is intact, and the head holds all that it got back.

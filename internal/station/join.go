@@ -23,6 +23,8 @@ import (
 // the word of most of them. It doesn't insist on an answer, as a harbour that is cut off must work, but then asks again later.
 var redeemMethod = link.Method{Name: "redeem"}
 
+var welcomeMethod = link.Method{Name: "welcome"}
+
 const (
 	redeemPatience = 2 * time.Second
 	doubtInterval  = 30 * time.Second
@@ -53,9 +55,25 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	if first != r.Member.ID {
 		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
 	}
+	if r.Member.Role == member.Station {
+		s.welcome(ctx, r.Member.ID)
+	}
 	directory.NoteCall(s.store, r.Member)
 	head := s.Head()
 	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
+}
+
+// welcome tells the witnesses that a station is new, so that none will wait to hear what it knows.
+func (s *Station) welcome(ctx context.Context, id member.ID) {
+	ctx, cancel := context.WithTimeout(ctx, redeemPatience)
+	defer cancel()
+	_, _ = s.serveWelcome(ctx, member.Member{}, id)
+	peers.AskEach[member.ID, bool](ctx, s.x, peers.Up(s.x, peers.RecordKeepers(s.x)), welcomeMethod, id)
+}
+
+func (s *Station) serveWelcome(_ context.Context, _ member.Member, id member.ID) (bool, error) {
+	s.stepWitness(func(m *quorum.Witness, _ time.Duration) []quorum.Action { return m.Welcome(id) })
+	return true, nil
 }
 
 // admitCaller refuses a boat or reader whose token has made another member. The roster does that for stations.

@@ -48,6 +48,9 @@ func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Boo
 		return nil
 	}
 	folder, err := filepath.Abs(dir)
+	if err == nil {
+		folder, err = filepath.EvalSymlinks(folder)
+	}
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ const (
 	maxHeld = 1 << 18
 	// noticeInterval is how often a boat is told that its call is getting somewhere.
 	noticeInterval = 500 * time.Millisecond
+	// attendPatience is how long a call waits for its boat to attend.
+	attendPatience = 5 * time.Second
 	// largeUpload is the edits from which an upload gives way to small ones.
 	largeUpload = 16 << 10
 )
@@ -37,7 +39,6 @@ type call struct {
 	s      *Station
 	stream *link.Stream
 	hello  exchange.Hello
-	unsure bool // the boat may know of other stations, while this one takes itself for the only one
 	inbox.Progress
 
 	logMu    sync.Mutex
@@ -59,7 +60,7 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 	if err := checkHello(c.hello, stream.Peer()); err != nil {
 		return err
 	}
-	if err := c.compareRosters(); err != nil {
+	if err := c.compareRosters(ctx); err != nil {
 		return err
 	}
 	if err := s.admitOnceIntact(ctx, stream.Peer()); err != nil {
@@ -112,13 +113,15 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 }
 
 // compareRosters shows the boat the station's roster if theirs differ. A boat that knows of more stations then shares its own, and calls again.
-func (c *call) compareRosters() error {
+func (c *call) compareRosters(ctx context.Context) error {
 	roster := c.s.roster()
 	if roster.Digest() == c.hello.Roster {
 		return nil
 	}
 	if c.hello.Stations == 0 { // a boat of protocol 2 shares its roster only once it has a result
-		c.unsure = c.s.isAlone() && !readWitness(c.s, (*quorum.Witness).Proven)
+		if c.s.isAlone() && !readWitness(c.s, (*quorum.Witness).Proven) {
+			return c.askForRoster(ctx)
+		}
 		return nil
 	}
 	if err := c.stream.Send(exchange.Notice{Roster: roster.Encode()}); err != nil {
@@ -126,6 +129,19 @@ func (c *call) compareRosters() error {
 	}
 	if c.hello.Roster = roster.Digest(); c.hello.Stations > roster.Listed() {
 		return op.Unreachable("this station's roster is older than the caller's")
+	}
+	return nil
+}
+
+// askForRoster gets the roster of a boat of protocol 2, which can be asked once it attends. It does when a call has taken two seconds.
+func (c *call) askForRoster(ctx context.Context) error {
+	x, boat := c.s.x, c.stream.Peer().ID
+	ctx, cancel := context.WithTimeout(ctx, attendPatience)
+	defer cancel()
+	for !slices.Contains(x.Node.Attending(), boat) || x.ShareRoster(ctx, link.Target{ID: boat}) != nil {
+		if c.stream.Send(exchange.Notice{Working: true}) != nil || op.Sleep(ctx, noticeInterval/5) != nil {
+			return op.Unreachable("this station can't be sure that it is the only one until it has the caller's roster")
+		}
 	}
 	return nil
 }
@@ -234,7 +250,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		defer sub.cancel() // nobody else is waiting for it
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	taken, listed := v.Stranded == nil && len(v.Refused) == 0 && !c.unsure, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
+	taken, listed := v.Stranded == nil && len(v.Refused) == 0, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true}); err != nil {
 		return result, err
 	}
@@ -245,7 +261,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 	if err = cmp.Or(v.Stranded, err); err != nil {
 		return result, err
 	}
-	result.Root, result.Fresh = answer.root, answer.fresh && !c.unsure
+	result.Root, result.Fresh = answer.root, answer.fresh
 	result.Conflicts, result.ConflictIDs = countConflicts(answer.conflicts.Conflicts)
 	return result, nil
 }

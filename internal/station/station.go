@@ -97,12 +97,15 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo 
 		return nil, err
 	}
 	s.resumeLife(s.ctx)
-	names.SetCaughtUp(s.caughtUp)
+	caughtUp := s.caughtUp
+	names.SetCaughtUp(caughtUp)
+	x.CaughtUp.Store(&caughtUp)
 	s.driver.start()
 	x.Node.Guard(s.admitCaller)
 	x.Node.Handle(exchange.SyncMethod, s.serveSync)
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
+	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)
 	link.HandleCall(x.Node, stayMethod, s.serveStay)
 	s.custody.Serve()
 	s.heartbeat.Serve()

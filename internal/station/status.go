@@ -94,7 +94,13 @@ func (s *Station) Status(ctx context.Context) Status {
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inbox.IsCopied() }
 
 func (s *Station) whyNotCaughtUp() string {
+	if s.x.Book.Lacks(s.roster()) {
+		return "this station has lost its roster, and waits for another member to call; or stop it, and copy the roster file of any member into its folder"
+	}
 	awaited := readWitness(s, (*quorum.Witness).Awaited)
+	if err := s.store.Room(); err != nil && len(peers.Up(s.x, awaited)) > 0 {
+		return fmt.Sprintf("this station is catching up, and can't save what it lacks: %v", err)
+	}
 	if len(awaited) == 0 {
 		return "this station is catching up with the witnesses"
 	}

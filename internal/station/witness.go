@@ -105,6 +105,9 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 
 func (s *Station) quorumRoster(roster *member.Roster) quorum.Roster {
 	r := quorum.Roster{Witnesses: roster.Witnesses()}
+	if s.x.Book.Lacks(roster) {
+		r.Witnesses = nil // so that it waits
+	}
 	r.Others = slices.DeleteFunc(roster.Rank(s.self[:]), func(id member.ID) bool { return id == s.self })
 	for _, e := range roster.Former() {
 		r.Retired = append(r.Retired, e.ID)

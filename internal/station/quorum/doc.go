@@ -61,8 +61,8 @@
 // have stopped voting under any earlier list. Every station keeps those lists on
 // its disk, as its [Past]. One without a vote covers the present witnesses if it may have forgotten.
 //
-// A roster may be old too. So a station that needed every station's answer
-// must also hear any witness that it comes to know of later: see [Standing.Heard].
+// A roster may be old too. So a station that needed every station's answer, or caught up from such
+// stations, must also hear any witness that it comes to know of later, unless it saw that one join: see [Standing.Heard].
 //
 // # The memo
 //

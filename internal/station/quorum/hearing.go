@@ -116,11 +116,10 @@ func (w *Witness) endHearing(now time.Duration) {
 	if isWitness || len(h.leaders()) > 0 {
 		w.setPast(h.past())
 	}
-	if !slices.Equal(w.standing.Served, w.roster.Witnesses) {
-		w.standing.Heard = nil
-	}
-	if isWitness && !w.standing.Intact && !h.covered(w.roster.Witnesses) {
-		w.standing.Heard = sorted(w.roster.Others, w.roster.Witnesses)
+	if w.standing.Heard != nil {
+		w.standing.Heard = sorted(w.standing.Heard, w.roster.Witnesses)
+	} else if isWitness && !w.standing.Intact {
+		w.standing.Heard = h.accountedFor()
 	}
 	if w.standing.Served = nil; isWitness {
 		w.standing.Served = w.roster.Witnesses
@@ -160,7 +159,7 @@ func (h *hearing) judge(final bool) (v verdict) {
 			v.awaited, v.enough = append(v.awaited, silent...), false
 		}
 	}
-	if silent := h.silent(own.strangers(h.roster)); len(silent) > 0 && !h.covered(witnesses) {
+	if silent := h.silent(own.strangers(witnesses)); len(silent) > 0 && !h.covered(witnesses) {
 		v.awaited, v.enough = append(v.awaited, silent...), false
 	}
 	v.awaited = sorted(v.awaited)
@@ -169,10 +168,28 @@ func (h *hearing) judge(final bool) (v verdict) {
 
 // covered reports whether so many of a set have answered and remember that one of them was in any majority.
 func (h *hearing) covered(set []member.ID) bool {
-	present := slices.Equal(set, h.roster.Witnesses)
-	return count(set, func(id member.ID) bool {
-		return h.remembers(id) && !(present && len(h.answers[id].Standing.strangers(h.roster)) > 0)
-	}) > len(set)-Majority(len(set))
+	active := slices.DeleteFunc(slices.Clone(set), func(id member.ID) bool { return id != h.self && !slices.Contains(h.roster.Others, id) })
+	return h.coveredBy(set, func(s Standing) bool { return len(s.strangers(active)) == 0 })
+}
+
+func (h *hearing) coveredBy(set []member.ID, counts func(Standing) bool) bool {
+	return count(set, func(id member.ID) bool { return h.remembers(id) && counts(h.answers[id].Standing) }) > len(set)-Majority(len(set))
+}
+
+// accountedFor returns the [Standing.Heard] of a witness that has just got back what it may have forgotten.
+func (h *hearing) accountedFor() []member.ID {
+	witnesses := h.roster.Witnesses
+	if h.coveredBy(witnesses, func(s Standing) bool { return s.Heard == nil }) {
+		return nil
+	}
+	lists := [][]member.ID{witnesses}
+	if !h.covered(witnesses) {
+		lists = append(lists, h.roster.Others)
+	}
+	for _, answer := range h.answers {
+		lists = append(lists, answer.Standing.Heard)
+	}
+	return sorted(lists...)
 }
 
 // leaders returns the answers of the witnesses that have caught up with the present set.

@@ -38,17 +38,18 @@ type Standing struct {
 	Lives  Lives // its own too
 	// Intact says that it has caught up in this life, with a vote or without.
 	Intact bool `cbor:",omitempty"`
-	// Heard is all the stations on its roster, if it caught up by hearing them all while too few remembered. That roster may have been an old one.
+	// Heard is nil if it caught up from witnesses that can prove their rosters. Otherwise all of those rosters may have been old, and
+	// it lists the stations that have nothing to tell of a forgotten time: it has heard or covered them, or they have joined since.
 	Heard []member.ID `cbor:",omitempty"`
 }
 
-// strangers lists the witnesses that may have known it in a time that it has forgotten.
-func (s Standing) strangers(r Roster) []member.ID {
-	return slices.DeleteFunc(slices.Clone(r.Witnesses), func(id member.ID) bool { return s.Heard == nil || slices.Contains(s.Heard, id) })
+// strangers lists those of a set of witnesses that may have known it in a time that it has forgotten.
+func (s Standing) strangers(set []member.ID) []member.ID {
+	return slices.DeleteFunc(slices.Clone(set), func(id member.ID) bool { return s.Heard == nil || slices.Contains(s.Heard, id) })
 }
 
 // Trusts reports whether a station of this standing has no reason to take its disk for an old one.
-func (s Standing) Trusts(r Roster) bool { return s.Intact && len(s.strangers(r)) == 0 }
+func (s Standing) Trusts(r Roster) bool { return s.Intact && len(s.strangers(r.Witnesses)) == 0 }
 
 // Current reports whether it has also caught up with the present witnesses, if it is one.
 func (s Standing) Current(self member.ID, r Roster) bool {
@@ -184,6 +185,15 @@ func (w *Witness) SetRoster(now time.Duration, roster Roster) []Action {
 // Meet takes in the lives that another station knows of.
 func (w *Witness) Meet(now time.Duration, known Lives) []Action {
 	w.meet(now, known)
+	return w.flush()
+}
+
+// Welcome tells the witness of a station that is joining the atlas at this moment.
+func (w *Witness) Welcome(id member.ID) []Action {
+	if w.standing.Heard != nil {
+		w.standing.Heard = sorted(w.standing.Heard, []member.ID{id})
+		w.saveMemo()
+	}
 	return w.flush()
 }
 
