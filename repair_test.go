@@ -105,6 +105,7 @@ func TestAStationThatLosesNotesSaysSoAndCatchesUp(t *testing.T) {
 	f.awaitAllCopies()
 	eventually(t, "it voted again", func() bool { return f.stations[0].sync().Fresh })
 	f.drop(f.stations[0])
+	station.workingStation().Forgot() // as its upkeep does when it first looks, which may be this late
 	station.shows("", want)
 }
 

@@ -50,12 +50,13 @@ Catching up takes a whole inventory from each station that is asked. Each change
 
 ## Attempts to break it
 
-Three things broke, and are mended.
+Four things broke, and are mended.
 
 | What broke | Fix | Test |
 |---|---|---|
 | A station with no `roster` file listed itself on an empty one, and took that for the fleet. It exported an empty atlas with exit 0, and called it fresh. The error for a damaged roster says to move it away | If its store names other witnesses, or says nothing and it lacks the atlas key, it notes that (`station/others`). It then waits until its roster lists another station | `TestAStationThatHasLostItsRosterDoesNotTakeItselfForAlone`, and `TestTheOnlyStationNeedsNoRoster` for the other side |
 | Witnesses whose disks were from before they took a root back said "collected", exit 1, while the station that retains it was down | Their word is hearsay until they have caught up | `TestOldDisksDoNotSayThatARootIsCollected` |
+| A station that found lost notes as it started forgot a second time when its upkeep first looked. If the others had gone by then, it answered nothing. Its test failed now and then for that | It forgets once for each loss | `TestAStationThatLosesNotesSaysSoAndCatchesUp`, which now looks that late every time |
 | A station whose disk was too full to catch up named the healthy stations, and advised retiring them | It says that its disk is full | `TestAStationThatCannotCatchUpForWantOfRoomBlamesNoOther` |
 
 The first costs a note, and a wait for any member's roster if a lone founder has lost its store and roster, and keeps its key elsewhere. After the second, a collected root may exit 3 for as long as most witnesses are catching up.

@@ -91,8 +91,10 @@ func (s *Station) Custody() *custody.Custodian { return s.custody }
 // Forgot tells the station that its store has lost notes, so that it must do
 // all that it does after a start: it may be on an old disk.
 func (s *Station) Forgot() {
-	s.witness.pulled.Clear()
-	s.stepWitness((*quorum.Witness).Forget)
+	if lost := s.store.Stats().MetaLost; s.witness.lost.Swap(lost) < lost { // or this life began after the loss
+		s.witness.pulled.Clear()
+		s.stepWitness((*quorum.Witness).Forget)
+	}
 	s.custody.Forgot()
 }
 

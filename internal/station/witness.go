@@ -26,8 +26,9 @@ type witness struct {
 	rescheduled task.Bell // the machine's deadline has changed
 	heard       task.Bell // a hearing has ended
 	started     atomic.Bool
-	behind      atomic.Bool // there may be a note under behindKey
-	pulled      sync.Map    // member.ID → pulled
+	behind      atomic.Bool  // there may be a note under behindKey
+	lost        atomic.Int64 // how many notes the store had lost when this life began
+	pulled      sync.Map     // member.ID → pulled
 
 	mu         sync.Mutex // held for an event and its actions
 	machine    *quorum.Witness
@@ -133,6 +134,7 @@ func (s *Station) savePast() (err error) {
 
 // resumeLife starts the witness with its memo.
 func (s *Station) resumeLife(ctx context.Context) {
+	s.witness.lost.Store(s.store.Stats().MetaLost)
 	text, held := s.recallMemo(ctx)
 	s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action {
 		return m.Start(now, time.Now().UnixNano(), text, held)
