@@ -19,3 +19,17 @@ One such note also ended a scan, and so hid all that came after it.
 `TestAFolderOpensWithTextThatIsNotUTF8` and `TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped` in `internal/atlas`.
 
 **Cost.** None in speed. No bytes change, but earlier builds can't read such notes, which is one reason for folder 2.
+
+## Long lists, tried again
+A call on a root that names 131,073 writers had a station look for each on its shelf, which could not be stopped, so closing it took minutes. That search now ends with its
+context (`TestTheSearchForTheCommitsOfCountlessWritersCanBeStopped` in `internal/atlas`). It still takes a core for as long as it is tried.
+
+The first test of `long-lists-make-notes-unreadable` waits to hear "handed over" of a call whose base has commits that are not ashore. A station rightly no longer says that.
+With the test waiting for the notice that the commit waits, and otherwise unchanged, it passes, as do its other two.
+## Attempts to break it
+A folder that `d609c87` had locked with a Latin-1 message opened with all its commits, and synced.
+
+A kept query that can't be decoded stops `gc`, and keeps `sync` from moving the head once it has handed over. That stays, as the area would otherwise be dropped in silence. The error names the way out, `release`.
+
+**Open.** A `head` note that can't be decoded stops the opening, which `TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening` shows by writing junk. Damage fails the checksum instead,
+so only a bug in a build could cause it. Opening with an empty head would give wrong answers, and the next save would overwrite a note that a corrected build could still read.

@@ -21,6 +21,7 @@ type Book struct {
 	saved   func(*Roster) // guarded by writing
 	page    atomic.Pointer[page]
 	notOnly ID // a station that is known not to be the only one that there has been
+	taken   atomic.Pointer[func(Member) bool]
 }
 
 type page struct {
@@ -103,7 +104,7 @@ func (b *Book) change(amend func(*Roster) *Roster) (changed bool, err error) {
 	return true, nil
 }
 
-// MergeEncoded is Merge for a roster from another peer. It verifies only what is news.
+// MergeEncoded is Merge for an encoded roster that is believed. It verifies only what is news.
 func (b *Book) MergeEncoded(encoded []byte) (changed bool, err error) {
 	o, err := b.Roster().MergeEncoded(encoded)
 	if err != nil {
