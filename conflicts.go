@@ -11,9 +11,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
 	"tidewater/internal/combine"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
@@ -27,8 +26,10 @@ type ConflictQuery struct {
 	Root   string `json:"root,omitempty"`
 	ID     string `json:"id,omitempty"`     // only those of this record
 	Before int    `json:"before,omitempty"` // how many get their Before, which takes a few round trips each
-	// Unshown says that nobody will see the values, as they are only counted. See Resolution.Root.
+	// Unshown says that nobody will see the values. See Resolution.Root.
 	Unshown bool `json:"unshown,omitempty"`
+	// Shared says that several users may be asking. What one of them is shown then doesn't count for another, who was shown less before.
+	Shared bool `json:"shared,omitempty"`
 }
 
 // Conflicts implements DB. Its answer is the same on every peer that has the same names.
@@ -72,12 +73,13 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 		if q.ID != "" && id != q.ID {
 			return nil
 		} else if found = q.ID != ""; state.Crowded() {
-			return p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, author)
+			return p.writeCrowded(ctx, named.Version, Conflict{ID: id, Root: root}, out, &shown, author)
 		}
 		for _, c := range state.Conflicts() {
 			conflict := newConflict(id, c, author)
-			if conflict.Root = root; !q.Unshown {
-				shown.add(id, c)
+			conflict.Root = root
+			for _, v := range c.Values {
+				shown.add(id, c.Field, v)
 			}
 			if q.Before--; q.Before >= 0 {
 				conflict.Before = atlas.ValueBefore(ctx, p.db, id, c)
@@ -104,7 +106,9 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 	if err != nil && !errors.Is(err, ErrPartial) {
 		return p.explain(ctx, err, named.Version)
 	}
-	p.noteShown(shown)
+	if !q.Unshown {
+		p.noteShown(shown, named.Hash, q.Shared)
+	}
 	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
 }
 
@@ -121,7 +125,7 @@ func combined(c Conflict) json.RawMessage {
 }
 
 // writeCrowded writes the conflicts of a crowded record, whose lines may be too long to hold.
-func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, author func(record.Dot) Author) error {
+func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conflict, out *bufio.Writer, shown *shownConflicts, author func(record.Dot) Author) error {
 	var buf bytes.Buffer
 	encoder := newEncoder(&buf)
 	write := func(prefix string, v any, cut string) error {
@@ -135,6 +139,7 @@ func (p *Peer) writeCrowded(ctx context.Context, version history.Version, c Conf
 	}
 	var current, end string // the field whose line is open, and what closes that
 	err := p.db.EachConflict(ctx, version, c.ID, func(field string, v record.Value) error {
+		shown.add(c.ID, field, v)
 		separator := ","
 		if end == "" || field != current {
 			if err := write(end, Conflict{ID: c.ID, Root: c.Root, Field: field, Values: []ConflictValue{}}, "]}"); err != nil {
@@ -177,11 +182,15 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err != nil {
 		return CommitResult{}, err
 	}
-	listed, wasListed := p.lastShown(r.ID, r.Field)
+	var listed []uint64
+	var wasListed bool
+	if r.Root == "" {
+		listed, wasListed = p.lastShown(ctx, r.ID, r.Field)
+	}
 	var found, deleted, unseen bool
 	err = p.db.EachConflict(ctx, named.Version, r.ID, func(field string, v record.Value) error {
 		if deleted = deleted || field == record.DeletedField; field == r.Field {
-			found, unseen = true, unseen || wasListed && r.Root == "" && !slices.Contains(listed.Values, xxh3.Hash(v.JSON))
+			found, unseen = true, unseen || wasListed && !slices.Contains(listed, shownValueOf(field, v))
 		}
 		return nil
 	})
@@ -193,7 +202,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	case deleted && r.Field != record.DeletedField: // any edit would end that conflict too
 		return CommitResult{}, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
 	case unseen:
-		return CommitResult{}, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and then choose", r.Field, r.ID)
+		return CommitResult{}, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and give the root that is listed with it", r.Field, r.ID)
 	}
 	parent := named.Version
 	if r.Root != "" {
@@ -219,6 +228,6 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		return CommitResult{}, err
 	}
 	p.noteWrite()
-	p.noteShown(shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}})
+	p.noteShown(shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
 }

@@ -164,8 +164,13 @@ func (v *season) did(c *crew, root string, may facts) (changed bool) {
 func (v *season) merged(c *crew, want ...facts) {
 	v.t.Helper()
 	c.seen = sightOf(c.Peer)
+	v.holds(c.seen, want...)
+}
+
+func (v *season) holds(s sight, want ...facts) {
+	v.t.Helper()
 	for _, some := range want {
-		for f := range some.minus(c.seen.facts, v.retired) {
+		for f := range some.minus(s.facts, v.retired) {
 			if f.field != "_deleted" {
 				v.fail("%v vanished", f)
 			}
@@ -198,7 +203,7 @@ func (v *season) edit(c *crew) {
 		on = c.earlier
 	}
 	ids := slices.Sorted(maps.Keys(on.docs))
-	id, field := oneOf(v.rng, append(ids, "shared")), oneOf(v.rng, []string{"x", "x", "y", "m"})
+	id, field := oneOf(v.rng, append(ids, "shared", c.name+"b")), oneOf(v.rng, []string{"x", "x", "y", "m"})
 	line, may := fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q,"x":%s}}`, id, v.fresh()), on.facts.of(id)
 	switch roll := v.rng.IntN(10); {
 	case on.docs[id] == nil:
@@ -217,6 +222,56 @@ func (v *season) edit(c *crew) {
 	}
 	v.tell(c, "%s on %.6s", line, on.root)
 	v.did(c, must(c.Commit(patient, strings.NewReader(line), CommitOptions{Parent: on.root})).Root, may)
+	var edit struct{ Doc, Set map[string]json.RawMessage }
+	check(v.t, json.Unmarshal([]byte(line), &edit))
+	wrote := facts{}
+	for _, fields := range []map[string]json.RawMessage{edit.Doc, edit.Set} {
+		for field, value := range fields {
+			wrote.add(id, field, value)
+		}
+	}
+	if missing := wrote.minus(c.seen.facts); len(missing) > 0 {
+		v.fail("%v never came", missing)
+	}
+}
+
+// voyage corrects a file several times at sea, without the records that the last sync has changed.
+func (v *season) voyage(c *crew) {
+	v.tell(c, "sync, and sails")
+	root := c.sync().Root
+	before, may := sightOf(v.fleet.stations[0].Peer), facts{} // to look aboard would fetch the records
+	if before.root != root {
+		v.merged(c, c.seen.facts)
+		return
+	}
+	v.holds(before, c.seen.facts)
+	c.seen = before
+	v.fleet.cutOff(true)
+	id := c.name + "a"
+	_, known := c.imported[id]
+	for range 1 + v.rng.IntN(3) {
+		maps.Copy(may, c.fromFile.of(id))
+		row := [2]string{v.fresh(), c.file[id][1]}
+		result, err := c.Import(hasty, strings.NewReader(fmt.Sprintf(`{"occurrenceID":%q,"x":%s,"y":%s}`, id, row[0], row[1])), ImportOptions{})
+		if v.tell(c, "import of %v at sea: %d unchecked, %v", row, result.Unchecked, err); errors.Is(err, ErrBadInput) {
+			break
+		}
+		check(v.t, err)
+		c.file[id], c.imported[id], c.fromFile[fact{id, "x", row[0]}], c.fromFile[fact{id, "y", row[1]}] = row, row, true, true
+	}
+	v.fleet.cutOff(false)
+	may[fact{id, "_deleted", "true"}] = c.undone
+	if !v.did(c, "", may) {
+		return
+	}
+	c.deeds = c.deeds[:len(c.deeds)-1] // it was several
+	v.call(c)
+	y := fact{id, "y", c.file[id][1]}
+	if !c.seen.facts[y] || !c.seen.facts[fact{id, "x", c.file[id][0]}] {
+		v.fail("the row %v never came", c.file[id])
+	} else if known && before.docs[id] != nil && before.docs[id]["y"] == nil && !before.facts[y] && !c.seen.inConflict(id, "y") && !before.inConflict(id, "_deleted") {
+		v.fail("the imports brought back the y of %s", id)
+	}
 }
 
 func (v *season) importFile(c *crew) {
@@ -309,7 +364,7 @@ func (v *season) resolve(c *crew) {
 	} else if string(r.Value) == "true" {
 		may = v.withDeleted(r.ID, c.seen.facts.of(r.ID))
 	}
-	if v.rng.IntN(2) == 0 || string(r.Value) == "true" {
+	if v.rng.IntN(2) == 0 {
 		r.Root = conflict.Root
 	}
 	if v.rng.IntN(2) == 0 {
@@ -371,7 +426,7 @@ func TestNoCommandMakesAValueVanish(t *testing.T) {
 				v.crews = append(v.crews, v.recruit())
 			}
 			steps := slices.Concat(slices.Repeat([]func(*crew){v.edit}, 14), slices.Repeat([]func(*crew){v.importFile, v.revert, v.resolve, v.call}, 5),
-				[]func(*crew){v.swap, v.swap, v.slip, v.rescue})
+				[]func(*crew){v.swap, v.swap, v.slip, v.rescue, v.voyage, v.voyage})
 			for range 150 {
 				c := oneOf(v.rng, v.crews)
 				if v.rng.IntN(3) == 0 {

@@ -2,6 +2,8 @@ package tidewater
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -16,6 +18,8 @@ import (
 
 const (
 	shownKey = "shown-conflicts"
+	// longListKey has the root of the last list that filled the note. The rest of that list is read there again.
+	longListKey = "shown-root"
 	// maxShown bounds the note. Of a longer list it has the start.
 	maxShown = 4096
 )
@@ -30,47 +34,82 @@ type shownConflicts []shownConflict
 
 func shownKeyOf(id, field string) uint64 { return xxh3.HashStringSeed(field, xxh3.HashString(id)) }
 
-func (s *shownConflicts) add(id string, c record.Conflict) {
-	if len(*s) == maxShown {
-		return
+// shownValueOf tells apart the edits that have met a delete, though each is listed as false: to choose the delete would take them all.
+func shownValueOf(field string, v record.Value) uint64 {
+	if field == record.DeletedField {
+		return xxh3.Hash(binary.BigEndian.AppendUint64(v.Dot.Writer[:], v.Dot.Seq))
 	}
-	shown := shownConflict{Field: shownKeyOf(id, c.Field)}
-	for _, v := range c.Values {
-		shown.Values = append(shown.Values, xxh3.Hash(v.JSON))
-	}
-	slices.Sort(shown.Values)
-	shown.Values = slices.Compact(shown.Values)
-	*s = append(*s, shown)
+	return xxh3.Hash(v.JSON)
 }
 
-// noteShown puts conflicts at the start of the note. A full disk is no reason to fail a read, so it reports nothing.
-func (p *Peer) noteShown(latest shownConflicts) {
+// add takes the values of one conflict after another.
+func (s *shownConflicts) add(id, field string, v record.Value) {
+	if key := shownKeyOf(id, field); len(*s) == 0 || (*s)[len(*s)-1].Field != key {
+		if len(*s) == maxShown {
+			return
+		}
+		*s = append(*s, shownConflict{Field: key})
+	}
+	last := &(*s)[len(*s)-1]
+	last.Values = append(last.Values, shownValueOf(field, v))
+}
+
+// noteShown puts the conflicts of a root at the start of the note. If the list was shared, those that are
+// there keep their values. A full disk is no reason to fail a read, so it reports nothing.
+func (p *Peer) noteShown(latest shownConflicts, root chunk.Hash, shared bool) {
 	if len(latest) == 0 {
 		return
 	}
 	p.shownMu.Lock()
 	defer p.shownMu.Unlock()
 	earlier, _, _ := history.ReadNote[shownConflicts](p.store, shownKey)
+	kept := map[uint64][]uint64{}
+	if shared {
+		for _, c := range earlier {
+			kept[c.Field] = c.Values
+		}
+	}
 	var all shownConflicts
 	taken := map[uint64]bool{}
 	for _, c := range slices.Concat(latest, earlier) {
+		if values, ok := kept[c.Field]; ok {
+			c.Values = values
+		}
 		if !taken[c.Field] && len(c.Values) > 0 && len(all) < maxShown {
-			all = append(all, c)
+			all = append(all, shownConflict{c.Field, slices.Compact(slices.Sorted(slices.Values(c.Values)))})
 		}
 		taken[c.Field] = true
 	}
-	if note := history.Marshal(all); !bytes.Equal(note, history.Marshal(earlier)) {
-		var b chunk.Batch
-		b.Set(shownKey, note)
-		_ = p.store.Apply(&b)
+	var b chunk.Batch
+	if _, some, _ := p.store.Meta(longListKey); len(latest) == maxShown && !(shared && some) {
+		b.Set(longListKey, history.Marshal(root))
+	} else if bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
+		return
 	}
+	b.Set(shownKey, history.Marshal(all))
+	_ = p.store.Apply(&b)
 }
 
-func (p *Peer) lastShown(id, field string) (shownConflict, bool) {
+// lastShown returns the values that were listed of a conflict, if it was. They are none if that can't be told any more.
+func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64, listed bool) {
 	all, _, _ := history.ReadNote[shownConflicts](p.store, shownKey)
 	key := shownKeyOf(id, field)
 	if i := slices.IndexFunc(all, func(c shownConflict) bool { return c.Field == key }); i >= 0 {
-		return all[i], true
+		return all[i].Values, true
 	}
-	return shownConflict{}, false
+	root, some, _ := history.ReadNote[chunk.Hash](p.store, longListKey)
+	if !some {
+		return nil, false
+	}
+	named, release, err := p.db.ResolveToRead(ctx, root.String())
+	defer release()
+	if err == nil {
+		err = p.db.EachConflict(ctx, named.Version, id, func(name string, v record.Value) error {
+			if name == field {
+				values = append(values, shownValueOf(field, v))
+			}
+			return nil
+		})
+	}
+	return values, err != nil || values != nil
 }

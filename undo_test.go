@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -319,5 +320,213 @@ func TestASyncShowsTheFieldThatAnImportAtSeaBroughtBack(t *testing.T) {
 	f.cutOff(false)
 	if r := boat.sync(); r.Conflicts != 1 || !sightOf(boat.Peer).inConflict("a", "y") {
 		t.Errorf("the sync reports %+v", r)
+	}
+}
+
+// crowd writes enough to record a, on one root, to crowd it.
+func (d desk) crowd(parent, fields string) {
+	for range 5 {
+		d.on(parent, putA(fields+`"pad":"`+strings.Repeat("x", 900_000)+`"`))
+	}
+}
+
+func TestUndoingLeavesWhatOthersWroteToACrowdedRecord(t *testing.T) {
+	d := newDesk(t)
+	empty := must(d.Status(patient)).Root
+	d.crowd(empty, `"x":1,`)
+	for n := 2; ; n++ { // until the clock has moved on
+		last := d.on(empty, putA(fmt.Sprintf(`"x":%d,"pad":"%s"`, n, strings.Repeat("x", 900_000))))
+		if string(sightOf(d.Peer).docs["a"]["x"]) == fmt.Sprint(n) {
+			if r := d.undo(last); r.Edits > 0 || len(r.LeftAlone) != 1 || !sightOf(d.Peer).facts[fact{"a", "x", "1"}] {
+				t.Errorf("it reports %+v", r)
+			}
+			return
+		}
+	}
+}
+
+func TestASyncCountsNoConflictInACrowdedRecordOfEqualValues(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat := f.join("boat")
+	base := f.stations[0].commit(putA(`"x":1`))
+	f.stations[0].sync()
+	desk{f.stations[0].Peer, t}.crowd(base, `"x":1,`)
+	f.stations[0].sync()
+	boat.sync()
+	f.cutOff(true)
+	must(boat.Import(hasty, strings.NewReader(docA(`"x":1,"pad":"`+strings.Repeat("x", 900_000)+`"`)), ImportOptions{}))
+	f.cutOff(false)
+	if r := boat.sync(); r.Edits != 1 || r.Conflicts != 0 || len(sightOf(boat.Peer).conflicts) > 0 {
+		t.Errorf("the sync reports %+v", r)
+	}
+}
+
+func (d desk) list(q ConflictQuery) { check(d.t, d.ExplainConflicts(patient, q, io.Discard)) }
+
+func (d desk) refusesToResolve(id, field, value string) {
+	d.t.Helper()
+	if _, err := d.Resolve(patient, Resolution{ID: id, Field: field, Value: json.RawMessage(value)}); !errors.Is(err, ErrBadInput) {
+		d.t.Errorf("resolving %s of %s gives %v", field, id, err)
+	}
+}
+
+func TestResolvingToADeleteTakesNoEditThatWasNotListed(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, deleteA)
+	d.list(ConflictQuery{})
+	d.on(base, setA(`"y":2`))
+	d.refusesToResolve("a", "_deleted", "true")
+	holdsValues(t, d.Peer, "a._deleted=true a.x=1 a.y=2")
+	d.list(ConflictQuery{})
+	must(d.Resolve(patient, Resolution{ID: "a", Field: "_deleted", Value: json.RawMessage("true")}))
+}
+
+func TestResolvingReplacesOnlyWhatWasListedOfACrowdedRecord(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.crowd(base, `"x":1,`)
+	d.on(base, setA(`"x":2`))
+	d.list(ConflictQuery{})
+	d.on(base, setA(`"x":3`))
+	d.refusesToResolve("a", "x", "2")
+	d.list(ConflictQuery{})
+	must(d.Resolve(patient, Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")}))
+}
+
+func TestResolvingReplacesOnlyWhatALongListHad(t *testing.T) {
+	d := newDesk(t)
+	empty := must(d.Status(patient)).Root
+	for side := range 2 {
+		var fields []string
+		for i := range maxShown {
+			fields = append(fields, fmt.Sprintf(`"f%d":%d`, i, side))
+		}
+		d.on(empty, putA(strings.Join(fields, ",")), fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":"b","x":%d,"y":%[1]d}}`, side))
+	}
+	d.list(ConflictQuery{})
+	d.on(empty, `{"op":"put","doc":{"occurrenceID":"b","x":2}}`)
+	d.refusesToResolve("b", "x", "1")
+	must(d.Resolve(patient, Resolution{ID: "b", Field: "y", Value: json.RawMessage("1")}))
+	d.list(ConflictQuery{})
+	must(d.Resolve(patient, Resolution{ID: "b", Field: "x", Value: json.RawMessage("1")}))
+}
+
+func TestAnotherUsersListShowsNothingToTheFirst(t *testing.T) {
+	d := newDesk(t)
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	d.list(ConflictQuery{})
+	d.on(base, setA(`"x":3`))
+	d.list(ConflictQuery{Shared: true})
+	d.refusesToResolve("a", "x", "2")
+}
+
+// outlive has the stations collect a root.
+func (f *fleet) outlive(root string) {
+	f.stations[0].rewrite(20, 3)
+	f.reopen(Options{Retention: brief})
+	station := f.stations[0]
+	eventually(f.t, "the old root was collected", func() bool { station.collect(); return station.isCollected(root) })
+}
+
+// correctsOnACollectedRoot has a boat correct a row at sea, after a put of the record, and stay away beyond retention.
+func correctsOnACollectedRoot(t *testing.T, put string) (SyncResult, sight) {
+	f := newFleet(t, 1, 4)
+	f.load(20)
+	boat := f.join("boat")
+	desk{boat.Peer, t}.bring("", docA(`"x":1,"y":1`), `{"occurrenceID":"b","x":1,"y":1}`)
+	boat.sync()
+	f.stations[0].commit(put, `{"op":"patch","id":"b","set":{"x":2}}`)
+	f.stations[0].sync()
+	base := boat.sync().Root
+	f.cutOff(true)
+	if r := must(boat.Import(hasty, strings.NewReader(docA(`"x":2,"y":1`)+"\n"+`{"occurrenceID":"b","x":2,"y":1,"z":1}`), ImportOptions{})); r.Unchecked != 2 {
+		t.Fatalf("the import reports %+v", r)
+	}
+	f.cutOff(false)
+	f.stations[0].commit(setA(`"z":1`), `{"op":"patch","id":"b","set":{"w":1}}`)
+	f.outlive(base)
+	return boat.sync(), sightOf(boat.Peer)
+}
+
+func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T) {
+	t.Parallel()
+	if r, seen := correctsOnACollectedRoot(t, putA(`"x":2`)); r.Conflicts != 1 || !seen.inConflict("a", "y") {
+		t.Errorf("the sync reports %+v", r)
+	}
+}
+
+func TestKnownBugAnImportOnACollectedRootRefillsAnEmptiedRecord(t *testing.T) {
+	knownbug.Expect(t, "y is back", func(t *testing.T) {
+		if _, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); !seen.inConflict("a", "y") {
+			t.Error("y is back, with no conflict")
+		}
+	})
+}
+
+func TestKnownBugTwoUsersOfOneFolderShareWhatTheyHaveListed(t *testing.T) {
+	knownbug.Expect(t, "resolving x of a gives <nil>", func(t *testing.T) {
+		p := must(Init(t.TempDir(), 0, Options{}))
+		defer p.Close()
+		d := desk{p, t}
+		base := d.on("", putA(`"x":0`))
+		d.on(base, setA(`"x":1`))
+		d.on(base, setA(`"x":2`))
+		d.list(ConflictQuery{})
+		d.on(base, setA(`"x":3`))
+		d.list(ConflictQuery{}) // by somebody else
+		d.refusesToResolve("a", "x", "2")
+	})
+}
+
+func TestARescueOnCollectedRootsKeepsConflicts(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"boat", "station"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			f.load(20)
+			shore, lost := desk{f.stations[0].Peer, t}, f.join("boat")
+			shore.on("", putA(`"x":0,"y":0,"z":0`), `{"op":"put","doc":{"occurrenceID":"b","x":1}}`, `{"op":"put","doc":{"occurrenceID":"c","x":1}}`)
+			f.stations[0].sync()
+			older := lost.sync().Root
+			shore.on("", `{"op":"patch","id":"c","set":{"x":2}}`)
+			f.stations[0].sync()
+			base := lost.sync().Root
+			aboard := desk{lost.Peer, t}
+			aboard.on("", setA(`"x":1,"y":1`), `{"op":"patch","id":"b","set":{"x":2}}`)
+			aboard.on(older, `{"op":"patch","id":"c","set":{"x":3}}`)
+			edits := aboard.pendingEdits()
+			check(t, lost.Close())
+			shore.on("", setA(`"x":2`), `{"op":"delete","id":"b"}`)
+			f.outlive(base)
+			f.awaitCollected(older)
+
+			operator := f.stations[0]
+			if role == "boat" {
+				operator = f.join("boat")
+			}
+			if _, err := operator.Commit(patient, strings.NewReader(`{"op":"patch","id":"d","set":{"x":1}}`), CommitOptions{Parent: base}); !errors.Is(err, ErrBadInput) {
+				t.Errorf("patching a record that never was gives %v", err)
+			}
+			desk{operator.Peer, t}.on(base, edits...)
+			for range 2 {
+				var got []string
+				for f := range sightOf(operator.Peer).facts {
+					if len(f.id) == 1 {
+						got = append(got, f.id+"."+f.field+"="+f.value)
+					}
+				}
+				if slices.Sort(got); strings.Join(got, " ") != "a.x=1 a.x=2 a.y=1 a.z=0 b._deleted=true b.x=2 c.x=2 c.x=3" {
+					t.Errorf("the values are %s", got)
+				}
+				operator.sync()
+			}
+			f.awaitAllCopies()
+		})
 	}
 }

@@ -13,19 +13,13 @@ import (
 
 // Commit implements DB.
 func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
-	var parent *history.Version
-	if o.Parent != "" {
-		named, err := p.db.Resolve(ctx, o.Parent)
-		if err != nil {
-			return CommitResult{}, err
-		}
-		version, err := p.db.Parent(ctx, named)
-		if err != nil {
-			return CommitResult{}, err
-		}
-		parent = &version
+	var w atlas.Written
+	var err error
+	if ctx = askIf(ctx, o.Ask); o.Parent == "" {
+		w, err = p.db.Commit(ctx, edits, nil, o.Message)
+	} else {
+		w, err = p.db.CommitOn(ctx, edits, o.Parent, o.Message)
 	}
-	w, err := p.db.Commit(askIf(ctx, o.Ask), edits, parent, o.Message)
 	if err != nil {
 		return CommitResult{}, err
 	}

@@ -11,3 +11,11 @@ Covers `dropped-row-stays-at-sea`.
 **Test.** `TestSpareCopiesThatWereOutOfReachAreRemovedLater` in `internal/atlas`; `TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot`.
 
 **Cost.** The copy still shows aboard until then, as the import says. That sync reads the import log, and makes a second call. The removal is a commit of its own.
+
+## Attempts to break it
+**Broken twice, and fixed.** The sync deleted the copies even if the import that dropped them had been reverted (`TestTheCopiesThatAnUndoneImportDroppedStay`).
+And with the import log of a backup, it deleted again a copy that an import or a revert had since brought back (`TestAnOldImportLogRemovesNoCopyThatHasComeBack`).
+The entry now names the import that marked it. Reverting that import takes the mark away, and a copy is deleted only if all of it is from the row's own import, before that one.
+The removal and the log are one save, so a crash can't repeat it.
+
+**Cost.** 40 more bytes in a marked entry. A copy that was edited and then put back as it was stays, until the file is imported in port.

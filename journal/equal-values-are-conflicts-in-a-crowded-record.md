@@ -10,4 +10,8 @@ Covers `equal-values-are-conflicts-in-a-crowded-record`.
 
 **Test.** `TestEqualValuesOfACrowdedRecordAreNoConflict` in `internal/atlas`.
 
-**Cost.** None. The count in a sync's report comes from the summaries, and so may still include such a record.
+**Cost.** None.
+
+## Attempts to break it
+**Broken, and fixed.** A sync still counted such a record as a conflict. The station now compares its values too (`TestASyncCountsNoConflictInACrowdedRecordOfEqualValues`).
+**Cost:** one more pass over the shares of a crowded record that is edited, if its summary has a conflict.

@@ -12,5 +12,22 @@ Resolve takes the root that was shown, which the page and `--combine` give. With
 **Test.** `TestUndoingADeleteKeepsTheRecordsConflicts`, `TestUndoingAResolutionListsTheConflictThatItEnded`, `TestUndoingOneSideOfAConflictKeepsTheOther`, `TestResolvingAFieldLeavesADeleteInConflict`
 and `TestResolvingReplacesOnlyWhatWasListed`. `TestNoCommandMakesAValueVanish` plays random commands of all kinds; `TIDEWATER_SEASONS=400` plays more.
 
-**Cost.** New fields in the socket's and the API's messages. Listing conflicts writes a note, of the last 4,096 that aren't crowded, whoever on that peer listed them.
+**Cost.** New fields in the socket's and the API's messages. Listing conflicts writes a note, of the last 4,096.
 At sea, undoing an import exits 3 if what it displaced is not aboard. A plain `patch` still ends a conflict with a delete, by the merge rule.
+
+## Attempts to break it
+**Broken, and fixed.**
+- Undoing the put that added a crowded record deleted the record, with others' concurrent values that its summary hid. Revert now reads the record's dots, and leaves it alone
+  if it has a commit that was not seen (`TestUndoingLeavesWhatOthersWroteToACrowdedRecord`).
+- `resolve ID _deleted=true` without a root deleted an edit that had come since the list, as every edit is listed as `false`. Those are now told apart (`TestResolvingToADeleteTakesNoEditThatWasNotListed`).
+- Conflicts of crowded records, and those after the first 4,096, were not noted, and had no guard. The first are now noted. The others are read again at the root of the list
+  (`TestResolvingReplacesOnlyWhatWasListedOfACrowdedRecord`, `TestResolvingReplacesOnlyWhatALongListHad`).
+- An open page, or another HTTP client, listed the new value, which then counted as shown to all. And a list with `limit=1` was not noted. A list over HTTP is now always noted, and never adds to what
+  was noted of a conflict (`TestAnotherUsersListShowsNothingToTheFirst`; `TestOneClientsListOfConflictsShowsNothingToAnother` in `internal/api`).
+
+**Cost.** A new note, and a new field in the socket's message. Once a listed conflict has got another value, an HTTP client must give the root. An edit of any field of a crowded record by another member keeps revert from all of it.
+
+A conflict that nobody has listed has no guard. Its user names the field and a value and was shown no others, just as with `patch`, which replaces the head's too.
+
+**Still open.** Two people on the command line of one folder are one user to it (`TestKnownBugTwoUsersOfOneFolderShareWhatTheyHaveListed`). "List, list again, resolve" is the same three commands whether one ran them or two,
+so only requiring `--root` could refuse the one and not the other. That would break every `resolve ID FIELD=VALUE` that follows a refusal and a new list.

@@ -138,6 +138,23 @@ func TestAVoyage(t *testing.T) {
 	}
 }
 
+func TestOneClientsListOfConflictsShowsNothingToAnother(t *testing.T) {
+	s := newSite(t, newStation(t, 2), Options{})
+	base := s.get("/api/status").Get("root").String()
+	set := func(n string) {
+		s.do(200, "POST", "/api/commit?parent="+base, `{"op":"patch","id":"r0001","set":{"n":`+n+`}}`, "Content-Type", ndjsonType)
+	}
+	set("1")
+	set("2")
+	s.get("/api/conflicts?limit=1")
+	set("3")
+	s.do(400, "POST", "/api/resolve", `{"id":"r0001","field":"n","value":1}`)
+	root := s.get("/api/conflicts").Get("conflicts.0.root").String()
+	s.do(400, "POST", "/api/resolve", `{"id":"r0001","field":"n","value":1}`)
+	s.post("/api/resolve", `{"id":"r0001","field":"n","value":1,"root":"`+root+`"}`)
+	want(t, s.get("/api/conflicts"), "count", "0")
+}
+
 func TestQueries(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, newStation(t, maxPoints+1), Options{})

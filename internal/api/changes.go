@@ -83,11 +83,10 @@ func (s *server) history(out *reply, r *http.Request) error {
 }
 
 func (s *server) conflicts(out *reply, r *http.Request) error {
-	q := tidewater.ConflictQuery{Root: r.URL.Query().Get("root"), ID: r.URL.Query().Get("id")}
+	q := tidewater.ConflictQuery{Root: r.URL.Query().Get("root"), ID: r.URL.Query().Get("id"), Shared: true}
 	if q.ID != "" {
 		q.Before = 100
 	}
-	q.Unshown = q.ID == "" && r.URL.Query().Get("limit") == "1" // as the page asks for their count
 	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(r.Context(), q, w) })
 }
 

@@ -34,11 +34,24 @@ type Written struct {
 // Commit makes one commit of NDJSON edits on parent, or on the head if that is
 // nil. It is on disk, and in the head, when Commit returns.
 func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Version, message string) (Written, error) {
-	return db.commit(ctx, edits, parent, message, nil)
+	return db.commit(ctx, edits, parent, false, message, nil)
 }
 
-// commit is Commit, or the commit of a revert if r is not nil.
-func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, message string, r *reverter) (Written, error) {
+// CommitOn is Commit on the root that ref stands for. If that has been collected, as
+// the root of a boat that is rescued may be, the edits are checked against the head.
+func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
+	parent, collected, err := db.ResolveParent(ctx, ref)
+	if err == nil && collected {
+		err = db.cfg.AwaitHead(ctx)
+	}
+	if err != nil {
+		return Written{}, err
+	}
+	return db.commit(ctx, edits, &parent, collected, message, nil)
+}
+
+// commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.
+func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Version, collected bool, message string, r *reverter) (Written, error) {
 	if err := db.mayWrite(message); err != nil {
 		return Written{}, err
 	}
@@ -71,7 +84,11 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 			return Written{}, err
 		}
 	}
-	if parent != nil && !parent.IsSettled() && reads.Load() {
+	if collected {
+		head, release := db.holdHead()
+		defer release()
+		f.trusted, f.later = &head, true
+	} else if parent != nil && !parent.IsSettled() && reads.Load() {
 		trusted, err := db.Trusted(ctx, *parent)
 		if f.trusted = &trusted; err != nil {
 			return Written{}, err
@@ -154,16 +171,18 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 	}
 	var b chunk.Batch
 	var drafts []*draft
+	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import
 	g, workCtx := errgroup.WithContext(ctx)
 	g.Go(func() (err error) { drafts, err = db.putBlocks(workCtx, edits, m != nil && !m.undoing); return err })
 	if m != nil {
-		g.Go(func() error { return m.updateLog(workCtx, &b, run.Writer()) })
+		g.Go(func() error {
+			return m.updateLog(workCtx, &b, record.Dot{Time: now, Writer: run.Writer(), Seq: run.First})
+		})
 	}
 	if err := g.Wait(); err != nil {
 		return chunk.Hash{}, err
 	}
 	var tip history.Tip
-	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import
 	for _, d := range drafts {
 		run.Commits = []history.Commit{{Time: now, Message: message, Edits: d.edits}}
 		run.Blocks = nil

@@ -28,6 +28,8 @@ type folder struct {
 	parent history.Version
 	// trusted, unless it is nil, is read in the place of a parent that the caller has named.
 	trusted *history.Version
+	// later says that trusted is later than the parent, so a record that is deleted there may have been live.
+	later bool
 	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
 	reviving bool
 	// rescue, unless it is nil, has more edits, which are committed beside these.
@@ -185,7 +187,7 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	// No state is kept, as it may be far larger than its edit.
 	priors := make([]struct{ live, outgrown, crowded bool }, len(edits))
 	err = v.visit(ctx, keys, func(i int, state record.State) {
-		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
+		priors[i].live, priors[i].crowded = state.Live() || f.later && state != nil, state.Crowded()
 		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
 	})
 	if err != nil {

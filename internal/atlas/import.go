@@ -133,7 +133,8 @@ func (m *importer) run(ctx context.Context, rows rowSource) (Imported, error) {
 	case m.entries.Rows() > 0:
 		err = m.save(ctx, nil, func() error {
 			var b chunk.Batch
-			if err := m.updateLog(ctx, &b, record.Writer{}); err != nil {
+			last := m.was.Imports.Tip
+			if err := m.updateLog(ctx, &b, record.Dot{Writer: last.Writer, Seq: last.Seq + 1}); err != nil {
 				return err
 			}
 			return db.persist(&b)
@@ -183,6 +184,7 @@ type importer struct {
 	blind   atomic.Bool           // records are out of reach
 	large   sync.Map              // line → the error of a record that is more than one edit may write
 	authors sync.Map              // writer → func() (own bool, err error)
+	imports sync.Map              // dot → func() (isImport bool, err error)
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
 	mu                           sync.Mutex // guards what follows, and the input's size
@@ -375,10 +377,13 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	var dots []record.Dot
 	state.Dots(func(d record.Dot) { dots = append(dots, d) })
 	held := r.before.flags&entryHeld != 0
-	// No edit can be lost if the record is still the row that was last imported. Of a row that
-	// the log doesn't hold, the member's own record is replaced unless it has been edited.
-	unedited := !held && (!r.live || len(dots) == 1 && !r.before.exists()) ||
+	// No edit can be lost if the record is still the row that was last imported, or if its import was undone and it is gone.
+	unedited := r.before.exists() && !held && !r.live ||
 		held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest
+	if m.sweeping && slices.ContainsFunc(dots, func(d record.Dot) bool { return !r.before.wasThere(d) }) {
+		r.edited = true
+		return nil
+	}
 	r.others = state.Crowded() // a summary lists only one of its dots
 	replaceable := append(r.before.replaceable(), m.was.Imports.Tip.Writer)
 	for _, d := range dots {
@@ -387,8 +392,14 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 			if own, err = m.isOwn(ctx, d); err != nil {
 				break
 			}
-			r.others, r.edited = r.others || !own, r.edited || own && !unedited
-			own = own && unedited
+			imported := unedited
+			if own && !r.before.exists() && len(dots) == 1 { // the log may have been lost
+				if imported, err = m.isImport(ctx, d); err != nil {
+					break
+				}
+			}
+			r.others, r.edited = r.others || !own, r.edited || own && !imported
+			own = own && imported
 		}
 		if own && !slices.Contains(r.own, d.Writer) && len(r.own) < record.MaxReplaced-2 {
 			r.own = append(r.own, d.Writer)
@@ -453,6 +464,38 @@ func (m *importer) isOwn(ctx context.Context, d record.Dot) (bool, error) {
 	return answer.(func() (bool, error))()
 }
 
+// isImport reports whether a dot of this member's is that of an import without --replace, which looks like any other put.
+func (m *importer) isImport(ctx context.Context, d record.Dot) (bool, error) {
+	if d.Writer == m.was.Own.Tip.Writer && m.open != nil && d.Seq >= m.open.info.First {
+		return false, nil // it is in the journal
+	}
+	answer, ok := m.imports.Load(d)
+	if !ok {
+		answer, _ = m.imports.LoadOrStore(d, sync.OnceValues(func() (is bool, err error) {
+			if m.blind.Load() {
+				ctx = Offline(ctx)
+			}
+			err = m.db.eachEditOf(ctx, d, func(e record.Edit) { is = is || e.Op == record.Import })
+			return is, err
+		}))
+	}
+	return answer.(func() (bool, error))()
+}
+
+// eachEditOf passes f the edits of a dot's commit.
+func (db *DB) eachEditOf(ctx context.Context, dot record.Dot, f func(record.Edit)) error {
+	_, info, err := runOf(ctx, db, dot)
+	if err == nil {
+		_, err = db.readLogged(ctx, info, func(d record.Dot, e record.Edit) error {
+			if d.Seq == dot.Seq && d.Time == dot.Time {
+				f(e)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
 // decide counts a row, amends its line, and notes its entry in the log. The caller holds mu.
 func (m *importer) decide(r *importRow) (err error) {
 	if err := m.checkLarge(r); err != nil {
@@ -470,7 +513,9 @@ func (m *importer) decide(r *importRow) (err error) {
 		if err = m.amend(r); written {
 			entry.flags |= entryWritten
 		}
-		if written && r.unchecked && !m.Replace && r.before.flags&entryHeld != 0 {
+		if m.Replace {
+			entry.flags &^= entryUnchecked
+		} else if written && r.unchecked && r.before.flags&entryHeld != 0 {
 			entry.flags, m.correctedUnchecked = entry.flags|entryUnchecked, true
 		}
 	case r.unchecked && !m.Replace: // a delete leaves no conflict, so it must be sure to hide nobody's edit
@@ -488,7 +533,10 @@ func (m *importer) decide(r *importRow) (err error) {
 	if err != nil || entry == r.before {
 		return err
 	}
-	var buf [2 * importEntrySize]byte
+	if entry.flags&^r.before.flags&(entrySpare|entryUnchecked) != 0 {
+		entry.flags |= entryDeferred
+	}
+	var buf [fullEntrySize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 

@@ -160,7 +160,7 @@ func TestAFileThatAnotherMemberImportedChangesNothing(t *testing.T) {
 func TestAnImportKnowsItsMembersWritersWithoutTheLog(t *testing.T) {
 	station, boats := port(t, 1)
 	h := &harbour{t: t, station: station, a: boats[0]}
-	h.a.commit(put("h1", `"n":1`))
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1`))
 	h.bring(h.a, ImportOptions{}, doc("h2", `"n":2`))
 	var b chunk.Batch
 	b.Set(importLogKey, history.Marshal(chunk.Hash{1})) // as if its chunks were damaged

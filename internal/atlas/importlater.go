@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -41,16 +42,16 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 	m.was.Head, c.head, c.parents = sealed.Head, sealed.Head, map[string]history.Version{}
 	entries := m.entries.NewWriter()
 	var keys prolly.Keys
-	var writers []record.Writer
+	var rows []importEntry
 	err = m.log.each(ctx, entryUnchecked, func(id []byte, e importEntry) (err error) {
-		if keys, writers = append(keys, index.DocKey(nil, id)), append(writers, e.writer); len(keys) == lookupKeys {
-			err, keys, writers = c.check(ctx, keys, writers), nil, nil
+		if keys, rows = append(keys, index.DocKey(nil, id)), append(rows, e); len(keys) == lookupKeys {
+			err, keys, rows = c.check(ctx, keys, rows), nil, nil
 		}
 		e.flags &^= entryUnchecked
 		return cmp.Or(err, entries.Add(id, e.append(nil)))
 	})
 	if err = cmp.Or(err, entries.Close()); err == nil {
-		err = c.check(ctx, keys, writers)
+		err = c.check(ctx, keys, rows)
 	}
 	if err = cmp.Or(err, c.prepare(ctx, nil)); err != nil {
 		return root, err
@@ -62,7 +63,7 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 		}
 		var b chunk.Batch
 		if err == nil && m.entries.Rows() > 0 {
-			err = m.updateLog(ctx, &b, record.Writer{})
+			err = m.updateLog(ctx, &b, record.Dot{})
 		}
 		if b.Delete(uncheckedRowsKey); err == nil {
 			err = db.persist(&b)
@@ -79,75 +80,155 @@ type contester struct {
 	earliest int64           // of their times
 }
 
-// check looks at the records of rows, each of which was imported by the writer at the same index.
-func (c *contester) check(ctx context.Context, keys prolly.Keys, writers []record.Writer) error {
+// A suspect is a record in which an import at sea may have brought fields back.
+type suspect struct {
+	key   []byte
+	now   record.State
+	last  record.Dot // of the row's last import
+	since record.Dot // of the first that was not checked
+}
+
+// check looks at the records of rows, which have the entries at the same indexes.
+func (c *contester) check(ctx context.Context, keys prolly.Keys, rows []importEntry) error {
 	now, err := c.db.wholeStates(ctx, c.head, keys)
 	if err != nil {
 		return err
 	}
-	suspects := map[record.Dot][]int{}
+	suspects := map[record.Dot][]suspect{}
 	for i, state := range now {
-		var dots []record.Dot
-		state.Dots(func(d record.Dot) { dots = append(dots, d) })
-		for _, d := range dots {
-			if d.Writer == writers[i] && len(dots) > 1 && state.Live() {
-				suspects[d] = append(suspects[d], i)
+		state.Dots(func(d record.Dot) {
+			if d.Writer == rows[i].writer && state.Live() && !state.Crowded() {
+				suspects[d] = append(suspects[d], suspect{keys[i], state, d, rows[i].since})
 			}
-		}
+		})
 	}
-	for dot, at := range suspects {
-		run, _, err := runOf(ctx, c.db, dot)
-		if err != nil {
-			return err
-		}
-		var some prolly.Keys
-		for _, i := range at {
-			some = append(some, keys[i])
-		}
-		before, err := c.db.wholeStates(ctx, run.Parent, some)
-		var after []record.State
-		if err == nil {
-			after, err = c.db.wholeStates(ctx, run.Parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), some)
-		}
-		if err = c.db.Explain(ctx, err, run.Parent); errors.Is(err, ErrCollected) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		for n, i := range at {
-			e := record.Edit{Op: record.Patch, ID: index.ID(keys[i]), Fields: broughtBack(before[n], after[n], now[i], dot)}
-			if len(e.Fields) == 0 {
-				continue
-			}
-			c.parents[run.Tip.String()], c.earliest = run.Parent, min(c.earliest, dot.Time)
-			if err := c.add(side{root: run.Tip.String()}, e); err != nil {
+	// A row may have been corrected several times, and any of those imports may have met the put.
+	for len(suspects) > 0 {
+		earlier := map[record.Dot][]suspect{}
+		for dot, some := range suspects {
+			if err := c.checkImport(ctx, dot, some, earlier); err != nil {
 				return err
 			}
+		}
+		suspects = earlier
+	}
+	return nil
+}
+
+// checkImport looks at what a commit of an import found in some records.
+// It adds those in which that was another unchecked import to earlier.
+func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []suspect, earlier map[record.Dot][]suspect) error {
+	run, _, err := runOf(ctx, c.db, dot)
+	if err != nil {
+		return err
+	}
+	if c.db.partlyCollected(ctx, run.Parent) { // to read it would take the whole timeout
+		return c.checkByCommits(ctx, run, suspects)
+	}
+	slices.SortFunc(suspects, func(a, b suspect) int { return bytes.Compare(a.key, b.key) })
+	var keys prolly.Keys
+	for _, s := range suspects {
+		keys = append(keys, s.key)
+	}
+	before, err := c.db.wholeStates(ctx, run.Parent, keys)
+	var after []record.State
+	if err == nil {
+		after, err = c.db.wholeStates(ctx, run.Parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), keys)
+	}
+	if err = c.db.Explain(ctx, err, run.Parent); errors.Is(err, ErrCollected) {
+		return c.checkByCommits(ctx, run, suspects)
+	} else if err != nil {
+		return err
+	}
+	for i, s := range suspects {
+		was := valuesOf(before[i])
+		if !before[i].Live() || before[i].Crowded() || differ(was[record.DeletedField]) {
+			continue // the import has met a delete, which is a conflict already
+		}
+		// An import removes only the values of earlier ones. If it found any, no put had come between.
+		if found, ok := removedBy(dot, was, after[i]); !ok {
+			err = c.contest(run, s, was)
+		} else if s.isUnchecked(found) && (dot.Writer != s.since.Writer || dot.Time != s.since.Time) {
+			earlier[found] = append(earlier[found], s)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// broughtBack returns, as nulls, the fields that the import with a dot has given to a record that had been replaced as a whole.
-func broughtBack(before, after, now record.State, dot record.Dot) (fields []byte) {
-	was, is := valuesOf(before), valuesOf(now)
-	if !before.Live() || before.Crowded() || differ(was[record.DeletedField]) {
-		return nil // the import has met a delete, which is a conflict already
+// isUnchecked reports whether an import is the first that was not checked, or a later one. Only another writer's is told by the clock.
+func (s suspect) isUnchecked(d record.Dot) bool {
+	if d.Writer == s.since.Writer {
+		return d.Seq >= s.since.Seq
 	}
-	// An import removes only the values of earlier ones. If it found any, no put had come between.
+	return d.Time >= s.since.Time
+}
+
+// removedBy returns the latest commit of those whose values the import with a dot has removed.
+func removedBy(dot record.Dot, was map[string][]record.Value, after record.State) (latest record.Dot, ok bool) {
 	var remaining []record.Dot
 	after.Dots(func(d record.Dot) { remaining = append(remaining, d) })
 	for field, values := range was {
-		if field != record.DeletedField && slices.ContainsFunc(values, func(v record.Value) bool { return !slices.Contains(remaining, v.Dot) }) {
-			return nil
+		for _, v := range values {
+			// It removes anybody's mark of a live record.
+			if (field != record.DeletedField || v.Dot.Writer == dot.Writer) && !slices.Contains(remaining, v.Dot) && (!ok || v.Dot.Compare(latest) > 0) {
+				latest, ok = v.Dot, true
+			}
 		}
 	}
-	for it := record.Iterate(now.AppendShown(nil)); it.Next(); {
-		if name := it.Name.String(); was[name] == nil && len(is[name]) == 1 && is[name][0].Dot == dot {
-			fields = record.AppendField(fields, it.Name, record.Text{})
+	return latest, ok
+}
+
+// checkByCommits is checkImport where the import's parent has been collected. The records
+// still have the values that it displaced, and their commits say whether a put wrote them.
+func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspects []suspect) error {
+	displaced := map[record.Dot]map[string]suspect{} // by id
+	for _, s := range suspects {
+		for _, field := range s.now.Values() {
+			for _, v := range field.Values {
+				if v.Displaced && displaced[v.Dot] == nil {
+					displaced[v.Dot] = map[string]suspect{}
+				}
+				if v.Displaced {
+					displaced[v.Dot][string(index.ID(s.key))] = s
+				}
+			}
 		}
 	}
-	return fields
+	replaced := map[string]suspect{}
+	for dot, byID := range displaced {
+		err := c.db.eachEditOf(ctx, dot, func(e record.Edit) {
+			if s, ok := byID[string(e.ID)]; ok && e.Op == record.Put {
+				replaced[string(e.ID)] = s
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, s := range replaced {
+		if err := c.contest(run, s, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// contest unsets, on the parent of an import, the fields that a record didn't have there, and now has from the row alone.
+func (c *contester) contest(run *history.Run, s suspect, was map[string][]record.Value) error {
+	e, is := record.Edit{Op: record.Patch, ID: index.ID(s.key)}, valuesOf(s.now)
+	for it := record.Iterate(s.now.AppendShown(nil)); it.Next(); {
+		if name := it.Name.String(); was[name] == nil && len(is[name]) == 1 && is[name][0].Dot == s.last {
+			e.Fields = record.AppendField(e.Fields, it.Name, record.Text{})
+		}
+	}
+	if len(e.Fields) == 0 {
+		return nil
+	}
+	c.parents[run.Tip.String()], c.earliest = run.Parent, min(c.earliest, s.last.Time)
+	return c.add(side{root: run.Tip.String()}, e)
 }
 
 // wholeStates returns the states of documents, with what pending imports displace. The keys must ascend.

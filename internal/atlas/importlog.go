@@ -35,6 +35,8 @@ type importEntry struct {
 	writer record.Writer // of the last import that wrote the record; zero if none had to
 	// undoer is the writer of a revert of that import, or of the removal of a spare copy. Like an import, it is replaced by the next.
 	undoer record.Writer
+	// since is the first commit of the import that set entrySpare or entryUnchecked. If that wrote nothing, it is the next commit's, without a time.
+	since record.Dot
 }
 
 const (
@@ -45,8 +47,11 @@ const (
 	entryApart                 // the writer makes only imports. Those of folder version 1 made edits too
 	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach
 	entryUnchecked             // the row was corrected while its record was out of reach
+	entryDeferred              // never stored: since is that of the import under way
 
-	importEntrySize = 1 + 8 + len(record.Writer{}) // without an undoer
+	importEntrySize = 1 + 8 + len(record.Writer{})           // without an undoer
+	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
+	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
@@ -55,10 +60,20 @@ func (e importEntry) holds(digest uint64) bool { return e.flags&entryHeld != 0 &
 
 func (e importEntry) append(dst []byte) []byte {
 	dst = append(binary.BigEndian.AppendUint64(append(dst, e.flags), e.digest), e.writer[:]...)
-	if e.undoer != (record.Writer{}) {
+	deferred := e.flags&(entrySpare|entryUnchecked) != 0
+	if deferred || e.undoer != (record.Writer{}) {
 		dst = append(dst, e.undoer[:]...)
 	}
+	if deferred {
+		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(dst, e.since.Writer[:]...), e.since.Seq), uint64(e.since.Time))
+	}
 	return dst
+}
+
+// wasThere reports whether a dot is that of the entry's import, or of its undoing, from before the row became a spare copy.
+// The log may be a backup's, and know nothing of the import or revert that has brought the copy back.
+func (e importEntry) wasThere(d record.Dot) bool {
+	return (d.Writer == e.writer || d.Writer == e.undoer) && (d.Writer != e.since.Writer || d.Seq < e.since.Seq)
 }
 
 // replaceable lists the writers that are known to have written nothing to the record but what the next import may replace.
@@ -78,11 +93,14 @@ func (e importEntry) remainsAmong(dots []record.Dot) bool {
 }
 
 func readImportEntry(b []byte) importEntry {
-	if len(b) != importEntrySize && len(b) != importEntrySize+len(record.Writer{}) {
+	if len(b) != importEntrySize && len(b) != undoneEntrySize && len(b) != fullEntrySize {
 		return importEntry{}
 	}
 	e := importEntry{flags: b[0], digest: binary.BigEndian.Uint64(b[1:]), writer: record.Writer(b[9:])}
-	copy(e.undoer[:], b[importEntrySize:])
+	if copy(e.undoer[:], b[importEntrySize:]); len(b) == fullEntrySize {
+		numbers := b[fullEntrySize-16:]
+		e.since = record.Dot{Writer: record.Writer(b[undoneEntrySize:]), Seq: binary.BigEndian.Uint64(numbers), Time: int64(binary.BigEndian.Uint64(numbers[8:]))}
+	}
 	return e
 }
 
@@ -160,12 +178,12 @@ func (l *importLog) descend(ctx context.Context, s prolly.Subtree) error {
 	return nil
 }
 
-// updateLog stores the log with the import's entries, and names it in b. w writes the import.
-func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, w record.Writer) error {
+// updateLog stores the log with the import's entries, and names it in b. first is the dot of the import's first commit.
+func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.Dot) error {
 	edit := func(root chunk.Hash) (prolly.Ref, error) {
 		it := m.entries.Read(nil, nil)
 		defer it.Close()
-		ref, err := prolly.Edit(ctx, m.db.store, m.db.store, root, &logEdits{Groups: settle.NewGroups(it), writer: w})
+		ref, err := prolly.Edit(ctx, m.db.store, m.db.store, root, &logEdits{Groups: settle.NewGroups(it), first: first})
 		return ref, cmp.Or(it.Err(), err)
 	}
 	ref, err := edit(m.log.root)
@@ -184,8 +202,8 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, w record.Write
 
 type logEdits struct {
 	*settle.Groups
-	writer record.Writer
-	buf    []byte
+	first record.Dot
+	buf   []byte
 }
 
 func (e *logEdits) Apply([]byte) ([]byte, error) {
@@ -195,10 +213,13 @@ func (e *logEdits) Apply([]byte) ([]byte, error) {
 	}
 	entry := readImportEntry(rows[0])
 	if entry.flags&entryWritten != 0 {
-		entry.flags, entry.writer, entry.undoer = entry.flags&^entryWritten|entryApart, e.writer, record.Writer{}
+		entry.flags, entry.writer, entry.undoer = entry.flags&^entryWritten|entryApart, e.first.Writer, record.Writer{}
 	}
 	if entry.flags&entryUndone != 0 {
-		entry.flags, entry.undoer = entry.flags&^entryUndone, e.writer
+		entry.flags, entry.undoer = entry.flags&^entryUndone, e.first.Writer
+	}
+	if entry.flags&entryDeferred != 0 {
+		entry.flags, entry.since = entry.flags&^entryDeferred, e.first
 	}
 	e.buf = entry.append(e.buf[:0])
 	return e.buf, nil

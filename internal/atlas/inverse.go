@@ -13,6 +13,7 @@ import (
 type undoing struct {
 	*reverter
 	before, after, now record.State
+	dots               []record.Dot // of now, if it is crowded and differs from after
 }
 
 // inverse returns the edit that takes back the change from before to after, and replaces no other value. It has no op
@@ -127,8 +128,12 @@ func (u undoing) writtenSince(ctx context.Context) (fields []string) {
 	for _, name := range changedFields(u.after, u.now) {
 		fields = append(fields, name.String())
 	}
+	// A summary doesn't tell which fields a commit wrote, nor the values that it hides.
+	hidden := slices.ContainsFunc(u.dots, func(d record.Dot) bool {
+		return !u.past.Has(d) && (u.now.HasConflict() || !u.authors.IsOwn(ctx, d))
+	})
 	for field, values := range valuesOf(u.now) {
-		if slices.ContainsFunc(values, func(v record.Value) bool {
+		if hidden || slices.ContainsFunc(values, func(v record.Value) bool {
 			// Any edit marks a record as live, so of those marks only a deletion counts. Under a tombstone no field does.
 			counts, wrote := u.now.Live(), u.after.Lookup(record.NameOf(field)).AppendJSON(nil)
 			if field == record.DeletedField {

@@ -3,6 +3,7 @@ package atlas
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,6 +131,17 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 	return db.shared(ctx, named.Version)
 }
 
+// ResolveParent is Resolve and then Parent. A commit replaces what its parent's log covers, and logs
+// are never collected. So a settled root will do even if its records are gone, which collected reports.
+func (db *DB) ResolveParent(ctx context.Context, ref string) (_ history.Version, collected bool, err error) {
+	named, err := db.Resolve(ctx, ref)
+	if collected = errors.Is(err, ErrCollected) && named.Collected && named.Version.IsSettled(); err != nil && !collected {
+		return history.Version{}, false, err
+	}
+	parent, err := db.Parent(ctx, named)
+	return parent, collected, err
+}
+
 // ResolveToRead is Resolve for a root that is about to be read. If that is the head,
 // it is retained until release is called, however soon the head moves on.
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
@@ -197,7 +209,7 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 	case found[0].Collected:
 		for _, h := range found[0].Version.Bases {
 			if err := db.askVerdict(ctx, h).refusal(h); err != nil {
-				return head, err
+				return found[0], err
 			}
 		}
 	}

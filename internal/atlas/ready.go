@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,7 +35,7 @@ func (f *folder) takeTurn(ctx context.Context, parent *history.Version) (unlock 
 		if err := fetch(ctx); err != nil {
 			return nil, err
 		}
-		if err := askFirst(ctx, db, f.parent, f.in); err != nil {
+		if err := askFirst(ctx, db, *cmp.Or(f.trusted, &f.parent), f.in); err != nil {
 			return nil, err
 		}
 	}

@@ -129,11 +129,7 @@ func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
 		if _, done := r.parents[s.root]; done || s.root == "" {
 			continue
 		}
-		named, err := r.db.Resolve(ctx, s.root)
-		if err == nil {
-			r.parents[s.root], err = r.db.Parent(ctx, named)
-		}
-		if err == nil {
+		if r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
 			err = r.db.prepareParent(ctx, r.parents[s.root])
 		}
 		if err != nil {

@@ -49,7 +49,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
-	r := &reverter{db: db, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, imports: db.newImporter(ImportOptions{})}
+	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, imports: db.newImporter(ImportOptions{})}
 	defer r.touched.Close()
 	defer r.imports.close()
 	tip, err := r.commitOf(ctx, target)
@@ -90,6 +90,9 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	r.lines, r.entries, r.edits = lines.NewWriter(), r.imports.entries.NewWriter(), r.touched.Read(nil, nil)
 	defer r.edits.Close()
 	err = eachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys) })
+	if err == nil {
+		err = r.keepSpareCopies(ctx)
+	}
 	if err := cmp.Or(err, r.lines.Close(), r.entries.Close(), r.edits.Err(), r.past.Err()); err != nil || lines.Rows() == 0 {
 		return r.result, err
 	}
@@ -101,7 +104,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	it := lines.Read(nil, nil)
 	defer it.Close()
 	// On the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
-	r.result.Written, err = db.commit(ctx, &valueReader{it: it}, &head, message, r)
+	r.result.Written, err = db.commit(ctx, &valueReader{it: it}, &head, false, message, r)
 	return r.result, err
 }
 
@@ -111,6 +114,7 @@ func (c Logged) tip() history.Tip {
 
 type reverter struct {
 	db          *DB
+	head        history.Version
 	authors     *Authors
 	leftAlone   func(id string, fields []string)
 	first, last Logged        // the commits to undo: the same one, unless it is a large import
@@ -322,6 +326,11 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 	}
 	for i, key := range keys {
 		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		if u.now.Crowded() && !bytes.Equal(u.after, u.now) {
+			if u.dots, err = r.db.dots(ctx, r.head, string(id), u.now); err != nil {
+				return err
+			}
+		}
 		e, left, ended := u.inverse(ctx)
 		if e.ID = id; len(left) > 0 {
 			r.leftAlone(string(id), left)
@@ -367,6 +376,20 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing) error 
 		return nil
 	}
 	return r.entries.Add(index.ID(key), entry.append(nil))
+}
+
+// keepSpareCopies has the next sync leave the copies that the import was to remove once they were in reach.
+func (r *reverter) keepSpareCopies(ctx context.Context) error {
+	if _, some, err := r.db.store.Meta(spareCopiesKey); err != nil || !some {
+		return err
+	}
+	return r.imports.log.each(ctx, entrySpare, func(id []byte, e importEntry) error {
+		if e.since != r.first.Dot {
+			return nil
+		}
+		e.flags &^= entrySpare
+		return r.entries.Add(id, e.append(nil))
+	})
 }
 
 // made reports whether a dot is that of one of the commits to undo.

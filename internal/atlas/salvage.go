@@ -399,5 +399,5 @@ func (db *DB) forgetImportsOf(ctx context.Context, b *chunk.Batch, writers map[r
 	} else if err != nil || m.entries.Rows() == 0 {
 		return err
 	}
-	return m.updateLog(ctx, b, record.Writer{})
+	return m.updateLog(ctx, b, record.Dot{})
 }

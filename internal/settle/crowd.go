@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -177,8 +178,10 @@ func (s Shop) gather(ctx context.Context, rule Rule, base history.Root, key []by
 	return after, nil
 }
 
-// resettle is Gather for an owner. It returns the document's new state and the
-// writers of its shares, and passes emit the changes to the shares range.
+var errConflict = errors.New("there is a conflict")
+
+// resettle is Gather for an owner. It returns the document's new state and, unless only its summary
+// has a conflict, the writers of its shares. It passes emit the changes to the shares range.
 func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []byte, old record.State, sets []*sheet.Set,
 	emit func(key, was, is []byte) error) (state record.State, writers map[record.Writer]bool, err error) {
 	after, err := s.gather(ctx, rule, base, key, old, sets, func(before, after *Crowd) (err error) {
@@ -189,6 +192,13 @@ func (s Shop) resettle(ctx context.Context, rule Rule, base history.Root, key []
 		}
 		if state = z.State(); !state.Crowded() {
 			after = nil
+		} else if state.HasConflict() {
+			// The summary takes any displaced value for a conflict.
+			if err := after.EachConflict(func(string, record.Value) error { return errConflict }); err == nil {
+				writers = nil
+			} else if err != errConflict {
+				return err
+			}
 		}
 		if !old.Crowded() {
 			before = nil

@@ -1,0 +1,122 @@
+package atlas
+
+import (
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+// finish does what a sync does after an import at sea.
+func (h *harbour) finish(boat *peer) {
+	h.call(boat)
+	boat.online(func() {
+		must(boat.RemoveSpareCopies(ctx))
+		must(boat.ContestRemovedFields(ctx))
+	})
+	h.call(boat)
+}
+
+func TestARemovedFieldIsContestedAfterSeveralCorrectionsAtSea(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.correct(put("h3", `"n":1`))
+	file := func(n string) []string {
+		return []string{doc("h1", `"n":`+n+`,"x":1`), doc("h2", `"n":`+n+`,"x":1`), doc("h3", `"n":1,"x":`+n), doc("h4", `"n":`+n+`,"x":1`)}
+	}
+	h.bring(h.a, ImportOptions{}, file("1")...)
+	h.correct(put("h1", `"n":4`), patch("h2", `"n":4`), `{"op":"put","doc":{"occurrenceID":"h4"}}`)
+	h.bring(h.a, ImportOptions{}, file("2")...)
+	must(h.a.Import(ctx, lines(file("3")...), ImportOptions{}))
+	h.bring(h.a, ImportOptions{}, file("4")...)
+	h.finish(h.a)
+	h.shows(file("4"), "h1.x null 1", "h4.n null 4", "h4.x null 1")
+}
+
+func TestReplacingARowEndsItsCheckForRemovedFields(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"x":1`))
+	h.correct(put("h1", `"n":2`))
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":2,"x":1`))
+	h.bring(h.a, ImportOptions{Replace: true}, doc("h1", `"n":3,"x":1`))
+	h.finish(h.a)
+	h.shows([]string{doc("h1", `"n":3,"x":1`)})
+}
+
+func TestTheCopiesThatAnUndoneImportDroppedStay(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, likeRows("1 1 1")...)
+	wrong := h.bring(h.a, ImportOptions{}, append(likeRows("1"), doc("h9", `"n":1`))...)
+	if wrong.NotRemoved != 2 {
+		t.Fatalf("it reports %+v", wrong)
+	}
+	h.a.online(func() { must(Revert(ctx, h.a.DB, must(h.a.Resolve(ctx, wrong.Root.String())), "", nil)) })
+	h.finish(h.a)
+	h.shows(numbered("1 1 1"))
+}
+
+func TestAnOldImportLogRemovesNoCopyThatHasComeBack(t *testing.T) {
+	for name, bringBack := range map[string]func(*harbour, chunk.Hash){
+		"by an import": func(h *harbour, _ chunk.Hash) { must(h.a.Import(ctx, lines(likeRows("1 1")...), ImportOptions{})) },
+		"by a revert": func(h *harbour, removal chunk.Hash) {
+			must(Revert(ctx, h.a.DB, must(h.a.Resolve(ctx, removal.String())), "", nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			station, boats := port(t, 1)
+			h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+			h.a.cfg.NoteDir = t.TempDir() // so that the writer goes on
+			h.bring(h.a, ImportOptions{}, likeRows("1 1")...)
+			h.bring(h.a, ImportOptions{}, likeRows("1")...)
+			var backup chunk.Batch
+			backup.Set(importLogKey, history.Marshal(must(h.a.importLog()).root))
+			backup.Set(spareCopiesKey, history.Marshal(true))
+			h.a.online(func() {
+				bringBack(h, must(h.a.RemoveSpareCopies(ctx)).Root)
+				check(t, h.a.persist(&backup))
+				must(h.a.RemoveSpareCopies(ctx))
+			})
+			h.call(h.a)
+			h.shows(numbered("1 1"))
+		})
+	}
+}
+
+func TestARowThatTheLogLacksKeepsTheMembersEditsAsConflicts(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		file := []string{doc("h1", `"n":1`), doc("h2", `"n":1`), doc("h3", `"n":1`), doc("h4", `"n":1`)}
+		h.bring(h.a, ImportOptions{}, file[1:]...)
+		h.a.online(func() { h.a.commit(put("h1", `"n":1,"x":2`), patch("h2", `"n":2`), put("h3", `"n":2`), remove("h4")) })
+		var b chunk.Batch
+		b.Delete(importLogKey)
+		check(t, h.a.persist(&b))
+		h.a.clock.Add(1)
+		h.bring(h.a, ImportOptions{}, file...)
+		h.shows(file, "h1.x 2 null", "h2.n 2 1", "h3.n 2 1", "h4._deleted true false")
+	})
+}
+
+func TestAFieldIsNotContestedTwiceAfterACrash(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	file := []string{doc("h1", `"n":2,"x":1`)}
+	h.bring(h.a, ImportOptions{}, doc("h1", `"n":1,"x":1`))
+	h.correct(put("h1", `"n":2`))
+	h.bring(h.a, ImportOptions{}, file...)
+	var unsaved chunk.Batch // the commit is saved before the log
+	unsaved.Set(importLogKey, history.Marshal(must(h.a.importLog()).root))
+	unsaved.Set(uncheckedRowsKey, history.Marshal(true))
+	h.a.online(func() {
+		for i, then := range []func(){func() {}, func() { h.a.commit(patch("h1", `"x":1`)) }, func() {}} {
+			if wrote := !must(h.a.ContestRemovedFields(ctx)).IsZero(); wrote != (i == 0) {
+				t.Errorf("check %d wrote: %v", i, wrote)
+			}
+			check(t, h.a.persist(&unsaved))
+			then()
+		}
+	})
+	h.call(h.a)
+	h.shows(file)
+}
