@@ -142,7 +142,7 @@ func TestOneClientsListOfConflictsShowsNothingToAnother(t *testing.T) {
 	s := newSite(t, newStation(t, 2), Options{})
 	base := s.get("/api/status").Get("root").String()
 	set := func(n string) {
-		s.do(200, "POST", "/api/commit?parent="+base, `{"op":"patch","id":"r0001","set":{"n":`+n+`}}`, "Content-Type", ndjsonType)
+		s.post("/api/commit", `{"parent":"`+base+`","edits":[{"op":"patch","id":"r0001","set":{"n":`+n+`}}]}`)
 	}
 	set("1")
 	set("2")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,6 +186,7 @@ type importer struct {
 	large   sync.Map              // line → the error of a record that is more than one edit may write
 	authors sync.Map              // writer → func() (own bool, err error)
 	imports sync.Map              // dot → func() (isImport bool, err error)
+	reverts sync.Map              // dot → func() bool
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
 	mu                           sync.Mutex // guards what follows, and the input's size
@@ -377,9 +379,9 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	var dots []record.Dot
 	state.Dots(func(d record.Dot) { dots = append(dots, d) })
 	held := r.before.flags&entryHeld != 0
-	// No edit can be lost if the record is still the row that was last imported, or if its import was undone and it is gone.
-	unedited := r.before.exists() && !held && !r.live ||
-		held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest
+	// No edit can be lost if the record is still the row that was last imported, or if a revert has deleted it.
+	unedited := held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest ||
+		r.before.exists() && !held && !r.live && m.isReverted(ctx, state, r.before.undoer)
 	if m.sweeping && slices.ContainsFunc(dots, func(d record.Dot) bool { return !r.before.wasThere(d) }) {
 		r.edited = true
 		return nil
@@ -480,6 +482,26 @@ func (m *importer) isImport(ctx context.Context, d record.Dot) (bool, error) {
 		}))
 	}
 	return answer.(func() (bool, error))()
+}
+
+// isReverted reports whether a deleted record is known to be so by a revert. Folders of version 1 noted no undoer, so only the message tells.
+func (m *importer) isReverted(ctx context.Context, state record.State, undoer record.Writer) bool {
+	marks := valuesOf(state)[record.DeletedField]
+	if len(marks) != 1 {
+		return false
+	}
+	d := marks[0].Dot
+	if d.Writer == undoer {
+		return true
+	}
+	answer, _ := m.reverts.LoadOrStore(d, sync.OnceValue(func() bool {
+		if m.blind.Load() {
+			ctx = Offline(ctx)
+		}
+		run, _, err := runOf(ctx, m.db, d)
+		return err == nil && strings.HasPrefix(run.Commits[d.Seq-run.First].Message, "Revert ")
+	}))
+	return answer.(func() bool)()
 }
 
 // eachEditOf passes f the edits of a dot's commit.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/record"
 )
 
 // finish does what a sync does after an import at sea.
@@ -119,4 +120,31 @@ func TestAFieldIsNotContestedTwiceAfterACrash(t *testing.T) {
 	})
 	h.call(h.a)
 	h.shows(file)
+}
+
+// Folders of version 1 let go of a row at any revert of its record, and named no undoer.
+func TestARowThatAnOldFolderLetGoOfKeepsTheMembersDelete(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	file := []string{doc("h1", `"n":1`), doc("h2", `"n":1`)}
+	h.bring(h.a, ImportOptions{}, file...)
+	h.a.online(func() {
+		h.a.commit(remove("h1"))
+		must(h.a.Commit(ctx, lines(remove("h2")), nil, "Revert 0123456789ab"))
+	})
+	m := h.a.newImporter(ImportOptions{})
+	defer m.close()
+	m.log = must(h.a.importLog())
+	entries := m.entries.NewWriter()
+	check(t, m.log.each(ctx, entryHeld, func(id []byte, e importEntry) error {
+		e.flags = 0
+		return entries.Add(id, e.append(nil))
+	}))
+	check(t, entries.Close())
+	var b chunk.Batch
+	check(t, m.updateLog(ctx, &b, record.Dot{}))
+	check(t, h.a.persist(&b))
+	h.a.clock.Add(1)
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file, "h1._deleted true false")
 }
