@@ -530,3 +530,21 @@ func TestARescueOnCollectedRootsKeepsConflicts(t *testing.T) {
 		})
 	}
 }
+
+func TestARescueKeepsCredits(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	lost, operator := desk{f.join("boat").Peer, t}, desk{f.join("boat").Peer, t}
+	lost.bring(Credit{Title: "Cod", Licence: "CC-BY-NC"}.Message(""), docA(`"x":1`))
+	must(lost.Import(patient, strings.NewReader(`{"occurrenceID":"b","x":1}`), ImportOptions{Replace: true, Message: Credit{Title: "Hake", Licence: "CC0"}.Message("")}))
+	lost.on("", setA(`"y":2`), `{"op":"put","doc":{"occurrenceID":"c","x":1}}`)
+	operator.on(must(lost.Status(patient)).Base, lost.pendingEdits()...)
+	for id, want := range map[string]string{"a": "Cod. Licence: CC-BY-NC.", "b": "Hake. Licence: CC0.", "c": ""} {
+		for _, d := range []desk{lost, operator} {
+			got := must(d.Query(patient, Query{Filter: Filter{IDFrom: id, IDTo: id + "z"}, Count: true, Credits: true}, nil)).Credits.Lines()
+			if text := strings.Join(got, " "); !strings.Contains(text, want) || want == "" && text != "" {
+				t.Errorf("%s is credited to %q", id, got)
+			}
+		}
+	}
+}

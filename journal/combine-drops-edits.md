@@ -12,3 +12,6 @@ Nor is anything offered if both sides changed a row that could be paired in two 
 **Test.** `TestEditsAreCombinedFromTheValueThatBothSidesHad`; `TestLists` in `internal/combine`.
 
 **Cost.** A read for each save, up to 256 for one conflict. A conflict of an import has no `before`. Some lists that were combined by a guess must now be merged by hand.
+
+## Attempts to break it
+The code was read, and `TestNoCommandMakesAValueVanish`, which combines lists wherever that is offered, played 120 seasons with voyages and swaps. Nothing broke.

@@ -13,3 +13,7 @@ It also writes again the equal values of a commit with a credit, so that this cr
 
 **Cost.** A message may have a line `Credits of:`, and the note of a credit has a new field. Older peers see only a shortened, joined credit. There is room for about 100 commits; beyond that, exports say that their credits may be incomplete.
 Each record that the revert restores values to counts for all of those data sets.
+
+## Attempts to break it
+**Broken by another path, and fixed.** The records of a rescued import had no credit, as `pending --edits` gave only the edits. Each such line now has its commit's credit, and `commit` ends that side's message with it (`TestARescueKeepsCredits`).
+**Cost:** the credit is repeated on each line. A rescued revert keeps only the joined credit in its message, and a record with over 16 MiB of pending edits keeps none.

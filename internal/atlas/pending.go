@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/credit"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -45,6 +46,10 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 	}
 	defer v.close()
 	pasts := history.Pasts(ctx, db.reader, v.parts)
+	credits, err := v.credits(ctx)
+	if err != nil {
+		return err
+	}
 	var steps []settle.Step
 	return v.eachState(ctx, nil, func(e edited, state record.State) (err error) {
 		r := PendingRecord{ID: index.ID(e.key), State: state}
@@ -68,16 +73,33 @@ func (db *DB) eachPending(ctx context.Context, head history.Version, f func(Pend
 		if err != nil {
 			return err
 		}
+		plain = plain && !slices.ContainsFunc(steps, func(s settle.Step) bool { return credits[s.Part] != credit.Credit{} })
 		for _, s := range steps {
 			if r.Last, r.LastOp = s.Dot, s.Edit.Op; plain {
 				r.Edits = append(r.Edits, s.Edit.AppendJSON(nil))
 			}
 		}
 		if !plain {
-			r.Edits = v.rescueLines(steps, state)
+			r.Edits = v.rescueLines(steps, state, credits)
 		}
 		return f(r)
 	})
+}
+
+// credits returns the credit of each part. Only a sealed run of one commit can have one.
+func (v *view) credits(ctx context.Context) ([]credit.Credit, error) {
+	credits := make([]credit.Credit, len(v.parts))
+	for i, p := range v.parts {
+		if p.First != p.Last || v.open != nil && p.Writer == v.open.info.Writer && p.First >= v.open.info.First {
+			continue
+		}
+		run, err := v.db.loadRun(ctx, p.Info)
+		if err != nil {
+			return nil, err
+		}
+		credits[i], _ = credit.Parse(run.Commits[0].Message)
+	}
+	return credits, nil
 }
 
 // isPlain reports whether a record's steps can be the lines of one commit on the base:
@@ -109,17 +131,18 @@ func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pas
 }
 
 // rescueLines returns the lines that make again what is left of each step in a record's state.
-func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]byte) {
+func (v *view) rescueLines(steps []settle.Step, state record.State, credits []credit.Credit) (lines [][]byte) {
 	shares, err := state.Shares()
 	crowded := err != nil // all its steps then count, which can only make more conflicts
 	type part struct {
-		root string
-		edit record.Edit
+		root   string
+		credit credit.Credit
+		edit   record.Edit
 	}
 	var parts []part
 	slices.SortFunc(steps, func(a, b settle.Step) int { return a.Dot.Compare(b.Dot) })
 	for _, s := range steps {
-		p := part{edit: s.Edit}
+		p := part{edit: s.Edit, credit: credits[s.Part]}
 		if !v.holding[s.Part] {
 			p.root = v.parts[s.Part].Parent.Bases[0].String()
 		}
@@ -138,7 +161,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]b
 		if !state.Live() && s.Edit.Op != record.Delete {
 			continue
 		}
-		if n := len(parts) - 1; n >= 0 && parts[n].root == p.root {
+		if n := len(parts) - 1; n >= 0 && parts[n].root == p.root && parts[n].credit == p.credit {
 			if both, ok := joinPatches(parts[n].edit, p.edit); ok {
 				parts[n].edit = both
 				continue
@@ -147,7 +170,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State) (lines [][]b
 		parts = append(parts, p)
 	}
 	for i, p := range parts {
-		how := Rescue{Side: i, Root: p.root}
+		how := Rescue{Side: i, Root: p.root, Credit: p.credit}
 		if p.edit.Op == record.Import {
 			how.Import = replacedBy(p.edit)
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
@@ -19,7 +20,7 @@ import (
 )
 
 // One commit has one parent and one value for a field, so it can't stand for pending commits that are concurrent,
-// or were made on different roots. Such an edit is listed with a Rescue, and Commit makes a commit for each side and root.
+// or were made on different roots. Such an edit is listed with a Rescue, and Commit makes a commit for each side, root and credit.
 
 // A Rescue says how a pending edit must be made again. It is the first key of the edit's line.
 type Rescue struct {
@@ -27,6 +28,8 @@ type Rescue struct {
 	Root string `json:"root,omitempty"` // that it was made on, if that is not the head's base
 	// Import is set for a put that is an import's. It has the writers whose values that replaces, in hex.
 	Import *string `json:"import,omitempty"`
+	// Credit is that of the edit's commit.
+	Credit credit.Credit `json:"credit,omitzero"`
 }
 
 const (
@@ -44,6 +47,11 @@ func (r Rescue) line(e record.Edit) []byte {
 type side struct {
 	number int
 	root   string
+	credit credit.Credit
+}
+
+func (s side) compare(o side) int {
+	return cmp.Or(cmp.Compare(s.number, o.number), cmp.Compare(s.root, o.root), cmp.Compare(s.credit.String(), o.credit.String()))
 }
 
 // A rescue is those lines of a commit's input that have a Rescue.
@@ -96,7 +104,7 @@ func (r *rescue) parse(p *lineParser, line uint64, text []byte) (e record.Edit, 
 		e.Op = record.Import
 		e = e.Replacing(writers...)
 	}
-	return e, cmp.Or(r.add(side{how.Side, how.Root}, e), errSetAside)
+	return e, cmp.Or(r.add(side{how.Side, how.Root, how.Credit}, e), errSetAside)
 }
 
 func (r *rescue) add(s side, e record.Edit) error {
@@ -149,7 +157,10 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 	var b chunk.Batch
 	var runs []history.Info
 	next := db.state
-	write := func(on history.Version, in *input) error {
+	write := func(on history.Version, in *input, message string) error {
+		if err := db.mayWrite(message); err != nil {
+			return err
+		}
 		drafts, err := db.putBlocks(ctx, in, false)
 		if err == nil && !on.Equal(db.state.Head) {
 			next.Head, err = db.join(ctx, next.Head, on)
@@ -168,11 +179,11 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		return db.putRun(&b, &run, []chunk.Hash{run.Tip})
 	}
 	if plain.edits > 0 {
-		if err := write(parent, plain); err != nil {
+		if err := write(parent, plain, message); err != nil {
 			return chunk.Hash{}, err
 		}
 	}
-	for _, s := range slices.SortedFunc(maps.Keys(r.sides), func(a, b side) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.root, b.root)) }) {
+	for _, s := range slices.SortedFunc(maps.Keys(r.sides), side.compare) {
 		on, ok := r.parents[s.root]
 		if !ok {
 			on = parent
@@ -180,7 +191,7 @@ func (r *rescue) commit(ctx context.Context, parent history.Version, message str
 		in := newInput(db.cfg.Space)
 		err := r.fill(in, r.sides[s])
 		if err == nil {
-			err = write(on, in)
+			err = write(on, in, s.credit.Message(message))
 		}
 		if in.close(); err != nil {
 			return chunk.Hash{}, err
