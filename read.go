@@ -255,7 +255,11 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 		}
 	}
 	err = unseen(p.explainIfOffline(ctx, err), "earlier edits may be left out, and one whose commit is not aboard shows only the values that are")
-	return History{Changes: changes, Truncated: !whole && !atlas.IsOffline(ctx)}, err
+	truncated := !whole && !atlas.IsOffline(ctx)
+	if truncated && err == nil {
+		err = partial("Older edits may be left out: the roots that lead to them were collected.")
+	}
+	return History{Changes: changes, Truncated: truncated}, err
 }
 
 // typicalRecordBytes is what a kept record takes on disk, as measured on survey data.
@@ -284,6 +288,24 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	_, _ = p.credits(ctx, tally)
 	named, err := p.db.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
+}
+
+// noteKeptCredits does for a new head what Keep does. It reads only what is aboard, and fetches only credits that are new.
+func (p *Peer) noteKeptCredits(ctx context.Context) {
+	kept, _ := p.db.Kept()
+	if len(kept) == 0 || p.isStation() {
+		return
+	}
+	head, release, err := p.db.ResolveToRead(ctx, "")
+	defer release()
+	if err != nil {
+		return
+	}
+	tally := credit.Tally{}
+	for _, k := range kept {
+		_, _ = p.db.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
+	}
+	_, _ = p.credits(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), tally)
 }
 
 // Release implements DB.
