@@ -187,9 +187,9 @@ func (x *exercise) rescue() {
 // olderRoot commits, in port and at sea, on roots from before the last sync.
 func (x *exercise) olderRoot() {
 	x.edit(x.a, "put", record("e/a", `"n":0,"m":0`))
-	old := x.settle(x.a)
+	x.settle(x.a)
 	x.do(x.b, done(75, undisturbed), "keep", "--json", "--id-from=d/0100", "--id-to=d/0200")
-	x.settle(x.b)
+	old := x.settle(x.b)
 	x.edit(x.a, "patch", "e/a", "m=1")
 	x.edit(x.a, "put", record("e/b", `"n":1`))
 	x.voyage(ledgerRecords)
@@ -211,6 +211,16 @@ func (x *exercise) olderRoot() {
 	x.settle(x.b)
 	x.do(x.b, prints(5, "edits of different fields merge", record("e/a", `"n":2,"m":1`)), "get", "e/a")
 	x.do(x.b, prints(5, "the puts were concurrent", "e/b n 1 2"), "conflicts")
+}
+
+// foreignParent does so on a root that was never the boat's own head.
+func (x *exercise) foreignParent() {
+	old := x.voyage(1)
+	x.voyage(1)
+	x.settle(x.b)
+	x.edit(x.b, "put", record("e/a", `"n":1`), "--root="+old)
+	defer x.cut(x.b)()
+	x.do(x.b, done(76, "the boat has a pending commit on that root"), "put", record("e/b", `"n":1`), "--root="+old)
 }
 
 // failedWrite has each write of a boat's process fail for the length of one command.

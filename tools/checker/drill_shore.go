@@ -71,6 +71,23 @@ func (x *exercise) tagsOutlast() {
 	x.do(x.stranger, gone, ledgerQuery("--root="+untagged)...)
 }
 
+// lateShare has a boat share its root after the stations have collected that, while two of them are silent.
+func (x *exercise) lateShare() {
+	old := x.settle(x.b)
+	x.voyage(ledgerRecords)
+	x.rest()()
+	for range 3 {
+		x.sleep(x.retention())
+		x.traffic.Collect()
+	}
+	gone := history.Want{Promise: 46, Why: "no peer retains the root", Exits: []int{1}, Says: "collected"}
+	x.do(x.machines[0], gone, ledgerQuery("--root="+old)...)
+	thaw := x.pause(x.machines[2], x.machines[5])
+	x.do(x.b, exits(61, "the root has been collected", 1, 3), "tag", "--share", "paper", old)
+	thaw()
+	x.share("paper", x.voyage(1))
+}
+
 // growth hands the atlas on from its only station to new ones over a slow link, and then does that again.
 func (x *exercise) growth() {
 	for i := range 12 {
