@@ -22,3 +22,6 @@ One sound kind was refused, and is taken again: rows that all end in a comma, wh
 
 **Test.** `TestRowsThatWouldMakeUpARecordAreRefused`. **Cost.** A file whose rows all start with a small number and end in one cell too many is refused, even if that number is its id.
 A split row still can't be told in a file that has as many rows that are merely short.
+
+Sound files whose rows end in a delimiter were refused if their first column was a year or a haul's number. R never repeats a row's number, so they are now taken
+if a row starts as the first or the last before it did. A sound file is still refused if most of its short rows add up in pairs, such as rows of 3 cells under 5 headings.

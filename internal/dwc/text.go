@@ -159,6 +159,8 @@ type surplus struct {
 	doubtful    bool  // the rows so far may all have shifted alike
 	unnumbered  bool  // some row starts with what is no row number. R's write.table gives those no heading
 	cols        []column
+
+	first, last string // what the first and the last row started with, as no row number comes twice
 }
 
 func (s *surplus) add(cells []string, width int, at place, delimiter string) error {
@@ -178,7 +180,8 @@ func (s *surplus) add(cells []string, width int, at place, delimiter string) err
 	}
 	// A row that has shifted by n had n empty cells at its end, and at least one other. One row alone shows no habit.
 	s.cells, s.doubtful = n, n > 0 && n < width && (s.rows == 1 || s.doubtful && delimiter == "," && s.hasSplitNumber(cells))
-	s.unnumbered = s.unnumbered || n != 1 || s.cols == nil || !isWhole(cells[0]) || len(cells[0]) > len("1000000")
+	s.unnumbered = s.unnumbered || n != 1 || s.cols == nil || !isWhole(cells[0]) || len(cells[0]) > len("1000000") || cells[0] == s.first || cells[0] == s.last
+	s.first, s.last = cmp.Or(s.first, cells[0]), cells[0]
 	return nil
 }
 

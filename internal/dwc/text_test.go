@@ -182,6 +182,8 @@ func TestRowsThatWouldMakeUpARecordAreRefused(t *testing.T) {
 	for _, untidy := range []string{
 		head + "a,x\nb,x,55.1\nc,x\nd,x\ne,x,55.1,Bergen\n", // some programs leave out the empty cells at a row's end
 		"occurrenceID,year,month\na,2020,1,\nb,2020,2,\n",
+		"year,occurrenceID\n2019,a,\n2020,b,\n2019,c,\n", // R gives no two rows one number
+		"haul;occurrenceID\n1;a;\n2;b;\n2;c;\n",
 	} {
 		if got, _ := converted(t, writeFile(t, "a.csv", untidy), Options{}); len(got) != strings.Count(untidy, "\n")-1 {
 			t.Errorf("%q gave %q", untidy, got)
