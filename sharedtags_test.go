@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
@@ -198,4 +201,42 @@ func TestATagIsNotSharedUntilTheStationsKeepItsRoot(t *testing.T) {
 	if _, err := boat.ShareTag(WithTimeout(patient, 2*time.Second), "paper", ""); !errors.Is(err, ErrUnreachable) {
 		t.Errorf("sharing gave %v", err)
 	}
+}
+
+func TestATagIsSharedByAnotherStationIfTheNearestCannotClaimItsRoot(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	boat := f.join("boat")
+	boat.sync()
+	var cutOff atomic.Pointer[testPeer] // the first that is asked
+	for _, s := range f.stations {
+		link.HandleCall(s.node, exchange.ClaimMethod, func(context.Context, member.Member, exchange.Claim) (exchange.ClaimAnswer, error) {
+			if cutOff.CompareAndSwap(nil, s); cutOff.Load() == s {
+				return exchange.ClaimAnswer{}, op.Unreachable("most witnesses are down")
+			}
+			return exchange.ClaimAnswer{}, nil
+		})
+	}
+	must(boat.ShareTag(patient, "paper", ""))
+}
+
+func TestAClaimLingersForASilentStationOnlyAsLongAsItIsAskedTo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	f.awaitCopies()
+	boat := f.join("boat")
+	root := must(chunk.ParseHash(boat.sync().Root))
+	f.stations[2].node.Handle(link.Method{Name: "claims"}, func(ctx context.Context, _ *link.Stream) error { return op.Sleep(ctx, time.Hour) })
+	// The station's own limit is above the one here. A busy machine can only fail a try, and not pass one.
+	tries := 0
+	eventually(t, "a claim was answered in time", func() bool {
+		ctx, cancel := context.WithTimeout(patient, exchange.ClaimPatience*3/8)
+		defer cancel()
+		tries++
+		claim := exchange.Claim{Tags: map[string][]chunk.Hash{strconv.Itoa(tries): {root}}, Linger: time.Millisecond}
+		_, err := boat.x.ClaimAt(ctx, f.stations[0].self.ID(), claim)
+		return err == nil
+	})
 }

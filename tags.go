@@ -3,7 +3,6 @@ package tidewater
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -93,35 +92,41 @@ func (p *Peer) share(ctx context.Context, name string, root chunk.Hash) error {
 	}
 	switch {
 	case !p.isStation():
-		return share(func(ctx context.Context, c exchange.Claim) (exchange.ClaimAnswer, error) {
-			return p.x.Claim(ctx, c, false)
-		})
+		return share(p.x.ClaimAt)
 	case p.isOnlyStation():
 		if named, _, err := (history.Names{Store: p.store}).Get(root); err != nil || named.Collected {
 			return cmp.Or(err, errTooLateToShare(root))
 		}
 		return p.directory.Share(ctx, name, root)
 	}
-	return p.withStation(func(s *station.Station) error { return s.Witnessing(ctx, func() error { return share(s.Claim) }) })
+	return p.withStation(func(s *station.Station) error {
+		return s.Witnessing(ctx, func() error {
+			return share(func(ctx context.Context, _ member.ID, c exchange.Claim) (exchange.ClaimAnswer, error) {
+				return s.Claim(ctx, c)
+			})
+		})
+	})
 }
 
-type claimer func(context.Context, exchange.Claim) (exchange.ClaimAnswer, error)
+type claimer func(ctx context.Context, station member.ID, c exchange.Claim) (exchange.ClaimAnswer, error)
 
 // secureAshore has the stations retain a root for another retention period, and fails if it is too late for that.
 // It must come before a name is agreed, as that can't be taken back.
 func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer) error {
-	return exchange.Retry(ctx, "have the stations keep the root", func(ctx context.Context, _ func()) (bool, error) {
+	return p.directory.Ashore(ctx, "have the stations keep the root", func(ctx context.Context, at member.ID) error {
 		p.upkeep.claiming.Lock() // or the withdrawal could come first
 		defer p.upkeep.claiming.Unlock()
 		id, err := p.db.PassingTagID()
 		if err != nil {
-			return true, err
+			return err
 		}
-		answer, err := claim(ctx, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}})
+		ctx, cancel := context.WithTimeoutCause(ctx, exchange.ClaimPatience, op.ErrUnreachable)
+		defer cancel()
+		answer, err := claim(ctx, at, exchange.Claim{Tags: map[string][]chunk.Hash{id: {root}}, Linger: p.directory.LingerFor(ctx, at)})
 		if err == nil && slices.Contains(answer.Late, root) {
-			err = errTooLateToShare(root)
+			return errTooLateToShare(root)
 		}
-		return !errors.Is(err, op.ErrUnreachable) && !errors.Is(err, context.DeadlineExceeded), err
+		return err
 	})
 }
 

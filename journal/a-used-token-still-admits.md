@@ -36,8 +36,8 @@ Five attacks worked, and are fixed. The tests are in `internal/attack`.
 | A station has noted the wrong member, and restarts. It then believed its note for good | It confirms each token with the witnesses once after every start | `TestAStationsWrongNoteOfATokenIsPutRightAfterARestart` |
 | A station's used token signs shared tags | See [shared tags](a-revoked-station-still-moves-shared-tags.md) | |
 
-These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent. A boat whose stations have all been replaced
-needs `sync --peer`. At sea it doesn't believe the vouchers of a station that is new to it. A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
+These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent. A boat that knows only stations that are down or replaced
+needs `sync --peer`, even after a swap with a boat that knows others. At sea it doesn't believe the vouchers of a station that is new to it. A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
 
 **Still open.** Whoever doesn't know a token's first member can't tell a second from it.
 - A station that is cut off from all who know serves the second until it hears from them (`TestKnownBugACutOffStationServesASecondMemberOfAToken`).

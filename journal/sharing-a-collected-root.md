@@ -10,4 +10,11 @@ and if it is not answered, 3. Only then is the name put to the witnesses.
 
 **Tests.** `TestACollectedRootTakesNoSharedName` and `TestATagIsNotSharedUntilTheStationsKeepItsRoot`.
 
-**Cost.** One more round to the stations. A station that has just fallen silent holds that up for 2 s, so a `--timeout` of no more than that may then end in exit 3.
+**Cost.** One more round to the stations. A station that has just fallen silent holds that up for a third of the timeout, and 2 s at most. `claim` has a new field, `Linger` (protocol 3).
+
+## Attempts to break it
+Real processes shared tags from boats and from stations, serving and not, in atlases of 1, 2, 3 and 6 stations, with one dead, paused or cut off.
+In those that failed because the name was taken, the next `sync` withdrew the passing claim, and until then `status` said so. Two things broke, and are fixed:
+- **A boat claimed only at its nearest station,** and exited 3 if that one was silent or cut off from the others. It now turns to another, as it does for the name,
+  also if the station can't write. Test: `TestATagIsSharedByAnotherStationIfTheNearestCannotClaimItsRoot`.
+- **Any one paused station made `--timeout 2s` end in exit 3,** though most witnesses had the claim. Test: `TestAClaimLingersForASilentStationOnlyAsLongAsItIsAskedTo`.

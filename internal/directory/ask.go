@@ -78,9 +78,9 @@ func offer[T any](to chan<- T, v T) {
 	}
 }
 
-// ashore runs f with a station that answers, or with this peer if it is one. While f
+// Ashore runs f with a station that answers, or with this peer if it is one. While f
 // finds something out of reach it runs it again, with another if it can, until the timeout.
-func (d *Directory) ashore(ctx context.Context, what string, f func(context.Context, member.ID) error) error {
+func (d *Directory) Ashore(ctx context.Context, what string, f func(context.Context, member.ID) error) error {
 	return exchange.Retry(ctx, what, func(ctx context.Context, _ func()) (done bool, err error) {
 		id := d.x.Self.ID()
 		if d.x.Self.Role() != member.Station {
@@ -100,8 +100,8 @@ func (d *Directory) isCurrent(id member.ID) bool {
 	return id == d.x.Self.ID() || d.x.Node.Versions()[id].Protocol >= 3
 }
 
-// lingerFor returns how long station id may wait for others that it can do without, or 0 to leave that to it.
-func (d *Directory) lingerFor(ctx context.Context, id member.ID) time.Duration {
+// LingerFor returns how long station id may wait for others that it can do without, or 0 to leave that to it.
+func (d *Directory) LingerFor(ctx context.Context, id member.ID) time.Duration {
 	if !d.isCurrent(id) {
 		return 0
 	}

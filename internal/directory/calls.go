@@ -62,8 +62,8 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 
 // Members asks the stations for everyone who has joined. A boat or reader keeps the answer for Known.
 func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
-	err = d.ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
-		q := membersQuestion{Gather: true, Joined: true, Linger: d.lingerFor(ctx, id)}
+	err = d.Ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
+		q := membersQuestion{Gather: true, Joined: true, Linger: d.LingerFor(ctx, id)}
 		calls, err = link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
 		return err
 	})

@@ -191,7 +191,7 @@ func (d *Directory) SeekMember(ctx context.Context, name string) error {
 }
 
 func (d *Directory) seek(ctx context.Context, what string, known func() bool) error {
-	err := d.ashore(ctx, what, func(ctx context.Context, id member.ID) (err error) {
+	err := d.Ashore(ctx, what, func(ctx context.Context, id member.ID) (err error) {
 		switch {
 		case known():
 			return nil

@@ -50,8 +50,8 @@ func (e Entry) isVote() bool {
 // Share gives a settled root a tag that every member knows, or deletes the tag if root is zero.
 // If it fails for want of stations, that may still come about.
 func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) error {
-	return d.ashore(ctx, "have the witnesses agree on the tag "+strconv.Quote(name), func(ctx context.Context, id member.ID) error {
-		e, err := link.Call[share, Entry](ctx, d.x.Node, link.Target{ID: id}, shareMethod, share{name, root, d.lingerFor(ctx, id)})
+	return d.Ashore(ctx, "have the witnesses agree on the tag "+strconv.Quote(name), func(ctx context.Context, id member.ID) error {
+		e, err := link.Call[share, Entry](ctx, d.x.Node, link.Target{ID: id}, shareMethod, share{name, root, d.LingerFor(ctx, id)})
 		if err == nil {
 			_, err = d.merge(e)
 		}

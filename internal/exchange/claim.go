@@ -17,6 +17,8 @@ var ClaimMethod = link.Method{Name: "claim", Least: member.Reader, MaxConcurrent
 type Claim struct {
 	Tags      map[string][]chunk.Hash // the settled roots under each
 	Withdrawn []string
+	// From protocol 3 on:
+	Linger time.Duration `cbor:",omitempty"` // how long to wait for the stations beyond a majority
 }
 
 // A ClaimAnswer says what the shore can't do for a claim.
@@ -38,5 +40,10 @@ func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer C
 			return answer, err
 		}
 	}
-	return link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: to}, ClaimMethod, claim)
+	return x.ClaimAt(ctx, to, claim)
+}
+
+// ClaimAt is Claim through one station, without a limit of its own.
+func (x *Exchange) ClaimAt(ctx context.Context, station member.ID, claim Claim) (ClaimAnswer, error) {
+	return link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: station}, ClaimMethod, claim)
 }

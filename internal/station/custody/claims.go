@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -111,7 +112,9 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 		return answer, err
 	}
 	own, err := cu.serveClaims(ctx, from, c)
-	if err != nil {
+	if err != nil && from.Role != member.Station {
+		return answer, op.Unreachable("%w", err) // so that it turns to a station that can write
+	} else if err != nil {
 		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
@@ -123,8 +126,8 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 		to = up // every sync repeats the claim, and must not wait for a silent station
 	}
 	slices.SortFunc(to, member.ID.Compare)
-	answers := peers.AskEach[claim, savedClaim](ctx, cu.x, slices.Compact(to), claimsMethod, c)
-	if answers[cu.self] = own; !cu.mostWitnesses(func(id member.ID) bool { return answers[id].CaughtUp }) {
+	answers, accepted := cu.spreadClaim(ctx, slices.Compact(to), c, own, cmp.Or(asked.Linger, exchange.ClaimPatience))
+	if !accepted {
 		return answer, op.Unreachable("most witnesses are down or still catching up")
 	}
 	retained := map[chunk.Hash]bool{}
@@ -138,6 +141,33 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 	slices.SortFunc(answer.Late, chunk.Hash.Compare)
 	slices.Sort(answer.Withdrawn)
 	return exchange.ClaimAnswer{Late: slices.Compact(answer.Late), Withdrawn: slices.Compact(answer.Withdrawn)}, nil
+}
+
+// spreadClaim reports whether most witnesses have saved a claim. Once they have, the others have until linger has passed since the start.
+func (cu *Custodian) spreadClaim(ctx context.Context, to []member.ID, c claim, own savedClaim, linger time.Duration) (answers map[member.ID]savedClaim, accepted bool) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	came := make(chan map[member.ID]savedClaim, len(to))
+	for _, id := range to {
+		wg.Go(func() { came <- peers.AskEach[claim, savedClaim](ctx, cu.x, []member.ID{id}, claimsMethod, c) })
+	}
+	answers = map[member.ID]savedClaim{}
+	for left, lingering := len(to), time.After(linger); ; {
+		answers[cu.self] = own
+		accepted = cu.mostWitnesses(func(id member.ID) bool { return answers[id].CaughtUp })
+		if left == 0 || accepted && lingering == nil {
+			return answers, accepted
+		}
+		select {
+		case answer := <-came:
+			maps.Copy(answers, answer)
+			left--
+		case <-lingering:
+			lingering = nil
+		}
+	}
 }
 
 // serveClaims saves a claim. This station will collect none of its roots that it retains.
