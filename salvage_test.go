@@ -68,6 +68,7 @@ func TestALostPendingCommitCostsOnlyItself(t *testing.T) {
 			if got := f.stations[0].all(r.Root); !slices.Equal(strings.Fields(strings.Join(got, " ")), want) {
 				t.Errorf("the shore has %q", got)
 			}
+			eventually(t, "the station's head had the same", func() bool { return slices.Equal(f.stations[0].all(""), f.stations[0].all(r.Root)) })
 		})
 	}
 }
