@@ -66,7 +66,11 @@ func (s *Station) AwaitHead(ctx context.Context) error {
 		s.resumeLife(ctx)
 		s.spawn(s.witnessLoop)
 	}
-	return s.awaitIntactAnd(ctx, s.ownHeadIsLevel)
+	err := s.awaitIntactAnd(ctx, s.ownHeadIsLevel)
+	if err == nil {
+		s.awaitFollowed(ctx)
+	}
+	return err
 }
 
 // AwaitIntact returns once the station knows that its disk is neither old nor empty, or has caught up. A change of the

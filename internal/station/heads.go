@@ -189,9 +189,34 @@ func (s *Station) headsWith(ctx context.Context, root history.Root) (roots []his
 func (s *Station) followLoop(ctx context.Context) {
 	for {
 		changed, heard := s.heads.changed.Listen(), s.witness.heard.Listen()
+		head := s.Head().Hash
+		s.following.Store(&followed{began: time.Now()})
 		s.followHead(ctx)
+		s.following.Store(&followed{root: head})
 		s.ownHeadIsLevel(ctx) // while the roots that it goes by are still retained
 		if !task.Await(ctx, 5*time.Second, changed, heard) {
+			return
+		}
+	}
+}
+
+// followed is the root that followLoop last went by or, while it is at work, when it began.
+type followed struct {
+	root  chunk.Hash
+	began time.Time
+}
+
+// followPatience is how long a command waits for followLoop, which may itself be waiting for a long write.
+const followPatience = time.Second
+
+// awaitFollowed gives this peer's own head a moment to follow the station's, so that it has what a boat has just been told is settled.
+func (s *Station) awaitFollowed(ctx context.Context) {
+	head, since := s.Head().Hash, time.Now()
+	for f := s.following.Load(); f != nil && f.root != head && f.root != s.Head().Hash; f = s.following.Load() {
+		if !f.began.IsZero() && f.began.Before(since) {
+			since = f.began
+		}
+		if time.Since(since) > followPatience || op.Sleep(ctx, time.Millisecond) != nil {
 			return
 		}
 	}

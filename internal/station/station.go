@@ -66,6 +66,7 @@ type Station struct {
 	holders   sync.Map                // an invite key → holder
 	refused   chan custody.Redemption // members that were turned away, for barLoop
 	leaving   atomic.Int32            // requests to retire that are looking for a station that stays
+	following atomic.Pointer[followed]
 	opened    time.Time
 
 	salvaging atomic.Bool // settleRemains is under way
