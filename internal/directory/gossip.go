@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -31,10 +32,21 @@ type gossip struct {
 // Serve has a station answer for the directory. joined lists the members that it knows to have redeemed a token.
 func (d *Directory) Serve(joined func() ([]member.Member, error)) {
 	d.joined = joined
-	link.HandleCall(d.x.Node, gossipMethod, d.serveGossip)
-	link.HandleCall(d.x.Node, shareMethod, d.serveShare)
-	link.HandleCall(d.x.Node, membersMethod, d.serveMembers)
+	link.HandleCall(d.x.Node, gossipMethod, orAskAnother(d.serveGossip))
+	link.HandleCall(d.x.Node, shareMethod, orAskAnother(d.serveShare))
+	link.HandleCall(d.x.Node, membersMethod, orAskAnother(d.serveMembers))
 	link.HandleCall(d.x.Node, callsMethod, d.serveCalls)
+}
+
+// orAskAnother reports a station's own failure, such as a full disk, to a boat or reader as unreachable, so that it turns to another.
+func orAskAnother[Q, A any](serve func(context.Context, member.Member, Q) (A, error)) func(context.Context, member.Member, Q) (A, error) {
+	return func(ctx context.Context, from member.Member, q Q) (A, error) {
+		answer, err := serve(ctx, from, q)
+		if err != nil && from.Role != member.Station && !errors.Is(err, op.ErrBadInput) {
+			err = op.Unreachable("%w", err)
+		}
+		return answer, err
+	}
 }
 
 // Follow keeps a station's copy up to date until ctx ends.
