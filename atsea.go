@@ -40,10 +40,11 @@ func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context 
 	case timeout == 0 && p.adrift.Load() && !p.online():
 		return atlas.Offline(ctx)
 	}
+	began := time.Now()
 	if _, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout)); err != nil {
 		return atlas.Offline(ctx)
 	}
-	return ctx
+	return op.Charge(ctx, time.Since(began)) // a sign of life is no progress
 }
 
 func (p *Peer) explainIfOffline(ctx context.Context, err error) error {

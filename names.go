@@ -56,7 +56,7 @@ func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
 
 func (p *Peer) members(ctx context.Context) ([]directory.Call, error) {
 	missing := unseen(ErrPartial, "only the members known aboard are listed, as they were when last heard of")
-	if !atlas.IsOffline(p.offlineIfAtSea(ctx, "")) {
+	if ctx = p.offlineIfAtSea(ctx, ""); !atlas.IsOffline(ctx) {
 		calls, err := p.directory.Members(ctx)
 		if !errors.Is(err, ErrUnreachable) {
 			return calls, err

@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"errors"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/exchange"
@@ -22,10 +23,13 @@ func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (Verify
 		return VerifyResult{}, err
 	}
 	report, err := p.db.Verify(ctx, named.Version, checks...)
+	if !errors.Is(err, exchange.ErrCheckStalled) { // which leaves no time to ask why
+		err = p.explain(ctx, err, named.Version)
+	}
 	return VerifyResult{
 		OK: err == nil && len(report.Problems) == 0, Root: named.Hash.String(),
 		Records: report.Records, Segments: report.Segments, Commits: report.Commits, Problems: report.Problems,
-	}, p.explain(ctx, err, named.Version)
+	}, err
 }
 
 func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions) (checks []atlas.Check, err error) {

@@ -19,7 +19,10 @@ exited 3 where the station was about to report damage. `TestVerifyAshoreFailsOve
 the caller waits only while those notices come. The station's waits are under the same timeout. `TestAStationThatChecksARootShowsThatItIsStillThere` shows it.
 A station of protocol 2 doesn't repeat itself, so its report of what it couldn't read may come too late.
 
+**And one in the second.** A station that was paused just before the timeout had 1 s for its next notice, and the caller then spent 0.8 s asking whether the root was collected:
+`--timeout 2s` took 3.6 s. That question is now left out, and the next check asks another station. It takes 2.8 s. Test: `TestNobodyIsAskedWhyAStationFellSilentInACheck`.
+
 ## Attempts to break it
 About thirty commands were timed on a station whose four fellows were paused, and on boats, serving and not, with all five paused. All ended within 1.5 s of their timeout but the station's `gc` and `repair`,
 which gave each witness 5 s whatever the timeout. They now give no more than the timeout. Test: `TestAStationsUpkeepEndsByTheTimeoutWhileTheWitnessesAreSilent`.
-The cost is that with a short `--timeout` they go without a slow station's report, or exit 3.
+That also covers `station-commands-outlive-their-timeout`. The cost is that with a short `--timeout` they go without a slow station's report, or exit 3.

@@ -245,10 +245,12 @@ func (db *DB) Known(ctx context.Context, prefix string) (found []history.Named, 
 
 // locate asks other peers for roots, and keeps the answers that prove true.
 func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	began := time.Now()
 	claims, err := db.cfg.Network.Locate(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
+	ctx = op.Charge(ctx, op.Share(ctx, time.Since(began)))
 	// A peer that still has a root counts for more than one that collected it.
 	slices.SortStableFunc(claims, func(a, b history.Named) int { return strings.Compare(fmt.Sprint(a.Collected), fmt.Sprint(b.Collected)) })
 	for _, claim := range claims {
@@ -259,7 +261,11 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 		if claim.MadeOf != nil && !claim.MadeOf.WellFormed() {
 			continue
 		}
-		h, claimErr := db.hashOf(ctx, claim.Version)
+		search := ctx
+		if claim.Hearsay {
+			search = fetch.OnABoatsWord(ctx)
+		}
+		h, claimErr := db.hashOf(search, claim.Version)
 		if claimErr == nil && h == claim.Hash && claim.Hearsay {
 			claim, claimErr = db.confirm(ctx, claim)
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -57,9 +58,11 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	}
 	defer v.close()
 	if q.Range == 0 {
+		began := time.Now()
 		if q.Range, err = db.plan(ctx, v.base, q.Filter, m); err != nil {
 			return Reading{}, err
 		}
+		ctx = op.Charge(ctx, op.Share(ctx, time.Since(began))) // no more of that was spent on silent custodians
 	}
 	selection := index.Selection{Range: q.Range, Filter: q.Filter}
 	if v.conflicts = q.Range == index.Conflicts; v.conflicts {

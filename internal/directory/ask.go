@@ -24,6 +24,7 @@ const (
 // Reach exchanges entries with a station, and returns which. It tries one more whenever the last is silent for a
 // while, and fails only if none answers within limit. So it also tells whether this peer is at sea.
 func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, error) {
+	began := time.Now()
 	search, found := context.WithTimeout(ctx, limit)
 	defer found()
 	var wg sync.WaitGroup
@@ -65,7 +66,7 @@ func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, 
 	for _, silent := range tried[:slices.Index(tried, c.with)] {
 		d.x.Health.Failed(silent) // so that the reads that follow pass over it too
 	}
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, stationTimeout))
+	ctx, cancel := context.WithTimeout(ctx, op.AtMost(op.Charge(ctx, time.Since(began)), stationTimeout))
 	defer cancel()
 	_, _ = d.reconcile(ctx, c) // the next call tries again
 	return c.with, nil

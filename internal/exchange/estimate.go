@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -31,17 +32,25 @@ const (
 type estimateRequest struct {
 	Top        chunk.Hash
 	Selections []index.Selection
+	Patience   time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countPatience
 }
 
 // Estimate implements fetch.Remote.
 func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Selection) (extents []fetch.Extent, err error) {
 	req := estimateRequest{Top: top, Selections: sels}
+	if patience := op.Share(ctx, countPatience); patience < countPatience {
+		req.Patience = patience
+	}
 	if x.isStation() {
 		return x.serveEstimate(ctx, x.Self.Member(), req)
 	}
 	err = Retry(ctx, "plan the query", func(ctx context.Context, _ func()) (bool, error) {
 		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
 			var err error
+			req := req
+			if x.Node.Versions()[to.ID].Protocol < 3 {
+				req.Patience = 0
+			}
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
 			if err == nil && len(extents) != len(sels) {
 				err = errors.New("its estimate is cut short")
@@ -62,14 +71,16 @@ func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estim
 		extents, errs := make([]fetch.Extent, len(req.Selections)), make([]error, len(req.Selections))
 		var wg sync.WaitGroup
 		for i, s := range req.Selections {
-			wg.Go(func() { extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s) })
+			wg.Go(func() {
+				extents[i], errs[i] = x.estimate(ctx, history.Tree(req.Top), s, min(cmp.Or(req.Patience, countPatience), countPatience))
+			})
 		}
 		wg.Wait()
 		return extents, errors.Join(append(errs, context.Cause(ctx))...)
 	})
 }
 
-func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection) (fetch.Extent, error) {
+func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.Selection, patience time.Duration) (fetch.Extent, error) {
 	const unknown = 1 << 62
 	sel, err := s.Selector()
 	if err != nil {
@@ -94,7 +105,7 @@ func (x *Exchange) estimate(ctx context.Context, top []prolly.Subtree, s index.S
 	if err != nil {
 		return fetch.Extent{}, err
 	}
-	entries += x.countAshore(ctx, lacked, s)
+	entries += x.countAshore(ctx, lacked, s, patience)
 	if len(sample) < len(segments) {
 		entries = uint64(float64(entries) * float64(entriesIn(segments)) / float64(entriesIn(sample)))
 	}
@@ -115,7 +126,7 @@ func sampleOf(segments []prolly.Subtree) (sample []prolly.Subtree) {
 }
 
 // countAshore has custodians count the selected entries under some subtrees.
-func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection) (total uint64) {
+func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s index.Selection, patience time.Duration) (total uint64) {
 	shares := map[member.ID][]prolly.Subtree{}
 	j := job{x: x}
 	for _, sub := range subtrees {
@@ -125,7 +136,7 @@ func (x *Exchange) countAshore(ctx context.Context, subtrees []prolly.Subtree, s
 			total += sub.Count
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, countPatience))
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var wg sync.WaitGroup
 	var mu sync.Mutex

@@ -68,7 +68,9 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	if err != nil {
 		return err
 	}
-	j.glancing = glancing
+	if j.glancing = glancing; x.isStation() {
+		j.stall = beforeBoats(ctx, j.stall)
+	}
 	todo, first := w.From, true
 	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
 		if first {

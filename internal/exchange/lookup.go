@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -169,7 +170,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			return enough
 		})
 	}
-	var custodians, ofLarge, stations sync.WaitGroup
+	var custodians, ofLarge, stations, boats sync.WaitGroup
 	if r == everyone {
 		askCustodians := func(wg *sync.WaitGroup, stretches []history.Stretch, key func(history.Stretch) []byte) {
 			shares, j := map[member.ID][]history.Stretch{}, job{x: x}
@@ -181,7 +182,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			for id, share := range shares {
 				wg.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
 			}
-			awaitFor(custodianStall, wg)
+			awaitFor(beforeBoats(ctx, custodianStall), wg)
 		}
 		askCustodians(&custodians, want, func(s history.Stretch) []byte { return s.Writer[:] })
 		mu.Lock()
@@ -195,13 +196,15 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			}
 		})
 		// The first answer counts, so no boat is heard at once while a station may have the truth.
-		awaitFor(askAllTimeout, &stations)
-		ask(x.others(), want, itsBoats, askAllTimeout)
+		awaitFor(beforeBoats(ctx, askAllTimeout), &stations)
+		boats.Go(func() { ask(x.others(), want, itsBoats, askAllTimeout) })
+		awaitFor(beforeBoats(ctx, askAllTimeout), &boats)
 	}
 	ask(x.Node.Attending(), want, itself, askAllTimeout)
 	custodians.Wait()
 	ofLarge.Wait()
 	stations.Wait()
+	boats.Wait()
 	return history.Distinct(runs), late
 }
 
@@ -216,6 +219,15 @@ func eachMissing(want []history.Stretch, runs []history.Info) (commits []history
 		}
 	}
 	return commits
+}
+
+// beforeBoats returns how much of d a search gives a station before it goes on. On a boat's word,
+// the four waits that may come before that boat is asked take half of the timeout at most.
+func beforeBoats(ctx context.Context, d time.Duration) time.Duration {
+	if timeout := op.Timeout(ctx); timeout > 0 && fetch.IsOnABoatsWord(ctx) {
+		return min(d, timeout/8)
+	}
+	return d
 }
 
 // awaitFor waits for wg, but no longer than d.
@@ -273,7 +285,10 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	return found
 }
 
-func isCollected(n history.Named) bool  { return n.Collected }
+func isCollected(n history.Named) bool { return n.Collected }
+func isPending(n history.Named) bool {
+	return saysWhatItIs(n) && !n.Collected && len(n.Version.Tips) > 0
+}
 func saysWhatItIs(n history.Named) bool { return !n.Cached() }
 
 // MostHaveCollected reports whether more than half of the other witnesses say that they have collected a root.
@@ -317,8 +332,17 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	defer limit.Stop()
 	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Book.Roster().Witnesses()
 	collected := map[chunk.Hash]int{} // by how many witnesses
+	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
+	began, unheard := time.Now(), len(x.others())+1
+	half, share := unheard/2, op.Share(ctx, askAllTimeout)
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
+		if _, station := x.Book.Roster().Station(from); station {
+			unheard--
+		}
+		if whole && r == everyone && share < askAllTimeout && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, isPending) {
+			limit.Reset(share - time.Since(began))
+		}
 		for _, n := range named {
 			if n.Hearsay {
 				continue

@@ -32,6 +32,9 @@ type VerifyNotice struct {
 	Unreachable string        `cbor:"3,keyasint,omitempty"` // what could not be read in time
 }
 
+// ErrCheckStalled reports that the timeout ended a check whose station had fallen silent.
+var ErrCheckStalled = op.Unreachable("no station got on with the check in time")
+
 // verifyAttempts is how many stations are asked, if each is lost before it has a report.
 const verifyAttempts = 3
 
@@ -62,7 +65,7 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 	}
 	report, err := x.verify(ctx, station, req, heard)
 	if err == op.ErrUnreachable {
-		err = op.Unreachable("no station got on with the check in time")
+		err = ErrCheckStalled
 	}
 	return report, err
 }
@@ -80,6 +83,9 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 			return audit.Report{}, err
 		}
 		last, err := x.askToVerify(ctx, to, req, heard)
+		if last.Report == nil && context.Cause(ctx) == op.ErrUnreachable {
+			x.Health.Failed(to) // so that the next check asks another
+		}
 		switch {
 		case last.Report != nil:
 			return *last.Report, nil

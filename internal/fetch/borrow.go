@@ -22,6 +22,16 @@ func ForReading(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readingKey{}, true)
 }
 
+type boatsWordKey struct{}
+
+// OnABoatsWord marks a search for the commits of a pending root that only a boat has named. No station is likely to have them.
+func OnABoatsWord(ctx context.Context) context.Context {
+	return context.WithValue(ctx, boatsWordKey{}, true)
+}
+
+// IsOnABoatsWord reports whether OnABoatsWord has marked ctx.
+func IsOnABoatsWord(ctx context.Context) bool { return ctx.Value(boatsWordKey{}) != nil }
+
 // ForKeeping undoes ForReading, for a step that counts on what it gets being in the store.
 func ForKeeping(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readingKey{}, nil)

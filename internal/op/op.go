@@ -72,10 +72,10 @@ func WithTimeout(ctx context.Context, d time.Duration) context.Context {
 	return context.WithValue(ctx, timeoutKey{}, timeout{full: d})
 }
 
-// Timeout returns what WithTimeout set, less what was lost waiting for a Turn; or 0.
+// Timeout returns what WithTimeout set, less what was lost waiting for a Turn, and any Charge; or 0.
 func Timeout(ctx context.Context) time.Duration {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
-	return t.left()
+	return t.lessCharge()
 }
 
 // AtMost returns the shorter of d and the operation's timeout, for a wait that has a limit of its own.
@@ -92,8 +92,9 @@ type Patience struct {
 	limit    time.Duration
 	ended    atomic.Bool
 	cancel   context.CancelCauseFunc
-	listener func()  // may be nil
-	holder   *holder // of the turns under which it waits
+	listener func()        // may be nil
+	holder   *holder       // of the turns under which it waits
+	owed     *atomic.Int64 // may be nil
 }
 
 type advancesKey struct{}
@@ -107,11 +108,12 @@ func WithAdvances(ctx context.Context, f func()) context.Context {
 // once the operation's timeout passes with no call of Advanced.
 func Wait(ctx context.Context) (context.Context, *Patience) {
 	first, later := FirstContactTimeout, outageTimeout
-	if d := Timeout(ctx); d > 0 {
-		first, later = d, d
+	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	if t.full > 0 {
+		first, later = t.lessCharge(), t.left()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	p := &Patience{limit: later, cancel: cancel}
+	p := &Patience{limit: later, cancel: cancel, owed: t.owed}
 	p.listener, _ = ctx.Value(advancesKey{}).(func())
 	p.holder, _ = ctx.Value(holderKey{}).(*holder)
 	for h := p.holder; h != nil; h = h.outer {
@@ -123,6 +125,7 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 
 // Advanced notes that the wait got somewhere.
 func (p *Patience) Advanced() {
+	p.forgive()
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
@@ -141,7 +144,9 @@ func (p *Patience) End() {
 			h.waits.Add(-1)
 		}
 	}
-	p.timer.Stop()
+	if p.timer.Stop() {
+		p.forgive()
+	}
 	p.cancel(context.Canceled)
 }
 

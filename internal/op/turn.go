@@ -100,6 +100,7 @@ func (t *Turn) queue(ctx context.Context) (lost time.Duration, err error) {
 type timeout struct {
 	full time.Duration
 	lost *atomic.Int64 // in queues; nil outside a turn, as the context may serve many operations
+	owed *atomic.Int64 // by Charge; may be nil
 }
 
 // left keeps a quarter, so that an operation which comes to its turn late still gets to try.

@@ -1,0 +1,13 @@
+# One station that couldn't write failed a boat's `tag --share`
+
+**Reproduction:** `a-failing-station-fails-a-boats-tag`.
+
+**How it showed.** A healthy boat exited 1 with "file too large", though five healthy stations were in reach.
+
+**Cause.** A boat turns to another station only for what is unreachable, and a station sent its failed save as a plain error.
+
+**Fix.** A station gives boats and readers its own failures in the directory as unreachable (`orAskAnother`). That also covers `members` and the search for a name.
+
+**Test.** `TestABoatPassesOverAStationWhoseDiskFails` in `internal/directory`.
+
+**Cost.** If every station fails so, the boat tries until its timeout and exits 3, with the last station's reason. A station of protocol 2 still sends the plain error.

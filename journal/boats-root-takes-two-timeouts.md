@@ -1,0 +1,19 @@
+# One silent station kept another from reading a boat's root
+
+**Reproduction:** `boats-root-takes-two-timeouts`.
+
+**How it showed.** With one station of six paused, `query --root` of a root that only a boat in port had exited 3 after twice its timeout. It said that no peer in reach had the commits.
+
+**Cause.** Three searches each waited for the silent station before they took a boat's answer: 5 s for the root, up to 8 s for the commits' descriptions, and 4.5 s for their chunks.
+The first counted as a success even when the timeout had ended it.
+
+**Fix.** Once a boat has named a pending root by its whole hash, and half the stations have answered, the rest have a quarter of the timeout, which is charged to it.
+The search for that root's commits (`fetch.OnABoatsWord`) gives a silent station an eighth of the timeout at each step. The root's hash is checked against the commits, as before.
+The search for a settled root keeps its times.
+
+**Test.** `TestASilentStationLeavesTimeToAskABoatForItsRoot` in `internal/exchange`.
+
+**Cost.** With a short timeout, a lying boat can be heard before a slow station. The command then fails; it gives no wrong answer.
+
+**What stays slow.** A station that searches for a boat or reader doesn't know that member's timeout, and a prefix of a hash needs every station's answer.
+Those still wait up to 5 s and 8 s for a silent station, so they need a longer timeout.

@@ -1,0 +1,62 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+func TestTheSearchForAStationComesOffTheTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	boat := f.join("boat")
+	var linger atomic.Int64 // a third of what is left
+	link.HandleCall(f.stations[0].node, link.Method{Name: "directory.members", Least: member.Reader}, func(_ context.Context, _ member.Member, q map[string]any) ([]any, error) {
+		linger.Store(int64(q["Linger"].(uint64)))
+		return []any{}, nil
+	})
+	link.HandleCall(f.stations[0].node, link.Method{Name: "directory", Least: member.Reader}, func(ctx context.Context, _ member.Member, _ map[string]any) (map[string]any, error) {
+		return map[string]any{}, op.Sleep(ctx, 1500*time.Millisecond)
+	})
+	must(boat.Members(patient))
+	if left := 3 * time.Duration(linger.Load()); left > op.Timeout(patient)-time.Second {
+		t.Errorf("%v are left of %v", left, op.Timeout(patient))
+	}
+}
+
+func TestNobodyIsAskedWhyAStationFellSilentInACheck(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	var checking, asked atomic.Bool
+	f.stations[0].node.Handle(link.Method{Name: "verify", Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
+		checking.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	f.stations[0].node.Handle(link.Method{Name: "locate", Least: member.Reader}, func(context.Context, *link.Stream) error {
+		asked.Store(true)
+		return errors.New("no")
+	})
+	eventually(t, "the station was asked to check", func() bool {
+		checking.Store(false)
+		asked.Store(false)
+		if _, err := boat.Verify(hasty, "", VerifyOptions{Ashore: true}); !errors.Is(err, ErrUnreachable) {
+			t.Fatalf("the check ended with %v", err)
+		}
+		return checking.Load()
+	})
+	if asked.Load() {
+		t.Error("the wait for the station was followed by another")
+	}
+	if !boat.x.Health.Down(f.stations[0].self.ID()) {
+		t.Error("the next check would ask the same station first")
+	}
+}
