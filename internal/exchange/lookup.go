@@ -76,7 +76,7 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 // NobodyHas reports whether every station has answered that it lacks some of the commits, and no boat
 // in reach has them. It also returns the runs that it found of the others, unchecked.
 func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found []history.Info, lost bool) {
-	held, err := x.library.HeldRuns(want)
+	held, err := x.heldRuns(ctx, want)
 	if want = history.Uncovered(want, held); err != nil || len(want) == 0 {
 		return held, false
 	}
@@ -85,7 +85,19 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found
 	if want = history.Uncovered(want, found); len(want) == 0 {
 		return found, false
 	}
-	// That search passes over a station that fails.
+	described, all := x.askEveryStation(ctx, want) // that search passes over one that fails
+	found = append(found, described...)
+	return history.Distinct(found), all && len(history.Uncovered(want, found)) > 0
+}
+
+// NoStationHas reports whether every other station has answered, and none of the stretches is whole among them.
+func (x *Exchange) NoStationHas(ctx context.Context, want []history.Stretch) bool {
+	found, all := x.askEveryStation(ctx, want)
+	return all && len(history.Uncovered(want, found)) == len(want)
+}
+
+// askEveryStation returns what the other stations hold of the stretches, and whether they have all answered.
+func (x *Exchange) askEveryStation(ctx context.Context, want []history.Stretch) (found []history.Info, all bool) {
 	var others []link.Target
 	for _, s := range x.Book.Roster().Stations() {
 		if s.ID != x.Self.ID() {
@@ -97,7 +109,7 @@ func (x *Exchange) NobodyHas(ctx context.Context, want []history.Stretch) (found
 		found, answers = append(found, wellFormed(runs)...), answers+1
 		return false
 	})
-	return history.Distinct(found), answers == len(others) && len(history.Uncovered(want, found)) > 0
+	return found, answers == len(others)
 }
 
 func wellFormed(runs []history.Info) []history.Info {
@@ -387,12 +399,12 @@ func markHearsay(answers []history.Named, fromStation bool) {
 func (x *Exchange) ShareRoster(ctx context.Context, with link.Target) error {
 	theirs, err := link.Call[[]byte, []byte](ctx, x.Node, with, rosterMethod, x.Book.Roster().Encode())
 	if err == nil {
-		_, err = x.Book.MergeEncoded(theirs)
+		_, err = x.Book.MergeFrom(with.ID, theirs)
 	}
 	return err
 }
 
-func (x *Exchange) serveRoster(_ context.Context, _ member.Member, theirs []byte) ([]byte, error) {
-	_, err := x.Book.MergeEncoded(theirs)
+func (x *Exchange) serveRoster(_ context.Context, from member.Member, theirs []byte) ([]byte, error) {
+	_, err := x.Book.MergeFrom(from.ID, theirs)
 	return x.Book.Roster().Encode(), err
 }
