@@ -27,6 +27,7 @@ func TestACallBehindOneThatWaitsForPeersEndsByItsOwnTimeout(t *testing.T) {
 		_, err := boat.Collect(hasty)
 		return errors.Is(err, ErrUnreachable) || len(ahead) > 0
 	})
+	boat.commit(put(1001)) // by now the patch is waiting, and the last check fails if this outlasts it
 	go func() { _, err := boat.Sync(ctx, SyncOptions{}); ahead <- err }()
 	eventually(t, "a sync queued behind it", func() bool { return boat.syncer.progress.Load() != nil || len(ahead) > 0 })
 

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -102,4 +103,21 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 			return asker.Fetch(fetch.OnABoatsWord(ctx), fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil) == nil && !waited.Load()
 		})
 	}
+}
+
+func TestKnownBugAStationThatSearchesForAReaderWaitsForASilentOne(t *testing.T) {
+	knownbug.Expect(t, "the reader was not told of the boat's root", func(t *testing.T) {
+		sh := newShore(t, 3, 1, 1, 1)
+		for _, x := range sh.stations {
+			x.library = roots{}
+		}
+		failLate(sh.stations[2], locateMethod, time.Hour, new(atomic.Bool))
+		boat, host, root := sh.join(member.Boat), sh.stations[1], chunk.Hash{1}
+		boat.library = roots{{Hash: root, Version: history.Version{Bases: []chunk.Hash{{2}}, Tips: []history.Tip{{Seq: 1}}}}}
+		go boat.Node.Attend(t.Context(), host.Self.ID())
+		eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
+		if _, err := sh.boatAt(host).Locate(op.WithTimeout(t.Context(), 2*time.Second), root.String()); err != nil {
+			t.Errorf("the reader was not told of the boat's root: %v", err)
+		}
+	})
 }
