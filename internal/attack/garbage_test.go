@@ -52,7 +52,7 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	go r.Node.Serve(l)
 	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", pingOf(nil))
-	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Ping": pingOf(nil)})
+	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Past": struct{}{}, "Changes": 0, "Ping": pingOf(nil)})
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", joined))))
 	for _, s := range f.stations {
 		// One dial has a limit of its own, whatever the caller's patience. Stations try again, and so must the rogue.
@@ -279,7 +279,8 @@ func TestAStationThatAnswersGarbageIsPassedOver(t *testing.T) {
 			t.Parallel()
 			// A small epoch goes to whoever built the segments last, or else to the nearest custodian.
 			// Distance is measured once, so a busy machine can leave the rogue without work in that fleet for good.
-			for range 8 {
+			// That is one fleet in five on a busy machine, and has been eight in a row.
+			for range 40 {
 				if callUntilAsked(startFleet(t, 3), build) {
 					return
 				}
