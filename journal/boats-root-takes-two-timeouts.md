@@ -14,9 +14,9 @@ The search for a settled root keeps its times.
 **Test.** `TestASilentStationLeavesTimeToAskABoatForItsRoot` in `internal/exchange`.
 
 **Cost.** With a short timeout, a lying boat can be heard before a slow station. The command then fails; it gives no wrong answer.
+`locate`, `runs` and `walk` each have a new field, by which a boat or reader passes its timeout and the mark to its station. They are not sent to a peer of protocol 2.
 
-**Still open.** A station that searches for a boat or reader doesn't know that member's timeout, and a prefix of a hash needs every station's answer.
-Those still wait up to 5 s and 8 s for a silent station, so they need a longer timeout, and with one of 5 s to 8 s they exit late.
-The cure is to send the timeout and the mark along with `locate`, `runs` and `walk`, which has not been tried. `TestKnownBugAStationThatSearchesForAReaderWaitsForASilentOne` shows it.
+**Still open.** A search by a prefix waits up to 5 s for every station, as the silent one may know another root with that prefix. Cutting that short would more often take an ambiguous
+prefix for a plain one. `TestKnownBugASearchByPrefixWaitsForASilentStation` shows it.
 
 The reproduction also pauses the boat's own station in most runs. The boat is then out of reach, and that call rightly exits 3, at its timeout.

@@ -48,7 +48,7 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 		return x.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
 			var err error
 			req := req
-			if x.Node.Versions()[to.ID].Protocol < 3 {
+			if !x.isCurrent(to.ID) {
 				req.Patience = 0
 			}
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)

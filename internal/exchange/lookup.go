@@ -41,8 +41,9 @@ func (r reach) limit(ctx context.Context) (context.Context, context.CancelFunc) 
 }
 
 type runsRequest struct {
-	Want  []history.Stretch
-	Reach reach
+	Want    []history.Stretch
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's, if it searches on a boat's word
 }
 
 // Runs implements atlas.Network.
@@ -63,7 +64,11 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 			return covered(x.findRuns(ctx, want, everyone))
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
-			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, runsRequest{Want: want, Reach: everyone})
+			req := runsRequest{Want: want, Reach: everyone}
+			if station && fetch.IsOnABoatsWord(ctx) && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, req)
 			if err != nil {
 				return false, err
 			}
@@ -131,6 +136,9 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
+	if req.Timeout > 0 {
+		ctx = fetch.OnABoatsWord(op.WithTimeout(ctx, min(req.Timeout, maxGather)))
+	}
 	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
 	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
 		return nil, notAnswered("them", late)
@@ -253,8 +261,9 @@ func awaitFor(d time.Duration, wg *sync.WaitGroup) {
 }
 
 type locateRequest struct {
-	Prefix string
-	Reach  reach
+	Prefix  string
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's
 }
 
 // Locate implements atlas.Network. It goes on asking until somebody knows such a
@@ -273,7 +282,11 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			var err error
-			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})
+			req := locateRequest{Prefix: prefix, Reach: everyone}
+			if station && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
 			markHearsay(found, station)
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
@@ -329,7 +342,7 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return x.locate(ctx, req.Prefix, req.Reach, found), nil
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found), nil
 }
 
 // retainerTimeout bounds the search for a peer that retains a root, once most witnesses have said that they collected it.

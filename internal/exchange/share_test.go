@@ -85,7 +85,7 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 	eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
 
 	ctx := op.WithTimeout(t.Context(), 4*time.Second)
-	for name, asker := range map[string]*Exchange{"its station": host, "another station": sh.stations[0]} {
+	for name, asker := range map[string]*Exchange{"its station": host, "another station": sh.stations[0], "a reader": sh.boatAt(sh.stations[0])} {
 		soonEnough(t, name+" waited for the silent one's word on the root", func() bool {
 			waited.Store(false)
 			found, _ := asker.Locate(ctx, root.String())
@@ -105,7 +105,7 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStationThatSearchesForAReaderWaitsForASilentOne(t *testing.T) {
+func TestKnownBugASearchByPrefixWaitsForASilentStation(t *testing.T) {
 	knownbug.Expect(t, "the reader was not told of the boat's root", func(t *testing.T) {
 		sh := newShore(t, 3, 1, 1, 1)
 		for _, x := range sh.stations {
@@ -116,7 +116,7 @@ func TestKnownBugAStationThatSearchesForAReaderWaitsForASilentOne(t *testing.T) 
 		boat.library = roots{{Hash: root, Version: history.Version{Bases: []chunk.Hash{{2}}, Tips: []history.Tip{{Seq: 1}}}}}
 		go boat.Node.Attend(t.Context(), host.Self.ID())
 		eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
-		if _, err := sh.boatAt(host).Locate(op.WithTimeout(t.Context(), 2*time.Second), root.String()); err != nil {
+		if _, err := sh.boatAt(host).Locate(op.WithTimeout(t.Context(), 2*time.Second), root.Short()); err != nil {
 			t.Errorf("the reader was not told of the boat's root: %v", err)
 		}
 	})

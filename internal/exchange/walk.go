@@ -50,6 +50,8 @@ type walkRequest struct {
 	Gather time.Duration `cbor:"5,keyasint,omitempty"`
 	// Batched asks for nodes compressed together, not framed as they are stored.
 	Batched bool `cbor:"6,keyasint,omitempty"`
+	// BoatsWord passes on fetch.OnABoatsWord to a station that gathers.
+	BoatsWord bool `cbor:"7,keyasint,omitempty"`
 }
 
 // A chunkList is chunks with the same custodians.
@@ -177,6 +179,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		// The station gives up just before the boat does, as only the station can say why.
 		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
 		req.Gather = timeout - min(timeout/8, time.Second)
+		req.BoatsWord = fetch.IsOnABoatsWord(ctx) && j.x.isCurrent(to.ID)
 	}
 	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
 	defer stalled.Stop()
@@ -298,6 +301,9 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	var out *batchSender
 	if req.Batched {
 		out = newBatchSender(ctx, s)
+	}
+	if req.BoatsWord {
+		ctx = fetch.OnABoatsWord(ctx)
 	}
 	var failure error
 	for piece := range req.pieces() {
