@@ -452,5 +452,5 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 	} else if err != nil || m.entries.Rows() == 0 {
 		return err
 	}
-	return m.updateLog(ctx, b, record.Writer{})
+	return m.updateLog(ctx, b, record.Dot{})
 }
