@@ -34,6 +34,8 @@ These used six real stations. Nothing was cut off in the first three.
 - With the default timeout, around a large call: the sequencer killed, the sequencer paused, the first two stations paused, and the last two.
 - 300 ms each way between stations, with `--timeout 8s`.
 - Three to five stations killed or paused. Calls with timeouts of 3 and 6 s exited 3 within 0.6 s of their timeout, except the first after a pause, which took up to 5 s more. Its shares are given out again once the pause is noticed.
+  That was seen again in 1 of 20 fleets: 10.9 s for `6s`, which is 4.5 s to notice the pause and then the timeout. A job says that it has moved only when it gets data or builds,
+  so by the code the stand-ins had done work for that call which nobody had done before. That is progress, and rightly renews the timeout. It has not been traced.
 
 **Calls on slow links were cut off,** which they were not at `d609c87`. At 60 kB/s between stations, and `--timeout 4s`, a `sync` of 20,000 records exited 3. A small epoch's rows travel inside
 its offers, orders and results, and a message counted only once it was whole. Now a long message that is still arriving counts, in those streams and in a job's pulls and copies.
