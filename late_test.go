@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -58,5 +59,25 @@ func TestNobodyIsAskedWhyAStationFellSilentInACheck(t *testing.T) {
 	}
 	if !boat.x.Health.Down(f.stations[0].self.ID()) {
 		t.Error("the next check would ask the same station first")
+	}
+}
+
+func TestABoatSharesATagPastAStationThatCannotSaveItsClaim(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	f.load(20)
+	boat := f.join("boat")
+	boat.sync()
+	var failing atomic.Pointer[testPeer] // the first to be asked
+	for _, s := range f.stations {
+		link.HandleCall(s.node, exchange.ClaimMethod, func(context.Context, member.Member, exchange.Claim) (answer exchange.ClaimAnswer, err error) {
+			if failing.CompareAndSwap(nil, s); failing.Load() == s {
+				err = errors.New("the disk is full")
+			}
+			return answer, err
+		})
+	}
+	if _, err := boat.ShareTag(patient, "paper", ""); err != nil {
+		t.Error(err)
 	}
 }

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -38,5 +39,10 @@ func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer C
 			return answer, err
 		}
 	}
-	return link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: to}, ClaimMethod, claim)
+	answer, err = link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: to}, ClaimMethod, claim)
+	if remote, ok := errors.AsType[*link.RemoteError](err); ok && !local && remote.Unwrap() == nil {
+		x.Health.Failed(to) // its own failure, such as a full disk, so another may do
+		err = op.Unreachable("%w", err)
+	}
+	return answer, err
 }
