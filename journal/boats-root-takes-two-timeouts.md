@@ -1,0 +1,22 @@
+# One silent station kept another from reading a boat's root
+
+**Reproduction:** `boats-root-takes-two-timeouts`.
+
+**How it showed.** With one station of six paused, `query --root` of a root that only a boat in port had exited 3 after twice its timeout. It said that no peer in reach had the commits.
+
+**Cause.** Three searches each waited for the silent station before they took a boat's answer: 5 s for the root, up to 8 s for the commits' descriptions, and 4.5 s for their chunks.
+The first counted as a success even when the timeout had ended it.
+
+**Fix.** Once a boat has named a pending root by its whole hash, and half the stations have answered, the rest have a quarter of the timeout, which is charged to it.
+The search for that root's commits (`fetch.OnABoatsWord`) gives a silent station an eighth of the timeout at each step. The root's hash is checked against the commits, as before.
+The search for a settled root keeps its times.
+
+**Test.** `TestASilentStationLeavesTimeToAskABoatForItsRoot` in `internal/exchange`.
+
+**Cost.** With a short timeout, a lying boat can be heard before a slow station. The command then fails; it gives no wrong answer.
+`locate`, `runs` and `walk` each have a new field, by which a boat or reader passes its timeout and the mark to its station. They are not sent to a peer of protocol 2.
+
+**Still open.** A search by a prefix waits up to 5 s for every station, as the silent one may know another root with that prefix. Cutting that short would more often take an ambiguous
+prefix for a plain one. `TestKnownBugASearchByPrefixWaitsForASilentStation` shows it.
+
+The reproduction also pauses the boat's own station in most runs. The boat is then out of reach, and that call rightly exits 3, at its timeout.
