@@ -573,3 +573,120 @@ The last changes were also read independently, which found two faults that cost 
 - In a fleet of two, "most of the other witnesses" is one station. If its clock has jumped forward, one gap makes the other give up older roots that are whole, unless they are tagged.
 
 The same reading found the test of 88f484b as strict as the one before 93f77d9, taken whole. Its case `silence` alone catches a job that is never overdue less often: in one run of nine, against six.
+
+## Every promise, while the known bugs were being fixed
+
+This check was made apart from the fixes, against [the full list](../docs/all-promises.md). Every peer was its own process, on one machine of 32 cores that others
+were using. The load is the minute's average as a run ended. No seed was run twice. **No query gave wrong records and no saved commit was lost, but promises 14, 29, 59, 61, 74, 76 and 81 broke.**
+The tables say what was so at the commit that they name, and not what has been fixed since.
+
+### A second recorder
+
+It is not in this repository, and shares no code with the product or the checker. Six stations and four boats make calls of every kind for three minutes, by the command line and HTTP, amid
+kills, pauses, cuts and old and empty disks. `retention` keeps roots for 4 s, `large` has 120,000 records, and `loss` empties four disks at once. `churn` adds `resolve`, joins, retirements,
+failing writes and power cuts of many. A call is late if it exits 3 over 2 s after its timeout.
+
+| Commit | Seed | Profile | Load | Calls | Faults | Broke |
+|---|---|---|---|---|---|---|
+| f41dc90 | 100-103 | four | 28 | | | Did not start, as a tool was missing |
+| 98633f2 | 104 | mixed | 76 | 3,926 | 40 | A (2), one late call, not traced |
+| 98633f2 | 105 | retention | 79 | 2,768 | 41 | One late call, not traced |
+| 98633f2 | 106 | loss | 79 | 4,692 | 37 | Two late calls, not traced |
+| 98633f2 | 107 | large | 76 | 1,846 | 35 | Nothing |
+| 7737060 | 108 | mixed | 38 | 4,723 | 33 | A (3), and one commit wrongly called lost |
+| 7737060 | 109 | retention | 38 | 4,911 | 21 | A (3) |
+| 7737060 | 110 | churn | 29 | 4,784 | 50 | A |
+| 068aa2a | 111 | mixed | 47 | 4,186 | 39 | A (2), C (2) |
+| 068aa2a | 112 | churn | 47 | 4,686 | 42 | A, and a late `retire`, which had reported progress |
+| 068aa2a | 113 | loss | 62 | 2,537 | 39 | B (37), D |
+| fe3d2b5 | 120 | churn | 41 | 4,099 | 44 | F |
+| fe3d2b5 | 121 | retention | 212 | 3,634 | 44 | Nothing |
+| fe3d2b5 | 122 | churn | 37 | 4,230 | 51 | C |
+| fe3d2b5 | 123 | large | 175 | 1,766 | 41 | Nothing |
+| fe3d2b5 | 124 | churn | 115 | 4,310 | 45 | A (2) |
+| fe3d2b5 | 125 | retention | 174 | 3,159 | 31 | C, D, G |
+| fe3d2b5 | 140 | loss | 299 | 2,603 | 29 | A, B (36), C, E, and a late `revert` |
+| fe3d2b5 | 141 | mixed | 49 | 4,599 | 43 | A, D |
+| fe3d2b5 | 142 | churn | 77 | 5,332 | 38 | D |
+| fe3d2b5 | 143 | retention | 152 | 2,869 | 49 | A (3), C (3), D |
+| fe3d2b5 | 144 | loss | 203 | 2,060 | 41 | A, B (40), D |
+| fe3d2b5 | 160 | churn, retention | 77 | 3,234 | 46 | A |
+| 3f8df70 | 126 | churn | 196 | 4,762 | 56 | A (3) |
+| d8c6d2b | 127 | large | 40 | 2,012 | 37 | A (3) |
+| d8c6d2b | 145 | mixed | 77 | 3,948 | 38 | A (2), I, and a late `diff`, which had reported progress |
+| d8c6d2b | 146 | churn | 46 | 3,899 | 49 | A, C |
+| 1d8b3a4 | 170 | mixed | 27 | 4,323 | 39 | C, J (2) |
+| 1d8b3a4 | 171 | churn, retention | 29 | 4,148 | 39 | Nothing |
+
+| | Promise | What broke |
+|---|---|---|
+| A | 59 | The root of an import that wrote nothing, reverted on another peer, undoes the commit before it |
+| B | 14 | With a segment lost, small epochs that fail and are halved count as progress. `sync --timeout 10s` took 77 s. The drill `lost-for-good` shows it |
+| C | 14, 29 | With one station silent, reading a root that only a boat has takes two timeouts, and says that no peer in reach has it. The drill `last-copy` shows it |
+| D | 14 | Time without progress isn't taken off the next wait: the search for a station before `members`, a query's plan, and asking whether a root was collected |
+| E | 14 | `gc` and `repair` on a station that is cut off wait for its links to die |
+| F | 74 | One station that can't write makes a boat's `tag --share` exit 1 |
+| G | 61 | `tag --share` of a collected root exits 0 while two stations are silent, and takes the name for ever even where it exits 1. The drill `late-share` shows it |
+| H | 76 | At sea a boat can't put on a root that was never its head, although it has a pending commit on it. The drill `foreign-parent` shows it |
+| I | 81 | An `export` whose credits are out of reach exits 3, and still saves its file |
+| J | 74 | A write whose serving peer is paused exits 1, and not 3. It says that the commit may yet be made |
+
+**Starvation was not the cause of the late calls.** A probe started a process and synced a file ten times a second, and was held up during them only once, for 0.3 s of 25. From seed 108 on the binary
+also logged its waits, by an overlay. A late call is not listed if that shows progress early on, and the exit within 1.5 s of a timeout after it. About 40 were so.
+Each of A to H also has a small reproduction.
+
+**The recorder's own mistakes.** Its model was brought up to date during these runs, and the table has the later verdicts. It had called answers wrong in seeds 104 to 107, as undoing a delete now revives
+the tombstone, and `revert` lists the conflicts that it can't bring back; and in 111, as an import may now be refused for a removed field. In seed 108 it chose the final root 0.1 s after
+the last fault. A root with one more commit, of the missing one's size, settled 1.2 s later, but was never read. It now waits for such commits. It still catches its 11 lies.
+
+### The campaign
+
+| Commit | Seeds | Load | Faults | Commits merged | Failed |
+|---|---|---|---|---|---|
+| 98633f2 | 70001, 70002 | 78, 39 | 95 | 5,968 | none |
+| 7737060 | 70003 | 52 | 39 | 2,346 | none |
+| 068aa2a | 70004 | 143 | 63 | 2,741 | none |
+| fe3d2b5 | 70005-70008, 70101, 70102 | 40 to 217 | 278 | 18,381 | none |
+| d8c6d2b | 70009 | 67 | 40 | 2,452 | none |
+
+Four of them upgraded from `d609c87`. **This is no full campaign**: it has eleven seeds, and none of the large profile.
+
+### The drills
+
+[They](../tools/checker/README.md#the-drills) were written during these runs, at loads of 50 to 280.
+
+| Commit | Seed | Drills | Failed |
+|---|---|---|---|
+| d609c87 | 1 | The first 22 | **13:** `text`, `imports`, `reverts`, `resolves`, `rescue`, `older-root`, `failed-write`, `full-boat`, `shared-tag`, `restored-founder`, `behind-and-alone`, `one-silent`, `timeouts` |
+| d609c87 | 2 | Four that were then made harder | **`builder-away`, `full-sequencer`** |
+| d609c87 | 3 | `last-copy`, `lost-for-good` | **Both** |
+| 7737060 | 1, 2 | The first 22, and two again | `text`, by a mistake in its script |
+| 068aa2a | 3 | Those four | none |
+| fe3d2b5 | 4, 7000 | The two, and then all 24 | **`last-copy`, `lost-for-good`**, both times |
+| d8c6d2b | 5 | All 24 | **Those two, and `older-root`,** which met H by chance. That case became `foreign-parent` |
+| d8c6d2b | 6, 7, 8 | `older-root`, `foreign-parent`, and three versions of `late-share` | **`foreign-parent`, and the last `late-share`** |
+| 1d8b3a4 | 9 | Twelve: `late-share`, and most of the short ones | none |
+
+`growth`, `tags-outlast`, `restored-fleet`, `builder-lost` and `undialable` pass on `d609c87`, although it has bugs of those kinds, so they say little about those fixes.
+
+### Promises that no run had decided
+
+*Held* means only that this look, at fe3d2b5 unless it is a drill or the campaign, saw no breach.
+
+| Promise | Verdict |
+|---|---|
+| 20, 48 | Held in `decay`, and with flipped bits in the campaign. Whether damage is found with no read at all was not tried |
+| 24 | Held: three epochs that split and joined segments gave the root of one `merge` on a boat |
+| 28, 65 | Held in `one-site-left`, with six stations |
+| 32 | Held for bytes: ten edits and a query of 200 records took 2.0 kB up and 7.9 down at 5,000 records, and 2.0 and 11.1 at 100,000. Round trips were not counted |
+| 42 | Held: the campaign deleted five indexes |
+| 45 | Held for damaged copies, in `decay`. Malformed and made-up roots were not tried |
+| 46 | Held in `full-boat` and `tags-outlast` |
+| 47 | 24 boats got the same right answer within 4 s while a station was paused. How it was spread was not measured |
+| 51 | Held in `restored-fleet` |
+| 56 | A call that needs a group which is down says so, but after 18.6 s with a timeout of 10. Twelve calls of 20,000 edits at once were no overload |
+| 62 | Held in `one-silent`, to within 20 s. Not tried with 100 stations |
+| 64 | Such segments are made again in `builder-away`. That they are found without a search was not checked |
+| 86 | Held through one serving process: 390 commits from 16 threads, a clean stop, and a second `serve` refused |
+| 87 | Held on a terminal and over HTTP, for deletions |
+| 35, 54 | **No verdict.** They need a second reader of the formats, and a station that builds wrongly |

@@ -71,8 +71,10 @@ func (x *exercise) tagsOutlast() {
 	x.do(x.stranger, gone, ledgerQuery("--root="+untagged)...)
 }
 
-// lateShare has a boat share its root after the stations have collected that, while two of them are silent.
+// lateShare has a boat share its root after the stations have collected that: while two of them are silent, and then with all up.
 func (x *exercise) lateShare() {
+	x.b.server.Retention = 0 // the default, or the boat itself would give the root up
+	x.kill(x.b)()
 	old := x.settle(x.b)
 	x.voyage(ledgerRecords)
 	x.rest()()
@@ -85,6 +87,7 @@ func (x *exercise) lateShare() {
 	thaw := x.pause(x.machines[2], x.machines[5])
 	x.do(x.b, exits(61, "the root has been collected", 1, 3), "tag", "--share", "paper", old)
 	thaw()
+	x.do(x.b, exits(61, "the root has been collected", 1), "tag", "--share", "paper", old)
 	x.share("paper", x.voyage(1))
 }
 
