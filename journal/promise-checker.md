@@ -681,7 +681,7 @@ Four of them upgraded from `d609c87`. **This is no full campaign**: it has eleve
 | 32 | Held for bytes: ten edits and a query of 200 records took 2.0 kB up and 7.9 down at 5,000 records, and 2.0 and 11.1 at 100,000. Round trips were not counted |
 | 42 | Held: the campaign deleted five indexes |
 | 45 | Held for damaged copies, in `decay`. Malformed and made-up roots were not tried |
-| 46 | Held in `full-boat` and `tags-outlast` |
+| 46 | Held in `full-boat` and `tags-outlast`. But in `late-share`, where a boat in reach retains a little of the root, a query waits its whole timeout before it says "collected" |
 | 47 | 24 boats got the same right answer within 4 s while a station was paused. How it was spread was not measured |
 | 51 | Held in `restored-fleet` |
 | 56 | A call that needs a group which is down says so, but after 18.6 s with a timeout of 10. Twelve calls of 20,000 edits at once were no overload |
