@@ -22,7 +22,7 @@ Two parts still passed for the whole.
 
 - A truncated history came without an error in the Go API. It now comes with `ErrPartial` (`TestAHistoryThatEndsAtCollectedRootsIsAPart`).
 - `export` exited 0 without some licences, which happened at sea after any sync that brought new records. A sync that moves the head now brings the credits of what is kept
-  (`TestASyncBringsTheCreditsOfWhatIsKept`), and an export that may still lack one writes its file and exits 3 (`credits.txtar`). That costs such a sync a local read of the kept areas, and
+  (`TestASyncBringsTheCreditsOfWhatIsKept`), and an export that may still lack one exits 3 (`credits.txtar`). At first it still saved its file, which the check of the promises found; now it leaves the file alone. That costs such a sync a local read of the kept areas, and
   two round trips if they have new commits. `query`, on every path, promises only records; its result and its files say if their credits are incomplete.
 
 In Chromium, with the station paused, the page showed its conflicts, changes and members as parts.

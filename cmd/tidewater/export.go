@@ -25,7 +25,8 @@ for: .csv, .geojson, .parquet (GeoParquet), .zip (a Darwin Core Archive) or
 .ndjson. All but the last name the root inside the file, so that it can be cited,
 and the licences and citations of the records' data sets; for NDJSON those go to
 FILE.credits.txt. FILE appears only when it is whole; - is stdout. If a credit
-is out of reach, FILE has all the records and says so, and export exits 3.
+is out of reach, export exits 3 and leaves FILE alone. To stdout it then still
+writes all the records.
 
 ` + filterHelp,
 		Example: `  tidewater export cod.parquet --species "Gadus morhua" --from 2020
@@ -67,6 +68,9 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 		return err
 	}
 	defer answer.Close()
+	if answer.Credits.Incomplete {
+		return op.Unreachable("some commits are out of reach, so a data set's credit may be missing, and nothing was saved; export again in port, or to - to have the records anyway")
+	}
 	if lines := answer.Credits.Lines(); format == dwc.NDJSON && len(lines) > 0 && isFile(path) {
 		if err := os.WriteFile(path+".credits.txt", []byte(strings.Join(lines, "\n")+"\n"), 0o666); err != nil {
 			return op.BadInput("%w", err)
@@ -78,7 +82,6 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
 	a.noteCredits(answer.Credits)
-	a.partUnlessCredited(answer.Credits)
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
