@@ -15,6 +15,6 @@ and if it is not answered, 3. Only then is the name put to the witnesses.
 ## Attempts to break it
 Real processes shared tags from boats and from stations, serving and not, in atlases of 1, 2, 3 and 6 stations, with one dead, paused or cut off.
 In those that failed because the name was taken, the next `sync` withdrew the passing claim, and until then `status` said so. Two things broke, and are fixed:
-- **A boat claimed only at its nearest station,** and exited 3 if that one was silent or cut off from the others. It now turns to another, as it does for the name,
-  also if the station can't write. Test: `TestATagIsSharedByAnotherStationIfTheNearestCannotClaimItsRoot`.
+- **A boat claimed only at its nearest station,** and exited 3 if that one was silent or cut off from the others. It now turns to another, as it does for the name.
+  Test: `TestATagIsSharedByAnotherStationIfTheNearestCannotClaimItsRoot`.
 - **Any one paused station made `--timeout 2s` end in exit 3,** though most witnesses had the claim. Test: `TestAClaimLingersForASilentStationOnlyAsLongAsItIsAskedTo`.

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -45,5 +46,10 @@ func (x *Exchange) Claim(ctx context.Context, claim Claim, local bool) (answer C
 
 // ClaimAt is Claim through one station, without a limit of its own.
 func (x *Exchange) ClaimAt(ctx context.Context, station member.ID, claim Claim) (ClaimAnswer, error) {
-	return link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: station}, ClaimMethod, claim)
+	answer, err := link.Call[Claim, ClaimAnswer](ctx, x.Node, link.Target{ID: station}, ClaimMethod, claim)
+	if remote, ok := errors.AsType[*link.RemoteError](err); ok && station != x.Self.ID() && remote.Unwrap() == nil {
+		x.Health.Failed(station) // its own failure, such as a full disk, so another may do
+		err = op.Unreachable("%w", err)
+	}
+	return answer, err
 }

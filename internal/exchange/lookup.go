@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
@@ -40,8 +41,9 @@ func (r reach) limit(ctx context.Context) (context.Context, context.CancelFunc) 
 }
 
 type runsRequest struct {
-	Want  []history.Stretch
-	Reach reach
+	Want    []history.Stretch
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's, if it searches on a boat's word
 }
 
 // Runs implements atlas.Network.
@@ -62,7 +64,11 @@ func (x *Exchange) Runs(ctx context.Context, want []history.Stretch) (runs []his
 			return covered(x.findRuns(ctx, want, everyone))
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
-			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, runsRequest{Want: want, Reach: everyone})
+			req := runsRequest{Want: want, Reach: everyone}
+			if station && fetch.IsOnABoatsWord(ctx) && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err := link.Call[runsRequest, []history.Info](ctx, x.Node, to, runsMethod, req)
 			if err != nil {
 				return false, err
 			}
@@ -130,6 +136,9 @@ func (x *Exchange) serveRuns(ctx context.Context, _ member.Member, req runsReque
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
+	if req.Timeout > 0 {
+		ctx = fetch.OnABoatsWord(op.WithTimeout(ctx, min(req.Timeout, maxGather)))
+	}
 	found, late := x.findRuns(ctx, history.Uncovered(req.Want, held), req.Reach)
 	if held = append(held, found...); len(held) == 0 && len(late) > 0 && req.Reach == everyone {
 		return nil, notAnswered("them", late)
@@ -181,7 +190,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			return enough
 		})
 	}
-	var custodians, ofLarge, stations sync.WaitGroup
+	var custodians, ofLarge, stations, boats sync.WaitGroup
 	if r == everyone {
 		askCustodians := func(wg *sync.WaitGroup, stretches []history.Stretch, key func(history.Stretch) []byte) {
 			shares, j := map[member.ID][]history.Stretch{}, job{x: x}
@@ -193,7 +202,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			for id, share := range shares {
 				wg.Go(func() { ask([]member.ID{id}, share, itself, askAllTimeout) })
 			}
-			awaitFor(custodianStall, wg)
+			awaitFor(beforeBoats(ctx, custodianStall), wg)
 		}
 		askCustodians(&custodians, want, func(s history.Stretch) []byte { return s.Writer[:] })
 		mu.Lock()
@@ -207,13 +216,15 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 			}
 		})
 		// The first answer counts, so no boat is heard at once while a station may have the truth.
-		awaitFor(askAllTimeout, &stations)
-		ask(x.others(), want, itsBoats, askAllTimeout)
+		awaitFor(beforeBoats(ctx, askAllTimeout), &stations)
+		boats.Go(func() { ask(x.others(), want, itsBoats, askAllTimeout) })
+		awaitFor(beforeBoats(ctx, askAllTimeout), &boats)
 	}
 	ask(x.Node.Attending(), want, itself, askAllTimeout)
 	custodians.Wait()
 	ofLarge.Wait()
 	stations.Wait()
+	boats.Wait()
 	return history.Distinct(runs), late
 }
 
@@ -230,6 +241,15 @@ func eachMissing(want []history.Stretch, runs []history.Info) (commits []history
 	return commits
 }
 
+// beforeBoats returns how much of d a search gives a station before it goes on. On a boat's word,
+// the four waits that may come before that boat is asked take half of the timeout at most.
+func beforeBoats(ctx context.Context, d time.Duration) time.Duration {
+	if timeout := op.Timeout(ctx); timeout > 0 && fetch.IsOnABoatsWord(ctx) {
+		return min(d, timeout/8)
+	}
+	return d
+}
+
 // awaitFor waits for wg, but no longer than d.
 func awaitFor(d time.Duration, wg *sync.WaitGroup) {
 	ended := make(chan struct{})
@@ -241,8 +261,9 @@ func awaitFor(d time.Duration, wg *sync.WaitGroup) {
 }
 
 type locateRequest struct {
-	Prefix string
-	Reach  reach
+	Prefix  string
+	Reach   reach
+	Timeout time.Duration `cbor:",omitempty"` // the asker's
 }
 
 // Locate implements atlas.Network. It goes on asking until somebody knows such a
@@ -261,7 +282,11 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			var err error
-			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, locateRequest{Prefix: prefix, Reach: everyone})
+			req := locateRequest{Prefix: prefix, Reach: everyone}
+			if station && x.isCurrent(to.ID) {
+				req.Timeout = op.Timeout(ctx)
+			}
+			found, err = link.Call[locateRequest, []history.Named](ctx, x.Node, to, locateMethod, req)
 			markHearsay(found, station)
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
@@ -283,6 +308,10 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 		return found
 	})
 	return found
+}
+
+func isPending(n history.Named) bool {
+	return saysWhatItIs(n) && !n.Collected && len(n.Version.Tips) > 0
 }
 
 // known returns this peer's own answer. An old disk may lack that a root was taken back, so until
@@ -326,7 +355,7 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return x.locate(ctx, req.Prefix, req.Reach, found), nil
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found), nil
 }
 
 // retainerTimeout bounds the search for a peer that retains a root, once most witnesses have said that they collected it.
@@ -341,8 +370,17 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	defer limit.Stop()
 	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Book.Roster().Witnesses()
 	collected := map[chunk.Hash]int{} // by how many witnesses
+	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
+	began, unheard := time.Now(), len(x.others())+1
+	half, share := unheard/2, op.Share(ctx, askAllTimeout)
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
+		if _, station := x.Book.Roster().Station(from); station {
+			unheard--
+		}
+		if whole && r == everyone && share < askAllTimeout && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, isPending) {
+			limit.Reset(share - time.Since(began))
+		}
 		for _, n := range named {
 			if n.Hearsay {
 				continue

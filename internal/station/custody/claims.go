@@ -112,9 +112,7 @@ func (cu *Custodian) serveClaim(ctx context.Context, from member.Member, asked e
 		return answer, err
 	}
 	own, err := cu.serveClaims(ctx, from, c)
-	if err != nil && from.Role != member.Station {
-		return answer, op.Unreachable("%w", err) // so that it turns to a station that can write
-	} else if err != nil {
+	if err != nil {
 		return answer, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exchange.ClaimPatience/2)
