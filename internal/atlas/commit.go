@@ -40,14 +40,18 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 // CommitOn is Commit on the root that ref stands for. If that has been collected, as
 // the root of a boat that is rescued may be, the edits are checked against the head.
 func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
-	parent, collected, err := db.ResolveParent(ctx, ref)
+	named, parent, collected, err := db.ResolveParent(ctx, ref)
 	if err == nil && collected {
 		err = db.cfg.AwaitHead(ctx)
 	}
 	if err != nil {
 		return Written{}, err
 	}
-	return db.commit(ctx, edits, &parent, collected, message, nil)
+	w, err := db.commit(ctx, edits, &parent, collected, message, nil)
+	if err == nil {
+		db.noteParent(named)
+	}
+	return w, err
 }
 
 // commit is Commit, or the commit of a revert if r is not nil. collected is said of parent.

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,10 +23,17 @@ func (db *DB) join(ctx context.Context, head, other history.Version) (history.Ve
 	if err == nil {
 		_, err = db.proveJoin(ctx, head, other, joined)
 	}
-	if err != nil {
+	if err != nil && !(errors.Is(err, op.ErrUnreachable) && joined.Equal(head) && db.buildsOn(ctx, head, other)) {
 		return head, fmt.Errorf("add that root to this peer's head: %w", err)
 	}
 	return joined, nil
+}
+
+// buildsOn reports whether one of a head's pending commits has this very parent. The head
+// then holds it, though the settled commits that proved that may not be aboard.
+func (db *DB) buildsOn(ctx context.Context, head, parent history.Version) bool {
+	pending, _, err := db.aboard(Offline(ctx), Holdings{Head: head}, nil)
+	return err == nil && slices.ContainsFunc(pending, func(p history.Part) bool { return p.Parent.Equal(parent) })
 }
 
 // errApart has the class of a wait: the same call works once the shore has settled both branches, and this peer has synced.

@@ -133,13 +133,26 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 
 // ResolveParent is Resolve and then Parent. A commit replaces what its parent's log covers, and logs
 // are never collected. So a settled root will do even if its records are gone, which collected reports.
-func (db *DB) ResolveParent(ctx context.Context, ref string) (_ history.Version, collected bool, err error) {
-	named, err := db.Resolve(ctx, ref)
+func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Named, parent history.Version, collected bool, err error) {
+	named, err = db.Resolve(ctx, ref)
 	if collected = errors.Is(err, ErrCollected) && named.Collected && named.Version.IsSettled(); err != nil && !collected {
-		return history.Version{}, false, err
+		return named, parent, false, err
 	}
-	parent, err := db.Parent(ctx, named)
-	return parent, collected, err
+	parent, err = db.Parent(ctx, named)
+	return named, parent, collected, err
+}
+
+// noteParent lists a root that a commit has been made on, so that a boat can find it again at sea.
+// A listed root's records are believed, so it leaves out one that only another boat has vouched for.
+func (db *DB) noteParent(named history.Named) {
+	isCommit := slices.ContainsFunc(named.Version.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }) // and so on the shelf
+	if db.cfg.Ashore || isCommit || named.MergedHere() || named.Collected {
+		return
+	}
+	if _, listed, err := db.names.Get(named.Hash); err == nil && !listed {
+		named.Time = min(named.Time, time.Now().Unix())
+		_ = db.list(named) // the commit is saved all the same
+	}
 }
 
 // ResolveToRead is Resolve for a root that is about to be read. If that is the head,

@@ -1,12 +1,14 @@
 package atlas
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/op"
 )
 
 func TestAUnionKeepsItsNameWhenTheBaseMoves(t *testing.T) {
@@ -68,6 +70,32 @@ func TestAReadOnAFullDiskNamesConcurrentCommits(t *testing.T) {
 		p.restart()
 		if got := p.all(p.at(head.Hash)); len(got) != 2 {
 			t.Errorf("after a restart, the root has %v", got)
+		}
+	}
+}
+
+func TestARootOnWhichABoatHasCommittedIsKnownAtSea(t *testing.T) {
+	for _, settled := range []bool{true, false} {
+		sea := newSea(t, 5)
+		station, boat := sea.add(), sea.add()
+		empty := station.Head()
+		station.commit(put("a", `"n":0`))
+		must(station.Commit(ctx, lines(put("beside", "")), &empty, ""))
+		if settled {
+			station.settle()
+		}
+		old := must(station.Resolve(ctx, "")).Hash.String()
+		station.commit(put("c", ""))
+		check(t, boat.Advance(ctx, station.settle()))
+		must(boat.CommitOn(ctx, lines(put("a", `"n":1`)), old, ""))
+		boat.all(boat.Head())
+
+		boat.offline.Store(true)
+		boat.restart()
+		if _, err := boat.CommitOn(ctx, lines(put("c", `"n":2`)), old, ""); errors.Is(err, op.ErrUnreachable) {
+			t.Fatalf("at sea, a put on that root (settled: %v) gives %v", settled, err)
+		} else if check(t, err); len(boat.all(boat.Head())) != 3 {
+			t.Errorf("the head has %v", boat.all(boat.Head()))
 		}
 	}
 }

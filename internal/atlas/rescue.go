@@ -137,7 +137,7 @@ func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
 		if _, done := r.parents[s.root]; done || s.root == "" {
 			continue
 		}
-		if r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
+		if _, r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
 			err = r.db.prepareParent(ctx, r.parents[s.root])
 		}
 		if err != nil {

@@ -1,0 +1,18 @@
+# At sea, a boat could not put on a root on which it had just committed
+
+Covers `a-parent-is-forgotten-at-sea`, which the checker's drills `older-root` and `foreign-parent` found.
+
+**How it showed.** In port a boat committed with `--root R`, where R had never been its head. At sea, `put --root R` exited 3, as it could not find the root.
+
+**Cause.** A root that other peers had been asked for was not noted. And if R was not a settled root but its commits had settled since,
+each commit on it proved anew that the head holds it, from settled commits that are not aboard.
+
+**Fix.** A boat lists the root once a commit on it is saved (`noteParent`), and it is then retained and collected like a former head.
+The head is known to hold the parent of any of its pending commits, so that needs no proof when it is out of reach (`buildsOn`).
+
+A listed root's records are believed. So one that only another boat knew, or that the stations have collected, is not listed, and must be asked for each time.
+So must a root that was only read, or named by `resolve` or by a line of a rescue.
+
+**Test.** `TestARootOnWhichABoatHasCommittedIsKnownAtSea` in `internal/atlas`, which fails without either half.
+
+**Cost.** One more fsync for the first commit on such a root. The boat keeps that root's log.
