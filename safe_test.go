@@ -483,6 +483,31 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	}
 }
 
+func TestInALargeFleetAllHearOfRootsThatTheWitnessesGotByCatchingUp(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, member.SmallFleet+2, 5)
+	f.load(20)
+	f.stations[0].rewrite(20, 1)
+	f.awaitAllCopies()
+	witnesses := f.stations[0].book.Roster().Witnesses()
+	isWitness := func(s *testPeer) bool { return slices.Contains(witnesses, s.self.ID()) }
+	apart := f.stations[slices.IndexFunc(f.stations, func(s *testPeer) bool { return !isWitness(s) })]
+	apart.all(f.loaded)
+	alone := apart.retainAlone(f.loaded, time.Now().Add(-time.Hour))
+	for _, s := range f.stations {
+		if isWitness(s) {
+			eventually(t, "a witness caught up", func() bool { return s.workingStation().Custody().Pull(patient, apart.self.ID()) == nil })
+		}
+	}
+	apart.reopen(apart.options())
+	f.awaitAllCopies()
+	for i, s := range f.stations {
+		if len(must(s.db.Known(patient, alone))) == 0 {
+			t.Fatalf("all_copies is true, but station %d has not heard of a root", i)
+		}
+	}
+}
+
 func TestAllCopiesWaitsForATaggedRootThatOneStationKnows(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2, 5)

@@ -42,7 +42,13 @@ Two things broke:
 - A tagged root that one station alone had heard of left the sums equal. They now cover which tagged roots a station knows. `TestAllCopiesWaitsForATaggedRootThatOneStationKnows`.
 
 In a large fleet, that costs one `keeps` call to each witness for each inventory, and `all_copies` is false for 10 s or more after such a split. `keeps` has a new field. The retention of those roots starts anew.
-If most witnesses restart and catch up from the very station that was cut off, before it has asked them, they hold such a root's name and top tree, but an untagged one's other custodians may hear of it only when they restart.
+
+That left a gap. If most witnesses caught up from the very station that was cut off, before it had asked them, they knew its roots, so it told nobody. The others ask the witnesses only for
+recent roots, so `all_copies` was true while an untagged root's other custodians had not heard of it. Such a station now notes on disk, in `station/list-taken`, that a witness has taken its list.
+After its next inventory it compares that list with every other station, once, and tells each what it lacks (`custody/spread.go`). `TestInALargeFleetAllHearOfRootsThatTheWitnessesGotByCatchingUp`.
+
+That costs one `keeps` call to every station, with the hashes of all retained roots, from each of the three or so stations that a witness catches up from, and from one that retires.
+Until all that are up have answered, that station is not whole and can't finish retiring. One that is down is told at the first inventory after it is back, which may take five minutes.
 
 To look for records that never agree, a fleet of `d609c87` with shared, deleted and late tags and a revoked tagger was upgraded, grown, emptied, had a station revoked, and was then replaced.
 `all_copies` came back within 5 s of each step. With `retire` changed so that it doesn't wait for roots and records, its tests still passed. `TestRetireDoesNotEndWhileTheHeirLacksARecord` doesn't.

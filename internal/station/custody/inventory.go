@@ -64,6 +64,7 @@ type inventoryState struct {
 	last   atomic.Pointer[time.Time]
 	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
+	spread spreadState
 
 	offered   atomic.Pointer[time.Time] // when offerRoots last began, and found nothing left to do
 	adoptedAt time.Time                 // when a note under adoptedPrefix was last written; NamesLock guards it
@@ -406,6 +407,9 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	}
 	if err != nil || !req.Records {
 		return err
+	}
+	if req.Within == 0 {
+		cu.noteListTaken(stream.Peer().ID)
 	}
 	tagged, err := cu.tagged()
 	if err != nil {

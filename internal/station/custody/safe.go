@@ -335,7 +335,7 @@ func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 	if done {
 		cu.inventory.offered.Store(&began)
 	}
-	return done
+	return done && cu.spreadRoots(ctx) // last, as a witness may have caught up just before it answered
 }
 
 // listed describes one of the shore's roots to another station.

@@ -1,0 +1,105 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/station/peers"
+)
+
+// In a large fleet, a station takes it that all will hear of a root which the witnesses know. That isn't so if they
+// have it from this station's own list, by catching up: the others ask them only for recent roots. So a station
+// whose list a witness has taken compares it with every other station, once.
+
+// listTakenKey is set from when a witness asks for the list until all have been compared with it.
+const listTakenKey = "station/list-taken"
+
+type spreadState struct {
+	mu    sync.Mutex
+	taken int                // how often, since this station started
+	told  map[member.ID]bool // since the last time; nil if nothing is owed, or the note has yet to be read
+}
+
+// noteListTaken is called before a station is sent the list of roots. A disk that fails must not keep that station from catching up.
+func (cu *Custodian) noteListTaken(by member.ID) {
+	if witnesses := cu.roster().Witnesses(); !cu.inLargeFleet() || slices.Contains(witnesses, cu.self) || !slices.Contains(witnesses, by) {
+		return
+	}
+	s := &cu.inventory.spread
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken, s.told = s.taken+1, map[member.ID]bool{}
+	if _, noted, _ := cu.store.Meta(listTakenKey); !noted {
+		var b chunk.Batch
+		b.Set(listTakenKey, []byte{1})
+		_ = cu.store.Save(&b)
+	}
+}
+
+// spreadRoots reports whether every station that is up has heard of all the roots that a witness may have taken from this one.
+func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
+	s := &cu.inventory.spread
+	s.mu.Lock()
+	if _, noted, _ := cu.store.Meta(listTakenKey); noted && s.told == nil {
+		s.told = map[member.ID]bool{}
+	}
+	taken, owed := s.taken, s.told != nil
+	left := slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return s.told[id] })
+	s.mu.Unlock()
+	if !owed {
+		return true
+	}
+	up := peers.Up(cu.x, left)
+	told := cu.tellRoots(ctx, slices.Clone(up))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.taken != taken {
+		return false
+	}
+	if len(told) == len(left) {
+		var b chunk.Batch
+		b.Delete(listTakenKey)
+		_ = cu.store.Apply(&b) // if the note stays, this is only done again
+		s.told = nil
+	} else if s.told != nil {
+		for _, id := range told {
+			s.told[id] = true
+		}
+	}
+	return len(told) == len(up)
+}
+
+// tellRoots gives stations the retained roots that they have not heard of, and returns those that now have them all.
+func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID {
+	var roots []chunk.Hash
+	if len(ids) == 0 || cu.eachShoreRoot(func(named history.Named) error {
+		if !named.Collected {
+			roots = append(roots, named.Hash)
+		}
+		return nil
+	}) != nil {
+		return nil
+	}
+	for batch := range slices.Chunk(roots, holdsBatch) {
+		answers := cu.askKeeps(ctx, ids, keepsRequest{Roots: batch})
+		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, answered := answers[id]; return !answered })
+		lacking := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
+		var take []listedRoot
+		for i, h := range batch {
+			if !slices.ContainsFunc(lacking, func(id member.ID) bool { _, unknown := slices.BinarySearch(answers[id].Unknown, i); return unknown }) {
+				continue
+			}
+			if listed, ok := cu.listed(ctx, h); ok {
+				take = append(take, listed)
+			}
+		}
+		took := cu.askKeeps(ctx, lacking, keepsRequest{Take: take})
+		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, ok := took[id]; return !ok && slices.Contains(lacking, id) })
+	}
+	return ids
+}
