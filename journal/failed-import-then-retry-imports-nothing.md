@@ -21,3 +21,5 @@ some 1,600 cases. No command that failed changed a kept area's records, but for 
 
 **Open.** If an fsync fails, and the disk then takes no write until the process ends, what was written may or may not be on it. Nothing can be written to take it back.
 A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
+Counting only the entries that the journal's mirror has too, which gets them after the fsync, was tried. That test then passed, but `TestEveryReturnedRootSurvivesEveryFault` lost confirmed commits.
+So the error now says when a change could not be taken back, and to look for it after a restart (`TestACommitThatMayComeBackSaysSo`). A full disk's error is as it was.

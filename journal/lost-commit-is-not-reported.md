@@ -30,9 +30,16 @@ with just the patched fields. Two things are open:
 
 - If a commit that was given up settles after all, by way of another boat, it is concurrent with the copies of the later ones. A record that they deleted comes back,
   and a value that they replaced is a conflict. A copy can't name the lost commit as its past, as nothing could then settle it, and the other boat may never call.
-  `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` shows it.
+  `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` shows it. The record is listed by `conflicts`, so it can be deleted again. Two fixes were tried:
+  - Letting the later commits' originals settle with the lost one. That record then stays deleted, but the originals are concurrent with all that was done since `repair`:
+    a record that one of them put, and that was deleted after `repair`, came back instead.
+  - Not giving up a commit that was sent, if later ones build on it. Nothing comes back, but if the other boat never calls, no later commit ever settles, which loses more.
 - A patch of a record that the lost commit had put now needs the base's state of that record. If that is not aboard, queries exit 3 until the boat is in port,
   as their answer can't be known. `TestKnownBugAPatchOfALostRecordStopsReadsAtSea` shows it.
+  `repair` names those records among its losses, and reads work again once they are put (`TestRepairNamesTheRecordsThatMustBePutAgainForReadsAtSea`).
+  Writing the patched fields as a put or an import, as `repair` could, was tried. The kept area could be read, but the shore's record of that id then showed only those fields.
+  What the lost commit did is not known, and the same damage may have taken the leaf under an ordinary patch, so that would trade a wait for lost fields.
+  Nor can a query pass over the record: the base may have a tombstone with a place in the kept area, which the patch brings back.
 
 ## Attempts to break it
 - 1,500 random voyages of three boats, with swaps, imports, restarts, commits on older roots and port calls, each lost one run or its blocks. All the boat's other commits

@@ -192,7 +192,9 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		}
 	}
 	if err := db.journal.Append(history.Marshal(entry)); err != nil {
-		_ = db.seal() // if it can be helped, the entry must not come back after a restart
+		if db.seal() != nil { // if it can be helped, the entry must not come back after a restart
+			err = chunk.InDoubt(err)
+		}
 		return chunk.Hash{}, err
 	}
 	db.mu.Lock()

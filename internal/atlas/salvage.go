@@ -5,6 +5,7 @@ package atlas
 // This file commits their edits again, under a new writer, and says what was lost.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,9 +16,11 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
 	"tidewater/internal/sheet"
 )
 
@@ -308,7 +311,45 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 		db.store.NoteLoss(fmt.Sprintf("this disk has lost commits %d to %d of writer %s, the last with root %s (given up %s): "+
 			"unless another peer has them, their edits must be made again; later commits have new roots", l.From, l.To, l.Writer, l.End.Short(), db.today()))
 	}
-	return db.save(&b, next)
+	if err := db.save(&b, next); err != nil {
+		return err
+	}
+	if ids, n := db.unreadable(ctx, next.Head); n > 0 {
+		db.store.NoteLoss(fmt.Sprintf("%d records that later commits patch are not aboard, such as %q (found %s): a lost commit may have put them; "+
+			"queries fail out of reach of a station, until each is put again with all its fields", n, ids, db.today()))
+	}
+	return nil
+}
+
+// unreadable counts the records whose pending edits depend on a state that a boat lacks, and returns the first few. It does what it can.
+func (db *DB) unreadable(ctx context.Context, head history.Version) (ids []string, n int) {
+	if db.cfg.Ashore {
+		return nil, 0
+	}
+	ctx = Offline(ctx)
+	v, err := db.view(ctx, head)
+	if err != nil {
+		return nil, 0
+	}
+	defer v.close()
+	_ = v.eachEdited(nil, func(batch []edited) error {
+		keys := keysNeedingBase(batch)
+		readable, _, err := db.heldKeys(ctx, v.base, keys)
+		if err != nil {
+			return err
+		}
+		readable = settle.SortKeys(readable)
+		for _, key := range keys {
+			if _, held := slices.BinarySearchFunc(readable, key, bytes.Compare); held {
+				continue
+			}
+			if n++; len(ids) < 20 {
+				ids = append(ids, string(index.ID(key)))
+			}
+		}
+		return nil
+	})
+	return ids, n
 }
 
 // maybeElsewhere returns the lost pending commits that may settle by way of other peers:

@@ -76,6 +76,38 @@ func TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites(t *testing.T) 
 	})
 }
 
+func TestACommitThatMayComeBackSaysSo(t *testing.T) {
+	for file, fields := range map[string]string{".journal": "", ".pack": `"x":"` + strings.Repeat("x", smallCommitBytes) + `"`} {
+		for _, forGood := range []bool{false, true} {
+			var doomed, dead atomic.Bool
+			s := newSea(t, 4)
+			s.add()
+			boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+				first := o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, file) && doomed.CompareAndSwap(true, false)
+				if first {
+					dead.Store(forGood)
+				}
+				if first || dead.Load() && o.Kind != errorfs.OpFileClose {
+					return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
+				}
+				return nil
+			})))
+			check(t, boat.start())
+			doomed.Store(true)
+			_, err := boat.Commit(ctx, lines(put("a", fields)), nil, "")
+			if err == nil {
+				t.Fatalf("the %s file did not fail", file)
+			}
+			boat.stop()
+			dead.Store(false)
+			boat.restart()
+			if says := strings.Contains(err.Error(), "could not be taken back"); says && !forGood || !says && len(boat.all(boat.Head())) > 0 {
+				t.Errorf("the commit gave %q, and the head has %d records", err, len(boat.all(boat.Head())))
+			}
+		}
+	}
+}
+
 func TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening(t *testing.T) {
 	knownbug.Expect(t, "the folder doesn't open", func(t *testing.T) {
 		s := newSea(t, 4)

@@ -174,3 +174,22 @@ func TestAnotherBoatsCommitIsNotGivenUpAtSeaIfOursBuildOnIt(t *testing.T) {
 		t.Error("the deleted record is back")
 	}
 }
+
+func TestRepairNamesTheRecordsThatMustBePutAgainForReadsAtSea(t *testing.T) {
+	_, boats := port(t, 1)
+	boat := boats[0]
+	id := boat.farOff()
+	lost := boat.lastRun(boat.commit(put(id, "")))
+	boat.commit(put("whole", ""))
+	boat.commit(patch(id, `"n":1`), patch("whole", `"n":1`))
+	check(t, boat.Seal())
+	boat.loseBlocks(lost)
+	check(t, boat.Salvage(ctx, noAnswer))
+	if said := strings.Join(boat.store.Lost(), "\n"); !strings.Contains(said, fmt.Sprintf("[%q]", id)) {
+		t.Errorf("the losses are %q", said)
+	}
+	boat.commit(put(id, `"n":1`))
+	if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
+		t.Errorf("once it is put again, the kept area gives %v", err)
+	}
+}

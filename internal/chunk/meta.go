@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -90,10 +91,18 @@ func (s *Store) Save(b *Batch) error {
 	}
 	err = s.Sync()
 	_ = s.shared(func() error { s.endSave(applied, err != nil); return nil }) // it fails only once the store is closed
-	if err != nil {
-		_ = s.Sync() // if it can be helped, what failed must not come back after a restart
+	if err != nil && s.Sync() != nil { // if it can be helped, what failed must not come back after a restart
+		return InDoubt(err)
 	}
 	return err
+}
+
+// InDoubt adds to the error of a write that it could not be taken back either. A full disk has its own advice.
+func InDoubt(err error) error {
+	if errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return fmt.Errorf("%w; the change could not be taken back either, so look for it after a restart before you repeat it", err)
 }
 
 // endSave forgets the values from before a Save, or restores them. It touches no disk, and so can't fail.
