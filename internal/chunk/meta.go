@@ -91,7 +91,7 @@ func (s *Store) Save(b *Batch) error {
 	}
 	err = s.Sync()
 	_ = s.shared(func() error { s.endSave(applied, err != nil); return nil }) // it fails only once the store is closed
-	if err != nil && s.Sync() != nil { // if it can be helped, what failed must not come back after a restart
+	if err != nil && s.Sync() != nil {                                        // if it can be helped, what failed must not come back after a restart
 		return InDoubt(err)
 	}
 	return err
