@@ -483,7 +483,7 @@ func TestInALargeFleetAllCopiesWaitsForRootsThatNoWitnessKnows(t *testing.T) {
 	}
 }
 
-func TestInALargeFleetAllHearOfRootsThatTheWitnessesGotByCatchingUp(t *testing.T) {
+func TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, member.SmallFleet+2, 5)
 	f.load(20)

@@ -45,7 +45,7 @@ In a large fleet, that costs one `keeps` call to each witness for each inventory
 
 That left a gap. If most witnesses caught up from the very station that was cut off, before it had asked them, they knew its roots, so it told nobody. The others ask the witnesses only for
 recent roots, so `all_copies` was true while an untagged root's other custodians had not heard of it. Such a station now notes on disk, in `station/list-taken`, that a witness has taken its list.
-After its next inventory it compares that list with every other station, once, and tells each what it lacks (`custody/spread.go`). `TestInALargeFleetAllHearOfRootsThatTheWitnessesGotByCatchingUp`.
+After its next inventory it compares that list with every other station, once, and tells each what it lacks (`custody/spread.go`). `TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp`.
 
 That costs one `keeps` call to every station, with the hashes of all retained roots, from each of the three or so stations that a witness catches up from, and from one that retires.
 Until all that are up have answered, that station is not whole and can't finish retiring. One that is down is told at the first inventory after it is back, which may take five minutes.
