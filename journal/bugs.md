@@ -22,6 +22,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit on the merge of a fork hid pending commits](commit-on-merged-fork-hides-pending-commits.md)
 - [A swap waited for the shore once for each carried writer, and locked out writes](swap-never-ends-with-many-carried-writers.md)
 - [An early boat of protocol 1 was let in, and misread records](early-protocol-1-boat-misreads-records.md)
+- [At sea, a boat could not put on a root on which it had just committed](a-parent-is-forgotten-at-sea.md)
 
 ## Catching up
 - [A station answered before it had caught up](station-answers-before-catching-up.md)
@@ -31,6 +32,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
+- [A station lacked what it had just settled for a boat](own-head-lags-a-call.md)
 
 ## Retiring and collecting
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
@@ -43,6 +45,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
 - [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
 - [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)
+- [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
 - [Keeping both edits dropped one](combine-drops-edits.md)
@@ -91,6 +94,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An import waited for its own lock](import-replace-deadlock.md)
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
 - [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
+- [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)
+- [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
+- [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
+- [One station that couldn't write failed a boat's `tag --share`](a-failing-station-fails-a-boats-tag.md)
 
 ## Hostile peers, and memory
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)

@@ -13,13 +13,14 @@
 //	2027-01-05  protocol 2  Stations answer for the directory: names, shared tags and the list of members.
 //	2027-01-05  socket 3    Pending records, revert, names, members and shared tags. Packed answers.
 //	2027-01-05  folder 2    Notes hold any bytes, and lists of any length. The journal has a mirror, the store a receipt, and packs a
-//	                        record for gaps. A boat keeps spare copies of commits. Imports have a writer of their own. New notes of
-//	                        what a station owes, of ballots for shared tags, of the conflicts that were shown, and of a lost base.
+//	                        record for gaps. A boat keeps spare copies of commits. Imports have a writer of their own, and longer entries.
+//	                        Notes of what a station owes and has heard, of ballots for shared tags, of conflicts shown, and of a lost base.
 //	2027-01-05  protocol 3  A boat hands its commits over in as many calls as it takes. Answers say whether a station has caught up.
-//	                        Notices carry the roster, steps of progress, and what the shore has lost. Protocol 1 is refused.
-//	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers. Heartbeats carry records,
-//	                        progress and who is passed over. Asking what a station keeps, and whether it stays. Plans by reference.
-//	                        Gossip names its witnesses. Stations say whom they can't dial, and that they are still sending.
+//	                        Notices carry the roster, steps of progress, and what the shore has lost. Requests say how long they can wait.
+//	                        Protocol 1 is refused.
+//	2027-01-05  shore 3     A station catches up with all that the shore keeps before it votes or answers. Heartbeats carry records, and
+//	                        who is passed over. Asking what a station keeps and whether it stays, and telling of a new one. Plans by reference.
+//	                        Gossip names its witnesses. Stations say whom they can't dial, and that a long message is still arriving.
 //	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
 package version
 

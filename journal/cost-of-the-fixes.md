@@ -1,0 +1,27 @@
+# What the fixes cost
+
+Each [bug's file](bugs.md) has its own cost. This is their sum, from `d609c87` to `3d2c052`.
+
+## Speed
+Three runs of each, in turn, on an idle machine of 32 cores, of `portcall --records 2000000 --stations 8 --boats 3 --small 3`, and then of 100 `put` commands on a new folder.
+
+| Median, and range | Before | After |
+|---|---|---|
+| The slowest large call, s | 19.6 (19.6 to 19.9) | 19.6 (19.6 to 19.9) |
+| The middle large call's `sync`, s | 11.7 (11.6 to 12.0) | 12.8 (12.3 to 13.3) |
+| The middle small call's `sync`, s | 1.63 (1.41 to 1.72) | 1.65 (1.64 to 1.77) |
+| The stations' CPU, s | 70.5 (68.0 to 75.5) | 75.1 (73.9 to 75.8) |
+| A large commit at sea, s | 1.46 (1.26 to 1.46) | 1.43 (1.36 to 1.71) |
+| One `put`, ms | 15.7 (14.7 to 17.4) | 16.4 (16.2 to 17.6) |
+
+Only the second row's ranges are apart. Not measured: a boat that keeps a large area, which it now reads after each sync; a disk that is slow to sync; and large fleets.
+
+## Availability
+- After most witnesses have rebooted together, or been upgraded, heads and calls wait until every station has answered or been retired ([catching up](station-answers-before-catching-up.md)).
+- A boat learns of new stations only from a station. If all that it knows are gone, it needs `sync --peer` ([tokens](a-used-token-still-admits.md)).
+- `repair` gives up a commit that was sent only once every station has said that it lacks it ([lost commits](lost-commit-is-not-reported.md)).
+- A part of an answer exits 3, and an export that lacks a credit is not saved ([parts](partial-answer-exits-0.md)).
+- Some files that look shifted, split or cut are refused, though they may be sound ([rows](csv-shifted-rows.md)).
+
+## Formats
+Folder 2, protocol 3, shore 3 and socket 4: see [the list of changes](../internal/version/version.go). Boats of protocol 1 are refused until they are upgraded. No root has changed.
