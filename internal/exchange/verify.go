@@ -66,20 +66,21 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 
 // watchNotices calls giveUp once nothing has advanced for the timeout, and nothing has been heard for noticeSlack.
 // It counts that silence in short sleeps, so that time in which this process could not run, and so not listen, counts little.
+// Where notices have been late before, as on a bad link or a busy station, it allows three times the longest gap.
 func watchNotices(ctx context.Context, timeout time.Duration, giveUp func()) (heard func(advanced bool)) {
 	const sleeps = 20
 	var due atomic.Pointer[time.Time]
-	var silence atomic.Int32
+	var silence, longest atomic.Int32
 	due.Store(new(time.Now().Add(timeout)))
 	go func() {
 		for op.Sleep(ctx, noticeSlack/sleeps) == nil {
-			if silence.Add(1) > sleeps && time.Now().After(*due.Load()) {
+			if silence.Add(1) > max(sleeps, 3*longest.Load()) && time.Now().After(*due.Load()) {
 				giveUp()
 			}
 		}
 	}()
 	return func(advanced bool) {
-		if silence.Store(0); advanced {
+		if longest.Store(max(longest.Load(), silence.Swap(0))); advanced {
 			due.Store(new(time.Now().Add(timeout)))
 		}
 	}
