@@ -119,7 +119,7 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 		if err == nil {
 			finish()
-			if !slices.Equal(before, p.db.Head().Bases) {
+			if !automatic || !slices.Equal(before, p.db.Head().Bases) { // an earlier call may have ended before the credits came
 				p.noteKeptCredits(ctx)
 			}
 			if automatic {

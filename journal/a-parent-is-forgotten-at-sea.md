@@ -16,3 +16,8 @@ So must a root that was only read, or named by `resolve` or by a line of a rescu
 **Test.** `TestARootOnWhichABoatHasCommittedIsKnownAtSea` in `internal/atlas`, which fails without either half.
 
 **Cost.** One more fsync for the first commit on such a root. The boat keeps that root's log.
+
+## Attempts to break it
+Nothing broke, with real processes.
+- A boat committed on both branches of a forked writer, one of them known only to another boat, in port and then at sea, before and after they settled. Every commit settled, and `verify` passed.
+- A boat committed on a tagged root that was older than the retention period, and collected. It could still read that root, tag it and commit on it, and `repair` found nothing amiss.

@@ -20,3 +20,7 @@ The search for a settled root keeps its times.
 prefix for a plain one. `TestKnownBugASearchByPrefixWaitsForASilentStation` shows it.
 
 The reproduction also pauses the boat's own station in most runs. The boat is then out of reach, and that call rightly exits 3, at its timeout.
+
+## Attempts to break it
+The shorter waits were read for a way in which a boat's word could pass unchecked, and none was found: a root that only a boat names is still hashed from its commits, and its bases need a station's word.
+`TestALieAboutARootGivesNoWrongAnswer` passes. No lying boat was raced against a slow station.

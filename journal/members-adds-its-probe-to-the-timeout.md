@@ -15,3 +15,7 @@ A plan waits for counts a quarter of the timeout, from 0.5 s to 2 s (`op.Share`)
 
 **Cost.** With a timeout under 8 s, a slow custodian's segments count whole sooner, so a query may read more. After a slow search or plan, the first wait is shorter.
 An `estimate` request has a new field, `Patience`, which is not sent to a station of protocol 2.
+
+## Attempts to break it
+A boat ran `members`, `log`, `history`, `conflicts` and a query with two filters over a link with a round trip of 0.6 s, with timeouts of 1.5 s, 2 s and 3 s, and so did `d609c87`.
+One of the fifteen differed: `members --timeout 1500ms` now lists what is known aboard and exits 3, and blames the witnesses. It needs 2 s there, as the search takes two round trips and so does what follows. That is part of the cost above.

@@ -11,3 +11,6 @@ Only `sync` promises the newest root, as before.
 **Test.** `TestAStationShowsWhatItHasJustSettledForABoat`, on a slow disk.
 
 **Cost.** On a station that is settling, a command at the head may start a moment later.
+
+## Attempts to break it
+Four boats synced 371 times in 10 s with one station of three, which patched each new record at once with `--timeout 500ms`. None failed, and the slowest took 0.2 s. Killed, and not serving, the station then counted them all in 0.1 s.

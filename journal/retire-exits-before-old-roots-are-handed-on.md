@@ -53,3 +53,6 @@ Until all that are up have answered, that station is not whole and can't finish 
 To look for records that never agree, a fleet of `d609c87` with shared, deleted and late tags and a revoked tagger was upgraded, grown, emptied, had a station revoked, and was then replaced.
 `all_copies` came back within 5 s of each step. With `retire` changed so that it doesn't wait for roots and records, its tests still passed. `TestRetireDoesNotEndWhileTheHeirLacksARecord` doesn't.
 The checker's mutant `skip-copies` is still caught.
+
+In a fleet of 28, one station that was no witness had a full disk, and so had not taken in the newest root. Another retired at once. But if a witness had first caught up from that other one, its `retire` exited 3,
+saying that one copy of its roots was lacking, without naming the full station. That is a cost of `custody/spread.go`, which waits for every station that is up. Nothing is lost: make room on the full station, and run `retire` again.

@@ -18,3 +18,6 @@ In those that failed because the name was taken, the next `sync` withdrew the pa
 - **A boat claimed only at its nearest station,** and exited 3 if that one was silent or cut off from the others. It now turns to another, as it does for the name.
   Test: `TestATagIsSharedByAnotherStationIfTheNearestCannotClaimItsRoot`.
 - **Any one paused station made `--timeout 2s` end in exit 3,** though most witnesses had the claim. Test: `TestAClaimLingersForASilentStationOnlyAsLongAsItIsAskedTo`.
+
+Six real stations then collected a root. With one of them paused and `--timeout 2s`, sharing it exited 1 after 0.7 s. With one back from an old disk that retained it, sharing exited 0, and rightly:
+the others took it back and made its segments again. A read of it exited 3 at first, and had all its records 7 s later.
