@@ -14,3 +14,16 @@ A notice with `Steps` is always about the upload, so it doesn't count if that is
 
 **Cost.** After two failures, a sound epoch doesn't renew its callers' timeouts until it has outlasted them twice over. Its commits still settle.
 The first two tries of an epoch still count, and so does a plan while it waits for data, for 5 s at most.
+
+## An epoch that took nothing counted too
+Covers `an-empty-epoch-counts-as-progress`.
+
+**How it showed.** With segments lost for good, and no root settled for over 80 s, two waves of ten `sync --timeout 5s` took 17 s each.
+
+**Cause.** An epoch whose plan takes nothing of any call still reaches the tip. That cleared the lane's failures, so it counted as progress, and so did the next two epochs that failed.
+
+**Fix.** `moveTip` clears the failures only if the epoch changes the tip, or is a rebase.
+
+**Test.** The scenario `empty-epochs` in `sequencer`. The recorded run that first showed this has not been repeated with the fix.
+
+**Cost.** After two failures, sound epochs stay in doubt until one changes the tip, or a minute passes. Until two have failed, an empty epoch still counts.

@@ -372,10 +372,12 @@ func (s *Sequencer) land(l *lane) bool {
 
 // moveTip makes the tip the root of the small lane's first epoch.
 func (s *Sequencer) moveTip(f *flight) {
-	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
-	if s.small.setbacks = (setbacks{}); f.onto != nil {
-		s.large.setbacks = setbacks{}
+	if f.onto != nil {
+		s.small.setbacks, s.large.setbacks = setbacks{}, setbacks{}
+	} else if *f.root() != s.tip { // an epoch that took nothing doesn't show that the lane can get anywhere
+		s.small.setbacks = setbacks{}
 	}
+	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
 	s.noteMoved(f)
 	landed := []*flight{f}
 	if f.onto != nil {
