@@ -58,3 +58,19 @@ func TestKnownBugARevertOfVeryManyDataSetsLeavesTheirCreditsIncompleteForGood(t 
 		}
 	})
 }
+
+func TestKnownBugKeepIsSilentAboutCreditsThatItLacks(t *testing.T) {
+	knownbug.Expect(t, "keep succeeded, and the credits are incomplete", func(t *testing.T) {
+		f := newFleet(t, 1, 5)
+		must(f.stations[0].Import(patient, sightings(0, 200), ImportOptions{Message: Credit{Licence: "CC-BY-4.0"}.Message("")}))
+		f.stations[0].sync()
+		boat := f.join("boat")
+		boat.sync()
+		_, _, err := boat.db.Keep(patient, index.Filter(west), func(record.State) {}) // which brings the records alone
+		check(t, err)
+		f.cutOff(true)
+		if _, err := boat.Keep(hasty, west); err == nil && must(boat.Query(hasty, Query{Filter: west, Credits: true}, io.Discard)).Credits.Incomplete {
+			t.Error("keep succeeded, and the credits are incomplete")
+		}
+	})
+}

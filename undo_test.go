@@ -548,3 +548,17 @@ func TestARescueKeepsCredits(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRefusalOfARowWhoseRecordWasDeletedGivesAdviceThatWorks(t *testing.T) {
+	t.Parallel()
+	d := desk{newFleet(t, 1, 4).stations[0].Peer, t}
+	d.bring("", docA(`"x":1,"y":1`))
+	d.on("", putA(`"x":2`))
+	d.on("", deleteA)
+	row := docA(`"x":3,"y":1`)
+	if _, err := d.Import(patient, strings.NewReader(row), ImportOptions{}); err == nil || !strings.Contains(err.Error(), "put the record with that field") {
+		t.Fatalf("the import gives %v", err)
+	}
+	d.on("", putA(`"x":3,"y":1`))
+	d.bring("", row)
+}

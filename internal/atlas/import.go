@@ -249,7 +249,8 @@ func (m *importer) checkRemovedFields() error {
 		for field := record.Iterate(fields); field.Next(); {
 			if !has[string(field.Name)] {
 				return op.BadInput("record %q has been replaced since you imported it, by one without %q, so nothing was imported; "+
-					"patch that field to set or unset it, and import again; to overwrite all edits, give --replace", e.ID, field.Name.String())
+					"patch that field to set or unset it, and import again; if the record has since been deleted, leave its row out, "+
+					"or put the record with that field; to overwrite all edits, give --replace", e.ID, field.Name.String())
 			}
 		}
 		more = it.Next()
