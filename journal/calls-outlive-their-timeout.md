@@ -16,7 +16,7 @@ gets 0.8 s in all. Time that is lost in measuring comes off the timeout.
 
 **A bug in the first fix.** The caller of a check gave its station the timeout and 0.4 s. The station's own clock starts later, so on a busy machine the caller gave up first, and
 exited 3 where the station was about to report damage. `TestVerifyAshoreFailsOverAndChecksCopies` failed so once. Now a station repeats its progress four times a second, and after the timeout
-the caller waits only while those notices come (a second, or three times their longest gap). The station's waits are under the same timeout. `TestAStationThatChecksARootShowsThatItIsStillThere` shows it.
+the caller waits only while those notices come (a second, or three times their longest gap, up to 5 s). So a station whose notices were late, and which then stops, can keep its caller up to 5 s beyond the timeout. The station's waits are under the same timeout. `TestAStationThatChecksARootShowsThatItIsStillThere` shows it.
 A station of protocol 2 doesn't repeat itself, so its report of what it couldn't read may come too late.
 
 **And one in the second.** A station that was paused just before the timeout had 1 s for its next notice, and the caller then spent 0.8 s asking whether the root was collected:

@@ -22,11 +22,11 @@ starts another fleet if placement gives it no run to try. Both fail where they u
 `TestAWitnessThatMissesAVoteStillBringsItsFollowersTheRoot` could read only a bulletin that announces a root. It failed if frames or news of copies came first,
 as they may while the load's root is still being spread. It now reads every kind, and still waits for the new root's announcement.
 
-## The root package starved itself under the race detector
+## The root package starves itself under the race detector
 With this many tests, and other work on the machine, the root package failed four runs of five under `-race` on 32 cores: `TestVerifyAshoreFailsOverAndChecksCopies` each time, and once each
 `TestAStationFetchesAgainWhatItHasCollectedIfAnotherRootHasIt`, `TestOldRootsGoUnlessTaggedOnAnyPeer`, `TestANewSequencerFinishesALargeEpoch…` and one that had [another cause](own-head-lags-a-call.md).
 Each had run out of time, or seen a station taken for dead. A probe in that process found stops of up to 0.6 s, and notices that are sent four times a second came up to 2 s apart. Half of its CPU was the kernel's.
 
 The product's part is mended: a caller of `verify --ashore` now allows a silence of three times the longest gap that it has seen (`TestASilenceIsJudgedByTheGapsBeforeIt`).
-The other three were not traced. Under `-race` that package now runs at most eight tests at once, where it ran one for each core. The probe then found no stop of 0.3 s, though the machine was also less busy.
-No test's limits, data or checks have changed, but they do meet less load by accident. `go test -race -parallel 32 .` runs them as before.
+The other three were not traced, so a bug in the product is not ruled out, and they may fail again on a machine that has other work.
+Running at most eight tests at once passed, with no stop of 0.3 s. That was tried and taken back: it lowers the load under which fault tests had failed, and mends nothing.

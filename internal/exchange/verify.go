@@ -66,7 +66,7 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 
 // watchNotices calls giveUp once nothing has advanced for the timeout, and nothing has been heard for noticeSlack.
 // It counts that silence in short sleeps, so that time in which this process could not run, and so not listen, counts little.
-// Where notices have been late before, as on a bad link or a busy station, it allows three times the longest gap.
+// Where notices have been late before, as on a bad link or a busy station, it allows three times the longest gap, up to five times the slack.
 func watchNotices(ctx context.Context, timeout time.Duration, giveUp func()) (heard func(advanced bool)) {
 	const sleeps = 20
 	var due atomic.Pointer[time.Time]
@@ -74,7 +74,7 @@ func watchNotices(ctx context.Context, timeout time.Duration, giveUp func()) (he
 	due.Store(new(time.Now().Add(timeout)))
 	go func() {
 		for op.Sleep(ctx, noticeSlack/sleeps) == nil {
-			if silence.Add(1) > max(sleeps, 3*longest.Load()) && time.Now().After(*due.Load()) {
+			if silence.Add(1) > min(max(sleeps, 3*longest.Load()), 5*sleeps) && time.Now().After(*due.Load()) {
 				giveUp()
 			}
 		}

@@ -8,11 +8,11 @@ import (
 )
 
 func TestASilenceIsJudgedByTheGapsBeforeIt(t *testing.T) {
-	for gap, want := range map[time.Duration]time.Duration{NoticeInterval: noticeSlack, 800 * time.Millisecond: 2400 * time.Millisecond} {
+	for gap, want := range map[time.Duration]time.Duration{NoticeInterval: noticeSlack, 800 * time.Millisecond: 2400 * time.Millisecond, 2 * time.Second: 5 * noticeSlack} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, giveUp := context.WithCancel(t.Context())
-			heard := watchNotices(ctx, time.Second, giveUp)
-			for range 10 {
+			heard := watchNotices(ctx, 2500*time.Millisecond, giveUp)
+			for range 20 {
 				time.Sleep(gap)
 				synctest.Wait()
 				heard(false)
