@@ -690,3 +690,46 @@ Four of them upgraded from `d609c87`. **This is no full campaign**: it has eleve
 | 86 | Held through one serving process: 390 commits from 16 threads, a clean stop, and a second `serve` refused |
 | 87 | Held on a terminal and over HTTP, for deletions |
 | 35, 54 | **No verdict.** They need a second reader of the formats, and a station that builds wrongly |
+
+## The same check after the last fixes
+
+The recorder, the drills and a campaign ran side by side at 800f56a, with no judge changed. **No query gave wrong records and no saved commit was lost, but promises 14, 33, 59, 75 and 82 broke.**
+The `loss` runs destroy data on purpose, and don't look for lost commits.
+
+| Commit | Seed | Run | Load | Calls | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| 800f56a | 200 | mixed | 54 | 3,838 | 43 | A (2), and a `members` (below) |
+| 800f56a | 201 | retention | 64 | 3,038 | 49 | A, L |
+| 800f56a | 202 | churn | 55 | 4,208 | 43 | A (2) |
+| 800f56a | 203 | loss | 36 | 2,929 | 38 | K (25) |
+| 800f56a | 204 | churn, retention | 70 | 1,810 | 26 | A, L, M |
+| 800f56a | 205 | large | 67 | 1,755 | 34 | A put (below) |
+| 800f56a | 206 | loss, with prints to find K's cause | | 3,087 | 31 | N, and 20 late calls that were not traced: 12 `sync`, 4 queries or exports, 2 `revert`, a `diff` and a `commit` |
+| 800f56a | 200 | All 26 drills | | | | Passed |
+| 800f56a | 70200-70205 | Campaign, with upgrades from `d609c87` | | 64,414 | 283 | Passed, with 14,278 commits merged. It lets 141 calls pass that exited 3 late, perhaps after progress |
+| 800f56a | | One look at 24, 32, 47, 56, 86 and 87 | 62 | | | Held |
+| aba71e0 | 207 | mixed | 36 | 4,541 | 43 | A |
+| aba71e0 | 208 | churn | 34 | 4,828 | 51 | O |
+
+Two runs were failed for what the promises allow. In seed 205 an emptied station took a commit of two puts before it had caught up. In seed 200 `members` gave a part, said so and exited 3.
+All stations had been killed, and one was down again, so the others were still catching up.
+
+| Earlier find | At 800f56a |
+|---|---|
+| A | **Open,** and a known issue. Its reproduction fails |
+| B | **Partly fixed.** Its reproduction and `lost-for-good` pass, but see K |
+| C | Fixed: 8 of 8 reads answered with another station paused, and `last-copy` passes. Its reproduction still fails where it pauses the boat's own station. That read exits 3 in time, and with a long timeout it answered after 45 s |
+| D | **Partly fixed.** Both reproductions pass, but see L |
+| E, F, G, H | Fixed. Their reproductions pass, and so do `late-share` and `foreign-parent` |
+| I | Fixed, by `credits.txtar`: the file is not saved. But see N |
+| J | Stays on purpose, as an exception to 74. No run met it |
+
+| New | Promise | What broke |
+|---|---|---|
+| K | 14 | With segments lost for good, `sync --timeout 5s` took 17 s while no root settled. An epoch that takes nothing of any call still reaches the tip, which counts as progress and clears the lane's failures |
+| L | 14 | With stations cut off and short retention, `history --root` took 6.3 s for `2s`, and 8.4 s for `3s`. Its waits add up |
+| M | 33 | A record is put without a field, and then deleted. A file that corrects its row is refused, with the advice to patch it, which is refused too. `d609c87` imported it |
+| N | 75 | `keep` exits 0 although the credits are out of reach, and an export of those records to a file then exits 3 |
+| O | 82 | A `sync` named a conflict that a later commit of the same hand-over had ended. Most likely they settled in two epochs, whose conflicts are added up. It was seen once, and not reproduced |
+
+M and N have small reproductions, which fail at aba71e0 too.
