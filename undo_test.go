@@ -562,3 +562,20 @@ func TestTheRefusalOfARowWhoseRecordWasDeletedGivesAdviceThatWorks(t *testing.T)
 	d.on("", putA(`"x":3,"y":1`))
 	d.bring("", row)
 }
+
+func TestKnownBugASyncNamesAConflictThatItsLaterCommitsEnded(t *testing.T) {
+	knownbug.Expect(t, "names a conflict that its root lacks", func(t *testing.T) {
+		boat := newFleet(t, 1, 4).join("boat")
+		aboard := desk{boat.Peer, t}
+		aboard.on("", putA(`"x":0`))
+		base := boat.sync().Root
+		for _, edit := range [][2]string{{base, setA(`"x":1`)}, {base, setA(`"x":2`)}, {"", deleteA}} {
+			aboard.on(edit[0], edit[1])
+			check(t, boat.db.Seal())
+		}
+		boat.boat.InstalmentBytes = 1 // so that they settle one after another
+		if r := boat.sync(); r.Conflicts > 0 && len(sightOf(boat.Peer).conflicts) == 0 {
+			t.Error("the sync names a conflict that its root lacks")
+		}
+	})
+}

@@ -733,3 +733,5 @@ All stations had been killed, and one was down again, so the others were still c
 | O | 82 | A `sync` named a conflict that a later commit of the same hand-over had ended. Most likely they settled in two epochs, whose conflicts are added up. It was seen once, and not reproduced |
 
 M and N have small reproductions, which fail at aba71e0 too.
+
+After these runs K got [a fix](halving-counts-as-progress.md), which no recording has tried, and M [advice that works](import-refused-for-a-deleted-record.md). L, N and O are [known issues](../README.md#known-issues).
