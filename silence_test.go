@@ -98,3 +98,18 @@ func TestAStationThatChecksARootShowsThatItIsStillThere(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectionWaitsForASlowWitnessAsLongAsItsCallerDoes(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	f.awaitAllCopies()
+	gate := f.stations[0].gate
+	f.stations[1].gate = nil // so that it must dial
+	f.stations[1].reopen(Options{})
+	gate.paused.Lock()
+	time.AfterFunc(7*time.Second, gate.paused.Unlock)
+	if _, err := f.stations[1].Collect(patient); err != nil {
+		t.Error(err)
+	}
+}

@@ -30,3 +30,11 @@ Each had run out of time, or seen a station taken for dead. A probe in that proc
 The product's part is mended: a caller of `verify --ashore` now allows a silence of three times the longest gap that it has seen (`TestASilenceIsJudgedByTheGapsBeforeIt`).
 The other three were not traced, so a bug in the product is not ruled out, and they may fail again on a machine that has other work.
 Running at most eight tests at once passed, with no stop of 0.3 s. That was tried and taken back: it lowers the load under which fault tests had failed, and mends nothing.
+
+The next run, again beside other work, failed three more.
+- `TestACollectionFetchesTheTopTrees…` failed as `TestAStationFetchesAgain…` had, so that is now traced. The product: a collection gave up on the witnesses after 5 s, whatever its caller's timeout.
+  It now asks again while they are slow and there is time (`TestACollectionWaitsForASlowWitnessAsLongAsItsCallerDoes`).
+- `TestABoatIsToldHowToSaveItsEdits…` could list the pending edits after a commit had settled again, but before a sync had told the boat so. It now waits for that sync too, and checks the same.
+- In `TestMangledOrdersCrashNoOwner` the station ended its stream to the rogue. That was not traced.
+
+**A likely part of the cause.** Every test's peer leaves a note in volatile storage, and opening a folder lists them all. The machine on which these failed had 174,000.

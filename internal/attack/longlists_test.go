@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/history"
 )
 
-// tooManyTips is one more than the CBOR library reads by default.
-func tooManyTips() []history.Tip {
+// veryManyTips is one more than the CBOR library reads by default.
+func veryManyTips() []history.Tip {
 	tips := make([]history.Tip, 1<<17+1)
 	for i := range tips {
 		tips[i] = history.Tip{Seq: 1, Hash: chunk.Sum(nil)}
@@ -25,7 +25,7 @@ func tooManyTips() []history.Tip {
 func TestACommitWithVeryManyTipsLeavesEveryInboxReadable(t *testing.T) {
 	f := newFleet(t, 3)
 	at, r, late := f.stations[0], f.rogue("boat").attend(), f.rogue("boat").attend()
-	tips := tooManyTips()
+	tips := veryManyTips()
 	// A station doesn't say "handed over" while it lacks the base, but the commit is in its inbox once it is said to wait.
 	taken := func(n exchange.Notice) bool { return n.HandedOver || n.Waiting != "" }
 	claimed := r.keep(history.NewRoot(segmentBits, chunk.Hash{}, r.logOf(tips...)))
@@ -61,7 +61,7 @@ func TestACommitWithVeryManyTipsLeavesEveryInboxReadable(t *testing.T) {
 func TestASwappedCommitWithVeryManyTipsLeavesTheShelfReadable(t *testing.T) {
 	f := newFleet(t, 1)
 	boat, r := f.join("boat").serve(), f.rogue("boat")
-	run := r.start(r.empty.With(tooManyTips()...), "x")
+	run := r.start(r.empty.With(veryManyTips()...), "x")
 	r.swap(boat, nil, []signed{run})
 	boat.put("own")
 	root := boat.reopen().sync(f.stations[0]).Root

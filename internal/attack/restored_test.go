@@ -41,8 +41,9 @@ func TestABoatIsToldHowToSaveItsEditsOnceItsBaseIsLostAshore(t *testing.T) {
 	}
 
 	eventually(t, "the boat's earlier commit settled again", func() bool {
-		_, _ = boat.Sync(tidewater.WithTimeout(patient, 5*time.Second), tidewater.SyncOptions{Peer: station.addr})
-		return len(must(station.ids(patient, ""))) > 0
+		settled := len(must(station.ids(patient, ""))) > 0 // first, as pending goes by what the last sync was told
+		_, err := boat.Sync(tidewater.WithTimeout(patient, 5*time.Second), tidewater.SyncOptions{Peer: station.addr})
+		return settled && err != nil && strings.Contains(err.Error(), "pending --edits")
 	})
 
 	var out bytes.Buffer

@@ -86,7 +86,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
 	ctx = op.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
-	inv, err := cu.takeInventory(ctx, slices.Compact(everyone))
+	inv, err := cu.awaitInventory(ctx, slices.Compact(everyone), patience)
 	if err != nil {
 		return stats, err
 	} else if !inv.sure {
@@ -305,4 +305,15 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 		segments = append(segments, u.segments...)
 	}
 	return segments
+}
+
+// awaitInventory is takeInventory, tried again while it fails because witnesses are slow and patience leaves time for another try.
+func (cu *Custodian) awaitInventory(ctx context.Context, from []member.ID, patience time.Duration) (inventory, error) {
+	for end := time.Now().Add(patience); ; {
+		began := time.Now()
+		inv, err := cu.takeInventory(ctx, from)
+		if took := time.Since(began); !errors.Is(err, op.ErrUnreachable) || took < inventoryTimeout/2 || time.Until(end) < took || ctx.Err() != nil {
+			return inv, err
+		}
+	}
 }
