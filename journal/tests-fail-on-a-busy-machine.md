@@ -36,5 +36,3 @@ The next run, again beside other work, failed three more.
   It now asks again while they are slow and there is time (`TestACollectionWaitsForASlowWitnessAsLongAsItsCallerDoes`).
 - `TestABoatIsToldHowToSaveItsEdits…` could list the pending edits after a commit had settled again, but before a sync had told the boat so. It now waits for that sync too, and checks the same.
 - In `TestMangledOrdersCrashNoOwner` the station ended its stream to the rogue. That was not traced.
-
-**A likely part of the cause.** Every test's peer leaves a note in volatile storage, and opening a folder lists them all. The machine on which these failed had 174,000.
