@@ -36,3 +36,6 @@ The next run, again beside other work, failed three more.
   It now asks again while they are slow and there is time (`TestACollectionWaitsForASlowWitnessAsLongAsItsCallerDoes`).
 - `TestABoatIsToldHowToSaveItsEdits…` could list the pending edits after a commit had settled again, but before a sync had told the boat so. It now waits for that sync too, and checks the same.
 - In `TestMangledOrdersCrashNoOwner` the station ended its stream to the rogue. That was not traced.
+
+In the run after that, `TestAMangledBackupMakesNoRoot` waited in vain for its stations to catch up between enlisting two rogues. Sixteen more runs didn't show it, so the cause is inferred: a rogue got on the roster
+without joining, and a witness that hasn't seen a station join may wait for its records, which a rogue never gives. The rogues are now welcomed as a joining station is. No check has changed.

@@ -53,6 +53,13 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", pingOf(nil))
 	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Past": struct{}{}, "Changes": 0, "Ping": pingOf(nil)})
+	// As when a station joins. A witness that missed this might wait to hear what the rogue knows, which it never tells.
+	for _, s := range f.stations {
+		check(f.t, exchange.Retry(patient, "be welcomed", func(ctx context.Context, _ func()) (bool, error) {
+			_, err := link.Call[member.ID, bool](ctx, r.Node, s.target(), link.Method{Name: "welcome"}, r.Self.ID())
+			return !errors.Is(err, op.ErrUnreachable), err
+		}))
+	}
 	must(r.Book.Merge(must(r.Book.Roster().WithStation(r.Self, l.Addr().String(), "", joined))))
 	for _, s := range f.stations {
 		// One dial has a limit of its own, whatever the caller's patience. Stations try again, and so must the rogue.
