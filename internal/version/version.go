@@ -22,6 +22,10 @@
 //	                        who is passed over. Asking what a station keeps and whether it stays, and telling of a new one. Plans by reference.
 //	                        Gossip names its witnesses. Stations say whom they can't dial, and that a long message is still arriving.
 //	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
+//	2027-01-05  folder 3    To be described.
+//	2027-01-05  protocol 4  To be described.
+//	2027-01-05  shore 4     To be described.
+//	2027-01-05  socket 5    To be described.
 package version
 
 import (
@@ -31,16 +35,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 2
+	Folder = 3
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 3
+	Protocol = 4
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older ones
 	// would give wrong answers: early builds of protocol 1 misread imported records.
 	OldestProtocol = 2
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 3
+	Shore = 4
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 4
+	Socket = 5
 )
 
 // build is set by the linker; see the Makefile.
