@@ -88,6 +88,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
+- [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
+- [A full disk can't collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
+- [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)

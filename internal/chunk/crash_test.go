@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/knownbug"
 )
 
 var crashLimits = limits{packSize: 12 << 10, backlog: 1 << 20, replay: 1 << 20, cacheSize: 1 << 20, pages: 1}
@@ -330,6 +332,20 @@ func TestCollectLeavesAPackThatItHasNoRoomToRewrite(t *testing.T) {
 		t.Fatalf("once there was less to keep: %v", err)
 	}
 	mustGet(t, s, kept[0])
+}
+
+// See journal/a-pack-from-a-larger-disk-cannot-be-collected.md.
+func TestKnownBugAFullDiskCannotCollectAPackFromALargerOne(t *testing.T) {
+	knownbug.Expect(t, "half of the pack is unused, and Collect returned the disk is full", func(t *testing.T) {
+		disk := newSmallFS(1 << 30)
+		s := mustOpen(t, disk, roomy)
+		kept := putUpTo(t, s, 64)
+		check(t, s.Close())
+		disk.size.Store(disk.used() + disk.used()/15) // the reserve is still free
+		if st, err := mustOpen(t, disk, roomy).Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed == 0 {
+			t.Fatalf("half of the pack is unused, and Collect returned %v", err)
+		}
+	})
 }
 
 // The disk refuses a write of a compaction, which finds out only when there is room again and a checkpoint has begun.

@@ -68,7 +68,7 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 // the epoch is too old, or the roster has changed since its root was first published, as a station doesn't say by which roster it has its share.
 func (p *process) uncopiedOf(f *flight) *item {
 	w := p.w
-	sameRoster := func(pub publication) bool { return pub.root == f.voted && pub.roster == w.roster() }
+	sameRoster := func(pub publication) bool { return pub.root == f.voted && (pub.roster == w.roster() || w.anyRoster) }
 	if w.now-f.votedAt > longestCopy || !slices.ContainsFunc(w.published, sameRoster) {
 		return nil
 	}

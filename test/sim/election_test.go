@@ -83,8 +83,34 @@ func TestWhatALostSequencerCosts(t *testing.T) {
 	}
 }
 
-func TestWhatASiteThatIsCutOffCosts(t *testing.T) {
+// cutOffSite makes calls for 100 s, with or without an outage of some stations. It returns how long after the heal the last of their calls ended.
+func cutOffSite(t *testing.T, within func(*station) bool, at time.Duration, cut bool) (w *world, late time.Duration) {
 	const outage = 45 * time.Second
+	w = loaded(uint64(at), 9, 400)
+	healed := w.now + at + outage
+	play(t, w, func() {
+		if cut {
+			w.after(at, func() {
+				w.after(outage, w.split(slices.DeleteFunc(slices.Clone(w.fleet), func(st *station) bool { return !within(st) }), w.fleet, true))
+			})
+		}
+		for i := range 100 {
+			if w.newCall(w.fleet[i%9], w.someDocuments(3), 1500); i%60 < 12 {
+				w.newCall(w.fleet[(i+1)%9], w.someDocuments(100), 300_000)
+			}
+			w.run(time.Second)
+		}
+		w.awaitCalls()
+	})
+	for _, c := range w.calls {
+		if within(c.at.station) && c.began < healed && c.answer != nil {
+			late = max(late, c.began+c.took-healed)
+		}
+	}
+	return w, late
+}
+
+func TestWhatASiteThatIsCutOffCosts(t *testing.T) {
 	for site, name := range []string{"the sequencer's", "the standby's", "a third"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,33 +118,8 @@ func TestWhatASiteThatIsCutOffCosts(t *testing.T) {
 			within := func(st *station) bool { return st.number%3 == site }
 			outside := func(st *station) bool { return !within(st) }
 			for _, at := range moments {
-				run := func(cut bool) (w *world, healed time.Duration) {
-					w = loaded(uint64(at), 9, 400)
-					healed = w.now + at + outage
-					play(t, w, func() {
-						if cut {
-							w.after(at, func() {
-								w.after(outage, w.split(slices.DeleteFunc(slices.Clone(w.fleet), outside), w.fleet, true))
-							})
-						}
-						for i := range 100 {
-							if w.newCall(w.fleet[i%9], w.someDocuments(3), 1500); i%60 < 12 {
-								w.newCall(w.fleet[(i+1)%9], w.someDocuments(100), 300_000)
-							}
-							w.run(time.Second)
-						}
-						w.awaitCalls()
-					})
-					return w, healed
-				}
-				calm, _ := run(false)
-				w, healed := run(true)
-				var late time.Duration
-				for _, c := range w.calls {
-					if within(c.at.station) && c.began < healed && c.answer != nil {
-						late = max(late, c.began+c.took-healed)
-					}
-				}
+				calm, _ := cutOffSite(t, within, at, false)
+				w, late := cutOffSite(t, within, at, true)
 				usualSmall, usualLarge := slowest(calm, outside)
 				small, large := slowest(w, outside)
 				t.Logf("cut at %v: elsewhere, the slowest calls took %v and %v, against %v and %v; the site's own ended %v after the heal",

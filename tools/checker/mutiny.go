@@ -77,7 +77,7 @@ func (b *blow) turn(m *machine, flags ...string) (restore func() string) {
 			b.abort(fmt.Errorf("the hostile %s: %w", m.name, err))
 		}
 		b.history.Note(history.Healed, "the hostile %s made %s", m.name, tally)
-		if strings.Contains(string(tally), "copies of") { // only a campaign can demand it, as a station that talks garbage may be passed over
+		if strings.Contains(string(tally), "copies of") {
 			b.history.Note(history.Count, "1 %s", askedForCopies)
 		}
 		b.start(m)
@@ -99,14 +99,21 @@ func (b *blow) misbehave(flags ...string) {
 
 const askedForCopies = "hostile stations that were asked for copies"
 
-// hostileStation may spoil copies, so it counts as damage to the stations' disks.
+// hostileStation may spoil copies, so it counts as damage to the stations' disks. A station that talks garbage
+// may rightly be passed over, and its false copies then test nothing. So it goes on until one was asked for. Every turn is judged.
 func (b *blow) hostileStation() {
-	resume, station := b.calm(), b.coordinatorFirst()[0]
-	restore := b.turn(station, "--spoil")
-	resume()
-	b.sleep(4 * time.Second) // for copies to be asked of it, and replays to start
-	b.withstand(station, restore, "answers of", "false hints", "absurd replays")
-	b.fragile, b.flipped = true, true
+	const turns = 6
+	for range turns {
+		resume, station := b.calm(), b.coordinatorFirst()[0]
+		restore := b.turn(station, "--spoil")
+		resume()
+		b.sleep(4 * time.Second) // for copies to be asked of it, and replays to start
+		tally := b.withstand(station, restore, "answers of", "false hints", "absurd replays")
+		if b.fragile, b.flipped = true, true; strings.Contains(tally, "copies of") || b.ctx.Err() != nil {
+			return
+		}
+	}
+	b.abort(fmt.Errorf("in %d turns the hostile station was never asked for a copy", turns))
 }
 
 func (b *blow) hostileBoat() {
@@ -116,14 +123,15 @@ func (b *blow) hostileBoat() {
 
 // withstand has the other boats make their port calls beside a hostile member. The proofs in
 // its tally show that it still speaks the protocol well enough to be a test.
-func (b *blow) withstand(m *machine, restore func() string, proofs ...string) {
+func (b *blow) withstand(m *machine, restore func() string, proofs ...string) (tally string) {
 	b.sleep(3 * time.Second)
 	b.portCalls("only one member is hostile", m)
 	b.sleep(time.Second)
-	tally := restore()
+	tally = restore()
 	for _, proof := range proofs {
 		if !strings.Contains(tally, proof) {
 			b.abort(fmt.Errorf("the hostile %s made no %s, but only %s", m.name, proof, tally))
 		}
 	}
+	return tally
 }

@@ -182,6 +182,7 @@ func (j *judge) checkStatus(c *history.Call) {
 	command := c.Args[0]
 	reads := slices.Contains([]string{"query", "get", "diff", "conflicts"}, command)
 	namesRoot := slices.Contains([]string{"query", "commit", "import", "keep", "sync", "recompute", "merge", "status"}, command)
+	cutShort := command == "history" && c.Exit == 3 && j.reports[c].Truncated && c.Forgetful // checkListing judges whether it may be
 	switch {
 	case c.Exit == history.Hung:
 		j.fail(Statuses, "a call never ended", c)
@@ -189,7 +190,7 @@ func (j *judge) checkStatus(c *history.Call) {
 		j.fail(Statuses, "a command crashed", c)
 	case c.Exit != 3 && j.reports[c].Truncated && !c.Older:
 		j.fail(Statuses, "a part of a history doesn't exit 3", c)
-	case c.Exit != 0 && c.Must != "" && !j.reports[c].Truncated: // checkListing judges that
+	case c.Exit != 0 && c.Must != "" && !cutShort:
 		j.fail(Available, "a call failed, although "+c.Must, c)
 	case c.Exit == 0 && c.MustNot != "":
 		j.fail(Refuses, "a call succeeded, although "+c.MustNot, c)

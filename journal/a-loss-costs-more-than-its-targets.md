@@ -1,0 +1,13 @@
+# A loss costs more than its targets
+
+**Open.** The simulator's tests of losses ask for less than the targets, and excuse two things that they once didn't. `TestKnownBugALossCostsMoreThanItsTargets` in `test/sim` asks for all four.
+None loses a commit or gives a wrong answer. No fix was tried, as each would be work on speed in the sequencer; [recovering-from-a-loss.md](recovering-from-a-loss.md) has what was done before.
+
+| Case | Target | At 3d70ca8 | Cause |
+|---|---|---|---|
+| A station falls silent | Calls take at most 8 s longer | At 48 moments, small calls up to 11.5 s, and large ones up to 17.6 | After 4.5 s of silence its share must still be built again |
+| A site is cut off | Its calls end within 30 s of the heal | Up to 37.6 s | Its commits are settled again behind the calls that came meanwhile |
+| A builder is lost | No epoch fails | A small one does in 3 losses of 240, and its calls are offered again | It needs a segment that is on one disk so far, and doesn't wait for a replay |
+| The roster changes | An epoch is let go of only when its segments are on two disks | Sooner in 19 seeds of 600. If that builder is then lost, the commits are replayed | A station doesn't say by which roster it has its share |
+
+At 48 moments in place of six, four of the nine cases of `TestWhatALostSequencerCosts` also pass their own limits for small calls, by up to 2.1 s.

@@ -1,0 +1,21 @@
+# A station that nobody saw join stops the others after a power cut
+
+**Open.** It came to light in [a check of the changed tests](changed-tests.md): the attack tests' rogues had been changed so that they never meet it.
+
+**How it shows.** Three stations lose power, come back and catch up. At any time after that, a fourth gets on the roster without a `welcome` that most of them hear, and never answers them.
+Every call, and every read at their heads, then exits 3: "this station can't be sure that it knows the newest root until it hears from" the fourth. That breaks promise 15, and 27 if the fourth is hostile.
+It may also be honest, if it joined before the power cut or at a station that was cut off, and has a wrong `--advertise`. By the code, stations that joined in quick succession can be in the same state without a power cut.
+Nothing is lost, and no answer is wrong. `retire` on any station ends it, which the test checks.
+
+**Cause.** Stations that caught up only from each other can't prove their roster, and so [wait for any witness that is new to them](restored-founder-believes-it-is-alone.md).
+
+**Why it stays.** Suppose instead that the three were restored from backups that are older than the fourth's joining, and that it went down just after its roster had reached them.
+Their disks, memos and messages are then the same as above, but the fourth holds roots that were fresh. To answer would break promises 10 and 19, and a right answer comes first.
+
+| Way to tell the two apart | Why not |
+|---|---|
+| The time at which it joined | The station itself says that, and no clock is trusted |
+| Saving each `welcome` on disk | It would mend the honest case of a join before the power cut, but a backup can hold the welcome and lack all that came after |
+| Keeping it out of the witnesses until it has answered | Stations with different rosters would count different majorities |
+
+**Test.** `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` in `internal/attack`.
