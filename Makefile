@@ -52,6 +52,9 @@ test-set-up: test-tools
 test-compile:
 	@$(COMPILE) . ./internal/dwc
 
+# By default the detector has the kernel remap its shadow of each large allocation, which stops every core that the
+# process runs on. With many peers in one process that took half of all CPU, and stalled them. This has it write the shadow itself.
+test-race: export GORACE += clear_shadow_mmap_threshold=1073741824
 test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
 	CGO_ENABLED=1 $(TEST) -race -skip '$(TOO_LARGE_TO_RACE)' $(RACED)

@@ -39,3 +39,15 @@ The next run, again beside other work, failed three more.
 
 In the run after that, `TestAMangledBackupMakesNoRoot` waited in vain for its stations to catch up between enlisting two rogues. Sixteen more runs didn't show it, so the cause is inferred: a rogue got on the roster
 without joining, and a witness that hasn't seen a station join may wait for its records, which a rogue never gives. The rogues are now welcomed as a joining station is. No check has changed.
+
+## Why the raced packages stalled
+A profile of the raced root package put 38% of its samples in the kernel's flushes of other cores' TLBs. For each allocation over 64 KiB the detector maps its shadow memory afresh, and
+each page of that then faults twice, and interrupts all cores that run the process. Stations make many such allocations: for their compressors, and for the padding that warms their connections,
+which they send only when a connection was slow to make. So a stall brought more of them.
+
+`make test` now sets `GORACE=clear_shadow_mmap_threshold`, so that the detector writes the shadow in place. No test, limit or number of tests at once has changed.
+
+| The raced root package on 32 cores, one run each | Time | In user code | In the kernel |
+|---|---|---|---|
+| Before | 169 s | 1,096 s | 1,100 s |
+| After | 118 s | 1,042 s | 287 s |
