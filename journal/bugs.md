@@ -98,6 +98,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
 - [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
 - [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)
+- [A station that says nothing held a call for its whole timeout](a-silent-station-holds-a-call.md)
 - [The waits of `history` add up](history-waits-add-up.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)

@@ -60,6 +60,7 @@ type call struct {
 	furthest   op.Furthest[uploadTo]
 	hopeful    bool   // it has got somewhere since its last setback
 	setbacks   int    // times that it got somewhere, and a station then failed it or had it wait
+	ignored    int    // attempts that a station never began
 	waiting    string // what the station last said the call was waiting for
 }
 
@@ -125,7 +126,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 			return true, err
 		}
 		// A link that broke says nothing against the station, which has what was sent so far.
-		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errGarbled) {
+		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errIgnored) || errors.Is(err, errGarbled) {
 			c.X.Health.Failed(report.Station)
 			c.setBack()
 		}
@@ -212,6 +213,31 @@ func (c *call) awaitDesertion(ctx context.Context, station member.ID) error {
 		}
 	}
 	return nil
+}
+
+// ignoredAfter is how long a station that answers pings may leave a call unanswered, the first time.
+const ignoredAfter = 5 * time.Second
+
+var errIgnored = errors.New("the station took the call, and does not answer it")
+
+// awaitNeglect returns errIgnored if the station doesn't begin the call although its connection is alive, or nil once it
+// has, or ctx ends. Each time is twice as patient as the last, in case the station is only slow.
+func (c *call) awaitNeglect(ctx context.Context, station member.ID, begun <-chan struct{}, heard *atomic.Bool) error {
+	node := c.X.Node
+	for quiet := time.Duration(0); quiet < (ignoredAfter+4*node.RTT(station))<<c.ignored; quiet += suspectAfter / 4 {
+		select {
+		case <-begun:
+			return nil
+		case <-ctx.Done():
+			return nil
+		case <-time.After(suspectAfter / 4):
+		}
+		if heard.Swap(false) || node.Silence(station) > suspectAfter+2*node.RTT(station) {
+			quiet = 0
+		}
+	}
+	c.ignored++
+	return errIgnored
 }
 
 func (c *call) why(err error) any {
@@ -328,9 +354,16 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			cancel(err)
 		}
 	})
+	var heard atomic.Bool
+	stream.Watch(0, func() { heard.Store(true) })
 	if c.X.Self.Role() != member.Station {
 		uploading.Go(func() {
 			if err := c.awaitDesertion(ctx, station); err != nil {
+				cancel(err)
+			}
+		})
+		uploading.Go(func() {
+			if err := c.awaitNeglect(ctx, station, up.heard, &heard); err != nil {
 				cancel(err)
 			}
 		})
@@ -345,7 +378,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 			}
 			return exchange.Result{}, err
 		}
-		if len(n.Roster) > 0 {
+		if heard.Store(true); len(n.Roster) > 0 {
 			if err := c.meetRoster(ctx, station, n.Roster); err != nil {
 				return exchange.Result{}, err
 			}

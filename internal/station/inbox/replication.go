@@ -35,6 +35,8 @@ const (
 // once they are on its disk, and until then with a zero byte, a pulse, now and then while they arrive. It carries
 // on after the work that it copies has been confirmed by others, so the slowest copy holds nobody up.
 type replicaStream struct {
+	station     member.ID
+	blamed      bool                // for having failed
 	room, spare *semaphore.Weighted // its own, and the station's
 	ctx         context.Context
 	abandon     context.CancelCauseFunc
@@ -51,35 +53,32 @@ type posted struct {
 	room    *semaphore.Weighted // that it takes up
 }
 
-// A receipt is the end of a stream.
-type receipt struct {
-	from member.ID
-	err  error
-}
-
-// A replication is one piece of work's streams, at most one to each station.
-// Its owner must call either confirm or cancel.
+// A replication is one piece of work's streams. Its owner must call either secure or cancel.
 type replication struct {
 	ib     *Inbox
 	method link.Method
-	all    map[member.ID]*replicaStream
-	moved  func() // is called, perhaps concurrently, when a station says that more has arrived
+	all    []*replicaStream
+	taking map[member.ID]*replicaStream // those of them that can be given more
+	moved  func()                       // is called, perhaps concurrently, when a station says that more has arrived
+
+	pulsed, ended task.Bell
 }
 
 func (ib *Inbox) newReplication(m link.Method, moved func()) *replication {
-	return &replication{ib: ib, method: m, all: map[member.ID]*replicaStream{}, moved: moved}
+	return &replication{ib: ib, method: m, taking: map[member.ID]*replicaStream{}, moved: moved}
 }
 
 // to returns the stream to a station, which it starts if need be. It is not safe for concurrent use.
 func (rep *replication) to(id member.ID) *replicaStream {
-	if c := rep.all[id]; c != nil {
+	if c := rep.taking[id]; c != nil {
 		return c
 	}
-	c := &replicaStream{room: semaphore.NewWeighted(streamBytes), spare: rep.ib.spareRoom}
+	c := &replicaStream{station: id, room: semaphore.NewWeighted(streamBytes), spare: rep.ib.spareRoom}
 	c.ctx, c.abandon = context.WithCancelCause(rep.ib.tasks.Ctx)
-	rep.all[id] = c
+	rep.all, rep.taking[id] = append(rep.all, c), c
+	context.AfterFunc(c.ctx, rep.ended.Ring)
 	rep.ib.tasks.Spawn(func(context.Context) {
-		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method, rep.moved))
+		c.abandon(c.deliver(rep.ib.x.Node, id, rep.method, func() { rep.pulsed.Ring(); rep.moved() }))
 		for p, ok, _ := c.take(); ok; p, ok, _ = c.take() {
 			p.room.Release(p.size)
 		}
@@ -192,36 +191,42 @@ func (rep *replication) cancel() {
 	}
 }
 
-// confirm ends the streams, and waits until in each group one station has given
-// its receipt, or all have failed. It returns the indexes of the groups where all have.
-func (rep *replication) confirm(ctx context.Context, groups [][]member.ID) (failed []int, err error) {
-	receipts := make(chan receipt, len(rep.all))
-	for id, c := range rep.all {
+func (c *replicaStream) delivered() bool { return context.Cause(c.ctx) == errDelivered }
+func (c *replicaStream) running() bool   { return c.ctx.Err() == nil }
+
+// confirm ends the streams, and waits until in each group one station has given its receipt, or all have failed, or nothing
+// has arrived anywhere for some time. It returns the indexes of the groups that have no receipt.
+func (rep *replication) confirm(ctx context.Context, groups [][]*replicaStream) (open []int, err error) {
+	for _, c := range rep.all {
 		c.close()
-		context.AfterFunc(c.ctx, func() { receipts <- receipt{id, context.Cause(c.ctx)} })
 	}
-	ended := map[member.ID]error{}
+	patience := peers.FetchTimeout(rep.ib.x)
+	stalled := time.NewTimer(patience)
+	defer stalled.Stop()
 	for {
-		failed, waiting := []int(nil), false
+		ended, pulsed := rep.ended.Listen(), rep.pulsed.Listen()
+		open, waiting := []int(nil), false
 		for i, group := range groups {
-			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == errDelivered }) {
-				continue
+			if !slices.ContainsFunc(group, (*replicaStream).delivered) {
+				open, waiting = append(open, i), waiting || slices.ContainsFunc(group, (*replicaStream).running)
 			}
-			if slices.ContainsFunc(group, func(id member.ID) bool { return ended[id] == nil }) {
-				waiting = true
-				break
+		}
+		for _, c := range rep.all {
+			if !c.running() && !c.delivered() && !c.blamed && ctx.Err() == nil {
+				c.blamed = true
+				rep.ib.x.Health.Failed(c.station)
+				rep.ib.log.Warn("a station did not take its copy", "peer", c.station, "error", context.Cause(c.ctx))
 			}
-			failed = append(failed, i)
 		}
 		if !waiting {
-			return failed, nil
+			return open, nil
 		}
 		select {
-		case r := <-receipts:
-			if ended[r.from] = r.err; r.err != errDelivered && ctx.Err() == nil {
-				rep.ib.x.Health.Failed(r.from)
-				rep.ib.log.Warn("a station did not take its copy", "peer", r.from, "error", r.err)
-			}
+		case <-ended:
+		case <-pulsed:
+			stalled.Reset(patience)
+		case <-stalled.C:
+			return open, nil
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}
@@ -231,38 +236,38 @@ func (rep *replication) confirm(ctx context.Context, groups [][]member.ID) (fail
 // maxStandIns bounds how many more stations are tried for a copy once its custodians have failed.
 const maxStandIns = 8
 
-// secure makes sure that each of some items is on a second station. rep has
-// carried item i to groups[i]. Where none of those confirms, it has resend give
-// the item to the next stations in the order of its key.
+// secure makes sure that each of some items is on a second station. rep has carried item i to groups[i]. Where none of those
+// confirms, it has resend give the item to the next stations in the order of its key. One that is only slow may yet be the first.
 func (rep *replication) secure(ctx context.Context, groups [][]member.ID, key func(i int) []byte, resend func(c *replicaStream, i int) error) error {
-	ib := rep.ib
-	items, tried := make([]int, len(groups)), slices.Clone(groups)
-	for i := range items {
-		items[i] = i
+	ib, carriers := rep.ib, make([][]*replicaStream, len(groups))
+	for i, group := range groups {
+		for _, id := range group {
+			carriers[i] = append(carriers[i], rep.to(id))
+		}
 	}
-	for attempt := 0; ; attempt++ {
-		failed, err := rep.confirm(ctx, groups)
-		if err != nil || len(failed) == 0 || len(peers.Others(ib.x)) == 0 {
+	for {
+		open, err := rep.confirm(ctx, carriers)
+		if err != nil || len(open) == 0 || len(peers.Others(ib.x)) == 0 {
 			return err
 		}
-		rep, groups = ib.newReplication(rep.method, rep.moved), nil
-		for n, f := range failed {
-			i := items[f]
-			untried := slices.DeleteFunc(ib.standIns(key(i)), func(id member.ID) bool { return slices.Contains(tried[i], id) })
-			if len(untried) == 0 || 2*attempt >= maxStandIns {
+		rep.taking = map[member.ID]*replicaStream{} // those so far are closed
+		for _, i := range open {
+			untried := slices.DeleteFunc(ib.standIns(key(i)), func(id member.ID) bool {
+				return slices.ContainsFunc(carriers[i], func(c *replicaStream) bool { return c.station == id })
+			})
+			untried = untried[:min(2, len(untried), maxStandIns+len(groups[i])-len(carriers[i]))]
+			if len(untried) == 0 && !slices.ContainsFunc(carriers[i], func(c *replicaStream) bool { return c.running() || c.delivered() }) {
 				rep.cancel()
 				return op.Unreachable("no second station would take a copy")
 			}
-			group := untried[:min(2, len(untried))]
-			for _, id := range group {
+			for _, id := range untried {
 				if err := resend(rep.to(id), i); err != nil {
 					rep.cancel()
 					return err
 				}
+				carriers[i] = append(carriers[i], rep.to(id))
 			}
-			items[n], groups, tried[i] = i, append(groups, group), slices.Concat(tried[i], group)
 		}
-		items = items[:len(failed)]
 	}
 }
 

@@ -1,0 +1,59 @@
+package attack
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/exchange"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+)
+
+// neverAnswer takes a method's requests and says nothing, while the connection stays alive. It counts them.
+func (r *rogue) neverAnswer(m link.Method, asked *atomic.Int32) {
+	r.Node.Handle(m, func(ctx context.Context, s *link.Stream) error {
+		asked.Add(1)
+		_ = swallow(ctx, s)
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func TestACallGoesOnElsewhereIfAStationTakesItAndSaysNothing(t *testing.T) {
+	f := newFleet(t, 2)
+	r := f.enlist()
+	var asked atomic.Int32
+	r.neverAnswer(exchange.SyncMethod, &asked)
+	listed, _ := r.Book.Roster().Station(r.Self.ID())
+	boat := f.join("boat")
+	boat.put("mine")
+	result, err := boat.Sync(patient, tidewater.SyncOptions{Peer: listed.Addr})
+	if err != nil || !result.Settled || asked.Load() == 0 {
+		t.Fatalf("the call ended with %+v, %v; the rogue was asked %d times", result, err, asked.Load())
+	}
+}
+
+func TestAHandOverGoesToAStandInIfTheCustodiansTakeItAndSayNothing(t *testing.T) {
+	f := newFleet(t, 2)
+	var asked atomic.Int32
+	silent := []*rogue{f.enlist(), f.enlist()}
+	for _, r := range silent {
+		r.neverAnswer(link.Method{Name: "relay", MaxConcurrent: 1024, Idle: link.Forever}, &asked)
+	}
+	roster, boat := silent[1].Book.Roster(), f.rogue("boat")
+	isStandIn := func(id member.ID) bool { entry, _ := roster.Station(id); return entry.Addr == f.stations[1].addr }
+	// The station passes over a custodian that has just failed at something else, so it may take more than one call.
+	eventually(t, "both custodians were given the commit", func() bool {
+		run := boat.start(boat.empty, "mine")
+		for slices.ContainsFunc(roster.Custodians(run.Key()), isStandIn) {
+			run = boat.start(boat.empty, "mine")
+		}
+		asked.Store(0)
+		_, err := boat.upload(f.stations[0], boat.empty, run)(func(n exchange.Notice) bool { return n.HandedOver })
+		check(t, err)
+		return asked.Load() >= 2
+	})
+}
