@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One flipped bit lost a pending commit, and stranded the others](one-bit-strands-all-pending-commits.md)
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
+- [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)

@@ -296,9 +296,10 @@ func (c *collection) compact(ctx context.Context, tight bool) error {
 		moved, err := s.rewritePack(ctx, p, c.dropped, c.pause)
 		if err != nil {
 			return err
+		} else if s.shelf.get(p.id) == nil {
+			c.stats.PacksRewritten++
+			c.stats.BytesFreed += p.size.Load() - moved
 		}
-		c.stats.PacksRewritten++
-		c.stats.BytesFreed += p.size.Load() - moved
 	}
 	return nil
 }

@@ -3,10 +3,11 @@ package chunk
 import (
 	"cmp"
 	"context"
+	"slices"
 )
 
 // rewritePack moves what is current in p to the newest pack, removes p, and
-// returns the bytes of chunks moved. The caller holds maintenance.
+// returns the bytes of chunks moved. It leaves p if a bad sector hides one of its chunks. The caller holds maintenance.
 // dropped, if not nil, saves looking up frames that are known not to be current.
 func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	// Neither the appender nor the checkpoint may be left in a pack that is removed.
@@ -18,16 +19,37 @@ func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, loca
 			return 0, err
 		}
 	}
-	if moved, err = s.evacuate(ctx, p, dropped, pause); err != nil {
+	sc := p.survey(0) // and on past a torn write, in case the index knows better
+	if moved, err = s.evacuate(ctx, p, sc, dropped, pause); err != nil {
 		return 0, err
+	}
+	if sc.unread { // it may yet be read, and no other peer has a pending commit
+		if left, err := s.hasChunksIn(ctx, p); err != nil {
+			return 0, err
+		} else if left {
+			s.log.Warn("keeping a pack, as a chunk in it can't be read just now; check the disk", "file", p.path)
+			return moved, nil
+		}
 	}
 	return moved, s.removePack(p)
 }
 
+// hasChunksIn reports whether the index refers to a pack. It goes through all rows.
+func (s *Store) hasChunksIn(ctx context.Context, p *pack) (bool, error) {
+	_, err := s.saveIndex()
+	for rows := []row(nil); err == nil; {
+		if rows, err = s.pageAfter(ctx, rows); len(rows) == 0 {
+			break
+		} else if slices.ContainsFunc(rows, func(r row) bool { return r.pack == p.id }) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
-func (s *Store) evacuate(ctx context.Context, p *pack, dropped func(key, location) bool, pause func()) (moved int64, err error) {
+func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	names, holes := map[string]bool{}, false
-	sc := p.survey(0) // and on past a torn write, in case the index knows better
 	for err == nil && sc.next() {
 		if sc.rec == nil && !sc.torn {
 			s.reportDamage(p.path, sc.offset)

@@ -3,6 +3,7 @@ package chunk
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -122,5 +123,41 @@ func TestReadErrorsWhileOpeningLoseNothing(t *testing.T) {
 				t.Fatalf("the store doesn't open after %d errors in a row", burst)
 			}
 		}
+	}
+}
+
+func TestACollectionKeepsAPackWhileALiveChunkInItCannotBeRead(t *testing.T) {
+	for _, mend := range []string{"the sector is read after all", "the chunk is put again"} {
+		var failing atomic.Bool
+		disk := vfs.NewCrashableMem()
+		s := mustOpen(t, disk, roomy)
+		only := New(noise(seeded(7), 3*sectorSize))
+		check(t, s.Put(only, Chunk{}))
+		other := putUpTo(t, s, 4)[0]
+		pack := s.shelf.get(1).path
+		check(t, s.Close())
+		s = mustOpen(t, unreadableFS{disk, func(path string, from, to int64) bool {
+			return failing.Load() && path == pack && from < 2*sectorSize && sectorSize < to
+		}}, roomy)
+		collect := func() {
+			_, err := s.Collect(t.Context(), 0, keepOnly(only, other))
+			check(t, err)
+		}
+		failing.Store(true)
+		collect()
+		if mend == "the chunk is put again" {
+			_, _ = GetOne(t.Context(), s, only.Hash)
+			check(t, s.Put(only, Chunk{}))
+		} else {
+			failing.Store(false)
+		}
+		if _, err := GetOne(t.Context(), s, only.Hash); err != nil {
+			t.Fatalf("once %s: %v", mend, err)
+		}
+		if collect(); s.shelf.get(1) != nil {
+			t.Errorf("once %s, the pack still stays", mend)
+		}
+		mustGet(t, s, only)
+		mustGet(t, s, other)
 	}
 }

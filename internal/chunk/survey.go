@@ -15,6 +15,7 @@ import (
 // is one bit away from being a record.
 type survey struct {
 	*scanner
+	unread      bool  // it has taken a bad sector for zeros
 	synced      int64 // the most that any mark has claimed
 	torn        bool  // the current record or hole is at or after a torn write
 	lookedAhead bool
@@ -22,7 +23,9 @@ type survey struct {
 
 // survey starts at an offset that is known to be durable.
 func (p *pack) survey(from int64) *survey {
-	return &survey{scanner: newScanner(pastBadSectors{p}, p.salt, from, p.size.Load()), synced: from}
+	sv := &survey{synced: from}
+	sv.scanner = newScanner(pastBadSectors{p, &sv.unread}, p.salt, from, p.size.Load())
+	return sv
 }
 
 func (sv *survey) next() bool {
@@ -64,7 +67,10 @@ func decodeMark(payload []byte) (offset int64, ordinal uint64) {
 }
 
 // pastBadSectors reads a pack with zeros for its bad sectors.
-type pastBadSectors struct{ *pack }
+type pastBadSectors struct {
+	*pack
+	met *bool
+}
 
 func (p pastBadSectors) ReadAt(b []byte, offset int64) (int, error) {
 	if n, err := p.pack.ReadAt(b, offset); !errors.Is(err, syscall.EIO) {
@@ -98,5 +104,6 @@ func (p pastBadSectors) readSector(part []byte, at int64) error {
 		}
 	}
 	clear(part)
+	*p.met = true
 	return nil
 }
