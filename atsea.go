@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/fetch"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // probeTimeout is how long a read without a timeout tries for a station before it answers from what is aboard.
@@ -88,6 +89,12 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		return err
 	}
 	ctx = fetch.ForReading(ctx)
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		return atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+	})
+	if err != nil {
+		return p.explain(ctx, err)
+	}
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder, authors, all := newEncoder(out), atlas.NewAuthors(p.db), reflect.ValueOf(f).IsZero()
 	err = atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error {

@@ -98,11 +98,8 @@ func (a *app) warnOfScan(f tidewater.Filter) {
 	}
 }
 
-// explainNothing says what may be a slip in a filter that has matched no record, and how a doubtful taxon was read.
+// explainNothing says what may be a slip in a filter that has matched no record.
 func (a *app) explainNothing(f tidewater.Filter, records int64) {
-	for _, doubt := range index.TaxonDoubts(index.Filter(f)) {
-		a.note("tidewater: warning: %s", doubt)
-	}
 	if records == 0 {
 		for _, doubt := range index.Doubts(index.Filter(f)) {
 			a.note("tidewater: warning: nothing matches: %s", doubt)

@@ -68,6 +68,21 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	if v.conflicts = q.Range == index.Conflicts; v.conflicts {
 		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
 	}
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		_, err := v.read(ctx, q.Range, selection, func([]byte, record.State) bool { return true }, func(key []byte, state record.State) error {
+			if see(index.ID(key), state) {
+				return Stop
+			}
+			return nil
+		})
+		if errors.Is(err, Stop) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return Reading{}, err
+	}
 	if len(q.After) > 0 {
 		selection.Spans = prolly.Spans{{Lo: q.After}}
 	}

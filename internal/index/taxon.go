@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -29,6 +28,8 @@ func nameWords(name string) []string {
 	words := strings.Fields(strings.ReplaceAll(name, "(", " ("))
 	if len(words) > 1 && words[1][0] == '(' && strings.HasSuffix(words[1], ")") {
 		words = slices.Delete(words, 1, 2)
+	} else if len(words) > 2 && (strings.EqualFold(words[1], "subg.") || strings.EqualFold(words[1], "subgen.")) {
+		words = slices.Delete(words, 1, 3)
 	}
 	return slices.DeleteFunc(words, func(word string) bool {
 		return slices.Contains([]string{"subsp.", "ssp.", "var.", "f.", "forma"}, strings.ToLower(word))
@@ -83,29 +84,17 @@ func isCapitalised(word string) bool {
 	return unicode.IsUpper(first) && word != strings.ToUpper(word)
 }
 
-// TaxonDoubts says how each of a filter's taxa was read whose last word may be an author's name as well as part of the taxon's.
-func TaxonDoubts(f Filter) (doubts []string) {
-	for _, name := range f.Taxon {
-		t, err := parseTaxon(name)
-		if err != nil || len(t) < 2 || len(t) < len(nameWords(name)) || slices.ContainsFunc(t, placeholder.MatchString) {
-			continue
-		}
-		if last := t[len(t)-1]; isCapitalised(last) || len(t) > 2 && !isCapitalised(t[0]) {
-			doubts = append(doubts, fmt.Sprintf("%q is read as part of the name %q; if it is the author, leave it out or add the year", last, strings.Join(t, " ")))
-		}
-	}
-	return doubts
-}
-
 func (t taxon) begins(name []byte) bool {
 	// Most names differ in the first word, which can be seen without splitting them.
 	if first := strings.TrimSuffix(t[0], ","); len(name) < len(first) || !bytes.EqualFold(name[:len(first)], []byte(first)) {
 		return false
 	}
 	words := nameWords(string(name))
-	return len(words) >= len(t) && slices.EqualFunc(t, words[:len(t)], func(a, b string) bool {
-		return strings.EqualFold(strings.TrimSuffix(a, ","), strings.TrimSuffix(b, ","))
-	})
+	return len(words) >= len(t) && slices.EqualFunc(t, words[:len(t)], sameWord)
+}
+
+func sameWord(a, b string) bool {
+	return strings.EqualFold(strings.TrimSuffix(a, ","), strings.TrimSuffix(b, ","))
 }
 
 func (m *Matcher) matchTaxa(s record.State) bool {

@@ -1,10 +1,13 @@
 package index
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 func wantTaxonInAnyCase(t *testing.T, name, want string) {
@@ -25,15 +28,42 @@ func TestAuthorshipIsLeftOutInAnyCase(t *testing.T) {
 	}
 }
 
-func TestKnownBugALittleKnownAuthorWithoutAYearIsTakenForAName(t *testing.T) {
-	knownbug.Expect(t, "Solea Quensel is read as", func(t *testing.T) { wantTaxonInAnyCase(t, "Solea Quensel", "solea") })
+// inTaxon returns the names that a taxon finds among some, as a query does.
+func inTaxon(t *testing.T, taxon string, names []string) (found []string, err error) {
+	m := compile(t, Filter{Taxon: []string{taxon}})
+	state := func(name string) record.State { return stateOf(t, `"scientificName":"`+name+`"`) }
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		_ = slices.ContainsFunc(names, func(name string) bool { return see([]byte("a"), state(name)) })
+		return nil
+	})
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !m.Match([]byte("a"), state(name)) }), err
 }
 
-func TestADoubtfulTaxonIsExplained(t *testing.T) {
-	for name, want := range map[string]int{"Solea Quensel": 1, "solea solea quensel": 1, "Solea solea Quensel": 0, "gadus morhua": 0, "Gadus morhua callarias": 0} {
-		if doubts := TaxonDoubts(Filter{Taxon: []string{name}}); len(doubts) != want {
-			t.Errorf("%s raises the doubts %q", name, doubts)
+func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
+	names := []string{"Solea solea", "Solea solea (Quensel, 1806)", "Solea Quensel, 1806", "Solea senegalensis Kaup", "Solea senegalensis",
+		"Gadus morhua", "Gadus Morhua, 1758", "GADUS OGAC", "Molva Lesueur", "Molva molva", "Abra Alba", "Raja clavata, 1758", "Raja montagui"}
+	const refused = -1
+	for range 2 {
+		slices.Reverse(names)
+		for taxon, want := range map[string]int{
+			"Solea Quensel": 5, "Solea Senegalensis": 2, "Solea senegalensis Kaup": 2, "Gadus Morhua": 2, "Gadus Ogac": 1,
+			"Abra Alba": 1, "Lophius Artedi": 0, // either reading gives the same
+			"Gadus Artedi": refused, "Molva Lesueur": refused, "Solea Solea Artedi": 2, "Raja Clavata": refused,
+		} {
+			for _, spelled := range []string{taxon, strings.ToLower(taxon), strings.ToUpper(taxon)} {
+				want := want
+				if taxon == "Solea Solea Artedi" && spelled != taxon { // only a capital tells it from a subspecies
+					want = refused
+				}
+				found, err := inTaxon(t, spelled, names)
+				if want == refused && !errors.Is(err, op.ErrBadInput) || want != refused && (err != nil || len(found) != want) {
+					t.Errorf("%s finds %q, %v; want %d", spelled, found, err, want)
+				}
+			}
 		}
+	}
+	if found, err := inTaxon(t, "Gadus macrocephalus", names); len(found) > 0 || err != nil {
+		t.Errorf("a species that nobody has recorded finds %q, %v", found, err)
 	}
 }
 
@@ -43,5 +73,11 @@ func TestAnEpithetThatIsAnAuthorsNameStays(t *testing.T) {
 		"Sebastes Cuvier, 1829": "sebastes", "Sebastes mentella Cuvier": "sebastes mentella",
 	} {
 		wantTaxonInAnyCase(t, name, want)
+	}
+}
+
+func TestABotanistsSubgenusIsLeftOut(t *testing.T) {
+	if found, err := inTaxon(t, "Zostera marina", []string{"Zostera subg. Zostera marina", "Zostera subg. Zosterella noltei"}); len(found) != 1 {
+		t.Errorf("found %q, %v", found, err)
 	}
 }
