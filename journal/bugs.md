@@ -79,6 +79,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A query with two filters failed at a root that the boat had merged](merged-root-cannot-be-queried.md)
 - [A peer's own tag hid a shared tag of the same name](own-tag-hides-shared-tag.md)
 - [`--taxon` depended on case and authorship](taxon-depends-on-case-and-authorship.md)
+- [A mistyped field matched nothing](mistyped-field-matches-nothing.md)
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync names a conflict that its root doesn't have](sync-names-a-conflict-that-is-gone.md)

@@ -150,6 +150,18 @@ func TestBadFilters(t *testing.T) {
 	}
 }
 
+func TestAMistypedStandardFieldIsRefused(t *testing.T) {
+	for _, field := range []string{"indivdualCount", "individaulCount", "eventDaate", "scientificMame", "ocurrencestatus"} {
+		if _, err := Compile(having(field + "=1")); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("%s gave %v", field, err)
+		}
+		compile(t, having(`"`+field+`"=1`))
+	}
+	for _, field := range []string{"eventDate2", "individualCounts", "sea", "count", "minimumDepthInMeters", "verbatimSRS"} {
+		compile(t, having(field+"=1"))
+	}
+}
+
 func TestAuthorshipIsLeftOut(t *testing.T) {
 	for want, names := range map[string][]string{
 		"gadus": {"Gadus L.", "Gadus Linnaeus, 1758", "gadus linnaeus, 1758", "Gadus (Linnaeus, 1758)", "Gadus Quoy & Gaimard", "Gadus de Blainville"},

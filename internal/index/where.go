@@ -49,6 +49,9 @@ func parseCondition(text string) (c condition, err error) {
 	if term := record.TermLike(field); term != field && !fieldQuoted {
 		return refuse("the standard field is spelled " + term + "; if you mean another, put its name in quotes")
 	}
+	if term := record.TermMistyped(field); term != "" && !fieldQuoted {
+		return refuse("that is one letter from the standard field " + term + "; if you mean another, put its name in quotes")
+	}
 	if strings.HasPrefix(field, "_") {
 		return refuse("no record has a field whose name starts with _")
 	}

@@ -93,3 +93,24 @@ func TermLike(name string) string {
 	}
 	return name
 }
+
+// TermMistyped returns the common term that name is but for one wrong, missing, extra or swapped letter, or else "".
+// It leaves out short terms, and a letter at the end, as "years" and "locality2" may well be fields.
+func TermMistyped(name string) string {
+	if IsTerm(name) {
+		return ""
+	}
+	for _, term := range terms {
+		a, b := strings.ToLower(name), strings.ToLower(term)
+		for a != "" && b != "" && a[0] == b[0] {
+			a, b = a[1:], b[1:]
+		}
+		if len(term) < len("eventDate") || len(a) < 2 || len(b) < 2 {
+			continue
+		}
+		if a[1:] == b[1:] || a == b[1:] || a[1:] == b || a[0] == b[1] && a[1] == b[0] && a[2:] == b[2:] {
+			return term
+		}
+	}
+	return ""
+}
