@@ -97,7 +97,7 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		case len(cells) >= width:
 		case opened.n > 0:
 			return op.BadInput("%v: a quote opens, and its cell seems to go on in the next line; "+
-				"save the file with commas, or with quotes around every cell and heading", opened)
+				"if it does, put quotes around the first heading, which says that cells are quoted", opened)
 		case !split.ended:
 			return op.BadInput("%v: the file ends after %d of the row's %d cells; was it cut short? If not, end the line", at, len(cells), width)
 		default:
@@ -105,6 +105,9 @@ func eachRow(split *splitter, width int, exact bool, cols []column, sum *Summary
 		}
 		if !split.unclosed {
 			opened = place{}
+		}
+		if split.unclosed && len(cells) > width && filled(cells[width]) {
+			return op.BadInput("%v: %d cells under %d headings; if a quoted cell has a tab, put quotes around the first heading, which says that cells are quoted", at, len(cells), width)
 		}
 		short.add(len(cells), width, at)
 		if err := extra.add(cells, width, at, split.delimiter); err != nil {
@@ -148,7 +151,7 @@ func (s *shortage) verdict() error {
 	if s.split <= s.ragged+s.lines || s.whole == 0 && s.split > 1 {
 		return nil
 	}
-	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells", s.first)
+	return op.BadInput("%v: this row seems to go on in the next line; put quotes around a cell with a line break, or else give every row all its cells, as a spreadsheet does when it saves", s.first)
 }
 
 // A surplus judges rows with more cells than headings. Even if those are empty, a stray delimiter has probably
@@ -168,7 +171,8 @@ func (s *surplus) add(cells []string, width int, at place, delimiter string) err
 	if n > 0 {
 		overflows := slices.ContainsFunc(cells[width:], filled)
 		if s.refusal == nil || overflows {
-			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading",
+			s.refusal = op.BadInput("%v: %d cells under %d headings; a cell that contains %q must be quoted, and every column needs a heading; "+
+				"if nothing has shifted, add %[4]q to the line of headings: at its start for R's row numbers, or else at its end",
 				at, len(cells), width, delimiter)
 		}
 		if overflows {

@@ -190,3 +190,27 @@ func TestRowsThatWouldMakeUpARecordAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Each of these sound files has the bytes of a damaged one. The change that its refusal asks for lets it in, and still not one that is damaged further on.
+func TestASoundFileThatLooksDamagedIsImportedAsItsRefusalSays(t *testing.T) {
+	const five, a = "occurrenceID,x,y,z,remarks\n", `{"occurrenceID":"a","x":"1","y":"2"}`
+	for _, c := range []struct{ text, advice, from, to, want, damage string }{
+		{"occurrenceID,x,y\na,1,2,\n", "else at its end", "y\n", "y,\n", a, "b,1,5,2,\n"},
+		{"occurrenceID,x,y\na,1,2,\nb,3,4,\n", "else at its end", "y\n", "y,\n", a, "c,1,5,2,\n"},
+		{"occurrenceID,x,y\na,1,2\nb,3,4,\n", "else at its end", "y\n", "y,\n", a, "c,1,5,2,\n"},
+		{"occurrenceID,x,y\n1,a,1,2\n", "at its start", "occ", ",occ", a, "2,b,1,5,2\n"},
+		{"x;occurrenceID;y\n1;a;2;\n2;b;3;\n", "else at its end", "y\n", "y;\n", a, "3;c;x;4;\n"},
+		{five + "a,1,2", "end the line", "2", "2\n", a, "b,1"},
+		{five + "a,1,2\nb,1,2\nc,1,2,3,4\n", "all its cells", "2\n", "2,,\n", a, "d,1,2\n2,3,4\n"},
+		{"occurrenceID\tx\ty\na\t\"net\ntorn\"\t2\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
+			`{"occurrenceID":"a","x":"net\ntorn","y":"2"}`, "b\t\"net\n"},
+		{"occurrenceID\tx\ty\na\t\"net\ttorn\"\t2\n", "quotes around the first heading", "occurrenceID", `"occurrenceID"`,
+			`{"occurrenceID":"a","x":"net\ttorn","y":"2"}`, "b\tnet\ttorn\t2\n"},
+	} {
+		refused(t, "a.csv", c.text, Options{}, c.advice)
+		mended := strings.ReplaceAll(c.text, c.from, c.to)
+		got, _ := converted(t, writeFile(t, "a.csv", mended), Options{})
+		wantRecords(t, got[:1], c.want)
+		refused(t, "a.csv", mended+c.damage, Options{}, "a.csv, line")
+	}
+}
