@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A small Parquet file killed the peer](parquet-kills-the-peer.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+- [Importing an export lost its licences](importing-an-export-loses-credits.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)

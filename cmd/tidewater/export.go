@@ -72,7 +72,7 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 		return op.Unreachable("some commits are out of reach, so a data set's credit may be missing, and nothing was saved; export again in port, or to - to have the records anyway")
 	}
 	if lines := answer.Credits.Lines(); format == dwc.NDJSON && len(lines) > 0 && isFile(path) {
-		if err := os.WriteFile(path+".credits.txt", []byte(strings.Join(lines, "\n")+"\n"), 0o666); err != nil {
+		if err := os.WriteFile(path+dwc.CreditsSuffix, []byte(strings.Join(lines, "\n")+"\n"), 0o666); err != nil {
 			return op.BadInput("%w", err)
 		}
 	}

@@ -46,6 +46,20 @@ func (c *Credits) Lines() (lines []string) {
 	return lines
 }
 
+// FromLines is the inverse of Lines, but for the numbers of records and a full stop at the end of a part.
+func FromLines(lines []string) *Credits {
+	c := new(Credits)
+	for _, line := range lines {
+		var d Dataset
+		rest := ". " + strings.TrimSuffix(strings.TrimSpace(line), ".")
+		rest, d.Citation, _ = strings.Cut(rest, ". Cite as: ")
+		rest, d.Licence, _ = strings.Cut(rest, ". Licence: ")
+		d.Title = strings.TrimPrefix(rest, ". ")
+		c.Datasets = append(c.Datasets, d)
+	}
+	return c
+}
+
 // Joined returns one credit that names all the data sets.
 func (c *Credits) Joined() (all Credit) {
 	join := func(to *string, part string) {

@@ -12,6 +12,11 @@ import (
 	"tidewater"
 )
 
+const (
+	citationKey      = "tidewater" // in GeoJSON and Parquet
+	creditsSeparator = " | "       // in CSV
+)
+
 // A citation says which snapshot an export is of, and which part of it.
 type citation struct {
 	Root    string             `json:"root"`
@@ -35,7 +40,7 @@ func (a *Answer) writeCSV(w io.Writer, withRoot bool) error {
 	if err != nil {
 		return err
 	}
-	credits := strings.Join(a.Credits.Lines(), " | ")
+	credits := strings.Join(a.Credits.Lines(), creditsSeparator)
 	if withRoot && credits != "" {
 		columns = append(columns, creditsColumn)
 	}

@@ -37,7 +37,7 @@ func (a *Answer) writeGeoParquet(w io.Writer) error {
 		parquet.NewSchema("occurrence", orderedGroup{nodes, append(slices.Clone(columns), geometry)}),
 		parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1),
 		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain), // which every reader knows
-		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata("tidewater", a.citation()))
+		parquet.KeyValueMetadata("geo", geo), parquet.KeyValueMetadata(citationKey, a.citation()))
 	g, rows, held := newGrid(columns), make([]parquet.Row, 1), 0
 	err = a.objects(func(o object) error {
 		rows[0] = rows[0][:0]

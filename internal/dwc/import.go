@@ -30,7 +30,7 @@ type Options struct {
 	Stdin        io.Reader         // read for the path "-"
 	Name         string            // of the file that Stdin holds, if it has one
 	Sheet        string            // of a workbook; the first by default
-	Credit       tidewater.Credit  // its parts replace those of an archive's metadata
+	Credit       tidewater.Credit  // its parts replace those of an archive's metadata, or of an export
 	Events       string            // a table to join on eventID
 	Measurements string            // a table to join on occurrenceID or eventID
 	EventRecords bool              // make records of the events that have no occurrence under them
@@ -152,7 +152,15 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 	}
 	src.sheet = o.Sheet
 	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
+	exported, err := src.exportedCredit(path)
+	if err != nil {
+		return nil, errors.Join(err, src.Close())
+	}
 	data, err := src.dataset(rename, o.Measurements != "")
+	if t, ok := data.occurrences.(parquetTable); ok && err == nil {
+		exported = t.credit()
+	}
+	data.credit = cmp.Or(data.credit, exported)
 	if err == nil && data.unreadable != nil && (o.Dataset == "" || o.Credit.Licence == "") {
 		err = op.BadInput("%s: %w; that file has the data set's name and licence, so get a sound copy, or give both --dataset and --licence "+
 			"(if this copy was imported before and got ids made, their part before the colon is the name to give)", src.name, data.unreadable)

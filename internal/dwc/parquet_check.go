@@ -70,21 +70,28 @@ func readThrift(file io.ReaderAt, offset, size int64, into any) (int64, error) {
 	return int64(r.BytesRead()), err
 }
 
+// readFooter also returns where the footer starts.
+func readFooter(file *io.SectionReader) (footer format.FileMetaData, start int64, err error) {
+	var tail [8]byte
+	if _, err := file.ReadAt(tail[:], file.Size()-8); err != nil || string(tail[4:]) != "PAR1" {
+		return footer, 0, errors.New("it is cut short, encrypted, or not Parquet")
+	}
+	size := int64(binary.LittleEndian.Uint32(tail[:]))
+	if start = file.Size() - 8 - size; size > maxFooter || start < 0 {
+		return footer, 0, fmt.Errorf("its footer claims %d bytes", size)
+	}
+	if _, err := readThrift(file, start, size, &footer); err != nil {
+		return footer, 0, fmt.Errorf("its footer is damaged: %w", err)
+	}
+	return footer, start, nil
+}
+
 // checkParquetSizes returns an error if the file claims any size that it can't have, or
 // that doesn't fit in memory. Otherwise it says how many rows may be read at once.
 func checkParquetSizes(ctx context.Context, file *io.SectionReader) (batch int, err error) {
-	var tail [8]byte
-	if _, err := file.ReadAt(tail[:], file.Size()-8); err != nil || string(tail[4:]) != "PAR1" {
-		return 0, errors.New("it is cut short, encrypted, or not Parquet")
-	}
-	size := int64(binary.LittleEndian.Uint32(tail[:]))
-	end := file.Size() - 8 - size
-	if size > maxFooter || end < 0 {
-		return 0, fmt.Errorf("its footer claims %d bytes", size)
-	}
-	var footer format.FileMetaData
-	if _, err := readThrift(file, end, size, &footer); err != nil {
-		return 0, fmt.Errorf("its footer is damaged: %w", err)
+	footer, end, err := readFooter(file)
+	if err != nil {
+		return 0, err
 	}
 	leaves, rest, err := leavesOf(nil, footer.Schema, leaf{}, 0)
 	if err != nil || len(rest) > 0 {
