@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Cells of a workbook were misread](xlsx-wrong-cells.md)
 - [A damaged archive was imported](damaged-archive-imports.md)
 - [A small Parquet file killed the peer](parquet-kills-the-peer.md)
+- [Some types of Parquet were imported as noise](parquet-from-other-writers.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)

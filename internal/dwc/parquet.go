@@ -58,7 +58,11 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 		names[i] = c.Name()
 	}
 	geo, _ := file.Lookup("geo")
+	values := assembler{elements: schemaElements(file)}
 	geometry := slices.Index(names, geometryColumn(geo))
+	if geo == "" {
+		geometry = slices.IndexFunc(top, func(c *parquet.Column) bool { return !c.Repeated() && isGeometry(values.elements[c]) })
+	}
 	cols, err := t.rename.columns(t.file, names, sum)
 	if err != nil {
 		return err
@@ -66,10 +70,17 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 	if err := t.check(t.file, cols); err != nil {
 		return err
 	}
+	for i, c := range top {
+		if kind := values.unreadable(c); kind != "" && cols[i].name != "" {
+			return op.BadInput("%s: column %q holds %s, which can't be imported; write it as text, or leave it out with --map %[2]q=", t.file, clip(names[i], 80), kind)
+		}
+	}
+	_, byArrow := file.Lookup("ARROW:schema")
 	var r row
-	var values assembler
+	var misread object
 	return eachParquetRow(file, batch, &at, func(flat parquet.Row) error {
 		r = row{at: at, fields: r.fields[:0]}
+		misread = misread[:0]
 		values.reset(flat)
 		size := 0
 		for i, c := range top {
@@ -77,12 +88,18 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 				continue
 			}
 			// Text is read as in a CSV file, and so is what a standard term holds as another type.
-			values.size = 0
+			values.size, values.was = 0, ""
 			value := values.field(c)
+			if c.Leaf() && !c.Repeated() && values.was != "" {
+				misread = append(misread, field{cols[i].name, values.was})
+			}
 			switch size += values.size; {
 			case values.size > maxCell || size > maxRow:
 				return tooLarge(at)
 			case value == "null" || value == "[]":
+			case byArrow && cols[i].name == "eventDate" && isWhole(strings.TrimPrefix(value, "-")) && len(value) > len("20060102"):
+				// Parquet has no type for Arrow's seconds, nor for its dates of 64 bits.
+				return op.BadInput("%v: eventDate is the number %s; write the column as dates, or as timestamps in milliseconds", at, value)
 			case value[0] == '"':
 				if err := cols[i].add(&r, plain(value), false, sum); err != nil {
 					return err
@@ -96,8 +113,13 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 			if len(shape) > maxRow {
 				return tooLarge(at)
 			}
+			placed := r.fields.has("decimalLongitude")
 			r.fields = addGeometry(r.fields, shape)
+			if _, _, deep := pointWithDepth(shape); !placed && r.fields.has("decimalLongitude") && (deep || geo == "") {
+				misread = append(misread, field{"decimalLongitude", `""`}, field{"decimalLatitude", `""`})
+			}
 		}
+		r.misread = misread
 		return f(r)
 	})
 }
@@ -146,6 +168,9 @@ func addGeometry(o object, data []byte) object {
 	if bytes.Count(data, []byte("\x01\x07\x00\x00"))+bytes.Count(data, []byte("\x00\x00\x00\x07")) <= maxCollections {
 		shape, err = wkb.Unmarshal(data)
 	}
+	if lon, lat, ok := pointWithDepth(data); ok && err != nil && !o.has("decimalLongitude") && !o.has("decimalLatitude") {
+		o = o.set("decimalLongitude", lon).set("decimalLatitude", lat) // and the footprint keeps the rest
+	}
 	point, isPoint := shape.(orb.Point)
 	switch {
 	case len(data) == 0:
@@ -161,12 +186,26 @@ func addGeometry(o object, data []byte) object {
 	return o
 }
 
+// pointWithDepth reads a WKB point that has a Z or an M as well, which the library doesn't.
+func pointWithDepth(data []byte) (lon, lat string, ok bool) {
+	if len(data) < 29 || data[0] > 1 {
+		return "", "", false
+	}
+	order := []binary.ByteOrder{binary.BigEndian, binary.LittleEndian}[data[0]]
+	coordinate := func(at int) string { return float(math.Float64frombits(order.Uint64(data[at:])), 64) }
+	lon, lat = coordinate(5), coordinate(13)
+	return lon, lat, slices.Contains([]uint32{1001, 2001, 3001}, order.Uint32(data[1:])) && lon != "null" && lat != "null"
+}
+
 // An assembler rebuilds nested values from a row's columns, by their
 // definition and repetition levels. The library's own way goes through Go
 // values, which lose the logical types and the order of fields.
 type assembler struct {
 	rest [][]parquet.Value // by leaf: the values not yet taken
 	size int               // of the field so far. One value of a dictionary may be in it any number of times
+	was  string            // how earlier builds read the last value, if otherwise
+
+	elements map[*parquet.Column]element
 }
 
 func (a *assembler) reset(flat parquet.Row) {
@@ -225,13 +264,17 @@ func (a *assembler) item(c *parquet.Column) string {
 			return "null"
 		}
 		value := scalar(v, c.Type().LogicalType())
+		if better := special(v, c, a.elements[c]); better != "" {
+			if value, a.was = better, value; a.was == "null" {
+				a.was = `""`
+			}
+		}
 		a.size += len(value)
 		return value
 	}
-	// A list is a group around a repeated group around its element; a map is
-	// one around repeated pairs.
+	// A list is a group around a repeated group around its element; a map is one around repeated pairs.
 	children := c.Columns()
-	if len(children) == 1 && (children[0].Repeated() || c.Repeated() && c.Name() == "list") {
+	if len(children) == 1 && a.elements[c].wrapper {
 		return a.field(children[0])
 	}
 	var o object
@@ -276,6 +319,9 @@ func logicalScalar(v parquet.Value, logical format.LogicalTypeValue) string {
 	case *format.DateType:
 		return quoted(time.Unix(integer(v)*86400, 0).UTC().Format(time.DateOnly))
 	case *format.TimeType:
+		if instant(integer(v), t.Unit).Equal(time.Unix(86400, 0)) {
+			return `"24:00:00"`
+		}
 		return quoted(instant(integer(v), t.Unit).Format("15:04:05.999999999"))
 	case *format.TimestampType:
 		if t.IsAdjustedToUTC {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -76,5 +77,36 @@ func TestADamagedParquetFileTakesLittleMemory(t *testing.T) {
 		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > maxPage+64<<20 {
 			t.Fatalf("damaged file %d took %d MiB", i, (after.TotalAlloc-before.TotalAlloc)>>20)
 		}
+	}
+}
+
+// The ids are those that earlier builds made of these files, while they misread them.
+func TestParquetFromOtherWritersIsReadAsMeantOrRefused(t *testing.T) {
+	for _, c := range []struct {
+		file, refusal string
+		leaveOut      map[string]string
+		want          string
+	}{
+		{file: "duckdb", want: `{"occurrenceID":"duckdb:048832e05fa81269","scientificName":"Gadus","eventDate":"Infinity","since":"-Infinity","ratio":"Infinity",
+			"eventTime":"24:00:00","decimalLongitude":3,"decimalLatitude":55,"footprintWKB":"AekDAAAAAAAAAAAIQAAAAAAAgEtAAAAAAAAAJMA="}`},
+		{file: "hyparquet", want: `{"occurrenceID":"hyparquet:bcae9ef257ce5d37","scientificName":"Abra Müller","weight":1.5,"decimalLongitude":3,"decimalLatitude":55}`},
+		{file: "arrow-go", want: `{"occurrenceID":"a","a":"2020-05-01T12:00:00.123456789Z","b":"1903-02-01T06:00:00Z"}`},
+		{file: "arrow-rs", refusal: "eventDate is the number 1588334400"},
+		{file: "variant", refusal: `column "a" holds variants`},
+		{file: "parquetjs", refusal: `column "soak" holds intervals`},
+		{file: "parquetjs", leaveOut: map[string]string{"soak": ""}, refusal: `column "notes" holds BSON`},
+		{file: "parquetjs", leaveOut: map[string]string{"soak": "", "notes": ""}, want: `{"occurrenceID":"a","catch":{"lengths":[1,2]},"list":[{"haul":1},{"haul":2}]}`},
+	} {
+		t.Run(c.file, func(t *testing.T) {
+			path, o := "testdata/parquet/"+c.file+".parquet", Options{Map: c.leaveOut}
+			if c.refusal == "" {
+				got, _ := converted(t, path, o)
+				wantRecords(t, got, c.want)
+				return
+			}
+			content, err := os.ReadFile(path)
+			must(t, err)
+			refused(t, "a.parquet", string(content), o, c.refusal)
+		})
 	}
 }

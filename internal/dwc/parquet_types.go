@@ -1,0 +1,120 @@
+package dwc
+
+import (
+	"encoding/binary"
+	"math"
+	"unicode/utf8"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/parquet-go/parquet-go/format"
+	"github.com/x448/float16"
+)
+
+// An element is what a file says of a column. The library leaves out the types that it doesn't know.
+type element struct {
+	format.SchemaElement
+	wrapper bool // a group that only stands for its one child, as those of a list do
+}
+
+func (e element) is(old deprecated.ConvertedType) bool {
+	return e.ConvertedType.Valid && e.ConvertedType.V == old
+}
+
+func hasType[T format.LogicalTypeValue](e element) bool {
+	_, ok := e.LogicalType.Value.(T)
+	return ok
+}
+
+func (e element) isList() bool { return hasType[*format.ListType](e) || e.is(deprecated.List) }
+
+func schemaElements(file *parquet.File) map[*parquet.Column]element {
+	all, rest := map[*parquet.Column]element{}, file.Metadata().Schema
+	var walk func(c *parquet.Column, parent element)
+	walk = func(c *parquet.Column, parent element) {
+		e, children := element{SchemaElement: rest[0]}, c.Columns()
+		switch rest = rest[1:]; {
+		case len(children) != 1:
+		case children[0].Repeated() && (e.isList() || hasType[*format.MapType](e) || e.is(deprecated.Map) || e.is(deprecated.MapKeyValue)):
+			e.wrapper = true
+		case c.Repeated() && parent.isList(): // under these two names, old writers repeat the element itself
+			e.wrapper = e.Name != "array" && e.Name != parent.Name+"_tuple"
+		}
+		all[c] = e
+		for _, child := range children {
+			walk(child, e)
+		}
+	}
+	walk(file.Root(), element{})
+	return all
+}
+
+// unreadable names a type within a column whose bytes would mean nothing as text, if there is one.
+func (a *assembler) unreadable(c *parquet.Column) string {
+	switch e := a.elements[c]; {
+	case e.is(deprecated.Interval):
+		return "intervals"
+	case e.is(deprecated.Bson) || hasType[*format.BsonType](e):
+		return "BSON"
+	case hasType[*format.VariantType](e):
+		return "variants"
+	}
+	for _, child := range c.Columns() {
+		if kind := a.unreadable(child); kind != "" {
+			return kind
+		}
+	}
+	return ""
+}
+
+// isGeometry reports whether a column has Parquet's own type for WKB, in degrees.
+func isGeometry(e element) bool {
+	crs := "none"
+	switch t := e.LogicalType.Value.(type) {
+	case *format.GeometryType:
+		crs = t.CRS
+	case *format.GeographyType:
+		crs = t.CRS
+	}
+	return crs == "" || crs == "OGC:CRS84" || crs == "EPSG:4326"
+}
+
+// special returns "" unless a value is one that scalar misreads. Made ids still go by that reading.
+func special(v parquet.Value, c *parquet.Column, e element) string {
+	sign := func(negative bool) string {
+		if negative {
+			return `"-Infinity"`
+		}
+		return `"Infinity"`
+	}
+	var f float64
+	switch v.Kind() {
+	case parquet.Float:
+		f = float64(v.Float())
+	case parquet.Double:
+		f = v.Double()
+	case parquet.Int32: // DuckDB and PostgreSQL have infinite dates
+		if n := v.Int32(); (n == math.MaxInt32 || n <= -math.MaxInt32) && (hasType[*format.DateType](e) || e.is(deprecated.Date)) {
+			return sign(n < 0)
+		}
+	case parquet.Int64:
+		if n := v.Int64(); (n == math.MaxInt64 || n <= -math.MaxInt64) && (hasType[*format.TimestampType](e) || e.is(deprecated.TimestampMillis) || e.is(deprecated.TimestampMicros)) {
+			return sign(n < 0)
+		}
+	case parquet.ByteArray, parquet.FixedLenByteArray:
+		switch b := v.ByteArray(); {
+		case hasType[*format.Float16Type](e) && len(b) == 2:
+			if f = float64(float16.Frombits(binary.LittleEndian.Uint16(b)).Float32()); !math.IsInf(f, 0) {
+				return float(f, 64)
+			}
+		case e.is(deprecated.Decimal) && c.Type().LogicalType() == nil: // its scale is left out
+			return decimal(v, 0)
+		case (hasType[*format.StringType](e) || e.is(deprecated.UTF8)) && !utf8.Valid(b):
+			return quoted(toUTF8(string(b)))
+		}
+	}
+	if math.IsInf(f, 0) {
+		return sign(f < 0)
+	}
+	return ""
+}
