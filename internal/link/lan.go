@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/mdns"
@@ -18,10 +19,16 @@ import (
 )
 
 const (
-	lanService    = "_tidewater._tcp"
-	lanListening  = time.Second
-	lanQueries    = 3
-	maxNeighbours = 256
+	lanService   = "_tidewater._tcp"
+	lanListening = time.Second
+	lanQueries   = 3
+
+	// Anyone can answer a query, any number of times. So many claims are noted from one address, and from so many addresses.
+	maxClaims  = 32
+	maxSources = 4096
+	// maxDialled claims on each network are tried at once, for lanPatience. A member on a LAN answers in milliseconds.
+	maxDialled  = 256
+	lanPatience = 2 * time.Second
 )
 
 // lanAtlas is the TXT record by which the members of an atlas know each other.
@@ -103,18 +110,21 @@ func (n *Node) announceOn(ctx context.Context, l lan, port int) error {
 	return nil
 }
 
-// Neighbours listens for a second, and returns the other members that announce
-// themselves on the local networks. Anyone can claim that; dialling checks it.
+// Neighbours listens for a second, and returns the other members that announce themselves
+// on the local networks. Anyone can claim that, so it returns only those that answer a dial.
 func (n *Node) Neighbours(ctx context.Context) []Target {
-	lans := localNetworks()
+	return n.neighbours(ctx, localNetworks(), &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353})
+}
+
+func (n *Node) neighbours(ctx context.Context, lans []lan, group *net.UDPAddr) []Target {
 	answers := make(chan []Target, len(lans))
 	for _, l := range lans {
 		go func() {
-			found, err := n.ask(l)
+			claims, err := n.ask(l, group)
 			if err != nil {
 				n.log.Debug("could not look for neighbours", "interface", l.Name, "error", err)
 			}
-			answers <- found
+			answers <- n.answering(ctx, claims.fairShare())
 		}()
 	}
 	var all []Target
@@ -129,9 +139,47 @@ func (n *Node) Neighbours(ctx context.Context) []Target {
 	return slices.CompactFunc(all, func(a, b Target) bool { return a.ID == b.ID })
 }
 
+// lanClaims are what each address has announced.
+type lanClaims map[string][]Target
+
+func (c lanClaims) add(from net.IP, t Target) {
+	if before := c[from.String()]; len(before) < maxClaims && len(c) < maxSources && !slices.Contains(before, t) {
+		c[from.String()] = append(before, t)
+	}
+}
+
+// fairShare takes a claim from each address in turn, and so from one that floods no more than from the others.
+func (c lanClaims) fairShare() (chosen []Target) {
+	for i := range maxClaims {
+		for _, claims := range c { // in another order each time
+			if i < len(claims) && len(chosen) < maxDialled {
+				chosen = append(chosen, claims[i])
+			}
+		}
+	}
+	return chosen
+}
+
+// answering returns the claimed members that there is a connection to, each with the address at which it answered.
+func (n *Node) answering(ctx context.Context, claims []Target) []Target {
+	ctx, cancel := context.WithTimeout(ctx, lanPatience)
+	defer cancel()
+	found := make([]Target, len(claims))
+	var dials sync.WaitGroup
+	for i, t := range claims {
+		dials.Go(func() {
+			if c, _, err := n.connect(ctx, t, false); err == nil {
+				found[i] = Target{t.ID, c.addr}
+			}
+		})
+	}
+	dials.Wait()
+	return without(found, Target{})
+}
+
 // ask makes a one-shot query (RFC 6762, section 5.1), repeated in case it is
 // lost. The mdns package's own client fails where there is no default route.
-func (n *Node) ask(l lan) (found []Target, err error) {
+func (n *Node) ask(l lan, group *net.UDPAddr) (lanClaims, error) {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.IP})
 	if err != nil {
 		return nil, err
@@ -141,19 +189,19 @@ func (n *Node) ask(l lan) (found []Target, err error) {
 	if err = errors.Join(err, ipv4.NewPacketConn(socket).SetMulticastInterface(&l.Interface)); err != nil {
 		return nil, err
 	}
-	packet := make([]byte, 1500)
+	found, packet := lanClaims{}, make([]byte, 1500)
 	for range lanQueries {
-		if _, err := socket.WriteToUDP(query, &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}); err != nil {
+		if _, err := socket.WriteToUDP(query, group); err != nil {
 			return found, err
 		}
 		socket.SetReadDeadline(time.Now().Add(lanListening / lanQueries))
-		for len(found) < maxNeighbours {
+		for {
 			size, from, err := socket.ReadFromUDP(packet)
 			if err != nil {
 				break
 			}
-			if t, ok := n.readAnswer(packet[:size], from.IP); ok && !slices.Contains(found, t) {
-				found = append(found, t)
+			if t, ok := n.readAnswer(packet[:size], from.IP); ok {
+				found.add(from.IP, t)
 			}
 		}
 	}
