@@ -112,6 +112,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
+- [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
 - [A reader's compressed leaves took gigabytes](huge-leaves-exhaust-memory.md)
 - [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
 - [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)

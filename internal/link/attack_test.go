@@ -138,3 +138,20 @@ func TestOneMemberHoldsFewConnections(t *testing.T) {
 		t.Errorf("%d connections", n)
 	}
 }
+
+func TestAStrangersHandshakeIsReadOnlySoFar(t *testing.T) {
+	t.Parallel()
+	n, l := newFleet(t).node(member.Station), listen()
+	defer l.Close()
+	huge := must(n.certificate())
+	huge.Certificate = [][]byte{make([]byte, 250<<10)}
+	stranger := must(net.Dial("tcp", l.Addr().String()))
+	defer stranger.Close()
+	go tls.Client(stranger, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &huge, nil }}).Handshake()
+	accepted := newLine(must(l.Accept()))
+	defer accepted.Close()
+	if _, _, err := n.handshake(t.Context(), accepted, tls.Server, member.ID{}); err == nil || accepted.received.Load() > 100<<10 {
+		t.Errorf("after %d bytes, the handshake ended with %v", accepted.received.Load(), err)
+	}
+}

@@ -29,6 +29,8 @@ type line struct {
 	born   time.Time
 	heard  atomic.Int64 // when bytes last came, as a time.Duration since born
 
+	shakingHands bool // the other end may still be a stranger
+
 	writing sync.Mutex
 	records *[]byte                // nil, or where writes go instead: see gathered
 	bursts  atomic.Pointer[bursts] // nil unless it joins two stations
@@ -37,6 +39,9 @@ type line struct {
 func newLine(c net.Conn) *line { return &line{Conn: c, born: time.Now()} }
 
 func (l *line) Read(p []byte) (int, error) {
+	if l.shakingHands && l.received.Load() > maxHandshake {
+		return 0, errLongHandshake
+	}
 	n, err := l.Conn.Read(p)
 	if n > 0 {
 		if last := l.heard.Load(); last == abandoned || !l.heard.CompareAndSwap(last, int64(time.Since(l.born))) {

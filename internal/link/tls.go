@@ -65,6 +65,11 @@ func identify(atlas member.ID, cert *x509.Certificate) (peer, error) {
 	return p, nil
 }
 
+// maxHandshake is ten times what a member sends in a handshake. TLS would hold 256 KiB for each stranger.
+const maxHandshake = 16 << 10
+
+var errLongHandshake = errors.New("the peer's handshake is too long")
+
 // handshake authenticates both ends of l, and checks that their versions agree.
 // side is tls.Client or tls.Server; want is who must be there, or zero for any member.
 func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.Config) *tls.Conn, want member.ID) (*tls.Conn, peer, error) {
@@ -72,6 +77,8 @@ func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.
 	if err != nil {
 		return nil, peer{}, err
 	}
+	l.shakingHands = true
+	defer func() { l.shakingHands = false }()
 	var p peer
 	secure := side(l, &tls.Config{
 		Certificates: []tls.Certificate{cert},
