@@ -76,6 +76,8 @@ func (n *Node) runHandler(c *conn, h *handler, w http.ResponseWriter, r *http.Re
 		e.control.Flush()
 	}
 	s := n.newStream(c.peer, e)
+	s.share = n.allowances.open(c.peer.Member)
+	defer s.share.end()
 	defer func() {
 		if p := recover(); p != nil {
 			n.log.Error("a handler panicked", "method", h.Name, "panic", p, "stack", string(debug.Stack()))

@@ -59,12 +59,13 @@ type Node struct {
 	// Stations are trusted with more of this node's memory than other callers.
 	forStations, forOthers *server
 
-	admission admission
-	gate      atomic.Pointer[Gate]
-	onRefusal atomic.Pointer[func(member.Member, []byte)]
-	handlers  sync.Map   // method name to *handler
-	callers   sync.Map   // member.ID → *requests
-	looping   sync.Mutex // held while connecting to itself
+	admission  admission
+	allowances allowances
+	gate       atomic.Pointer[Gate]
+	onRefusal  atomic.Pointer[func(member.Member, []byte)]
+	handlers   sync.Map   // method name to *handler
+	callers    sync.Map   // member.ID → *requests
+	looping    sync.Mutex // held while connecting to itself
 
 	mu       sync.Mutex
 	conns    map[member.ID][]*conn // every live connection, oldest first
@@ -85,16 +86,17 @@ func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
 	}
 	n := &Node{
 		self: id, book: book, log: log,
-		version:   version.Current(),
-		codec:     newCodec(),
-		tuner:     tuner{log: log},
-		buffers:   sync.Pool{New: func() any { return new([]byte) }},
-		transport: newTransport(),
-		conns:     make(map[member.ID][]*conn),
-		routes:    make(map[route]*conn),
-		flights:   make(map[flightKey]*flight),
-		aliases:   make(map[member.ID][]string),
-		versions:  make(map[member.ID]version.Info),
+		version:    version.Current(),
+		codec:      newCodec(),
+		tuner:      tuner{log: log},
+		buffers:    sync.Pool{New: func() any { return new([]byte) }},
+		transport:  newTransport(),
+		allowances: allowances{held: make(map[member.ID]uint64)},
+		conns:      make(map[member.ID][]*conn),
+		routes:     make(map[route]*conn),
+		flights:    make(map[flightKey]*flight),
+		aliases:    make(map[member.ID][]string),
+		versions:   make(map[member.ID]version.Info),
 	}
 	n.certificate = sync.OnceValues(func() (tls.Certificate, error) { return newCertificate(id.TLSKey(), id.Credential(), n.version) })
 	n.ctx, n.stop = context.WithCancelCause(context.Background())

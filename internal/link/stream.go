@@ -21,7 +21,7 @@ import (
 const (
 	// MaxMessage bounds one Send. It leaves room for the largest chunk.
 	MaxMessage = 80 << 20
-	// maxRoom bounds the lists of one message from a boat or reader, once decoded. No element takes a kilobyte, so short messages are within it.
+	// maxRoom bounds the lists of one message from a boat or reader, once decoded.
 	maxRoom = 256 << 20
 
 	lengthSize = 4
@@ -55,6 +55,7 @@ type Stream struct {
 
 	in      *bufio.Reader
 	message []byte
+	share   *share
 
 	arriving func() // may be nil
 	every    time.Duration
@@ -111,6 +112,13 @@ func (s *Stream) Recv(v any) error {
 	if size > MaxMessage {
 		return op.BadInput("peer %s sent a message of %d bytes; the limit is %d", s.peer.ID, size, MaxMessage)
 	}
+	var held uint64
+	if size > smallMessage {
+		held = 2 * uint64(size) // as it came, and decoded
+	}
+	if err := s.share.set(held); err != nil {
+		return err
+	}
 	s.in.Discard(lengthSize)
 	b, err := readGrowing(s.watched(size), s.message[:0], int(size))
 	if err != nil {
@@ -119,10 +127,13 @@ func (s *Stream) Recv(v any) error {
 	if cap(b) <= keptBuffer {
 		s.message = b
 	}
-	if s.peer.Role != member.Station && len(b) > maxRoom>>10 {
+	if s.peer.Role != member.Station && len(b) > smallMessage {
 		var room uint64
 		if room, err = wire.Room(s.codec.decoder, b, v); room > maxRoom {
 			return op.BadInput("peer %s sent a message whose lists would take %d MiB; the limit is %d", s.peer.ID, room>>20, maxRoom>>20)
+		}
+		if err := s.share.set(held + room); err != nil {
+			return err
 		}
 	}
 	if err == nil {
