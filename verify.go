@@ -54,6 +54,9 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 	if len(checks) == 0 {
 		checks = append(checks, p.db.CheckTrees)
 	}
+	if named.Version.IsSettled() && !o.Commits && o.Since == "" {
+		checks = append(checks, p.db.CheckOrigin(named))
+	}
 	return checks, nil
 }
 

@@ -21,8 +21,9 @@ indexes equal its documents. If anything is wrong, it lists that and exits 1.
 
 By itself it fetches the whole root. With --ashore the stations check it where it
 lies, and no records move. With --commits this peer settles the root's commits
-again and compares, which also shows up a sound root that was made up; --since
-does so for just the commits beyond an older root that you trust.`,
+again and compares, which shows up a sound root that was settled wrongly; --since
+does so for just the commits beyond an older root that you trust. A root that only
+a boat has named may be made up, and is always checked against its commits.`,
 		Example: `  tidewater verify --root before-cruise
   tidewater verify --ashore
   tidewater verify --since before-cruise`,

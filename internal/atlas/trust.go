@@ -128,18 +128,14 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 
 var errTooFar = errors.New("no known root is near it")
 
-// standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
-func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
-	claimed, err := history.LoadRoot(ctx, db.reader, h)
-	if err != nil {
-		return history.Version{}, err
-	}
+// newestUnder returns the newest known root that a root's log holds.
+func (db *DB) newestUnder(ctx context.Context, claimed history.Root) (history.Root, error) {
+	base := db.Empty()
 	known, err := db.Retained()
 	if err != nil {
-		return history.Version{}, err
+		return base, err
 	}
 	slices.SortFunc(known, func(a, b history.Named) int { return cmp.Compare(b.Time, a.Time) })
-	base := db.Empty()
 	for i, named := range known {
 		if base != db.Empty() && named.Time < known[i-1].Time {
 			break // times are in seconds, so several roots may be the newest
@@ -153,10 +149,23 @@ func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error
 			later, err = root.Contains(ctx, db.reader, base)
 		}
 		if err != nil {
-			return history.Version{}, err
+			return base, err
 		} else if later {
 			base = root
 		}
+	}
+	return base, nil
+}
+
+// standIn returns the commits of a root's log, as pending ones over the newest known root that the log holds.
+func (db *DB) standIn(ctx context.Context, h chunk.Hash) (history.Version, error) {
+	claimed, err := history.LoadRoot(ctx, db.reader, h)
+	if err != nil {
+		return history.Version{}, err
+	}
+	base, err := db.newestUnder(ctx, claimed)
+	if err != nil {
+		return history.Version{}, err
 	}
 	var want []history.Stretch
 	v := history.Settled(base.Hash)

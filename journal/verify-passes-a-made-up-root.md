@@ -1,0 +1,17 @@
+# `verify` passed a root that a boat had made up
+
+**How it showed.** A boat named a root with the newest log over an older, sound tree. `verify` and `verify --ashore` said ok. Only `--commits` noticed.
+
+**Cause.** They checked the tree, whoever had named it.
+
+**Fix.** Unless this peer or a station knows a settled root, every `verify` also settles its commits again, from the base that it was merged on or else the newest known root that it holds (`CheckOrigin`).
+
+**Test.** `TestAnyVerifyNoticesARootThatABoatMadeUp` in `internal/attack`.
+
+**Cost.** One more round trip for a root that the peer doesn't list. Verifying another boat's merge repeats that merge. If its commits are out of reach, as at sea, `verify` exits 3.
+
+## Still open
+A query at that hash gives the false tree. It is exactly the snapshot that was asked for, and no head, commit or `revert` takes it up, but its log says something else.
+Refusing it can't hold together with the first promise. A true root must stay readable while any peer that holds it is up, also if that is one boat, and no station nor the root's commits are in reach.
+To the reader that boat's answers are those of a forger. Refusing only what can be disproved would repeat a merge for each read of another boat's merged root, and a forger would add one commit that nobody has.
+`TestKnownBugAQueryByItsHashReadsAMadeUpRoot` shows it.
