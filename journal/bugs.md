@@ -71,8 +71,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Cells of a workbook were misread](xlsx-wrong-cells.md)
 - [A damaged archive was imported](damaged-archive-imports.md)
 - [A small Parquet file killed the peer](parquet-kills-the-peer.md)
+- [Some types of Parquet were imported as noise](parquet-from-other-writers.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+- [Importing an export lost its licences](importing-an-export-loses-credits.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -80,6 +82,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A query with two filters failed at a root that the boat had merged](merged-root-cannot-be-queried.md)
 - [A peer's own tag hid a shared tag of the same name](own-tag-hides-shared-tag.md)
 - [`--taxon` depended on case and authorship](taxon-depends-on-case-and-authorship.md)
+- [A mistyped field matched nothing](mistyped-field-matches-nothing.md)
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync names a conflict that its root doesn't have](sync-names-a-conflict-that-is-gone.md)
@@ -113,8 +116,12 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
+- [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
+- [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
 - [A reader's compressed leaves took gigabytes](huge-leaves-exhaust-memory.md)
 - [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
+- [A member's flood takes a peer past 700 MiB](a-flood-exhausts-memory.md)
+- [`verify` passed a root that a boat had made up](verify-passes-a-made-up-root.md)
 - [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 
