@@ -89,6 +89,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
+- [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
+- [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)

@@ -19,4 +19,4 @@ meets it keeps being tried. A new sequencer starts the search again. The search 
 
 ## Attempts to break it
 `TestNoRootIsPublishedWithRowsMissing` and the two tests with rogues were compared with their old forms, and 3,000 new seeds were run, of which 745 end with a station that loses rows. Nothing broke.
-By reading, a hostile station that is passed over can offer runs that don't exist, and the small lane then waits while up to six stations try to sort them. That is left as it is: such a station's offers are believed anyway.
+A hostile station that was passed over [could still hold up calls](a-passed-over-station-holds-up-calls.md).

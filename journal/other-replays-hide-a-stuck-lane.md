@@ -40,7 +40,7 @@ These used six real stations. Nothing was cut off in the first three.
 **Calls on slow links were cut off,** which they were not at `d609c87`. At 60 kB/s between stations, and `--timeout 4s`, a `sync` of 20,000 records exited 3. A small epoch's rows travel inside
 its offers, orders and results, and a message counted only once it was whole. Now a long message that is still arriving counts, in those streams and in a job's pulls and copies.
 The relay of an upload to a second station had never counted, so a `sync` of 60,000 failed in both builds. Its taker now sends pulses. Both calls now end well, after 25 to 40 s.
-The tests are in `internal/attack/slowlink_test.go`, and the scenario `slow-link`. `Up` has a new field. A message from the sequencer that takes over 8 s still ends its stream, as the heartbeats wait behind it.
+The tests are in `internal/attack/slowlink_test.go`, and the scenario `slow-link`. `Up` has a new field. A message that took over 8 s [ended its stream](a-long-message-ends-its-stream.md).
 
 **A replay that came to nothing counted against others for ten minutes,** where the old doubt lasted one, and each replay that found nothing to do renewed that. It now counts only against
 those that begin within a minute (`vain-replays-forgotten`).

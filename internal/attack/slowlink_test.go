@@ -83,3 +83,24 @@ func TestAStationSaysThatARelayIsStillArriving(t *testing.T) {
 	}()
 	eventually(t, "the station sent a pulse", told.Load)
 }
+
+func TestAStationKeepsItsStreamWhileAnOrderTakesLongerThanAHeartbeatMay(t *testing.T) {
+	var outlasted atomic.Bool
+	newFleet(t, 1).usurp(func(ctx context.Context, s *link.Stream) error {
+		once, cancel := context.WithCancel(ctx)
+		cancel()
+		err := lead(once, s)
+		go dribble(ctx, s)
+		for said := time.Duration(0); err == nil && said < 10*time.Second; {
+			var up epoch.Up
+			if err = s.Recv(&up); up.Conveying {
+				said += epoch.MovedInterval
+			}
+		}
+		if err == nil {
+			outlasted.Store(true)
+		}
+		return err
+	})
+	eventually(t, "one stream lasted for 10 s of a message", outlasted.Load)
+}

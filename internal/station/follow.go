@@ -27,7 +27,7 @@ var followMethod = link.Method{Name: "follow", MaxConcurrent: 8, MaxBytes: math.
 const (
 	// maxLetters bounds the messages that wait for a station that doesn't read.
 	maxLetters = 1 << 15
-	// maxVetted bounds one station's offers whose bases are being fetched.
+	// maxVetted bounds one station's offers whose bases or runs are being fetched.
 	maxVetted = 256
 )
 
@@ -191,10 +191,10 @@ func (d *driver) follow(ctx context.Context, to member.ID, m *mailbox) error {
 		giveBack := func(down epoch.Down) { d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: down}) }
 		_ = m.deliver(ctx, stream, tooLarge(d.log, giveBack)) // the reader hears of it
 	})
-	// The rows of small epochs travel in these streams. News of the lane waits behind them.
+	// The rows of small epochs travel in these streams. Heartbeats and news of the lane wait behind them.
 	stream.Watch(epoch.MovedInterval, func() {
 		m.post(func() (any, error) { return epoch.Up{Conveying: true}, nil })
-		d.stepOn(d.dialled, to, m, epoch.GotDown{From: to, Down: epoch.Down{Moved: &epoch.Lanes{Small: true}}})
+		d.stepOn(d.dialled, to, m, epoch.Arriving{From: to})
 	})
 	for {
 		var down epoch.Down
@@ -238,15 +238,21 @@ func (d *driver) readCaller(ctx context.Context, stream *link.Stream, m *mailbox
 		if !up.WellFormed() {
 			return op.BadInput("a message to the sequencer is malformed")
 		}
-		if up.Offer == nil || !slices.ContainsFunc(history.BasesOf(up.Offer.Runs), d.isUnknownRoot) {
+		sortedAgain := up.Offer != nil && len(up.Offer.Runs) > 0 && d.passesOver(up.Offer.SentBy(from).Station)
+		if up.Offer == nil || !sortedAgain && !slices.ContainsFunc(history.BasesOf(up.Offer.Runs), d.isUnknownRoot) {
 			d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
 			continue
 		}
 		// A plan reads the logs that the runs build on, and must not hold up its lane to fetch them.
+		// Nor must a search for runs that have to be sorted again, and may not exist.
 		vetting <- struct{}{}
 		d.spawn(func(context.Context) {
 			defer func() { <-vetting }()
-			if err := d.holdBasesOf(ctx, up.Offer.Runs, from); err == nil {
+			err := d.holdBasesOf(ctx, up.Offer.Runs, from)
+			if err == nil && sortedAgain {
+				err = d.findRuns(ctx, up.Offer.SentBy(from))
+			}
+			if err == nil {
 				d.stepOn(d.callers, from, m, epoch.GotUp{From: from, Up: up})
 			} else {
 				_, down := up.Offer.Reply(epoch.Down{Returned: &epoch.Returned{Call: up.Offer.Call, Why: err.Error()}})
@@ -282,6 +288,38 @@ func (s *Station) holdBasesOf(ctx context.Context, runs []history.Info, from ...
 			return err
 		}
 	}
+	return nil
+}
+
+// passesOver reports whether this station, as sequencer, gives another no work.
+func (d *driver) passesOver(id member.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.machine.PassesOver(id)
+}
+
+// findRuns fails unless an offer's runs can be had without its station. It reads them, apart from those of a large offer that another custodian says that it holds.
+func (s *Station) findRuns(ctx context.Context, o epoch.Offer) error {
+	runs := o.Runs
+	if o.Rows.Held() {
+		asking, cancel := context.WithTimeout(ctx, peers.FetchTimeout(s.x))
+		defer cancel()
+		holders, _ := s.custody.FindCopies(asking, o.Runs, func(r history.Info) []member.ID {
+			return peers.Up(s.x, slices.DeleteFunc(s.roster().Custodians(r.Key()), func(id member.ID) bool { return id == o.Station }))
+		})
+		runs = nil
+		for i, run := range o.Runs {
+			if len(holders[i]) == 0 {
+				runs = append(runs, run)
+			}
+		}
+	}
+	defer s.db.Work()()
+	lot, err := s.shop.Stage(op.WithTimeout(ctx, peers.FetchTimeout(s.x)), runs)
+	if err != nil {
+		return fmt.Errorf("its station is passed over, and its commits can't be read elsewhere: %w", err)
+	}
+	lot.Rows.Close()
 	return nil
 }
 

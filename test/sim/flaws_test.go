@@ -91,3 +91,27 @@ func TestOneStationLeadsWhateverDisksAreFull(t *testing.T) {
 		})
 	}
 }
+
+// A new stream gives a station that has spoiled the sums another chance, but not at the same calls.
+func TestAStationThatLosesRowsCannotSpoilEveryTryByOpeningNewStreams(t *testing.T) {
+	t.Parallel()
+	w := loaded(1, 6, 400)
+	sequencer, culprit := w.fleet[0].process, w.fleet[4]
+	culprit.flaw = losesRows
+	var reopen func()
+	reopen = func() {
+		if sequencer.machine.PassesOver(culprit.id) {
+			sequencer.step(epoch.Opened{From: culprit.id})
+			sequencer.step(epoch.GotUp{From: culprit.id, Up: epoch.Up{Hello: &epoch.Hello{Ready: true}}})
+		}
+		w.after(epoch.TickInterval, reopen)
+	}
+	play(t, w, func() {
+		w.run(5 * time.Second)
+		reopen()
+		c := w.newCall(w.fleet[1], w.someDocuments(100), 50_000)
+		if !w.runUntil(90*time.Second, func() bool { return c.answer != nil }) {
+			w.violate("no progress: the call was last told %+v", c.told)
+		}
+	})
+}

@@ -62,6 +62,8 @@ type (
 		From member.ID
 		Down
 	}
+	// Arriving says that a long message on such a stream is getting on.
+	Arriving struct{ From member.ID }
 	// Broke says that such a stream has ended, or could not be opened.
 	Broke struct{ To member.ID }
 	// DiskChecked answers CheckDisk, even if the disk gave an error.

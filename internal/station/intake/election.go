@@ -14,6 +14,8 @@ const (
 	// heartbeatTimeout is how long a stream may last without a heartbeat. Each needs a
 	// write to disk, as a ballot does, and a disk that is slower than this would fail every vote.
 	heartbeatTimeout = 8 * time.Second
+	// A station that has no way to a sequencer asks one more of the others after each widenInterval.
+	widenInterval = 2 * time.Second
 )
 
 // A Candidate is this station's own sequencer.
@@ -38,6 +40,7 @@ type election struct {
 	leader    member.ID // which gets the offers: the sequencer, or a station that relays them
 	session   int       // counts the streams on which a leader has been followed
 	leading   bool
+	ledAt     epoch.Time // when it last had a leader, or began to look for one
 }
 
 type peer struct {
@@ -45,7 +48,7 @@ type peer struct {
 	rank    int
 	open    bool // there is a stream
 	since   epoch.Time
-	heard   epoch.Time // its last heartbeat, or else the dial
+	heard   epoch.Time // its last heartbeat or work, or else the dial
 	greeted bool       // it has sent one on this stream
 	says    epoch.Heartbeat
 	failed  bool // the last stream broke, and no later one has been greeted and lasted
@@ -104,6 +107,14 @@ func (e *election) Heard(now epoch.Time, id member.ID, h epoch.Heartbeat) {
 	}
 }
 
+// Busy notes that another station's stream is carrying work, behind which its heartbeats have to wait.
+// One whose disk hangs is still found out, as it misses its own heartbeats and then sends nothing.
+func (e *election) Busy(now epoch.Time, id member.ID) {
+	if p := e.peers[id]; p != nil && p.greeted && id != e.self {
+		p.heard = now
+	}
+}
+
 // Broke notes that a stream has ended. One that was working until then is dialled
 // again at once, and only then counts as failed. One that had fallen silent has had its chance.
 func (e *election) Broke(now epoch.Time, id member.ID) {
@@ -148,7 +159,10 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 		e.leader, e.sequencer = leader, sequencer
 		e.session++
 	}
-	e.askOnly(e.whomToAsk(best, own))
+	if !e.leader.IsZero() || e.Stalled() || len(e.asked) == 0 {
+		e.ledAt = now
+	}
+	e.askOnly(e.whomToAsk(now, best, own))
 	for _, p := range e.asked {
 		if !p.open && (!p.failed || now-p.since >= redialPause) {
 			p.open, p.since, p.heard = true, now, now
@@ -200,13 +214,14 @@ func (e *election) stands(firm bool) bool {
 
 // whomToAsk lists the stations to keep streams to. A follower keeps trying all that rank above its sequencer.
 // Any other station asks the first two that don't follow it, and two more for each that fails or can't write.
+// Those may all be using relays themselves, so it asks more the longer that it has no leader.
 // Where either of two stations can't write, it matters to the other whether that is still so, even if one follows the other.
-func (e *election) whomToAsk(best claim, own Candidate) (ask []*peer) {
+func (e *election) whomToAsk(now epoch.Time, best claim, own Candidate) (ask []*peer) {
 	self := e.peers[e.self]
 	if e.Stalled() {
 		return []*peer{self}
 	}
-	following, room := !e.leader.IsZero() && !e.leading, 2
+	following, room := !e.leader.IsZero() && !e.leading, 2+int((now-e.ledAt)/widenInterval)
 	for _, p := range e.line {
 		if room == 0 || following && p == best.sequencer {
 			break

@@ -22,6 +22,7 @@ import (
 //	leads a               has a say on its stream that it leads, in a new term, perhaps as "firm"
 //	stands-by b           has b say that it doesn't, or that it follows another: "for=a"
 //	silent a              stops the heartbeats in which a goes on saying so
+//	arriving a            says that a long message from a is getting on, and "order a" that an order has come
 //	broke ab              ends these streams, or fails to open them
 //	disk hangs            leaves the checks of this station's disk unanswered, until "disk works"
 //	relay d 1             has d send this station its offer 1, and "answer a 1 for=d" has a answer that
@@ -76,6 +77,10 @@ func (w *world) Do(c scenario.Command) bool {
 		hear(epoch.Down{Heartbeat: &h})
 	case "silent":
 		w.silent[c.Station(1)] = true
+	case "arriving":
+		w.step(epoch.Arriving{From: c.Station(1)})
+	case "order":
+		hear(epoch.Down{Order: new(epoch.Order)})
 	case "relay":
 		w.machine.Step(w.Now, epoch.Opened{From: c.Station(1)})
 		w.step(epoch.GotUp{From: c.Station(1), Up: epoch.Up{Offer: &epoch.Offer{Call: second, Runs: scenario.Runs(c[2], 1)}}})

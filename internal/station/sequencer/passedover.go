@@ -28,6 +28,8 @@ const (
 	// When nothing has gone wrong for groupTime, half of a group that is left out comes back. The last one does after culpritTime.
 	groupTime   = 2 * time.Minute
 	culpritTime = 30 * time.Minute
+	// retryTime is time enough for the work that went wrong to be asked for again.
+	retryTime = 10 * time.Second
 )
 
 // An inquiry is the search for a station whose results are wrong.
@@ -35,6 +37,9 @@ type inquiry struct {
 	suspects []member.ID // that took part in every epoch that went wrong
 	leftOut  []member.ID // of those
 	until    epoch.Time
+	// The only one that is left out may have opened a new stream. It still takes no part in the epochs that are cut before retryBy.
+	reopened bool
+	retryBy  epoch.Time
 }
 
 // inquire takes a flight that has failed.
@@ -57,9 +62,13 @@ func (s *Sequencer) inquire(f *flight) {
 	} else {
 		s.leaveOut(suspects, len(suspects)/2)
 	}
+	if len(f.calls) == 0 || slices.ContainsFunc(f.calls, func(c *call) bool { return !slices.Contains(s.leftOut, c.From()) }) {
+		s.retryBy = s.now + retryTime
+	}
 }
 
 func (s *Sequencer) leaveOut(suspects []member.ID, n int) {
+	s.reopened = false
 	if s.suspects, s.leftOut, s.until = suspects, suspects[:n], s.now+groupTime; n == 1 {
 		s.until = s.now + culpritTime
 	}
@@ -70,12 +79,17 @@ func (s *Sequencer) relent() {
 	if s.now >= s.until && len(s.leftOut) > 0 {
 		s.leaveOut(s.leftOut, len(s.leftOut)/2)
 	}
+	if s.reopened && s.now >= s.retryBy && !slices.ContainsFunc(s.inLanes(), func(f *flight) bool { return f.cut < s.retryBy }) {
+		s.leftOut, s.reopened = nil, false
+	}
 }
 
 // pardon gives a station that has a new stream another chance, as it may have been mended. It stays the first suspect.
+// The others' work that it may have spoiled goes first, or one that kept opening streams would spoil every try.
 func (s *Sequencer) pardon(id member.ID) {
 	if slices.Equal(s.leftOut, []member.ID{id}) {
-		s.leftOut = nil
+		s.reopened = true
+		s.relent()
 	}
 }
 

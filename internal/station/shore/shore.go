@@ -75,6 +75,9 @@ func (m *Machine) Stalled() bool { return m.intake.Stalled() }
 // PassedOver lists the stations to which this one, as sequencer, gives no work.
 func (m *Machine) PassedOver() []epoch.PassedOver { return m.sequencer.ListPassedOver() }
 
+// PassesOver reports whether a station is one of those.
+func (m *Machine) PassesOver(id member.ID) bool { return m.sequencer.PassedOver(id) }
+
 // Roots returns the roots that this station, as sequencer or standby, needs collections to spare.
 func (m *Machine) Roots() []history.Root {
 	roots := m.sequencer.Roots()
@@ -125,6 +128,9 @@ func (m *Machine) Step(now epoch.Time, event epoch.Event) []epoch.Action {
 		m.askReplay()
 	case epoch.GotDown:
 		m.got(now, e)
+	case epoch.Arriving:
+		m.intake.Busy(now, e.From)
+		m.got(now, epoch.GotDown{From: e.From, Down: epoch.Down{Moved: &epoch.Lanes{Small: true}}})
 	case epoch.Broke:
 		m.intake.Broke(now, e.To)
 	case epoch.Submit:
@@ -226,6 +232,7 @@ func (m *Machine) got(now epoch.Time, e epoch.GotDown) {
 	switch m.intake.Got(now, e.Down); {
 	case e.From != m.Sequencer(): // a relay gives no orders
 	case e.Order != nil:
+		m.intake.Busy(now, e.From) // many short ones fill a slow link as one long one does
 		m.owner.Order(now, e.Order)
 	case e.Live != nil:
 		m.owner.KeepOnly(*e.Live)
