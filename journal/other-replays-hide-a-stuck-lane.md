@@ -46,3 +46,12 @@ The tests are in `internal/attack/slowlink_test.go`, and the scenario `slow-link
 those that begin within a minute (`vain-replays-forgotten`).
 
 Epochs that keep failing [counted too](halving-counts-as-progress.md). Seeds 2000001 to 2003000 had no violation before these changes.
+
+## One failed replay still put all others in doubt
+For a minute, any replay had to work twice as long as one that had failed before it counted. So large calls could time out while a sound replay made their segments, and a hostile station could bring that about by asking for a hopeless one.
+
+Only a repeat is doubted now, since work that was done before is no progress. A replay's jobs count at once unless one that failed was making one of the same segments from the same base.
+Its planning comes before that is known, and may be only a wait for commits that are lost. That is doubted if every station that asks for it has asked in vain, so no station can put another's request in doubt.
+The test is the scenario `others-vain-replays` in `sequencer`; the older scenarios are unchanged.
+
+**Cost.** Where commits are lost for good, the first try from each base counts, and the first plan for each station. A true repeat that is going to succeed still counts late.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
 )
@@ -18,7 +19,7 @@ import (
 const (
 	// movedInterval is how often the stations with calls hear that a lane has moved.
 	movedInterval = 300 * time.Millisecond
-	// A replay or an epoch that came to nothing counts against those that begin within vainMemory. Stations ask again within seconds.
+	// A replay or an epoch that came to nothing counts against those that repeat it, until none has failed for vainMemory. Stations ask again within seconds.
 	vainMemory = time.Minute
 )
 
@@ -49,25 +50,61 @@ func (b *setbacks) doubts(f *flight) bool {
 	return b.failures >= 2 && f.cut-b.failedAt <= vainMemory && f.moved-f.cut < 2*b.vain
 }
 
-// remaking is how some replays are getting on. One counts only once it has got well
-// past those that came to nothing before it, so that doing the same again is no progress.
+// remaking is how some replays are getting on. Doing the same again is no progress, so one that repeats
+// a replay that came to nothing counts only once it has got well past that. No other is held in doubt.
 type remaking struct {
-	moved  epoch.Time
-	vain   time.Duration // the longest that one of those had moved
-	vainAt epoch.Time
+	moved epoch.Time
+	by    *replay // that did
+	void  bool    // it has come to nothing since
+
+	// The longest that such replays had moved: for each station that asked for them, and for each thing that they were to make.
+	vainFor map[member.ID]time.Duration
+	vainOn  map[remake]time.Duration
+	vainAt  epoch.Time // when the last ended
 }
 
-// vainBefore returns how long the replays moved that r may only be repeating.
+// A remake is the making of one segment from one base.
+type remake struct{ base, segment chunk.Hash }
+
+// vainBefore returns how long the replays moved that r is repeating. Its plan shows what it will make. Until
+// then it is taken for a repeat if all its stations have asked in vain, so that none can put another's request in doubt.
 func (k *remaking) vainBefore(r *replay) time.Duration {
-	if r.began-k.vainAt > vainMemory {
+	if r.began-k.vainAt > vainMemory || len(r.askers) == 0 {
 		return 0
+	} else if r.flight.assembler != nil {
+		return r.repeats[k]
 	}
-	return k.vain
+	vain := k.vainFor[r.askers[0].id]
+	for _, a := range r.askers {
+		vain = min(vain, k.vainFor[a.id])
+	}
+	return vain
 }
 
 func (k *remaking) note(r *replay) {
 	if r.moved-r.began >= 2*k.vainBefore(r) {
-		k.moved = r.moved
+		k.moved, k.by, k.void = r.moved, r, false
+	}
+}
+
+// remakes yields what a replay that has its plan is to make.
+func (r *replay) remakes(yield func(remake) bool) {
+	if a := r.flight.assembler; a != nil {
+		for _, seg := range a.Remake {
+			if !yield(remake{a.Base.Hash, seg.Hash}) {
+				return
+			}
+		}
+	}
+}
+
+// notePlanned finds out whether a replay repeats any.
+func (s *Sequencer) notePlanned(r *replay) {
+	r.repeats = map[*remaking]time.Duration{}
+	for _, k := range []*remaking{&s.anyRemaking, &s.wantedRemaking} {
+		for m := range r.remakes {
+			r.repeats[k] = max(r.repeats[k], k.vainOn[m])
+		}
 	}
 }
 
@@ -126,7 +163,18 @@ func (s *Sequencer) noteReplayed(r *replay) {
 // noteInVain takes a replay that has failed, or has found nothing to do.
 func (s *Sequencer) noteInVain(r *replay) {
 	for _, k := range s.remakings(r) {
-		k.vain, k.vainAt = max(k.vainBefore(r), r.moved-r.began), s.now
+		if k.vainFor == nil || r.began-k.vainAt > vainMemory {
+			k.vainFor, k.vainOn = map[member.ID]time.Duration{}, map[remake]time.Duration{}
+		}
+		for _, a := range r.askers {
+			if a.base == r.Base { // the others' requests have yet to be tried
+				k.vainFor[a.id] = max(k.vainFor[a.id], r.moved-r.began)
+			}
+		}
+		for m := range r.remakes {
+			k.vainOn[m] = max(k.vainOn[m], r.moved-r.began)
+		}
+		k.vainAt, k.void = s.now, k.void || k.by == r
 	}
 }
 

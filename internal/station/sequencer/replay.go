@@ -38,6 +38,7 @@ type replay struct {
 	// Of its flight.
 	began, moved epoch.Time
 	wanted       bool
+	repeats      map[*remaking]time.Duration // see vainBefore
 }
 
 type asker struct {
@@ -161,6 +162,7 @@ func (s *Sequencer) plannedReplay(f *flight, e epoch.Planned) {
 		f.name, f.large = epoch.NameOfReplay(r.Replay, f.number, s.now), r.large
 		f.assembler = assembler.New(s.now, assembler.Epoch{Flight: f.number, Name: f.name, Large: f.large, Patient: true, Remake: e.Lost,
 			Commits: epoch.Commits{Plan: e.Plan, Stored: e.Stored, Base: *cmp.Or(e.From, &r.Base), Forked: e.Forked}, Log: e.Log, Unsorted: e.Unsorted}, &s.fleet, s.out)
+		s.notePlanned(r)
 	}
 }
 

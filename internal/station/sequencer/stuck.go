@@ -24,7 +24,7 @@ func (s *Sequencer) noteStuck() {
 	if s.awaitsCopies() && s.now-s.caughtUpAt > stuckPatience {
 		why = "most stations have not copied their shares of the last roots, and are not getting on with it"
 	}
-	if k := s.wantedRemaking; s.now-k.moved <= stuckPatience && k.moved > k.vainAt {
+	if k := s.wantedRemaking; s.now-k.moved <= stuckPatience && k.moved > 0 && !k.void {
 		why = "" // they are being made again
 	}
 	if why != "" {
