@@ -25,7 +25,7 @@ THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./..
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # The root package's tests with the most stations or records. The race detector makes them many times
 # as costly, and smaller tests take the same code through it. `go test -race -timeout 1h .` races them too.
-TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleetAllCopies|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
+TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
 	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 30m

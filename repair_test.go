@@ -387,7 +387,7 @@ func (p *testPeer) nameRootWith(segments []prolly.Subtree) chunk.Hash {
 	return root.Top
 }
 
-func TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots(t *testing.T) {
+func TestARepairThatCannotMendTheHeadSaysSoWithoutSearchingForOlderRoots(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2, 5)
 	keeper, asked, boat := f.stations[0], f.stations[1], f.join("boat")
@@ -405,12 +405,15 @@ func TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots(t *test
 	asked.gate = nil // so that nothing but the repair fetches
 	asked.reopen(Options{})
 	keeper.reopen(Options{})
-	older := keeper.nameRootWith([]prolly.Subtree{{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}})
+	for i := range 200 {
+		keeper.nameRootWith([]prolly.Subtree{{Anchor: []byte("x"), Hash: chunk.Hash{1, byte(i)}, Count: 1, Kind: prolly.Leaf}})
+	}
+	searches := keeper.served("seek")
 	if r, err := asked.Repair(hasty); r.Whole || !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("%+v: %v", r, err)
 	}
-	if asked.store.Has(older) {
-		t.Error("the repair went on to an older root")
+	if n := keeper.served("seek") - searches; n > 12 {
+		t.Errorf("the repair made %d passes over the fleet", n)
 	}
 }
 

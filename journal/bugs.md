@@ -91,6 +91,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
 - [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
+- [A station whose disk failed reads, or hung, stopped calls](a-station-whose-disk-fails-reads.md)
+- [`repair` left older roots alone if it could not mend the head](repair-stops-at-the-head.md)
+- [A rebuild waited 15 minutes for a station that was down](a-rebuild-waits-for-a-station-that-is-down.md)
+- [A full station could not collect](a-full-station-cannot-collect.md)
+- [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)

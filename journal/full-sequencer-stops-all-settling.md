@@ -18,4 +18,4 @@ Every seed now ends with such a flaw, after all that it did before. In `internal
 
 ## Attempts to break it
 With six real stations, every write of the sequencer's was made to fail, by a limit on the size of its files. Calls of 100 to 40,000 records and their queries took under a second, `status` named the station,
-and it took the lead back once the limit was lifted. Then its disk was filled and freed every 0.6 s, with another station down. All of 175 calls ended well, the slowest in 1.8 s. Errors on reading were not tried.
+and it took the lead back once the limit was lifted. Then its disk was filled and freed every 0.6 s, with another station down. All of 175 calls ended well, the slowest in 1.8 s. Errors on reading [were another bug](a-station-whose-disk-fails-reads.md).

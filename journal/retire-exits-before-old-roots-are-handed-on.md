@@ -48,11 +48,14 @@ recent roots, so `all_copies` was true while an untagged root's other custodians
 After its next inventory it compares that list with every other station, once, and tells each what it lacks (`custody/spread.go`). `TestInALargeFleetAllCopiesWaitsForRootsThatWitnessesGotByCatchingUp`.
 
 That costs one `keeps` call to every station, with the hashes of all retained roots, from each of the three or so stations that a witness catches up from, and from one that retires.
-Until all that are up have answered, that station is not whole and can't finish retiring. One that is down is told at the first inventory after it is back, which may take five minutes.
+Until all that are up have answered, that station is not whole and can't finish retiring.
+One that was down used to be told at the next inventory, up to five minutes after it was back, and `all_copies` was true meanwhile. Now `all_copies` waits, and an inventory is taken
+as soon as a station that has not been told is up. `TestInALargeFleetAllCopiesWaitsUntilAStationThatWasNotToldOfARootIs`.
 
 To look for records that never agree, a fleet of `d609c87` with shared, deleted and late tags and a revoked tagger was upgraded, grown, emptied, had a station revoked, and was then replaced.
 `all_copies` came back within 5 s of each step. With `retire` changed so that it doesn't wait for roots and records, its tests still passed. `TestRetireDoesNotEndWhileTheHeirLacksARecord` doesn't.
 The checker's mutant `skip-copies` is still caught.
 
 In a fleet of 28, one station that was no witness had a full disk, and so had not taken in the newest root. Another retired at once. But if a witness had first caught up from that other one, its `retire` exited 3,
-saying that one copy of its roots was lacking, without naming the full station. That is a cost of `custody/spread.go`, which waits for every station that is up. Nothing is lost: make room on the full station, and run `retire` again.
+saying that one copy of its roots was lacking, without naming the full station. A station whose disk fails a `keeps` call now says so, in a new field, and counts as told. It asks the witnesses for all their roots until it has stored them, and `all_copies` waits for that.
+`TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater`. `retire` still waits for a full station that is a witness, or a custodian of something that it hands on, as a copy would be lost.

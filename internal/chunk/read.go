@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"syscall"
+	"time"
 
 	"tidewater/internal/wire"
 )
@@ -272,6 +273,7 @@ func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	}
 	if err != nil {
 		s.readErrors.Add(1)
+		s.misreadAt.Store(new(time.Now()))
 		return Frame{}, errDamaged
 	}
 	flipped := !intact(rec, p.salt, int64(r.offset))

@@ -68,6 +68,8 @@ type Store struct {
 
 	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
 
+	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
+
 	losses losses
 	wrong  sync.Map // the locations of chunks that revive has read in vain
 }
@@ -168,6 +170,15 @@ func (s *Store) Stats() Stats {
 		st.Bytes += p.size.Load()
 	}
 	return st
+}
+
+// misreadMemory is how long a read that failed counts against the disk. No probe could show that such errors have passed.
+const misreadMemory = 30 * time.Second
+
+// Misreads reports whether the disk has lately failed the read of a chunk, however often that was tried.
+func (s *Store) Misreads() bool {
+	at := s.misreadAt.Load()
+	return at != nil && time.Since(*at) < misreadMemory
 }
 
 // Losses counts the damage found so far, to which any read may add. Unlike Stats, it looks at no file.

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -19,15 +20,46 @@ const (
 	fitnessInterval = 500 * time.Millisecond
 	// doubtfulLag is how far the copies may lag before the disk is tried.
 	doubtfulLag = 30 * time.Second
+	// While a call stands still, the disk is synced once in stillInterval. It hangs if that takes hungAfter, as with a sequencer's heartbeat.
+	stillInterval = 2 * time.Second
+	hungAfter     = 8 * time.Second
 )
 
-// A diskWatch finds out whether a store takes writes. Only a write can show that
+var errMisreads = errors.New("its disk fails reads, so what it wrote might not be read back")
+
+// A diskWatch finds out whether a store takes writes, and can read them. Only a write can show that
 // a disk gives errors, so it makes one, but only after something has failed.
-type diskWatch struct{ doubted atomic.Bool }
+type diskWatch struct {
+	doubted  atomic.Bool
+	probing  atomic.Bool
+	probedAt atomic.Pointer[time.Time]
+}
+
+// probe syncs the store in the background, unless that is under way or was done a moment ago.
+func (w *diskWatch) probe(store *chunk.Store, spawn func(func(context.Context)) bool) {
+	if at := w.probedAt.Load(); w.probing.Load() || at != nil && time.Since(*at) < stillInterval || !w.probedAt.CompareAndSwap(at, new(time.Now())) {
+		return
+	}
+	w.probing.Store(true)
+	spawn(func(context.Context) {
+		defer w.probing.Store(false)
+		if store.Sync() != nil {
+			w.doubt()
+		}
+	})
+}
+
+// hangs reports whether a probe is long overdue.
+func (w *diskWatch) hangs(slack time.Duration) bool {
+	return w.probing.Load() && time.Since(*w.probedAt.Load()) > hungAfter+slack
+}
 
 func (w *diskWatch) doubt() { w.doubted.Store(true) }
 
 func (w *diskWatch) check(store *chunk.Store) error {
+	if store.Misreads() {
+		return errMisreads
+	}
 	if err := store.Room(); err != nil || !w.doubted.Swap(false) {
 		return err
 	}

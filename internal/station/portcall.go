@@ -49,11 +49,12 @@ type call struct {
 }
 
 func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
-	if s.driver.stalled.Load() {
-		return op.Unreachable("this station's disk does not respond; call at another")
+	if s.driver.stalled.Load() || s.driver.disk.hangs(s.x.Slack()) {
+		return op.Unreachable("%s; call at another", diskHangs)
 	}
-	defer s.db.Work()()
 	c := &call{s: s, stream: stream}
+	defer c.watchDisk(ctx)()
+	defer s.db.Work()()
 	if err := stream.Recv(&c.hello); err != nil {
 		return err
 	}
@@ -110,6 +111,28 @@ func (s *Station) serveSync(ctx context.Context, stream *link.Stream) error {
 		result.Roster = roster.Encode()
 	}
 	return stream.Send(exchange.Notice{Result: &result})
+}
+
+const diskHangs = "this station's disk does not respond"
+
+// watchDisk tells the boat if the call stands still because the disk hangs, until stop is called.
+// The call itself can then neither speak nor end. A boat that is told so for long enough calls at another station.
+func (c *call) watchDisk(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		disk, steps, since := &c.s.driver.disk, c.Steps.Load(), time.Now()
+		for op.Sleep(ctx, noticeInterval/4) == nil {
+			if now := c.Steps.Load(); now != steps {
+				steps, since = now, time.Now()
+			} else if disk.hangs(c.s.x.Slack()) {
+				_ = c.stream.Send(exchange.Notice{Waiting: diskHangs})
+			} else if time.Since(since) > stillInterval {
+				disk.probe(c.s.store, c.s.spawn)
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 // compareRosters shows the boat the station's roster if theirs differ. A boat that knows of more stations then shares its own, and calls again.

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -176,6 +177,10 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	}
 	unexpired := func(h chunk.Hash) bool { return times.Of(h) >= max(oldest, 1) }
 	l, err := cu.list(ctx, roots, unexpired, pause)
+	if err != nil && cu.store.Room() != nil {
+		roots = slices.DeleteFunc(roots, func(h chunk.Hash) bool { return cu.topIsLost(ctx, h) })
+		l, err = cu.list(ctx, roots, unexpired, pause)
+	}
 	for segment, at := range l.marked {
 		// One that never had a time as a segment may have come, for another custodian, after the nodes above it got theirs.
 		if err == nil && at < cutoff && !l.listed[segment] && !unexpired(segment) && times.Of(asSegment(segment)) == 0 {
@@ -218,6 +223,18 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 		return r, err
 	}
 	return r, cu.db.Unshelve(safe.runs)
+}
+
+// topIsLost reports whether all stations deny having a root's top tree. Only a rebuild can bring that back, which needs room, and makes
+// all the segments anew. So a full station need not know which those are.
+func (cu *Custodian) topIsLost(ctx context.Context, h chunk.Hash) bool {
+	root, err := history.LoadRoot(ctx, cu.store, h)
+	if err != nil {
+		return false
+	}
+	top := fetch.Want{From: history.Tree(root.Top), Depth: fetch.Top}
+	_, missing := errors.AsType[*chunk.MissingError](fetch.Reader{Store: cu.store}.Ensure(ctx, top))
+	return missing && !cu.store.Misreads() && cu.noneHolds(ctx, peers.Others(cu.x), holdsRequest{Root: h}, 0)
 }
 
 func editsOf(runs []history.Info) (edits int64) {

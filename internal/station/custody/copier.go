@@ -206,10 +206,27 @@ func (cu *Custodian) copyOrReplay(ctx context.Context, shares []share) bool {
 // newShare lists what this station must copy of the segments that a root has and another lacks. One whose builder
 // isn't known has not just been built. The station is then catching up, and a repair pass checks all that it fetches.
 func (cu *Custodian) newShare(ctx context.Context, from chunk.Source, other, root history.Root) []prolly.Subtree {
-	segments, _ := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.InCustody) // the repair pass reports a top tree that can't be read
+	segments, _ := prolly.AddedSegments(ctx, from, root.Top, other.Top, cu.mustCopy) // the repair pass reports a top tree that can't be read
 	return slices.DeleteFunc(segments, func(seg prolly.Subtree) bool {
 		return cu.x.Builders.Of(seg.Anchor) == nil || cu.HoldsWhole(seg.Hash)
 	})
+}
+
+// mustCopy reports whether this station is a key's custodian or, while only one of those is up, their first stand-in that is.
+// New segments would otherwise stay on one disk. A stand-in's copies go at a collection, once all the custodians have theirs.
+func (cu *Custodian) mustCopy(key []byte) bool {
+	rank, up := 0, 0
+	for id := range cu.roster().Order(key) {
+		if rank++; id == cu.self {
+			return rank <= member.Copies || up == 1
+		} else if !cu.x.Health.Down(id) {
+			up++
+		}
+		if rank >= member.Copies && up != 1 {
+			break
+		}
+	}
+	return false
 }
 
 // afterCalls waits until the station has no work for calls in hand, or until a deadline.

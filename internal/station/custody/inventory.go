@@ -60,7 +60,8 @@ type listedRoot struct {
 
 // inventoryState is when this station last took an inventory, and what it has to tell others.
 type inventoryState struct {
-	asked  sync.Map // member.ID → its last hearing
+	asked  sync.Map     // member.ID → its last hearing
+	forgot atomic.Int64 // how often those have been forgotten
 	last   atomic.Pointer[time.Time]
 	needed atomic.Pointer[time.Time] // when the last one began that was due, and not just routine
 	recent recentRoots
@@ -68,6 +69,12 @@ type inventoryState struct {
 
 	offered   atomic.Pointer[time.Time] // when offerRoots last began, and found nothing left to do
 	adoptedAt time.Time                 // when a note under adoptedPrefix was last written; NamesLock guards it
+}
+
+// forget has the station ask every record keeper for all its roots again.
+func (s *inventoryState) forget() {
+	s.forgot.Add(1)
+	s.asked.Clear()
 }
 
 // adoptedPrefix has the roots that this station has marked as collected on the word of one report, as the next may retain them.
@@ -129,6 +136,12 @@ func (c *repairState) wantInventory(u urgency) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.inventoryDue, c.wanted = max(c.inventoryDue, u), c.wanted+1
+}
+
+func (c *repairState) wantsInventory(u urgency) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inventoryDue >= u
 }
 
 func (p *pass) takeInventoryIfDue(ctx context.Context) error {
@@ -255,6 +268,7 @@ func (cu *Custodian) Pull(ctx context.Context, id member.ID) error {
 }
 
 func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req inventoryRequest) (report inventoryReport, err error) {
+	forgot := cu.inventory.forgot.Load()
 	now, records, whole := hearing{time.Now(), len(cu.roster().Former())}, req.Records, req.Within == 0
 	if last, ok := cu.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
 		req.Within = time.Since(last.(hearing).at) + time.Minute
@@ -298,7 +312,9 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 		return report, nil
 	}
 	if e, _ := cu.roster().Station(id); err == nil && records && whole && (report.CaughtUp || e.Retired) {
-		cu.inventory.asked.Store(id, now)
+		if cu.inventory.asked.Store(id, now); cu.inventory.forgot.Load() != forgot {
+			cu.inventory.asked.Delete(id) // it may have asked only for recent ones
+		}
 	}
 	return report, err
 }

@@ -56,7 +56,7 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		return a, nil
 	}
 	for i, h := range req.Segments {
-		if cu.HoldsWhole(h) {
+		if cu.HoldsWhole(h) && cu.canRead(ctx, h) {
 			a.Segments = append(a.Segments, i)
 		}
 	}
@@ -88,6 +88,15 @@ func (cu *Custodian) serveHolds(ctx context.Context, _ member.Member, req holdsR
 		}
 	}
 	return a, cu.store.Sync() // a mark is visible before it is durable
+}
+
+// canRead tries a segment's first node if the disk has been failing reads. Nobody has a segment made again while a station vouches for it.
+func (cu *Custodian) canRead(ctx context.Context, segment chunk.Hash) bool {
+	if !cu.store.Misreads() {
+		return true
+	}
+	_, err := chunk.GetOne(ctx, cu.store, segment)
+	return err == nil
 }
 
 // holdsTop reports whether the store holds a root's chunk, top tree and log.

@@ -2,8 +2,11 @@ package custody
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +14,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/peers"
 )
@@ -20,8 +24,10 @@ import (
 const (
 	// lostAfter is how long a part must have been missing that every station denies having.
 	lostAfter = 8 * time.Second
-	// lostAnywayAfter is how long to wait for stations that may have it, but are down.
-	lostAnywayAfter = 15 * time.Minute
+	// Stations that are down may have it. They get lostIfDownAfter, in which one can restart.
+	lostIfDownAfter = 20 * time.Second
+	// Those that seem to be up, and yet don't say, may only be busy. They get lostAnywayAfter.
+	lostAnywayAfter = time.Minute
 )
 
 // fillGaps gives up the roots with gaps that other stations have collected, or else
@@ -30,6 +36,7 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, a *attempts) (boo
 	if given, err := cu.giveUpCollected(ctx, gaps); given > 0 || err != nil {
 		return err == nil, err
 	}
+	gaps = slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool { return a.failed[g.root] })
 	c := &cu.state
 	if c.missed == nil {
 		c.missed = map[chunk.Hash]time.Time{}
@@ -44,13 +51,43 @@ func (cu *Custodian) fillGaps(ctx context.Context, gaps []gap, a *attempts) (boo
 		return err == nil, err
 	}
 	for _, g := range gaps {
-		if lost(g) {
-			delete(c.missed, g.root)
-			err := cu.rebuild(ctx, g)
+		if !lost(g) {
+			continue
+		}
+		delete(c.missed, g.root)
+		if a.urgent {
+			err := cu.rebuildFor(ctx, g, a)
 			return err == nil, err
 		}
+		err := unlessFound(ctx, func(ctx context.Context) error { return cu.rebuild(ctx, g) },
+			func(ctx context.Context) bool { return !cu.isLost(ctx, g, forEver) })
+		return err == nil, err
 	}
 	return false, nil
+}
+
+// forEver is longer than any station is waited for.
+const forEver = time.Duration(math.MaxInt64)
+
+var errFound = errors.New("a station that has it is back")
+
+// unlessFound runs a rebuild, and stops it if what is lost turns up. A rebuild may take hours, and nothing else is repaired meanwhile.
+func unlessFound(ctx context.Context, rebuild func(context.Context) error, found func(context.Context) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel(nil)
+	watching.Go(func() {
+		for op.Sleep(ctx, lostIfDownAfter) == nil {
+			if found(ctx) {
+				cancel(errFound)
+			}
+		}
+	})
+	if err := rebuild(ctx); err == nil || context.Cause(ctx) != errFound {
+		return err
+	}
+	return errFound
 }
 
 // giveUpCollected gives up those of the roots with gaps that most other witnesses have collected.
@@ -139,8 +176,14 @@ func (cu *Custodian) noneHolds(ctx context.Context, ids []member.ID, req holdsRe
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	answers := peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, ids, holdsMethod, req)
-	if len(answers) < len(ids) && missing < lostAnywayAfter {
-		return false
+	for _, id := range ids {
+		patience := lostAnywayAfter
+		if cu.x.Health.Down(id) {
+			patience = lostIfDownAfter
+		}
+		if _, answered := answers[id]; !answered && missing < patience+4*cu.x.Slack() {
+			return false
+		}
 	}
 	held, holdsRoot := map[int]bool{}, req.Root.IsZero()
 	for _, a := range answers {
@@ -165,6 +208,15 @@ func (cu *Custodian) RoomToRebuild(ctx context.Context) error {
 	n, err := prolly.Decode(top)
 	if err == nil && int64(n.Count())*rebuildBytes > cu.store.Free() {
 		err = fmt.Errorf("that needs about %d MB free on this station; make room, or bring back a station that has the data", n.Count()*rebuildBytes/1e6)
+	}
+	return err
+}
+
+// rebuildFor is rebuild for an operator's repair, which tries each root once.
+func (cu *Custodian) rebuildFor(ctx context.Context, g gap, a *attempts) error {
+	err := cu.rebuild(ctx, g)
+	if err != nil {
+		a.failed[g.root] = true
 	}
 	return err
 }

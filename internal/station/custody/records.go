@@ -132,6 +132,7 @@ func (cu *Custodian) Compare(id member.ID, theirs Records) bool {
 }
 
 // RecordsLoop asks the stations whose records differ from this one's, and those that the last inventory missed, as soon as they are up.
+// It also tells those of its roots that were down when the others were told.
 func (cu *Custodian) RecordsLoop(ctx context.Context) {
 	for pause := peers.HeartbeatInterval / 2; op.Sleep(ctx, pause) == nil; {
 		ids := slices.DeleteFunc(cu.unheard(), func(id member.ID) bool { return cu.x.Health.Down(id) && !cu.summary.heardLately(id) })
@@ -147,6 +148,10 @@ func (cu *Custodian) RecordsLoop(ctx context.Context) {
 			wg.Go(func() { cu.askRecords(ctx, id) })
 		}
 		wg.Wait()
+		if len(peers.Up(cu.x, cu.untold())) > 0 && !cu.state.wantsInventory(soon) {
+			cu.state.wantInventory(soon) // which ends by telling them
+			cu.wake()
+		}
 		switch {
 		case len(ids) == 0:
 			pause = peers.HeartbeatInterval / 2

@@ -45,6 +45,7 @@ type pass struct {
 	head      history.Root
 	rosterWas chunk.Hash
 	vain      atomic.Int32 // searches that have failed
+	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
 
 	mu    sync.Mutex
 	gaps  []gap
@@ -125,7 +126,7 @@ func (p *pass) run(ctx context.Context) error {
 		}
 	}
 	if p.urgent && len(p.gaps) > 0 {
-		return failure // older roots mostly lack the same, so the head is rebuilt first, or the caller told that it can't be
+		return failure // older roots mostly lack the same, so the head is rebuilt first
 	}
 	return cmp.Or(failure, p.repairOlder(ctx))
 }
@@ -207,6 +208,9 @@ func (p *pass) repairRoot(ctx context.Context, h chunk.Hash) error {
 		}
 	} else if err := p.fetchShare(ctx, h); err != nil {
 		return err
+	}
+	if p.sawTo != nil {
+		p.sawTo()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -177,7 +177,8 @@ func byAge(a, b datedRoot) int {
 
 // attempts is what one repair has asked of the sequencer.
 type attempts struct {
-	tried map[chunk.Hash]bool
+	tried  map[chunk.Hash]bool
+	failed map[chunk.Hash]bool // the roots that could not be rebuilt for an operator
 	// An operator who waits has a root rebuilt as soon as its replay fails. Replays that fail use up that caller's timeout, if there is one.
 	urgent        bool
 	timeout, vain time.Duration
@@ -208,7 +209,7 @@ func (cu *Custodian) remake(ctx context.Context, base, root history.Root, g gap,
 	if cu.replayInTime(ctx, base, root, a) == nil {
 		return nil
 	}
-	if err := cu.rebuild(ctx, g); err != nil {
+	if err := cu.rebuildFor(ctx, g, a); err != nil {
 		return err
 	}
 	_, err := cu.fetchBatch(ctx, fetch.Reader{Store: cu.store}, g.segments) // the next replay goes by their marks

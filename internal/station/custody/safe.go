@@ -3,6 +3,7 @@ package custody
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,13 +41,28 @@ type keepsAnswer struct {
 	Collected []int // and of those that it has collected
 	Unknown   []int // and of those that it has not heard of
 	Commits   bool
+	// Failing says that its disk has failed the request, and nothing else. It will ask for all roots itself, and is not safe until it has them.
+	Failing bool `cbor:",omitempty"`
 }
 
 // Safe reports whether this station holds its share of all that is retained, and has heard from every record keeper what that is.
-func (cu *Custodian) Safe() bool { return len(cu.unheard()) == 0 && cu.Whole() }
+// It must also have told the others of the roots that they would not hear of otherwise.
+func (cu *Custodian) Safe() bool {
+	return len(cu.unheard()) == 0 && len(cu.untold()) == 0 && cu.Whole()
+}
 
-func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (a keepsAnswer, err error) {
+func (cu *Custodian) serveKeeps(ctx context.Context, from member.Member, req keepsRequest) (keepsAnswer, error) {
 	cu.Compare(from.ID, req.Records)
+	a, err := cu.answerKeeps(ctx, req)
+	if err != nil {
+		cu.log.Debug("can't take in or look up another station's roots", "peer", from.ID, "error", err)
+		cu.inventory.forget()
+		a = keepsAnswer{Failing: true}
+	}
+	return a, nil
+}
+
+func (cu *Custodian) answerKeeps(ctx context.Context, req keepsRequest) (a keepsAnswer, err error) {
 	if err := cu.listRoots(req.Take); err != nil {
 		return a, err
 	}
@@ -89,7 +105,14 @@ func (cu *Custodian) holdsCommitsOf(ctx context.Context, root history.Root) bool
 	return contained
 }
 
+// askKeeps returns the answers of the stations whose disks are not failing.
 func (cu *Custodian) askKeeps(ctx context.Context, ids []member.ID, req keepsRequest) map[member.ID]keepsAnswer {
+	answers := cu.askAnyKeeps(ctx, ids, req)
+	maps.DeleteFunc(answers, func(_ member.ID, a keepsAnswer) bool { return a.Failing })
+	return answers
+}
+
+func (cu *Custodian) askAnyKeeps(ctx context.Context, ids []member.ID, req keepsRequest) map[member.ID]keepsAnswer {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	req.Records = cu.Records()
@@ -171,7 +194,7 @@ func (cu *Custodian) HandOn(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return op.Unreachable("this station has retired, but keep it running and run retire again: %s", why)
+		return op.Unreachable("this station has retired, but keep it running and run retire again: %s; status names any station that is down or can't write", why)
 	}
 }
 
@@ -291,7 +314,7 @@ func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, e
 // while it was cut off. In a large fleet only the witnesses are asked which roots there are. It reports whether there were none.
 func (cu *Custodian) offerRoots(ctx context.Context) (done bool) {
 	began, witnesses := time.Now(), cu.roster().Witnesses()
-	if !cu.inLargeFleet() || slices.Contains(witnesses, cu.self) {
+	if !cu.offersRoots() {
 		return true
 	}
 	var within time.Duration

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -132,7 +133,7 @@ func (cu *Custodian) Learned(root history.Root) {
 
 // Forgot tells the station that its store has lost notes, so that it must ask for all records again.
 func (cu *Custodian) Forgot() {
-	cu.inventory.asked.Clear()
+	cu.inventory.forget()
 	cu.records.changes.Add(1)
 	cu.Damaged()
 }
@@ -252,7 +253,7 @@ func (cu *Custodian) queueUnlisted() {
 // repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
 func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	timeout := op.AtMost(ctx, peers.FetchTimeout(cu.x))
-	a := &attempts{tried: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Timeout(ctx)}
+	a := &attempts{tried: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Timeout(ctx)}
 	ctx, err := cu.state.running.Take(ctx)
 	if err != nil {
 		return err
@@ -267,8 +268,30 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 		if err == nil || ctx.Err() != nil || p.inTheWay() {
 			return err
 		}
-		if again, lossErr := cu.fillGaps(ctx, p.gaps, a); !again {
+		if again, lossErr := cu.fillGaps(ctx, p.gaps, a); !again && !(urgent && len(p.gaps) > 0 && p.mendTheRest(ctx, a)) {
 			return errors.Join(err, lossErr)
 		}
 	}
+}
+
+// mendTheRest does what it can for the other roots, once a repair has met one that it can't mend. The caller is waiting to be told of
+// that, so nothing more is searched for, and it stops when failures have used up the timeout. It reports whether all are whole after all.
+func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
+	p.vain.Store(maxVainSearches)
+	for ctx.Err() == nil {
+		began, failures := time.Now(), len(a.failed)
+		fetching, wait := op.Wait(ctx)
+		p.gaps, p.tries, p.sawTo = nil, nil, wait.Advanced
+		err := p.repairOlder(op.WithAdvances(fetching, wait.Advanced))
+		if wait.End(); err == nil {
+			return ctx.Err() == nil
+		}
+		if mended, _ := p.fillGaps(ctx, p.gaps, a); mended {
+			continue
+		}
+		if a.vain += time.Since(began); len(a.failed) == failures || a.vain >= cmp.Or(a.timeout, op.FirstContactTimeout) {
+			break
+		}
+	}
+	return false
 }

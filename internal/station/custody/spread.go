@@ -26,7 +26,7 @@ type spreadState struct {
 
 // noteListTaken is called before a station is sent the list of roots. A disk that fails must not keep that station from catching up.
 func (cu *Custodian) noteListTaken(by member.ID) {
-	if witnesses := cu.roster().Witnesses(); !cu.inLargeFleet() || slices.Contains(witnesses, cu.self) || !slices.Contains(witnesses, by) {
+	if !cu.offersRoots() || !slices.Contains(cu.roster().Witnesses(), by) {
 		return
 	}
 	s := &cu.inventory.spread
@@ -38,6 +38,22 @@ func (cu *Custodian) noteListTaken(by member.ID) {
 		b.Set(listTakenKey, []byte{1})
 		_ = cu.store.Save(&b)
 	}
+}
+
+// offersRoots reports whether this station must tell the others of its roots, as they don't ask it.
+func (cu *Custodian) offersRoots() bool {
+	return cu.inLargeFleet() && !slices.Contains(cu.roster().Witnesses(), cu.self)
+}
+
+// untold returns the stations that have yet to be compared with the list.
+func (cu *Custodian) untold() []member.ID {
+	s := &cu.inventory.spread
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.told == nil || !cu.offersRoots() {
+		return nil
+	}
+	return slices.DeleteFunc(peers.Others(cu.x), func(id member.ID) bool { return s.told[id] })
 }
 
 // spreadRoots reports whether every station that is up has heard of all the roots that a witness may have taken from this one.
@@ -74,7 +90,8 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 	return len(told) == len(up)
 }
 
-// tellRoots gives stations the retained roots that they have not heard of, and returns those that now have them all.
+// tellRoots gives stations the retained roots that they have not heard of, and returns those that now have them all,
+// or can't store them and will ask the witnesses for them.
 func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID {
 	var roots []chunk.Hash
 	if len(ids) == 0 || cu.eachShoreRoot(func(named history.Named) error {
@@ -86,7 +103,7 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID
 		return nil
 	}
 	for batch := range slices.Chunk(roots, holdsBatch) {
-		answers := cu.askKeeps(ctx, ids, keepsRequest{Roots: batch})
+		answers := cu.askAnyKeeps(ctx, ids, keepsRequest{Roots: batch})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, answered := answers[id]; return !answered })
 		lacking := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
 		var take []listedRoot
@@ -98,7 +115,7 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID
 				take = append(take, listed)
 			}
 		}
-		took := cu.askKeeps(ctx, lacking, keepsRequest{Take: take})
+		took := cu.askAnyKeeps(ctx, lacking, keepsRequest{Take: take})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, ok := took[id]; return !ok && slices.Contains(lacking, id) })
 	}
 	return ids

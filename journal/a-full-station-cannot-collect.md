@@ -1,0 +1,12 @@
+# A full station could not collect
+
+There were two cases, and **the second is open.**
+
+**No station has the top tree of a retained root.** A collection lists each root's segments, so it failed. Only a rebuild brings the tree back, and that needs room.
+A full station now leaves such a root out of the list, once every other station has denied having the tree. Segments that only that root lists then go, and the rebuild makes them anew.
+A head is never left out. The test is `TestAFullStationCollectsThoughARootHasLostItsTopTree`.
+
+**The reserve is used up,** as by another program on the same disk. A collection must copy what is live out of a pack, and save that it has, before it removes the pack. With no room it fails, and says so.
+Nothing is lost, and the other stations settle without this one. Free 128 MiB, or a sixteenth of a small disk, and collect again.
+A file that holds the reserve would do it, unless the other program takes that room too once it is freed. That was not built.
+The test is `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` in `internal/chunk`.

@@ -1,0 +1,18 @@
+# A rebuild waited 15 minutes for a station that was down
+
+**How it showed.** A segment that no short replay could make stayed lost for a quarter of an hour while any station was down, although its commits were in reach.
+
+**Cause.** A rebuild is costly, and the missing station might have had the segment.
+
+**Fix.** A station that is down gets 20 s, and one that seems up but doesn't say gets a minute. A fleet of 100 or more adds a minute to both. As a rebuild may take hours,
+it asks again every 20 s, and stops if the segments have turned up.
+
+**Tests.** `TestWhatIsLostIsMadeAgainWhileAStationIsDown`, and `TestARebuildStopsOnlyIfWhatIsLostTurnsUp` in `custody`.
+
+**Cost.** An outage of a few minutes can now start a rebuild, or a replay from the first commit, that waiting would have saved. Such a replay is not stopped.
+
+## New segments stayed on one disk while two custodians were down
+While only one custodian of a segment is up, the first stand-in that is up now copies its new versions too (`mustCopy`). It keeps them, like any surplus, until all three custodians have theirs.
+The test is `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown`.
+
+**Cost.** The stand-in fetches each such segment whole, the first time. Only the copier does this, and no repair pass checks it, so a version that came before the stand-in knew of the outage gets no second copy.
