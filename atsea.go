@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/directory"
 	"tidewater/internal/fetch"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -41,10 +42,11 @@ func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context 
 		return atlas.Offline(ctx)
 	}
 	began := time.Now()
-	if _, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout)); err != nil {
+	station, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout))
+	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
 		return atlas.Offline(ctx)
 	}
-	return op.Charge(ctx, time.Since(began)) // a sign of life is no progress
+	return directory.Reached(ctx, station)
 }
 
 func (p *Peer) explainIfOffline(ctx context.Context, err error) error {
@@ -80,6 +82,7 @@ type PendingRecord struct {
 
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
+	ctx = op.Begin(ctx)
 	if err := p.awaitHead(ctx); err != nil {
 		return err
 	}

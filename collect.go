@@ -54,6 +54,7 @@ func (p *Peer) note(key string, value any) {
 
 // Collect implements DB.
 func (p *Peer) Collect(ctx context.Context) (CollectResult, error) {
+	ctx = op.Begin(ctx)
 	if s := p.workingStation(); s != nil {
 		defer s.Custody().HurryCollections()()
 	}

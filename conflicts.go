@@ -34,6 +34,7 @@ type ConflictQuery struct {
 
 // Conflicts implements DB. Its answer is the same on every peer that has the same names.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
+	ctx = op.Begin(ctx)
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
 	authors, hasNames := atlas.NewAuthors(p.db), p.directory.HasNames()
 	return p.conflicts(ctx, ConflictQuery{Root: root}, false, w, func(d record.Dot) (a Author) {
@@ -49,6 +50,7 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 
 // ExplainConflicts implements DB.
 func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error {
+	ctx = op.Begin(ctx)
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), q.Root)
 	authors := atlas.NewAuthors(p.db)
 	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
@@ -172,6 +174,7 @@ func newConflict(id string, c record.Conflict, author func(record.Dot) Author) C
 
 // Resolve implements DB.
 func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) {
+	ctx = op.Begin(ctx)
 	if r.Root == "" {
 		if err := p.awaitHead(ctx); err != nil {
 			return CommitResult{}, err

@@ -81,3 +81,36 @@ func TestABoatSharesATagPastAStationThatCannotSaveItsClaim(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestMembersAreListedByTheStationThatWasJustFound(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	boat := f.join("boat")
+	var searches atomic.Int64 // each is a round trip that a short timeout on a slow link can't spare
+	link.HandleCall(f.stations[0].node, link.Method{Name: "directory", Least: member.Reader}, func(context.Context, member.Member, map[string]any) (map[string]any, error) {
+		searches.Add(1)
+		return map[string]any{}, nil
+	})
+	eventually(t, "one search was enough", func() bool { // another follows if the station's answer fails
+		searches.Store(0)
+		must(boat.Members(patient))
+		return searches.Load() == 1
+	})
+}
+
+func TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 8)
+	f.load(100)
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, Filter{}))
+	must(station.Import(patient, sightings(100, 200), ImportOptions{}))
+	station.node.Handle(link.Method{Name: "recipes", Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	eventually(t, "a sync with a short timeout succeeded", func() bool {
+		_, err := boat.Sync(WithTimeout(patient, 4*time.Second), SyncOptions{})
+		return err == nil
+	})
+}

@@ -28,6 +28,7 @@ func (p *Peer) Invite(_ context.Context, role string) (string, error) {
 
 // Revoke implements DB.
 func (p *Peer) Revoke(ctx context.Context, peer string) error {
+	ctx = op.Begin(ctx)
 	id, err := member.ParseID(peer)
 	if err != nil {
 		id, err = p.inviteOf(ctx, peer)
@@ -52,6 +53,7 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 
 // Retire implements DB. It may be called again, to go on waiting.
 func (p *Peer) Retire(ctx context.Context, peer string) (err error) {
+	ctx = op.Begin(ctx)
 	id := p.self.ID()
 	if peer != "" {
 		if id, err = member.ParseID(peer); err != nil {

@@ -40,6 +40,7 @@ type MemberInfo struct {
 
 // Members implements DB.
 func (p *Peer) Members(ctx context.Context) ([]MemberInfo, error) {
+	ctx = op.Begin(ctx)
 	calls, err := p.members(ctx)
 	roster := p.book.Roster()
 	members := make([]MemberInfo, len(calls))
@@ -69,6 +70,7 @@ func (p *Peer) members(ctx context.Context) ([]directory.Call, error) {
 
 // Name implements DB.
 func (p *Peer) Name(ctx context.Context, who, name string) error {
+	ctx = op.Begin(ctx)
 	invite, err := p.inviteOf(ctx, who)
 	if err != nil {
 		return err

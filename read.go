@@ -33,6 +33,7 @@ const creditTimeout = 3 * time.Second
 
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
+	ctx = op.Begin(ctx)
 	ctx = fetch.ForReading(ctx)
 	query := atlas.Query{Filter: index.Filter(q.Filter)}
 	if _, err := index.Compile(query.Filter); err != nil {
@@ -130,6 +131,7 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 
 // Get implements DB.
 func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
+	ctx = op.Begin(ctx)
 	ctx = fetch.ForReading(ctx)
 	if err := checkID(id); err != nil {
 		return Record{}, err
@@ -164,6 +166,7 @@ func dotTime(d record.Dot) time.Time {
 
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
+	ctx = op.Begin(ctx)
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), b)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
@@ -206,6 +209,7 @@ func (p *Peer) commitInfo(c atlas.Logged) CommitInfo {
 
 // Log implements DB.
 func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, error) {
+	ctx = op.Begin(ctx)
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
@@ -221,6 +225,7 @@ func (p *Peer) Log(ctx context.Context, root string, limit int) ([]CommitInfo, e
 
 // Writers implements DB.
 func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
+	ctx = op.Begin(ctx)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
 		return nil, err
@@ -235,6 +240,7 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 
 // History implements DB.
 func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
+	ctx = op.Begin(ctx)
 	if err := checkID(id); err != nil {
 		return History{}, err
 	}
@@ -267,6 +273,7 @@ const typicalRecordBytes = 130
 
 // Measure implements DB.
 func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
+	ctx = op.Begin(ctx)
 	if err := p.awaitHead(ctx); err != nil {
 		return Size{}, err
 	}
@@ -276,6 +283,7 @@ func (p *Peer) Measure(ctx context.Context, f Filter) (Size, error) {
 
 // Keep implements DB.
 func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
+	ctx = op.Begin(ctx)
 	if err := p.awaitHead(ctx); err != nil {
 		return KeepResult{}, err
 	}
@@ -310,5 +318,6 @@ func (p *Peer) noteKeptCredits(ctx context.Context) {
 
 // Release implements DB.
 func (p *Peer) Release(ctx context.Context, f *Filter) (int, error) {
+	ctx = op.Begin(ctx)
 	return p.db.Release(ctx, (*index.Filter)(f))
 }

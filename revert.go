@@ -37,6 +37,7 @@ const maxLeftAlone = 1000
 
 // Revert implements DB.
 func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error) {
+	ctx = op.Begin(ctx)
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}

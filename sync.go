@@ -71,6 +71,7 @@ func (s *syncer) begin(ctx context.Context, automatic bool) (_ context.Context, 
 
 // Sync implements DB.
 func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
+	ctx = op.Begin(ctx)
 	if o.Recompute {
 		return p.recompute(ctx)
 	}

@@ -34,6 +34,7 @@ type claimed struct {
 
 // Tag implements DB.
 func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
+	ctx = op.Begin(ctx)
 	named, err := p.db.Resolve(ctx, root)
 	if err != nil {
 		return "", err
@@ -52,6 +53,7 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 
 // Untag implements DB.
 func (p *Peer) Untag(ctx context.Context, name string) error {
+	ctx = op.Begin(ctx)
 	err := p.db.Untag(name)
 	if err == nil {
 		p.claimTags(ctx)
@@ -61,6 +63,7 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 
 // ShareTag implements DB.
 func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) {
+	ctx = op.Begin(ctx)
 	if err := atlas.CheckTagName(name, true); err != nil {
 		return "", err
 	}
@@ -136,6 +139,7 @@ func errTooLateToShare(root chunk.Hash) error {
 
 // UnshareTag implements DB.
 func (p *Peer) UnshareTag(ctx context.Context, name string) error {
+	ctx = op.Begin(ctx)
 	if err := p.share(ctx, name, chunk.Hash{}); err != nil {
 		return err
 	}

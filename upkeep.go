@@ -164,6 +164,9 @@ func (p *Peer) scrubLoop() {
 
 // Repair implements DB.
 func (p *Peer) Repair(ctx context.Context) (result RepairResult, err error) {
+	if !p.isStation() { // a station's vain waits are how it finds what to rebuild, and its custody keeps count of them
+		ctx = op.Begin(ctx)
+	}
 	op.Report(ctx, op.Progress{Stage: "checking the disk"})
 	if err := p.store.Scrub(ctx, func(chunk.Hash) { result.Damaged++ }); err != nil {
 		return result, err

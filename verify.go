@@ -13,6 +13,7 @@ import (
 
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
+	ctx = op.Begin(ctx)
 	named, release, err := p.db.ResolveToRead(ctx, root)
 	defer release()
 	if err != nil {

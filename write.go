@@ -13,6 +13,7 @@ import (
 
 // Commit implements DB.
 func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (CommitResult, error) {
+	ctx = op.Begin(ctx)
 	var w atlas.Written
 	var err error
 	if ctx = askIf(ctx, o.Ask); o.Parent == "" {
@@ -44,6 +45,7 @@ func (p *Peer) noteWrite() {
 // Import implements DB. The only station of an atlas also settles the records,
 // so that they are indexed; on any other peer they wait for a sync.
 func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (ImportResult, error) {
+	ctx = op.Begin(ctx)
 	if err := p.awaitHead(ctx); err != nil {
 		return ImportResult{}, err
 	}
@@ -89,6 +91,7 @@ func newEncoder(w io.Writer) *json.Encoder {
 
 // Merge implements DB.
 func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
+	ctx = op.Begin(ctx)
 	if len(roots) == 0 {
 		return "", op.BadInput("name at least one root to merge")
 	}

@@ -16,8 +16,10 @@ The search for a settled root keeps its times.
 **Cost.** With a short timeout, a lying boat can be heard before a slow station. The command then fails; it gives no wrong answer.
 `locate`, `runs` and `walk` each have a new field, by which a boat or reader passes its timeout and the mark to its station. They are not sent to a peer of protocol 2.
 
-**Still open.** A search by a prefix waits up to 5 s for every station, as the silent one may know another root with that prefix. Cutting that short would more often take an ambiguous
-prefix for a plain one. `TestKnownBugASearchByPrefixWaitsForASilentStation` shows it.
+**By a prefix.** That search still waited 5 s for every station, so with a shorter timeout a reader exited 3, and a station overran. Now it too gives the rest a quarter of the timeout,
+once half the stations have answered and a root is found. Test: `TestASearchByPrefixPassesOverASilentStation`.
+The cost is that with a timeout under 20 s, a second root with that prefix is missed sooner if only a slow station's boats know it. That was so already for one that is
+slower than 5 s, for a boat at sea, and whenever the peer knows one such root itself. The answer names the root that was read.
 
 The reproduction also pauses the boat's own station in most runs. The boat is then out of reach, and that call rightly exits 3, at its timeout.
 

@@ -98,7 +98,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
 - [`history` waited for each half-collected root](history-waits-for-each-collected-root.md)
 - [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)
-- [The waits of `history` add up](history-waits-add-up.md)
+- [The waits of a command added up](history-waits-add-up.md)
+- [A refresh spent its whole timeout on recipes](recipes-take-the-whole-timeout.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
 - [One station that couldn't write failed a boat's `tag --share`](a-failing-station-fails-a-boats-tag.md)

@@ -1,15 +1,28 @@
-# The waits of `history` add up
+# The waits of a command added up
 
-Covers `history-waits-add-up`. **It is open,** and no fix has been tried yet.
+Covers `history-waits-add-up`, and the former exception to promise 14.
 
-**How it showed.** In two recorded runs with short retention and stations cut off, `history --root` took 6.3 s for `--timeout 2s`, and 8.4 s for `3s`.
-The first made four waits in a row with no advance: for runs twice, for a station's word on a root, and for runs again. It was late, but no answer was wrong.
+**How it showed.** In two recorded runs with short retention and stations cut off, `history --root` took 6.3 s for `--timeout 2s`, and 8.4 s for `3s`. No answer was wrong.
 
-**Likely cause.** `History` looks up commits and their parents one after another, and each lookup has a whole timeout. `trustedBase` waits up to 2 s for a station's word on a parent,
-and then `standIn` waits for that root's log. If both fail, the search of every commit starts afresh. Nor is a lookup charged that sits out a silent station and then succeeds.
-In the first run two of the lookups may have found commits, which would be progress.
+**Cause.** Every wait had a whole timeout, even if the one before it had been in vain. `History` goes on past a parent that it can't reach, so it showed this most.
+But any command could take its timeout once for each step, and for its turn at the folder too.
 
-**To try.** Take those waits off the timeout, as `getUnlessCollected` does.
+**Fix.** Each method of `Peer`, and each command, starts with `op.Begin`. Its waits then share a debt: the time lost since the command last got somewhere (`internal/op/charge.go`).
 
-**Test.** `TestKnownBugTheWaitsOfAHistoryAddUp` in `internal/atlas`. The link falls silent when it is asked about a parent, and `History` then waits 6 s on a timeout of 2 s.
-The test adds up the time that each vain request is allowed, and reads no clock. It doesn't cover lookups that are slow and then succeed.
+| | |
+|---|---|
+| Adds to the debt | A wait that fails or is cut short, a queue behind one, the wait for the folder, the search for a station. Waits side by side count once |
+| Clears it | Data that is new, a lookup that is answered, counted work, an edit that `history` has found |
+| Neither | Other local work, and a timer that fires late |
+
+A wait has the timeout less the debt, of which 0.5 s is forgiven. Once that is spent, 0.75 s is left for trying another way or asking why, and after that waits fail at once.
+So a command that gets nowhere waits at most 1.25 s beyond its timeout. The debt is not kept by `WithTimeout`, as one context may serve many commands.
+
+A station's `repair` keeps [its own count](repair-outlives-its-timeout.md): its vain fetches are how it learns what to rebuild.
+
+**Tests.** `TestTheWaitsOfAHistoryShareItsTimeout` in `internal/atlas`, which was the known bug's, and `debt_test.go` in `internal/op`.
+
+**Cost.** A command that has spent its timeout on something that it could do without has only 0.75 s for its next answer. On a link that is slower than that it exits 3, where it used to go on.
+The same goes for one that has waited nearly its whole timeout for the folder. Commands without `--timeout` are as they were.
+
+**What still counts.** A lookup that sits out a silent custodian for 1.5 s and then finds its commits has got somewhere. So a `history` may take many of those, and then a timeout.

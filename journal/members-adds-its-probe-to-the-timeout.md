@@ -18,4 +18,7 @@ An `estimate` request has a new field, `Patience`, which is not sent to a statio
 
 ## Attempts to break it
 A boat ran `members`, `log`, `history`, `conflicts` and a query with two filters over a link with a round trip of 0.6 s, with timeouts of 1.5 s, 2 s and 3 s, and so did `d609c87`.
-One of the fifteen differed: `members --timeout 1500ms` now lists what is known aboard and exits 3, and blames the witnesses. It needs 2 s there, as the search takes two round trips and so does what follows. That is part of the cost above.
+One of the fifteen differed: `members --timeout 1500ms` now lists what is known aboard and exits 3, and blames the witnesses. It needed 2 s there, as the search takes two round trips and so did what followed.
+
+**That is mended.** One of those was a second search. `members` now asks the station that it has just found (`directory.Reached`), and tells it to leave a round trip's time for the answer.
+The wait after a slow search also has [at least 0.75 s](history-waits-add-up.md). Test: `TestMembersAreListedByTheStationThatWasJustFound`.

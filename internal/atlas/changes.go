@@ -26,7 +26,7 @@ const maxSearched = 250_000
 // Once old roots are collected, only a search of every commit finds them all. If
 // that would be too much it returns those that it could trace, and whole is false.
 func (db *DB) History(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
-	return db.history(ctx, version, id, maxSearched)
+	return db.history(op.Begin(ctx), version, id, maxSearched)
 }
 
 func (db *DB) history(ctx context.Context, version history.Version, id string, mostEdits uint64) (changes []Change, whole bool, err error) {
@@ -142,6 +142,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 			}
 			if seen[on] = true; !listed[change.Hash] {
 				listed[change.Hash], changes, todo = true, append(changes, change), append(todo, change.parent)
+				op.Moved(ctx)
 			}
 		}
 	}
@@ -157,22 +158,16 @@ func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, i
 		return record.State{}, ErrCollected
 	}
 	// A question follows a wait, which may have been for the whole timeout.
-	aside, rest := op.WithTimeout(ctx, askAfterWaiting), ctx
+	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
-		began, timeout := time.Now(), op.Timeout(ctx)
 		state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.partlyCollected(aside, version) {
 			return state, ErrCollected
 		}
-		if left := timeout - time.Since(began); timeout > 0 && left <= 0 {
-			return state, err
-		} else if timeout > 0 {
-			rest = op.WithTimeout(ctx, left)
-		}
 	}
-	state, err := db.Get(rest, version, id)
+	state, err := db.Get(ctx, version, id)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.partlyCollected(aside, version) {
 		return state, ErrCollected
 	}

@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -49,25 +48,23 @@ func (l *fadingLink) Runs(ctx context.Context, want []history.Stretch) ([]histor
 	return l.link.Runs(ctx, want)
 }
 
-func TestKnownBugTheWaitsOfAHistoryAddUp(t *testing.T) {
-	knownbug.Expect(t, "with no progress, on a timeout of", func(t *testing.T) {
-		const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
-		sea := newSea(t, 4)
-		station, reader := sea.add(), sea.add()
-		fading := &fadingLink{link: link{reader}}
-		reader.cfg.Network = fading
-		reader.restart()
-		station.commit(put("a", `"n":1`))
-		station.settle()
-		station.commit(patch("a", `"n":2`))
-		root := station.settle()
+func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	fading := &fadingLink{link: link{reader}}
+	reader.cfg.Network = fading
+	reader.restart()
+	station.commit(put("a", `"n":1`))
+	station.settle()
+	station.commit(patch("a", `"n":2`))
+	root := station.settle()
 
-		_, _, err := reader.History(op.WithTimeout(ctx, timeout), history.Settled(root.Hash), "a")
-		if !fading.silent.Load() || !errors.Is(err, op.ErrUnreachable) {
-			t.Fatalf("the link was to fall silent, but history ended with: %v", err)
-		}
-		if waited := time.Duration(fading.waited.Load()); waited > timeout+slack {
-			t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
-		}
-	})
+	_, _, err := reader.History(op.WithTimeout(ctx, timeout), history.Settled(root.Hash), "a")
+	if !fading.silent.Load() || !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("the link was to fall silent, but history ended with: %v", err)
+	}
+	if waited := time.Duration(fading.waited.Load()); waited > timeout+slack {
+		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
+	}
 }

@@ -52,6 +52,7 @@ func reach(ctx context.Context, dir string, o tidewater.Options) (*Client, *tide
 	wait := cmp.Or(op.Timeout(ctx), defaultWait)
 	deadline := time.Now().Add(wait)
 	for pause := time.Millisecond; ; pause = min(2*pause, maxPause) {
+		began := time.Now()
 		if client, err := Dial(ctx, dir); err == nil {
 			return client, nil, nil
 		}
@@ -67,5 +68,6 @@ func reach(ctx context.Context, dir string, o tidewater.Options) (*Client, *tide
 		if err := op.Sleep(ctx, pause); err != nil {
 			return nil, nil, err
 		}
+		op.Charge(ctx, time.Since(began)) // that command may be waiting for the same peers
 	}
 }

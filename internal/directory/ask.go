@@ -66,7 +66,11 @@ func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, 
 	for _, silent := range tried[:slices.Index(tried, c.with)] {
 		d.x.Health.Failed(silent) // so that the reads that follow pass over it too
 	}
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(op.Charge(ctx, time.Since(began)), stationTimeout))
+	left := stationTimeout
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		left = min(left, timeout, max(timeout-time.Since(began), 0)+hedgeDelay)
+	}
+	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
 	_, _ = d.reconcile(ctx, c) // the next call tries again
 	return c.with, nil
@@ -79,12 +83,22 @@ func offer[T any](to chan<- T, v T) {
 	}
 }
 
+type reachedKey struct{}
+
+// Reached returns a context under which Ashore starts with a station that Reach has just found, and so saves a round trip.
+func Reached(ctx context.Context, station member.ID) context.Context {
+	return context.WithValue(ctx, reachedKey{}, station)
+}
+
 // Ashore runs f with a station that answers, or with this peer if it is one. While f
 // finds something out of reach it runs it again, with another if it can, until the timeout.
 func (d *Directory) Ashore(ctx context.Context, what string, f func(context.Context, member.ID) error) error {
+	found, reached := ctx.Value(reachedKey{}).(member.ID)
 	return exchange.Retry(ctx, what, func(ctx context.Context, _ func()) (done bool, err error) {
 		id := d.x.Self.ID()
-		if d.x.Self.Role() != member.Station {
+		if reached {
+			id, reached = found, false
+		} else if d.x.Self.Role() != member.Station {
 			if id, err = d.Reach(ctx, cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)); err != nil {
 				return exchange.IsRefusal(err), err
 			}
@@ -106,7 +120,8 @@ func (d *Directory) LingerFor(ctx context.Context, id member.ID) time.Duration {
 	if !d.isCurrent(id) {
 		return 0
 	}
-	return op.Timeout(ctx) / 3
+	timeout := op.Timeout(ctx)
+	return max(timeout-d.x.Node.RTT(id), timeout/4) / 3 // the answer must still come back in time
 }
 
 func (d *Directory) stations() (ids []member.ID) {

@@ -178,6 +178,9 @@ func Retry(ctx context.Context, what string, attempt func(ctx context.Context, a
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		done, err := attempt(waitCtx, patience.Advanced)
 		if done {
+			if err != nil {
+				patience.GiveUp()
+			}
 			return err
 		}
 		if waitCtx.Err() == nil || last == nil {

@@ -303,6 +303,8 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	if len(ids) > member.SmallFleet {
 		ids = x.Book.Roster().Witnesses()
 	}
+	began := time.Now()
+	defer func() { op.Charge(ctx, time.Since(began)) }()
 	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, custodianStall), func(_ link.Target, known []history.Named) bool {
 		found = slices.ContainsFunc(known, isCollected)
 		return found
@@ -371,6 +373,8 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Book.Roster().Witnesses()
 	collected := map[chunk.Hash]int{} // by how many witnesses
 	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
+	// Nor does a prefix wait for the rest: every station hears of a settled root, so all that a silent one could add is a root of its boats'.
+	willDo := func(n history.Named) bool { return isPending(n) || !whole && !n.Hearsay && !n.Collected }
 	began, unheard := time.Now(), len(x.others())+1
 	half, share := unheard/2, op.Share(ctx, askAllTimeout)
 	take := func(from member.ID, named []history.Named) (enough bool) {
@@ -378,7 +382,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
 		}
-		if whole && r == everyone && share < askAllTimeout && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, isPending) {
+		if r == everyone && share < askAllTimeout && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
 			limit.Reset(share - time.Since(began))
 		}
 		for _, n := range named {

@@ -31,6 +31,7 @@ const (
 
 // Rebuild implements atlas.Network. If the link breaks, it carries on with the
 // segments that are not done. If a station has no more to give, it leaves them.
+// So it does after half the timeout without a page, as a walk may still pass over the custodian that is silent.
 func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.Set) error {
 	sel, err := order.Select.Selector()
 	if err != nil {
@@ -38,7 +39,7 @@ func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.S
 	}
 	var furthest op.Furthest[chunk.Hash]
 	vain := 0
-	return Retry(ctx, "rebuild the changed segments", func(ctx context.Context, advanced func()) (bool, error) {
+	err = Retry(op.WithTimeout(ctx, op.Timeout(ctx)/2), "rebuild the changed segments", func(ctx context.Context, advanced func()) (bool, error) {
 		station, err := x.Nearest(ctx)
 		if err != nil {
 			return IsRefusal(err), err
@@ -62,10 +63,17 @@ func (x *Exchange) Rebuild(ctx context.Context, order recipe.Order, own *sheet.S
 		}
 		if len(order.Segments) > 0 {
 			x.Log.Warn("fetching the changed leaves of kept segments whole", "segments", len(order.Segments), "error", errors.Join(err, r.cause))
+			return true, errLeftToAWalk
 		}
 		return true, nil
 	})
+	if err == errLeftToAWalk || errors.Is(err, op.ErrUnreachable) && !IsRefusal(err) && op.Timeout(ctx) > 0 && ctx.Err() == nil {
+		return nil
+	}
+	return err
 }
+
+var errLeftToAWalk = errors.New("some segments are left to a walk")
 
 // A rebuild is one request for recipes.
 type rebuild struct {

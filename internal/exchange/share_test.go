@@ -10,7 +10,6 @@ import (
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -105,19 +104,25 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 	}
 }
 
-func TestKnownBugASearchByPrefixWaitsForASilentStation(t *testing.T) {
-	knownbug.Expect(t, "the reader was not told of the boat's root", func(t *testing.T) {
-		sh := newShore(t, 3, 1, 1, 1)
-		for _, x := range sh.stations {
-			x.library = roots{}
-		}
-		failLate(sh.stations[2], locateMethod, time.Hour, new(atomic.Bool))
-		boat, host, root := sh.join(member.Boat), sh.stations[1], chunk.Hash{1}
-		boat.library = roots{{Hash: root, Version: history.Version{Bases: []chunk.Hash{{2}}, Tips: []history.Tip{{Seq: 1}}}}}
-		go boat.Node.Attend(t.Context(), host.Self.ID())
-		eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
-		if _, err := sh.boatAt(host).Locate(op.WithTimeout(t.Context(), 2*time.Second), root.Short()); err != nil {
-			t.Errorf("the reader was not told of the boat's root: %v", err)
-		}
+func TestASearchByPrefixPassesOverASilentStation(t *testing.T) {
+	sh := newShore(t, 3, 1, 1, 1)
+	for _, x := range sh.stations {
+		x.library = roots{}
+	}
+	var waited atomic.Bool
+	failLate(sh.stations[2], locateMethod, 3500*time.Millisecond, &waited)
+	boat, host, root := sh.join(member.Boat), sh.stations[1], chunk.Hash{1}
+	boat.library = roots{{Hash: root, Version: history.Version{Bases: []chunk.Hash{{2}}, Tips: []history.Tip{{Seq: 1}}}}}
+	go boat.Node.Attend(t.Context(), host.Self.ID())
+	eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
+	reader := sh.boatAt(host)
+	soonEnough(t, "the reader was not told of the boat's root", func() bool {
+		_, err := reader.Locate(op.WithTimeout(t.Context(), 2*time.Second), root.Short())
+		return err == nil
+	})
+	soonEnough(t, "a station waited for the silent one", func() bool {
+		waited.Store(false)
+		found, _ := sh.stations[0].Locate(op.WithTimeout(t.Context(), 4*time.Second), root.Short())
+		return len(found) == 1 && !waited.Load()
 	})
 }

@@ -2,12 +2,42 @@ package op
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
-// grace is what an operation may spend on a preliminary, on top of its timeout.
-const grace = 500 * time.Millisecond
+// A command's timeout bounds its time without progress, however many waits that falls into. So the
+// waits of one command share a debt: the time that it has lost since it last got somewhere.
+// Local work adds nothing to that, and nor does a timer that fires late on a busy machine.
+
+const (
+	// grace is how much of its debt a command is let off.
+	grace = 500 * time.Millisecond
+	// lastWord is what a wait has although the timeout is spent, to try another way or to ask why.
+	lastWord = 750 * time.Millisecond
+	// overrun bounds those two together.
+	overrun = grace + lastWord
+)
+
+// A debt is one command's. The methods of a nil debt do nothing.
+type debt struct {
+	timeout time.Duration
+
+	mu    sync.Mutex
+	lost  time.Duration
+	moved time.Time // when the command last got somewhere
+}
+
+// Begin marks the start of a command, unless ctx is already that of one. Its waits then share its timeout, also
+// where a step sets one of its own. It is apart from WithTimeout, whose context may serve many commands.
+func Begin(ctx context.Context) context.Context {
+	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	if t.owed != nil || t.full <= 0 {
+		return ctx
+	}
+	t.owed = &debt{timeout: t.full}
+	return context.WithValue(ctx, timeoutKey{}, t)
+}
 
 // Share returns how much of d an operation can spare for an answer that it can do without: a quarter of its timeout, or the grace.
 func Share(ctx context.Context, d time.Duration) time.Duration {
@@ -17,30 +47,65 @@ func Share(ctx context.Context, d time.Duration) time.Duration {
 	return d
 }
 
-// Charge takes time that an operation has spent on a preliminary, less the grace, off its timeout.
-// The timeout is whole again once a wait has advanced, or ended in time.
-func Charge(ctx context.Context, spent time.Duration) context.Context {
-	if min(spent, Timeout(ctx)) <= grace {
-		return ctx
+// Charge adds to a command's debt some time that it has lost outside a Wait. It begins the command if need be.
+func Charge(ctx context.Context, lost time.Duration) context.Context {
+	ctx = Begin(ctx)
+	if d := debtOf(ctx); d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.lost += min(lost, d.allows())
 	}
+	return ctx
+}
+
+// Moved notes that a command has got somewhere between its waits, which clears its debt.
+func Moved(ctx context.Context) { debtOf(ctx).clear() }
+
+func debtOf(ctx context.Context) *debt {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
-	owed := new(atomic.Int64)
-	owed.Store(int64(t.left() - max(Timeout(ctx)-spent, 0) - grace))
-	t.owed = owed
-	return context.WithValue(ctx, timeoutKey{}, t)
+	return t.owed
 }
 
-// lessCharge returns what the next wait has for its first advance.
-func (t timeout) lessCharge() time.Duration {
-	left := t.left()
-	if t.owed == nil {
-		return left
-	}
-	return max(left-time.Duration(t.owed.Load()), min(left, grace))
+// allows returns the longest that the next wait may be. That is never 0, which would mean no timeout. d.mu must be held.
+func (d *debt) allows() time.Duration {
+	left := d.timeout - d.lost
+	return max(min(d.timeout, max(left+grace, min(left+overrun, lastWord))), time.Millisecond)
 }
 
-func (p *Patience) forgive() {
-	if p.owed != nil {
-		p.owed.Store(0)
+// next returns what the next wait has for its first advance, and the debt so far.
+func (t timeout) next() (limit, lost time.Duration) {
+	d := t.owed
+	if d == nil || t.full <= 0 {
+		return t.left(), 0
 	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return min(t.left(), d.allows()), d.lost
+}
+
+func (d *debt) clear() {
+	if d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.lost, d.moved = 0, time.Now()
+	}
+}
+
+// A start is how a wait began.
+type start struct {
+	at          time.Time
+	limit, lost time.Duration
+}
+
+// addVain notes a wait that has failed. Time that it shared with other waits counts once.
+func (d *debt) addVain(s start) {
+	if d == nil {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.moved.After(s.at) {
+		s = start{at: d.moved, limit: d.timeout}
+	}
+	d.lost = max(d.lost, s.lost+min(time.Since(s.at), s.limit))
 }

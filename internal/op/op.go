@@ -50,8 +50,11 @@ func WithProgress(ctx context.Context, f func(Progress)) context.Context {
 	return context.WithValue(ctx, progressKey{}, f)
 }
 
-// Report passes p to the context's listener, if it has one.
+// Report passes p to the context's listener, if it has one. Work that is counted has Moved.
 func Report(ctx context.Context, p Progress) {
+	if p.Done > 0 {
+		Moved(ctx)
+	}
 	if f, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		f(p)
 	}
@@ -69,13 +72,14 @@ type timeoutKey struct{}
 // WithTimeout sets how long the context's operations wait for peers without
 // getting anywhere. It is not a deadline: work that advances may take longer.
 func WithTimeout(ctx context.Context, d time.Duration) context.Context {
-	return context.WithValue(ctx, timeoutKey{}, timeout{full: d})
+	return context.WithValue(ctx, timeoutKey{}, timeout{full: d, owed: debtOf(ctx)})
 }
 
-// Timeout returns what WithTimeout set, less what was lost waiting for a Turn, and any Charge; or 0.
+// Timeout returns what WithTimeout set, less what the command has lost since it last got somewhere; or 0.
 func Timeout(ctx context.Context) time.Duration {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
-	return t.lessCharge()
+	limit, _ := t.next()
+	return limit
 }
 
 // AtMost returns the shorter of d and the operation's timeout, for a wait that has a limit of its own.
@@ -92,9 +96,11 @@ type Patience struct {
 	limit    time.Duration
 	ended    atomic.Bool
 	cancel   context.CancelCauseFunc
-	listener func()        // may be nil
-	holder   *holder       // of the turns under which it waits
-	owed     *atomic.Int64 // may be nil
+	listener func()  // may be nil
+	holder   *holder // of the turns under which it waits
+	owed     *debt   // may be nil
+	start    start
+	ctx      context.Context
 }
 
 type advancesKey struct{}
@@ -109,11 +115,13 @@ func WithAdvances(ctx context.Context, f func()) context.Context {
 func Wait(ctx context.Context) (context.Context, *Patience) {
 	first, later := FirstContactTimeout, outageTimeout
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	limit, lost := t.next()
 	if t.full > 0 {
-		first, later = t.lessCharge(), t.left()
+		first, later = limit, t.left()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	p := &Patience{limit: later, cancel: cancel, owed: t.owed}
+	p.ctx, p.start = ctx, start{time.Now(), first, lost}
 	p.listener, _ = ctx.Value(advancesKey{}).(func())
 	p.holder, _ = ctx.Value(holderKey{}).(*holder)
 	for h := p.holder; h != nil; h = h.outer {
@@ -125,7 +133,7 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 
 // Advanced notes that the wait got somewhere.
 func (p *Patience) Advanced() {
-	p.forgive()
+	p.owed.clear()
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
 	}
@@ -137,15 +145,21 @@ func (p *Patience) Advanced() {
 	}
 }
 
-// End releases the watch and cancels its context.
+// GiveUp notes that the wait is to end although it has not got what it was for.
+func (p *Patience) GiveUp() { p.cancel(context.Canceled) }
+
+// End releases the watch and cancels its context. A wait that ends before its context does has got somewhere.
 func (p *Patience) End() {
-	if !p.ended.Swap(true) {
-		for h := p.holder; h != nil; h = h.outer {
-			h.waits.Add(-1)
-		}
+	if p.ended.Swap(true) {
+		return
 	}
-	if p.timer.Stop() {
-		p.forgive()
+	for h := p.holder; h != nil; h = h.outer {
+		h.waits.Add(-1)
+	}
+	if p.timer.Stop() && p.ctx.Err() == nil {
+		p.owed.clear()
+	} else {
+		p.owed.addVain(p.start)
 	}
 	p.cancel(context.Canceled)
 }

@@ -65,6 +65,7 @@ func (t *Turn) queue(ctx context.Context) (lost time.Duration, err error) {
 	limit := cmp.Or(Timeout(ctx), outageTimeout)
 	_, shown := Wait(ctx) // to those who queue for the turns that this operation has already
 	defer shown.End()
+	defer shown.GiveUp() // to come to its turn is no progress
 	ticker := time.NewTicker(turnTick)
 	defer ticker.Stop()
 	var last *holder
@@ -100,7 +101,7 @@ func (t *Turn) queue(ctx context.Context) (lost time.Duration, err error) {
 type timeout struct {
 	full time.Duration
 	lost *atomic.Int64 // in queues; nil outside a turn, as the context may serve many operations
-	owed *atomic.Int64 // by Charge; may be nil
+	owed *debt         // nil outside a command
 }
 
 // left keeps a quarter, so that an operation which comes to its turn late still gets to try.
@@ -119,4 +120,16 @@ func charge(ctx context.Context, lost time.Duration) context.Context {
 	}
 	t.lost.Add(int64(lost))
 	return ctx
+}
+
+// Watch returns a context to work under, and a function that reports whether
+// that work is waiting for peers, and has got nothing from them since the last call.
+func Watch(ctx context.Context) (_ context.Context, stalled func() bool) {
+	h, last := new(holder), int64(0)
+	h.outer, _ = ctx.Value(holderKey{}).(*holder)
+	return context.WithValue(ctx, holderKey{}, h), func() bool {
+		before := last
+		last = h.advances.Load()
+		return h.waits.Load() > 0 && last == before
+	}
 }

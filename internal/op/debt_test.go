@@ -1,0 +1,85 @@
+package op
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const tenSeconds = 10 * time.Second
+
+// waitFor makes a wait that is answered after d, and reports whether that was in time.
+func waitFor(ctx context.Context, d time.Duration) bool {
+	ctx, p := Wait(ctx)
+	defer p.End()
+	return Sleep(ctx, d) == nil
+}
+
+func TestVainWaitsShareTheTimeoutOfTheirCommand(t *testing.T) {
+	for name, step := range map[string]func(context.Context){
+		"whole waits": func(ctx context.Context) { waitFor(ctx, time.Hour) },
+		"short waits": func(ctx context.Context) { waitFor(WithTimeout(ctx, 2*time.Second), time.Hour) },
+		"long waits":  func(ctx context.Context) { waitFor(WithTimeout(ctx, time.Minute), time.Hour) },
+		"waits that are cut short": func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			waitFor(ctx, time.Hour)
+		},
+		"waits in a queue": func(ctx context.Context) {
+			var turn Turn
+			held, _ := turn.Take(context.Background())
+			_, p := Wait(held)
+			time.AfterFunc(AtMost(ctx, 3*time.Second), turn.Unlock)
+			defer p.End()
+			_, _ = turn.Take(ctx)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, ctx := time.Now(), Begin(WithTimeout(t.Context(), tenSeconds))
+			for range 20 {
+				step(Begin(ctx))
+			}
+			if took := time.Since(began); took < tenSeconds || took > tenSeconds+1400*time.Millisecond {
+				t.Errorf("%s took %v", name, took)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestProgressMakesTheTimeoutOfACommandWholeAgain(t *testing.T) {
+	for name, move := range map[string]func(context.Context){
+		"an answer":    func(ctx context.Context) { waitFor(ctx, time.Second) },
+		"counted work": func(ctx context.Context) { Report(ctx, Progress{Done: 1}) },
+		"a step":       Moved,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := Begin(WithTimeout(t.Context(), tenSeconds))
+			for range 5 {
+				waitFor(WithTimeout(ctx, 8*time.Second), time.Hour)
+				move(ctx)
+				time.Sleep(time.Hour) // local work
+				if !waitFor(ctx, tenSeconds-time.Millisecond) {
+					t.Fatalf("a wait after %s was cut off", name)
+				}
+			}
+		})
+	}
+}
+
+func TestWaitsSideBySideCountOnceAndOnlySinceTheLastProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := WithTimeout(t.Context(), tenSeconds)
+		ctx := Begin(shared)
+		var wg sync.WaitGroup
+		for range 5 {
+			wg.Go(func() { waitFor(WithTimeout(ctx, 6*time.Second), time.Hour) })
+		}
+		waitFor(ctx, 2*time.Second)
+		if wg.Wait(); Timeout(ctx) != 6*time.Second+grace || Timeout(Begin(shared)) != tenSeconds {
+			t.Errorf("%v are left, and %v to the next command", Timeout(ctx), Timeout(Begin(shared)))
+		}
+	})
+}
