@@ -26,3 +26,14 @@ A station of protocol 2 doesn't repeat itself, so its report of what it couldn't
 About thirty commands were timed on a station whose four fellows were paused, and on boats, serving and not, with all five paused. All ended within 1.5 s of their timeout but the station's `gc` and `repair`,
 which gave each witness 5 s whatever the timeout. They now give no more than the timeout. Test: `TestAStationsUpkeepEndsByTheTimeoutWhileTheWitnessesAreSilent`.
 That also covers `station-commands-outlive-their-timeout`. The cost is that with a short `--timeout` they go without a slow station's report, or exit 3.
+
+**A collection's second try at slow witnesses** was attacked by working through its times, and broke in both directions. With `--timeout 9s` it gave up after 5 s, as there was no time for a whole try.
+And after a first try that ended early, the second ran up to 2.5 s over. The last try now has just what is left. Test: `TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore` in `internal/station/custody`.
+
+**The rule of the longest gap.** `TestASilenceIsJudgedByTheGapsBeforeIt` fails without it. The attack on it follows.
+
+## Still open
+After one gap of 2 s between a station's notices, or before its first, a check whose station then stops ends up to 5 s after its timeout. `TestKnownBugACheckOnABadLinkCanOverrunItsTimeout` in `internal/exchange` shows it.
+
+A caller can't tell that from a verdict that is 2 s late, and only the verdict names the damage. A fixed second was tried first, and lost such verdicts [in four runs of five](tests-fail-on-a-busy-machine.md).
+Leaving out the gap before the first notice was tried too: it gives up on a link whose gaps are all 2 s. Having the station end earlier would cut off a check that is moving.

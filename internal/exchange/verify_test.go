@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 func TestASilenceIsJudgedByTheGapsBeforeIt(t *testing.T) {
@@ -23,4 +25,28 @@ func TestASilenceIsJudgedByTheGapsBeforeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// overrunOfACheck has notices come after some gaps, and then no more. It returns how long after the timeout the caller gave up.
+func overrunOfACheck(t *testing.T, timeout time.Duration, gaps ...time.Duration) (over time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, giveUp := context.WithCancel(t.Context())
+		began, heard := time.Now(), watchNotices(ctx, timeout, giveUp)
+		for _, gap := range gaps {
+			time.Sleep(gap)
+			synctest.Wait()
+			heard(false)
+		}
+		<-ctx.Done()
+		over = time.Since(began) - timeout
+	})
+	return over
+}
+
+func TestKnownBugACheckOnABadLinkCanOverrunItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "over its timeout", func(t *testing.T) {
+		if over := overrunOfACheck(t, 3*time.Second, NoticeInterval, 2*time.Second, NoticeInterval); over > 1500*time.Millisecond {
+			t.Errorf("the check ran %v over its timeout", over)
+		}
+	})
 }

@@ -86,7 +86,12 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
 	ctx = op.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
-	inv, err := cu.awaitInventory(ctx, slices.Compact(everyone), patience)
+	everyone = slices.Compact(everyone)
+	var inv inventory
+	err = whileSlow(ctx, patience, func(ctx context.Context) (err error) {
+		inv, err = cu.takeInventory(ctx, everyone)
+		return err
+	})
 	if err != nil {
 		return stats, err
 	} else if !inv.sure {
@@ -307,13 +312,12 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 	return segments
 }
 
-// awaitInventory is takeInventory, tried again while it fails because witnesses are slow and patience leaves time for another try.
-func (cu *Custodian) awaitInventory(ctx context.Context, from []member.ID, patience time.Duration) (inventory, error) {
-	for end := time.Now().Add(patience); ; {
+// whileSlow runs try again while it fails because witnesses are slow. The last try has what is left of patience.
+func whileSlow(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
+	for end := time.Now().Add(patience); ; ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(time.Until(end), 1))) {
 		began := time.Now()
-		inv, err := cu.takeInventory(ctx, from)
-		if took := time.Since(began); !errors.Is(err, op.ErrUnreachable) || took < inventoryTimeout/2 || time.Until(end) < took || ctx.Err() != nil {
-			return inv, err
+		if err := try(ctx); !errors.Is(err, op.ErrUnreachable) || time.Since(began) < inventoryTimeout/2 || time.Until(end) <= 0 || ctx.Err() != nil {
+			return err
 		}
 	}
 }
