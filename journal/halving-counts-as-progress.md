@@ -13,7 +13,7 @@ A notice with `Steps` is always about the upload, so it doesn't count if that is
 **Tests.** The scenario `vain-epochs` in `sequencer`, and `TestAnUploadThatIsRepeatedIsNoProgressEvenOnceItIsHandedOver` in `internal/attack`.
 
 **Cost.** After two failures, a sound epoch doesn't renew its callers' timeouts until it has outlasted them twice over. Its commits still settle.
-The first two tries of an epoch still count, and so does a plan while it waits for data, for 5 s at most.
+The first two tries of an epoch still count.
 
 ## An epoch that took nothing counted too
 Covers `an-empty-epoch-counts-as-progress`.
@@ -27,3 +27,12 @@ Covers `an-empty-epoch-counts-as-progress`.
 **Test.** The scenario `empty-epochs` in `sequencer`. The recorded run that first showed this has not been repeated with the fix.
 
 **Cost.** After two failures, sound epochs stay in doubt until one changes the tip, or a minute passes. Until two have failed, an empty epoch still counts.
+
+## A plan that waited counted too
+**Cause.** The sequencer took a lane for moving whenever its own station was planning, listing tasks or making a root, though that step might only be waiting for data, for up to 5 s.
+
+**Fix.** The station watches each flight's waits (`op.Watch`), and tells the sequencer while one brings nothing (`epoch.Stalled`).
+
+**Tests.** The scenario `stalled-plan` in `sequencer`, and `TestTheSequencerIsToldWhileAFlightOnlyWaits` in `flight`.
+
+**Cost.** A call whose plan waits for a slow station for longer than the call's timeout exits 3. Its commits still settle. No message changes.

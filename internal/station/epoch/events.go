@@ -117,6 +117,11 @@ type (
 		Err    string
 		Wrong  bool // Err is that the sums disagree
 	}
+	// Stalled says that a Plan, Divide or Assemble is waiting for other stations, or no longer is.
+	Stalled struct {
+		Flight Flight
+		Waits  bool
+	}
 	// Voted answers Vote.
 	Voted struct {
 		Number   Flight

@@ -45,7 +45,23 @@ func (r *Runner) beginFlight(number epoch.Flight) *flight {
 	}
 	f.Scope = r.tasks.NewScope(r.host.Step, r.db.Work()) // collections spare all that the flight writes
 	f.Ctx, r.flights[number] = op.WithTimeout(f.Ctx, peers.FetchTimeout(r.x)), f
+	var stalled func() bool
+	f.Ctx, stalled = op.Watch(f.Ctx)
+	r.tasks.Spawn(func(context.Context) { tellStalls(f.Ctx, number, stalled, r.host.Step) })
 	return f
+}
+
+// stallInterval is how often a flight is looked at.
+const stallInterval = 200 * time.Millisecond
+
+// tellStalls tells the sequencer when a flight begins and ceases to wait for other stations, as that is no progress.
+func tellStalls(ctx context.Context, number epoch.Flight, stalled func() bool, step func(epoch.Event)) {
+	for told := false; op.Sleep(ctx, stallInterval) == nil; {
+		if waits := stalled(); waits != told {
+			told = waits
+			step(epoch.Stalled{Flight: number, Waits: waits})
+		}
+	}
 }
 
 func (r *Runner) endFlight(number epoch.Flight) {

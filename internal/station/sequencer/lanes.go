@@ -75,6 +75,7 @@ type flight struct {
 	replays   bool // it is in no lane, and makes lost segments of a published root again
 
 	cut, moved epoch.Time // in a lane
+	stalled    bool       // the sequencer's own step for it is waiting for other stations
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan

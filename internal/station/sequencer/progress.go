@@ -160,11 +160,17 @@ func (s *Sequencer) noteConveying(id member.ID) {
 	s.send(id, epoch.Down{Moved: &epoch.Lanes{Small: true}})
 }
 
+// Stalled notes whether the sequencer's own step for a flight is computing, or only waiting.
+func (s *Sequencer) Stalled(e epoch.Stalled) {
+	if f := s.flight(e.Flight); f != nil {
+		f.stalled = e.Waits
+	}
+}
+
 // noteProgress is called at each tick, and tells the stations which lanes have moved.
 func (s *Sequencer) noteProgress() {
 	for _, f := range slices.Concat(s.inLanes(), s.replaying()) {
-		// These steps fail by themselves if data that they need stops coming.
-		if f.failed() == nil && (f.assembler == nil || f.assembler.Computing()) {
+		if f.failed() == nil && !f.stalled && (f.assembler == nil || f.assembler.Computing()) {
 			s.noteMoved(f)
 		}
 	}

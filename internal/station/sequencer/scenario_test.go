@@ -29,6 +29,7 @@ import (
 //	ask b 9            makes a call without commits
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
+//	slow-plan          makes the next plan last for ever; "stalls" says that it waits for data, and "computes" that it doesn't
 //	moves E1           says that its job has moved
 //	lacks E1           says that its job has not found an old segment yet
 //	block E1 for=d     says that its job lacks data that only d has
@@ -62,20 +63,21 @@ type world struct {
 	out       epoch.Outbox
 	sequencer *sequencer.Sequencer
 
-	offered map[rune]scenario.Command // that brought each commit
-	heads   []history.Root
-	needs   map[epoch.Name]string
-	labels  map[epoch.Name]string
-	orders  map[string]epoch.SendDown // the latest, by epoch and stage
-	hellos  map[member.ID]*epoch.Hello
-	ending  string                     // the epoch whose indexes have just been built by that command
-	endings map[string]epoch.Assembled // that are held back
-	lost    bool                       // as the last request for a replay said
-	pending *epoch.Flight              // the replay whose plan is slow
-	ballot  epoch.Vote
-	slow    bool // the next comparison
-	compare epoch.Compared
-	moves   map[string]bool // since they were last shown
+	offered  map[rune]scenario.Command // that brought each commit
+	heads    []history.Root
+	needs    map[epoch.Name]string
+	labels   map[epoch.Name]string
+	orders   map[string]epoch.SendDown // the latest, by epoch and stage
+	hellos   map[member.ID]*epoch.Hello
+	ending   string                     // the epoch whose indexes have just been built by that command
+	endings  map[string]epoch.Assembled // that are held back
+	lost     bool                       // as the last request for a replay said
+	pending  *epoch.Flight              // the replay whose plan is slow
+	planning *epoch.Flight              // the epoch whose plan is
+	ballot   epoch.Vote
+	slow     bool // the next comparison
+	compare  epoch.Compared
+	moves    map[string]bool // since they were last shown
 }
 
 func newWorld(s *scenario.Script) *world {
@@ -116,6 +118,10 @@ func (w *world) Do(c scenario.Command) bool {
 			w.pending = new(epoch.Flight)
 		}
 		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
+	case "slow-plan":
+		w.planning = new(epoch.Flight)
+	case "stalls", "computes":
+		s.Stalled(epoch.Stalled{Flight: *w.planning, Waits: c[0] == "stalls"})
 	case "no-commits":
 		s.Planned(w.Now, epoch.Planned{Flight: *w.pending, Err: "its commits can't be found"})
 	case "lacks":
@@ -264,6 +270,8 @@ func (w *world) carryOut() {
 		case epoch.Plan:
 			if a.Replay != nil && w.pending != nil {
 				*w.pending = a.Flight
+			} else if w.planning != nil && *w.planning == 0 {
+				*w.planning = a.Flight
 			} else {
 				w.sequencer.Planned(w.Now, w.plan(a))
 			}

@@ -183,6 +183,8 @@ func (m *Machine) stepSequencer(now epoch.Time, event epoch.Event) bool {
 		m.sequencer.Planned(now, e)
 	case epoch.Divided:
 		m.sequencer.Divided(now, e)
+	case epoch.Stalled:
+		m.sequencer.Stalled(e)
 	case epoch.Assembled:
 		m.sequencer.Assembled(now, e)
 	case epoch.Voted:
