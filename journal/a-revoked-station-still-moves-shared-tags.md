@@ -19,5 +19,5 @@ revoked one, as in everything else.
 **A station's used token moved any tag.** The second member that it makes has a true credential and is not revoked, so any reader could pass its entries on.
 A station now takes a tag from a boat or reader only if the roster lists the signer, and a rival counts as revoked, which puts right what one has moved (`TestAStationsUsedTokenSignsNoTag`).
 
-Read, and not run: where an older build deleted a name and shared it again for another root, and the later signer is then revoked, a station that still has the first entry
-brings that back. The later entry can't be told from a forged one. No name has been able to change its root since.
+Where an older build had deleted a name, and the signer of that was revoked, a station that still had the first entry brought it back.
+[The witnesses now decide](a-hostile-station-moves-a-shared-tag.md) between two roots, whoever signed them.

@@ -106,6 +106,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ## Hostile peers, and memory
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
+- [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A reader's compressed leaves took gigabytes](huge-leaves-exhaust-memory.md)

@@ -61,6 +61,11 @@ func (e Entry) beats(o Entry) bool {
 // root returns the root that a tag names, or did until it was deleted.
 func (e Entry) root() string { return strings.TrimPrefix(e.Value, deletedMark) }
 
+// moves reports whether e would have a tag name another root than held does, or free its name.
+func (e Entry) moves(held Entry) bool {
+	return strings.HasPrefix(held.Key, tagPrefix) && held.root() != "" && e.root() != held.root()
+}
+
 // leavesRoom reports whether e can have a successor. True versions are small,
 // and the limit rises with the time, so that not even a hostile station has the last word.
 func (e Entry) leavesRoom() bool { return e.Version <= 1<<32+uint64(max(time.Now().UnixMilli(), 0)) }
@@ -144,7 +149,7 @@ func (d *Directory) merge(entries ...Entry) (news []Entry, err error) {
 
 func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry, err error) {
 	for _, e := range entries {
-		if !d.replaces(e, d.get(e.Key), sender) {
+		if !e.replaces(d.get(e.Key)) {
 			continue
 		} else if !e.genuine(d.x.Self.Atlas()) {
 			return nil, op.BadInput("the directory entry %.80q has a false signature", e.Key)
@@ -155,8 +160,16 @@ func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry
 			news = append(news, e)
 		}
 	}
+	if err := d.save(news, Entry.replaces); err != nil {
+		return nil, err
+	}
+	return news, nil
+}
+
+// save stores those of some genuine entries that replace what is held.
+func (d *Directory) save(news []Entry, replaces func(e, held Entry) bool) error {
 	if len(news) == 0 {
-		return nil, nil
+		return nil
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -167,44 +180,24 @@ func (d *Directory) mergeFrom(sender member.Role, entries []Entry) (news []Entry
 		if !again {
 			old = d.entries[e.Key]
 		}
-		if d.replaces(e, old, sender) {
+		if replaces(e, old) {
 			saved[e.Key] = e
 			b.Set(notePrefix+e.Key, history.Marshal(e))
 		}
 	}
 	if err := d.x.Store.Apply(&b); err != nil {
-		return nil, err
+		return err
 	}
 	if err := d.x.Store.Sync(); err != nil {
-		return nil, err
+		return err
 	}
 	maps.Copy(d.entries, saved) // only now, as whoever sees an entry here takes it to be on disk
 	d.digest = 0
-	return news, nil
+	return nil
 }
 
-// replaces reports whether e takes the place of the entry that is held. What a revoked station signed stays, but
-// never moves a tag. If it has done so at a peer that had not heard of the revocation, the next exchange undoes that.
-func (d *Directory) replaces(e, held Entry, sender member.Role) bool {
-	if !e.leavesRoom() {
-		return false
-	} else if !strings.HasPrefix(held.Key, tagPrefix) || e.root() == held.root() {
-		return e.beats(held)
-	}
-	switch offered, ours := d.signerRevoked(e), d.signerRevoked(held); {
-	case !offered && !ours:
-		return e.beats(held)
-	case sender != member.Station:
-		return false
-	case d.x.Self.Role() != member.Station: // a boat has only its station's word
-		return true
-	case e.root() == "" || held.root() == "":
-		return held.root() == ""
-	case offered != ours:
-		return ours
-	}
-	return held.beats(e) // to move the tag, the false entry had to beat the true one
-}
+// replaces reports whether e takes the place of the entry that is held. No one station's word gives a tag another root: see arbitrate.
+func (e Entry) replaces(held Entry) bool { return e.leavesRoom() && !e.moves(held) && e.beats(held) }
 
 // signerRevoked is also true of a second member that a station's token has made.
 func (d *Directory) signerRevoked(e Entry) bool {

@@ -43,10 +43,10 @@ func TestOnlyTheAtlasKeyNamesAndOnlyAStationTags(t *testing.T) {
 	}
 }
 
-func TestTheEarlierOfTwoTagsStandsInEitherOrder(t *testing.T) {
+func TestTheEarlierOfTwoEntriesOfATagStandsInEitherOrder(t *testing.T) {
 	founder, root := must(member.Create(t.TempDir(), 4)), chunk.Sum(nil)
 	early := signed(founder, Entry{Key: tagPrefix + "paper", Value: root.String(), Version: 1, Time: 1})
-	late := signed(founder, Entry{Key: early.Key, Value: chunk.Sum(root[:]).String(), Version: 1, Time: 2})
+	late := signed(founder, Entry{Key: early.Key, Value: deletedMark + root.String(), Version: 1, Time: 2})
 	for _, entries := range [][]Entry{{early, late}, {late, early}} {
 		d := open(t, founder)
 		must(d.merge(entries...))

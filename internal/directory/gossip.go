@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"tidewater/internal/history"
@@ -87,7 +88,8 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 	witnesses := d.x.Book.Roster().Witnesses()
 	caughtUp := from.Role == member.Station && d.CaughtUp()
 	news, err := d.mergeFrom(from.Role, q.News)
-	if caughtUp && slices.Equal(witnesses, d.x.Book.Roster().Witnesses()) {
+	refused := slices.ContainsFunc(q.News, func(e Entry) bool { return e.moves(d.get(e.Key)) })
+	if caughtUp && !refused && slices.Equal(witnesses, d.x.Book.Roster().Witnesses()) {
 		answer.CaughtUp, answer.Witnesses = true, witnesses
 	}
 	if len(news) > 0 && from.Role != member.Station {
@@ -170,9 +172,52 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 	}
 	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: c.with}, gossipMethod, q)
 	if err == nil {
-		_, err = d.merge(answer.News...)
+		err = d.take(ctx, answer.News...)
 	}
 	return len(answer.News) >= len(q.Known), err
+}
+
+// take merges a station's entries, and has the witnesses decide on those that would move a tag.
+func (d *Directory) take(ctx context.Context, entries ...Entry) error {
+	if _, err := d.merge(entries...); err != nil {
+		return err
+	}
+	return d.arbitrate(ctx, slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
+		return !e.moves(d.get(e.Key)) || !e.leavesRoom() || !e.genuine(d.x.Self.Atlas())
+	}))
+}
+
+// arbitrate takes those of some entries that most witnesses hold. A true tag is on most witnesses before anybody is
+// told of it, and they keep it. So this puts right a peer that heard a false one first, or missed what an older build did to the name.
+func (d *Directory) arbitrate(ctx context.Context, disputed []Entry) error {
+	if len(disputed) == 0 {
+		return nil
+	}
+	var q gossip
+	for _, e := range disputed {
+		q.Known = append(q.Known, e.fingerprint())
+	}
+	var mu sync.Mutex
+	witnesses, holders := d.x.Book.Roster().Witnesses(), map[string]int{}
+	_ = d.poll(ctx, witnesses, 0, stationTimeout, func(ctx context.Context, id member.ID) (bool, error) { // it needs no answer, so it can't fail
+		answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, q)
+		held := map[string]bool{}
+		for _, e := range answer.News {
+			held[string(e.Signature)] = true
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for signature := range held {
+			holders[signature]++
+		}
+		return false, err
+	})
+	return d.save(disputed, func(e, held Entry) bool {
+		n := holders[string(e.Signature)]
+		// A tie goes against a revoked signer or, between two, against the entry that was made to beat the other.
+		winsTie := d.signerRevoked(held) && (!d.signerRevoked(e) || held.beats(e))
+		return e.moves(held) && (n >= majority(witnesses) || 2*n == len(witnesses) && winsTie)
+	})
 }
 
 // Refresh exchanges entries with the nearest station, if that can be done within limit.

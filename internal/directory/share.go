@@ -53,7 +53,7 @@ func (d *Directory) Share(ctx context.Context, name string, root chunk.Hash) err
 	return d.Ashore(ctx, "have the witnesses agree on the tag "+strconv.Quote(name), func(ctx context.Context, id member.ID) error {
 		e, err := link.Call[share, Entry](ctx, d.x.Node, link.Target{ID: id}, shareMethod, share{name, root, d.LingerFor(ctx, id)})
 		if err == nil {
-			_, err = d.merge(e)
+			err = d.take(ctx, e)
 		}
 		return err
 	})
@@ -77,6 +77,9 @@ func (d *Directory) serveShare(ctx context.Context, from member.Member, q share)
 	}
 	if err == nil {
 		_, err = d.merge(e)
+	}
+	if err == nil && e.moves(d.get(e.Key)) {
+		err = op.Unreachable("the stations differ on the tag %q", q.Name)
 	}
 	if err == nil {
 		err = d.tell(ctx, majority(d.x.Book.Roster().Witnesses()), min(cmp.Or(q.Linger, stationTimeout), stationTimeout), e)

@@ -161,7 +161,7 @@ func TestARevokedStationsTagsStayAndItMovesNone(t *testing.T) {
 	}
 	misled := founder.newBoat(t) // these two hear of the revocation too late
 	must(misled.merge(forged("by-revoked", 9)))
-	must(other.merge(forged("by-founder", 9), forged("by-revoked", 9)))
+	other.plant(t, forged("by-founder", 9), forged("by-revoked", 9))
 	book := founder.x.Book
 	must(book.Merge(must(book.Roster().WithRevoked(founder.x.Self, revoked.x.Self.ID()))))
 

@@ -1,0 +1,22 @@
+# A hostile station moved a shared tag, and a deleted one came back
+
+They had no reproduction, and were found by reading.
+
+**How it showed.** A station that was not revoked signed a later entry for a tag, with another root, and every peer took it. And where an older build had deleted a name, or
+shared it again, and the signer of that was revoked, one station that still had the first entry brought that back everywhere.
+
+**Cause.** Of two entries with different roots, the version and the signers decided. Neither shows which is true.
+
+**Fix.** No entry gives a tag another root, or frees its name, on one station's word. A peer that is offered such an entry asks the witnesses, and takes it only if most of them hold it (`arbitrate`).
+A true tag is on most witnesses before anybody is told of it, so that also puts right a peer that heard a false one first. A witness that has refused an entry doesn't count for it.
+A tie goes against a revoked signer.
+
+**Tests.** In `internal/directory`: `TestAStationThatIsNotRevokedMovesNoTag`, `TestATagThatAnOlderBuildDeletedDoesNotComeBack`, `TestAWitnessThatHoldsAnotherRootDoesNotCountForATag`.
+
+**Cost.** One call to each witness for an exchange that meets such an entry. A boat that can't dial most witnesses keeps the root that it has. No message has changed.
+
+## Still open
+
+A peer that has never heard of a tag believes the first station that tells it (`TestKnownBugABoatThatFirstHearsOfATagFromAHostileStationBelievesIt`). To ask the witnesses about every new tag would
+keep tags from boats that can reach only one station. If witnesses were away when the tag was shared, and a hostile witness tells them first, they may together be a majority.
+Entries that most witnesses sign would stop both, but every tag that exists has one signature, and must be believed. A false one would look like those.
