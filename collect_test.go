@@ -136,12 +136,13 @@ func TestAStationDropsWhatIsNotItsShareOnlyOnceTheCustodiansHaveIt(t *testing.T)
 
 	// These are on the roster, and take most of the custody, but fetch nothing.
 	for range 4 {
-		s := f.join("station")
+		f.stations = append(f.stations, f.join("station"))
+	}
+	for _, s := range f.stations[1:] {
 		s.gate = &gate{Listener: testnet.Listen()}
 		check(t, s.gate.Close())
 		check(t, s.enlist(s.addr(), ""))
 		check(t, s.spreadRoster(patient))
-		f.stations = append(f.stations, s)
 	}
 	if _, err := founder.Collect(hasty); err == nil {
 		t.Fatal("a station collected without hearing from the witnesses")

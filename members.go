@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
@@ -47,7 +49,7 @@ func (p *Peer) Revoke(ctx context.Context, peer string) error {
 	if err != nil {
 		return err
 	}
-	return p.spreadRoster(ctx)
+	return p.tellStations(ctx, 1) // any two stations can take its commits between them
 }
 
 // Retire implements DB. It may be called again, to go on waiting.
@@ -103,24 +105,39 @@ func (p *Peer) retireSelf(ctx context.Context) error {
 }
 
 // spreadRoster tells every station that it can reach of a change, and fails if that is none.
-func (p *Peer) spreadRoster(ctx context.Context) error {
+func (p *Peer) spreadRoster(ctx context.Context) error { return p.tellStations(ctx, math.MaxInt) }
+
+// tellStations is spreadRoster, but also fails if it misses more than so many.
+func (p *Peer) tellStations(ctx context.Context, mayMiss int) error {
 	if p.isOnlyStation() {
 		return nil
 	}
-	return exchange.Retry(ctx, "tell a station of the change, which is saved here", func(ctx context.Context, _ func()) (bool, error) {
-		var wg sync.WaitGroup
-		var mu sync.Mutex
-		err := op.Unreachable("none answers")
+	var told sync.Map
+	untold := func() (ids []member.ID) {
 		for _, s := range p.book.Roster().Stations() {
+			if _, ok := told.Load(s.ID); !ok && s.ID != p.self.ID() {
+				ids = append(ids, s.ID)
+			}
+		}
+		return ids
+	}
+	var some atomic.Bool
+	return exchange.Retry(ctx, "tell the stations of the change, which is saved here", func(ctx context.Context, _ func()) (bool, error) {
+		var wg sync.WaitGroup
+		for _, id := range untold() {
 			wg.Go(func() {
-				if s.ID != p.self.ID() && p.x.ShareRoster(ctx, link.Target{ID: s.ID}) == nil {
-					mu.Lock()
-					err = nil
-					mu.Unlock()
+				if p.x.ShareRoster(ctx, link.Target{ID: id}) == nil {
+					told.Store(id, true)
+					some.Store(true)
 				}
 			})
 		}
 		wg.Wait()
-		return err == nil, err
+		if !some.Load() {
+			return false, op.Unreachable("none answers")
+		} else if missed := untold(); len(missed) > mayMiss {
+			return false, op.Unreachable("it holds at those that answer, and will reach %v when they are back; until then those may still take that member's commits", missed)
+		}
+		return true, nil
 	})
 }

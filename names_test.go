@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
-
-	"tidewater/internal/knownbug"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -150,19 +148,22 @@ func TestRevertSaysWhenWhatCameBeforeWasCollected(t *testing.T) {
 	}
 }
 
-func TestKnownBugAMemberThatJoinedInACutOffHarbourIsNotListedElsewhere(t *testing.T) {
-	knownbug.Expect(t, "lists 3 of 4 members", func(t *testing.T) {
-		f := newFleet(t, 3, 5)
-		founder, harbour := f.stations[0], f.stations[2]
-		token := must(founder.Invite(patient, "boat"))
-		founder.reopen(Options{}, func() {
-			f.stations[1].reopen(Options{}, func() {
-				boat := must(Join(patient, t.TempDir(), token, harbour.addr(), Options{}))
-				check(t, errors.Join(boat.Close(), harbour.Close()))
-			})
-		})
-		if members, err := founder.Members(patient); err == nil && len(members) != 4 {
-			t.Errorf("a station lists %d of 4 members, as if they were all", len(members))
-		}
-	})
+func TestNobodyJoinsInACutOffHarbour(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 3)
+	token := must(s[0].Invite(patient, "boat"))
+	s[0].memoPath()
+	stop(s[:2]...)
+	if boat, err := Join(aWhile, t.TempDir(), token, s[2].addr(), Options{}); err == nil {
+		t.Fatalf("a boat has joined where the others won't find it listed: %v", boat.Close())
+	} else if !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+	start(s[1])
+	check(t, must(Join(patient, t.TempDir(), token, s[2].addr(), Options{})).Close())
+	stop(s[2])
+	start(s[0])
+	if members := must(f.stations[0].Members(patient)); len(members) != 4 {
+		t.Errorf("a station lists %d of 4 members, as if they were all", len(members))
+	}
 }

@@ -40,6 +40,7 @@ func TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone(t *testing.T) {
 			t.Parallel()
 			s, boat, restore := grownFleet(t)
 			reboot(s...)
+			s[0].changeMachine()
 			restore()
 			start(s[0])
 			if o.Peer = s[0].addr(); o.NoWait {
@@ -65,6 +66,7 @@ func TestAMemoGivesARestoredFounderItsRosterBack(t *testing.T) {
 	s, _, restore := grownFleet(t)
 	s[0].memoPath()
 	restore()
+	s[0].loseSpareRoster()
 	s[0].openAtRest()
 	s[0].syncsFresh(1)
 }
@@ -74,6 +76,7 @@ func TestAMemoKnowsItsFolderThroughALink(t *testing.T) {
 	s, _, restore := grownFleet(t)
 	s[0].memoPath()
 	restore()
+	s[0].loseSpareRoster()
 	alias := filepath.Join(t.TempDir(), "link")
 	check(t, os.Symlink(s[0].dir, alias))
 	s[0].adopt(Open(alias, s[0].options()))
@@ -171,6 +174,7 @@ func TestAStationThatHasLostItsRosterDoesNotTakeItselfForAlone(t *testing.T) {
 			stop(s[i])
 			s[1].settleFresh(1)
 			reboot(s...)
+			s[i].changeMachine()
 			if s[i].loseRoster(); i > 0 {
 				s[i].loseStore()
 			}
@@ -221,7 +225,7 @@ func TestARestoredFounderThatHasTakenInAStationStillDoubtsItself(t *testing.T) {
 	stop(s[2])
 	s[1].settleFresh(2)
 	stop(s[1])
-	reboot(s[0])
+	s[0].changeMachine()
 	restore()
 	start(s[0])
 	added := (&fleet{t: t, stations: s}).join("station").serve(ServeOptions{ManualSync: true})
@@ -292,6 +296,7 @@ func TestAFounderThatTakesItselfForAloneGivesABoatOfProtocol2NoResult(t *testing
 	t.Parallel()
 	s, boat, restore := grownFleet(t)
 	reboot(s...)
+	s[0].changeMachine()
 	restore()
 	start(s[0])
 	refused := func() bool {

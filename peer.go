@@ -103,6 +103,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	}
 	p, err := open(dir, self, o)
 	if err == nil {
+		p.memo.Level(p.store)
 		p.memo.Found(self.ID())
 	}
 	return p, err
@@ -129,6 +130,7 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 		return nil, err
 	}
 	if err = p.boat.Join(ctx, addr); err == nil {
+		p.memo.Level(p.store)
 		p.noteVersions()
 		p.refreshDirectory(ctx, false)()
 		p.noteSynced(time.Now())
@@ -211,7 +213,7 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	if !p.isStation() {
 		p.book.KnowTokens(func(member.Member) bool { return true }) // for all that it knows, any token has been used
 	} else {
-		if err := p.memo.Open(dir, self.ID(), changes, p.book); err != nil {
+		if err := p.memo.Open(dir, self.ID(), p.store, changes, p.book); err != nil {
 			return nil, err
 		}
 		if err := station.ExpectOthers(p.store, p.book, self); err != nil {

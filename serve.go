@@ -92,6 +92,8 @@ func (p *Peer) stayListed(o ServeOptions) {
 		}
 		select {
 		case <-changed:
+		case <-time.After(24 * time.Hour):
+			p.book.RenewSpare()
 		case <-p.ctx.Done():
 			return
 		}

@@ -3,6 +3,9 @@ package tidewater
 import (
 	"os"
 	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/knownbug"
 )
@@ -42,6 +45,23 @@ func rollBackAWitness(t *testing.T, saveMemo func(*testPeer) func()) {
 func TestAMemoThatWasCopiedBackProvesNothing(t *testing.T) {
 	t.Parallel()
 	rollBackAWitness(t, (*testPeer).copyMemo)
+}
+
+// The clock is put right once the machine runs again, so it is ahead of the memo's by the age of the snapshot.
+func TestAMemoFromBeforeAJumpOfTheClockProvesNothing(t *testing.T) {
+	t.Parallel()
+	rollBackAWitness(t, func(p *testPeer) func() {
+		thaw := p.freezeMemo()
+		return func() {
+			thaw()
+			var text map[string]cbor.RawMessage
+			var booted int64
+			check(t, cbor.Unmarshal(must(os.ReadFile(p.memoPath())), &text))
+			check(t, cbor.Unmarshal(text["Booted"], &booted))
+			text["Booted"] = must(cbor.Marshal(booted - int64(time.Hour)))
+			check(t, os.WriteFile(p.memoPath(), must(cbor.Marshal(text)), 0o600)) // which keeps its inode
+		}
+	})
 }
 
 func TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent(t *testing.T) {

@@ -39,7 +39,16 @@ Five attacks worked, and are fixed. The tests are in `internal/attack`.
 These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent. A boat that knows only stations that are down or replaced
 needs `sync --peer`, even after a swap with a boat that knows others. At sea it doesn't believe the vouchers of a station that is new to it. A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
 
-**Still open.** Whoever doesn't know a token's first member can't tell a second from it.
-- A station that is cut off from all who know serves the second until it hears from them (`TestKnownBugACutOffStationServesASecondMemberOfAToken`).
-  To refuse it, the station would have to refuse every join, and every member that is new to it, while most witnesses are out of reach. That was not built.
+## A station that is cut off
+It took a token that it had never heard of for a new one. Now only most witnesses, caught up, can say that a token is new. Without them a station serves the members that it or
+a station in reach has noted, and tells others to try later. `join` ends only once most witnesses have noted the token (`TestACutOffStationServesNoSecondMemberOfAToken`, `TestNobodyJoinsInACutOffHarbour`).
+
+**Cost.** Nobody joins while most witnesses are away, which in a fleet of two is one. A member that joined while a station was away is not served there, nor are its commits taken there
+from another boat, until that station has met one that knows.
+
+## Still open
+Whoever doesn't know a token's first member can't tell a second from it.
+- Boats at sea serve it (`TestKnownBugABoatAtSeaServesASecondMemberOfAToken`). They could ask for a station's signed word on the member, but boats of protocols 2 and 3 have none and must be served,
+  so a thief would claim to be one. A list of all members on every boat would stop it for tokens that were used before the boat sailed. That was not built.
+- A station that has never heard of a station's token lists its thief, until it meets the witnesses. It can't wait for them here, as new stations may be all that is left of its fleet.
 - Likewise a boat that is pointed with `--peer` at the thief of a station's token believes it, unless it lists the true station.

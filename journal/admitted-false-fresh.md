@@ -11,7 +11,7 @@ And while a majority of an earlier set are retired and unheard, no ballot counts
 Roots are fresh again once enough of them have answered, or are revoked, after which they can never bring a root back. `status` names them.
 Having `retire` refuse would have needed a way to force it, and a boat with the key can't tell who is out of reach.
 
-To retire a minority is still to give up what only it knows: the rest of a root's majority must then have kept their disks. Otherwise a power cut that destroys one witness would end freshness.
+To retire a minority gives up what only it knows, unless [others are known to have lost their disks](#a-retired-minority). Otherwise a power cut that destroys one witness would end freshness.
 
 **Tests.** The quorum's scenarios "All that saved root 1 as witnesses get old disks" and "Most witnesses are retired out of reach".
 
@@ -21,8 +21,20 @@ To retire a minority is still to give up what only it knows: the rest of a root'
 
 Random scripts for the quorum's scenarios, in which stations got old or empty disks and retired themselves, made no stale root fresh while any station on the roster had the newer one.
 
+## A retired minority
+
+A and B saved a fresh root. A got an old disk, and B was retired while it was down. A and C then called a stale root fresh, as A was taken to have merely rebooted.
+
+But a station can mostly see the difference (`station/restored.go`). Its store is empty, or has had fewer changes than the memo says, or lies in a directory with another inode or time of birth
+than when it last caught up. It notes that, and says so in its answers until it has caught up. If too few of a set remember, and one says so, each of the set that is retired and unheard is owed:
+no root is fresh until it has answered or is revoked.
+
+**Tests.** `TestRetiringTheLastWitnessThatHasARootMakesNoStaleOneFresh`, and the last two of the quorum's scenarios in `old-disks`.
+
+**Cost.** A note, `station/place`, and `Restored` in the answer to `recall`. In that state, giving up a lost station takes `revoke` as well as `retire`. A folder that was moved to another disk counts as restored until it has caught up.
+
 ## Still open
 
-A and B save a fresh root. A gets an old disk, and B is retired while it is down. A and C then call a stale root fresh (`TestKnownBugRetiringTheLastWitnessThatHasARootMakesAStaleOneFresh`).
-A can't tell its old disk from a reboot. So the stations see just what they do when a power cut has destroyed B, and `fresh` must then come back once B is retired.
-Waiting for `revoke` too would only move the case there.
+- If B is revoked, the root is gone for good from all that can ever be heard. Either no root is fresh again, or one is that lacks it (`TestKnownBugGivingUpTheLastWitnessThatHasARootMakesAStaleOneFresh`).
+  `revoke` can't refuse, as it must work on a stolen station.
+- If A's disk goes back block by block, or file by file within its directory, and A reboots, the stations see just what they do when a power cut has destroyed B. `fresh` must then come back once B is retired.

@@ -13,9 +13,8 @@ The other stations, which know when members last called, get a third of the time
 **Tests.** `TestAStationThatIsCutOffSaysThatItsMembersMayNotBeAll`, and `TestOnlyWitnessesThatHaveCaughtUpCount` in `internal/directory`.
 
 **Cost.** `members` needs half the witnesses. Stations ask each other by a new method, `directory.calls`, and protocol 3 adds `Linger` to the request.
-A member that joined in a harbour that was cut off is known only there, until that harbour is back.
 
 ## Attempts to break it
-With four stations of five down, a boat joined at the fifth. Then that one was paused and the four came back: `members` there left the boat out, and exited 0. **This is open.**
-The four can't tell it from a station that is merely down. So either joining would need most witnesses, and a cut-off harbour could admit nobody, or `members` would need every station,
-and one that is silent would cost more than time. `TestKnownBugAMemberThatJoinedInACutOffHarbourIsNotListedElsewhere` shows it.
+With four stations of five down, a boat joined at the fifth. Then that one was paused and the four came back: `members` there left the boat out, and exited 0.
+The four can't tell it from a station that is merely down. So `join` now needs most witnesses, of which `members` hears at least one (`TestNobodyJoinsInACutOffHarbour`).
+The cost is that a cut-off harbour admits nobody.

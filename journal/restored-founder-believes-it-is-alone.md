@@ -29,12 +29,18 @@ Covers `restored-founder-believes-it-is-alone`, `old-roster-backup-says-fresh` a
 These cost a call between stations when one joins, and 2 s for an old boat that isn't serving, once after each change of a lone station's roster.
 A boat of this version was also run against a restored founder of `d609c87`, and rightly exited 3. No test in the repository has a station of protocol 2.
 
+## The spare roster
+
+That left a founder that was restored and rebooted, or restored to another path. It has the same bytes as one that has always been alone, so the difference must lie outside the folder, and outlast a reboot.
+The oldest station now keeps a spare roster in `/var/tmp`, or systemd's `CACHE_DIRECTORY`, once it has company (`member/spare.go`). A station whose roster lists no other merges it as it opens.
+It does so at another path too, unless the station is still in the old one: a copy beside its original may be an experiment.
+
+**Tests.** `TestAFounderFromBeforeTheOthersJoinedDoesNotTakeItselfForAlone`, `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet`. The tests above now also take the spare away, so that they show what they did.
+
+**Cost.** A file outside the folder, and two fsyncs on one station at each change of the roster. Whoever goes back to a lone founder on purpose must retire the stations that it once had.
+
 ## Still open
 
-A founder that goes back to when it was alone, and has no memo, has the same bytes as one that has always been alone and was rebooted. That one must answer, with nobody to ask.
-So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderFromBeforeTheOthersJoinedTakesItselfForAlone`).
-The same goes for a founder with only its identity and the atlas key, which is what an `init` that was cut short leaves.
-
-The test also shows a backup that is restored to another path on a machine that still has the memo. That could be mended by taking the memo's roster wherever the folder is.
-But then any copy of a lone founder's folder would call the stations of another copy, as a second instance of one station, or wait for them for ever.
+On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.
+So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone`).
 [operations.md](../docs/operations.md#backup) says to restore the newest roster too.

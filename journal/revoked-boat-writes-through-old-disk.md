@@ -13,10 +13,17 @@ a station with a current disk that was down during the revocation. Two stations 
 
 **Cost.** A hand-over waits for one more small fsync. Commits of a call that failed are no longer settled unless the boat calls again.
 
+## Stations that missed it
+
+| What was left | Fix | Test |
+|---|---|---|
+| `revoke` exited 0 once one other station knew, and two that didn't took the boat's commits | It exits 0 only once at most one lacks it. Otherwise it exits 3, and names them | `TestRevokeFailsWhileTwoStationsCouldTakeTheMembersCommits` |
+| That one could get its second copy from a station that knew, in the moment before they compared rosters | A relay names the caller, and the receiver checks it | `TestAStationTakesNoCopyOfWhatARevokedBoatHandsOverElsewhere` in `internal/attack` |
+| A station that had lost the revocation with its disk let the boat read at a named root | One that [sees that its disk is old or empty](admitted-false-fresh.md#a-retired-minority) serves boats and readers nothing but the roster until it has caught up | `TestAStationThatHasLostARevocationWithItsDiskLetsNoBoatRead` |
+
+**Cost.** With two stations down, `revoke` waits for its timeout and exits 3, although it holds at all the others. Honest boats can't read from a restored station either, until it has caught up. `relay` has a new field.
+
 ## Still open
 
-`TestKnownBugStationsThatMissedARevocationServeThatBoat` shows two cases. In both, the stations can reach nobody who knows of the revocation.
-
-- Two stations take the boat's commit. They see what a harbour sees that is cut off while nobody is revoked, and that must go on working.
-- A station that has not caught up lets the boat read at a named root. Refusing would stop every boat's queries whenever a power cut leaves one station down,
-  and a station with a current disk would still serve that boat.
+A station that was away during the revocation, and can reach nobody who knows of it, lets the boat read (`TestKnownBugAStationThatMissedARevocationLetsThatBoatRead`). Its disk is not old,
+and it sees just what it would if nobody were revoked. A root must then be fetchable from it, as from any peer that is up and holds it, whether or not it has rebooted.

@@ -25,7 +25,7 @@ Majorities ask `caughtUp`. The head asks only the part of it that is about the d
 | `claim`, `directory.share`, `directory.members` | Need a majority, below |
 | `recall`, `stock`, `directory`, `roster`, `roster.news` | Never held back: stations catch up by them |
 | `follow` | A station owns segments and takes the lead back only once it has caught up. Only a vote makes a root fresh |
-| `walk`, `deliver`, `parcel`, `recipes`, `pages`, `seek`, `count`, `estimate`, `runs`, `rows`, `copy`, `audit`, `verify`, `swap` | None: they are about named hashes, and what is missing is sought elsewhere |
+| `walk`, `deliver`, `parcel`, `recipes`, `pages`, `seek`, `count`, `estimate`, `runs`, `rows`, `copy`, `audit`, `verify`, `swap` | None: they are about named hashes, and what is missing is sought elsewhere. But a station that sees that its disk is old or empty [holds up boats and readers](revoked-boat-writes-through-old-disk.md#stations-that-missed-it) |
 | `relay`, `in-hand`, the broadcast, `warm`, `attend` | None: they save what comes, or tell of this process |
 | `holds`, `keeps` | None: they say what is on this disk now |
 | `locate` | Answers, but its "collected" is hearsay until it has caught up |

@@ -7,18 +7,25 @@ Covers `witness-from-a-snapshot-says-fresh`. **It is only partly fixed.**
 **What is fixed.** A memo names the inode of its own file, and each write makes a new one. So one that is put back from a backup or an archive proves nothing
 (`TestAMemoThatWasCopiedBackProvesNothing`). That is the reproduction's case. It costs a `stat`.
 
-**What is not.** A snapshot of a machine's memory brings back the very file, or the running process (`TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent`).
+A snapshot of a machine's memory brings back the very file, or the running process. Two things give that away, and the station then catches up as after a reboot.
+- **Its clock is put right.** The wall clock less the machine's running time stays the same while a process is paused, but jumps by the snapshot's age. The memo has that difference, and it is checked
+  at each start, and before each ballot and each use of the head (`TestAMemoFromBeforeAJumpOfTheClockProvesNothing`, `TestARunningWitnessBeginsALifeWhenTheClockJumpsForward`).
+  The cost is that any jump forward of over 30 s, or a suspension as long, counts as a reboot. The memo has a new field.
+- **Others have heard from it since.** A witness that votes counts its life's number up every 10 s, and votes spread the numbers. Whoever knows a later one strikes out its ballot, and tells it
+  (the last scenario in `lives`). The cost is a rare second vote, when a ballot is overtaken by news of the next number.
+
+**What is not.** A snapshot that no witness in reach has heard beyond, on a machine whose clock has yet to be put right (`TestKnownBugAWitnessResumedWithItsMemoryPassesForCurrent`).
 The two halves of promise 10 then can't both hold. Take two histories of witnesses A, B and C, with C down at first:
 
 1. A snapshot of A is taken. A and B call a root fresh, as they must with one down. B goes down, A is resumed from the snapshot, and C returns.
-2. A is paused at that same moment. No root is settled. B goes down, A goes on, and C returns.
+2. A is paused at that same moment, with its clock. No root is settled. B goes down, A goes on, and C returns.
 
 A and C have the same bytes in both, in memory too, and hear the same. `fresh` is promised in the second, and false in the first.
 
 | Tried | Why not |
 |---|---|
 | Never trusting a memo | A resumed process doesn't read it. And no root would be fresh after a restart with others down |
-| Doubting after a jump of the clock | The pause in the second history jumps as far, and a resumed clock may not jump at all |
+| Doubting when its connections have died, or after a gap in its own running | The pause in the second history does both |
 | Majorities that share two witnesses | Sound against one snapshot, but it takes four of five, so `fresh` would be false with two stations or a site down |
 | The hypervisor's generation counter | It is the one thing that differs, but only some machines have it, and Linux gives programs no lasting way to read it |
 
@@ -27,4 +34,4 @@ Restart a machine that was resumed from a snapshot before it rejoins the network
 ## Attempts to break it
 
 The test fails without the check of the inode. The argument was gone through again, and holds for five witnesses too, with two down.
-Lives don't help, as none begins in either history, and neither does anything that B tells C, as C is down throughout.
+Lives don't help there, as C hears of none in either history, and neither does anything that B tells C, as C is down throughout.

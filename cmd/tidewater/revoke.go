@@ -14,6 +14,8 @@ func (a *app) revokeCommand() *cobra.Command {
 		Short: "Shut a member out of the atlas",
 		Long: `Revoke stops a member's connections and the hand-over of its commits, for good.
 It changes no existing root, and needs the folder that holds the atlas key.
+It exits 3 if two or more stations can't be told, as those could still take commits.
+The revocation is saved all the same, and reaches them when they are back.
 To rescue edits that it has not handed over, see pending --edits.`,
 		Example: "  tidewater revoke Shearwater\n  tidewater revoke 5c1e09a7d2b34f68",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),

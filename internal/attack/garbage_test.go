@@ -31,11 +31,12 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/rowpack"
 	"tidewater/internal/settle"
+	"tidewater/internal/station/custody"
 	"tidewater/internal/station/epoch"
 	"tidewater/internal/wire"
 )
 
-// enlist puts a rogue station on the roster, where it answers pings and nothing else that only stations do.
+// enlist puts a rogue station on the roster, where it answers pings, notes tokens, and does nothing else that only stations do.
 func (f *fleet) enlist() *rogue { return f.enlistSince(time.Now()) }
 
 // enlistSince has it say when it joined, which decides its rank.
@@ -53,6 +54,10 @@ func (f *fleet) enlistSince(joined time.Time) *rogue {
 	// A station that fails either of these is taken to be down, and is given no work.
 	r.answer("ping", pingOf(nil))
 	r.answer("recall", map[string]any{"Witnesses": nil, "Standing": map[string]any{"Served": nil, "Lives": nil}, "Past": struct{}{}, "Changes": 0, "Ping": pingOf(nil)})
+	// Nobody can join unless most witnesses note its token.
+	link.HandleCall(r.Node, link.Method{Name: "redeem"}, func(_ context.Context, _ member.Member, q custody.Redemption) (any, error) {
+		return map[string]any{"First": q, "CaughtUp": true}, nil
+	})
 	// As when a station joins. A witness that missed this might wait to hear what the rogue knows, which it never tells.
 	for _, s := range f.stations {
 		check(f.t, exchange.Retry(patient, "be welcomed", func(ctx context.Context, _ func()) (bool, error) {

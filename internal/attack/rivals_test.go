@@ -116,16 +116,27 @@ func TestABoatLearnsOfNewStationsOnlyFromAStation(t *testing.T) {
 	}
 }
 
-func TestKnownBugACutOffStationServesASecondMemberOfAToken(t *testing.T) {
+func TestACutOffStationServesNoSecondMemberOfAToken(t *testing.T) {
+	f := startFleet(t, 3)
+	cutOff := f.stations[2]
+	check(t, cutOff.Close())
+	token := must(f.stations[0].Invite(patient, "boat"))
+	f.joinWith(token)
+	second := f.unjoined(token)
+	check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
+	if second.ShareRoster(patient, cutOff.reopen().serve().target()) == nil {
+		t.Error("the second member is served")
+	}
+}
+
+func TestKnownBugABoatAtSeaServesASecondMemberOfAToken(t *testing.T) {
 	knownbug.Expect(t, "the second member is served", func(t *testing.T) {
-		f := startFleet(t, 3)
-		cutOff := f.stations[2]
-		check(t, cutOff.Close())
+		f := newFleet(t, 1)
 		token := must(f.stations[0].Invite(patient, "boat"))
 		f.joinWith(token)
-		second := f.unjoined(token)
-		check(t, errors.Join(f.stations[0].Close(), f.stations[1].Close()))
-		if second.ShareRoster(patient, cutOff.reopen().serve().target()) == nil {
+		boat := f.join("boat").serve()
+		check(t, f.stations[0].Close())
+		if f.unjoined(token).ShareRoster(patient, boat.target()) == nil {
 			t.Error("the second member is served")
 		}
 	})

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/record"
 )
@@ -46,7 +48,11 @@ func (f *fleet) rogue(role string) *rogue {
 	r.empty = r.keep(history.NewRoot(segmentBits, chunk.Hash{}, chunk.Hash{}))
 	r.Serve(r)
 	if role != "station" {
-		check(f.t, r.ShareRoster(patient, founder.target()))
+		// Its token is noted only once most witnesses have caught up. As join would, it tries until then.
+		check(f.t, exchange.Retry(patient, "be admitted", func(ctx context.Context, _ func()) (bool, error) {
+			err := r.ShareRoster(ctx, founder.target())
+			return !errors.Is(err, op.ErrUnreachable), err
+		}))
 	}
 	return r
 }

@@ -1,8 +1,10 @@
 package attack
 
 import (
+	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,5 +84,24 @@ func TestAStationThatWasToldOfARivalFirstTakesTheWitnessesWord(t *testing.T) {
 	eventually(t, "the misled station listed the honest one", lists(misled.reopen().serve()))
 	if !lists(founder)() {
 		t.Error("the rival has spread")
+	}
+}
+
+// The rogue stands for a station that has missed the revocation, and asks for a second copy.
+func TestAStationTakesNoCopyOfWhatARevokedBoatHandsOverElsewhere(t *testing.T) {
+	f := newFleet(t, 1)
+	station := f.stations[0]
+	outcast, unaware := f.rogue("boat"), f.rogue("station")
+	check(t, station.Revoke(patient, outcast.Self.ID().String()))
+	run := outcast.start(outcast.empty, "stolen")
+	s := must(unaware.Node.Open(patient, station.target(), link.Method{Name: "relay"}))
+	defer s.Close()
+	for _, c := range run.chunks {
+		check(t, s.Queue(map[int]any{1: c.Data}))
+	}
+	check(t, s.Queue(map[int]any{2: run.Info, 3: outcast.Self.Member()}))
+	_ = s.CloseSend() // the refusal may have come already
+	if _, err := io.ReadAll(s); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("the station's receipt: %v", err)
 	}
 }

@@ -19,6 +19,7 @@ type Book struct {
 	path    string
 	writing sync.Mutex
 	saved   func(*Roster) // guarded by writing
+	spare   *spare        // likewise
 	page    atomic.Pointer[page]
 	notOnly ID // a station that is known not to be the only one that there has been
 	taken   atomic.Pointer[func(Member) bool]
@@ -95,6 +96,9 @@ func (b *Book) change(amend func(*Roster) *Roster) (changed bool, err error) {
 	}
 	if err := writeFile(b.path, slices.Concat(next.atlas[:], next.Encode())); err != nil {
 		return false, err
+	}
+	if b.spare != nil {
+		b.spare.update(next)
 	}
 	if b.saved != nil {
 		b.saved(next)

@@ -20,7 +20,8 @@ import (
 
 // A token admits one member: the first that the stations hear of, whether it joins, calls, or has a commit carried ashore.
 // A station that meets a token for the first time since it started asks the witnesses, and takes
-// the word of most of them. It doesn't insist on an answer, as a harbour that is cut off must work, but then asks again later.
+// the word of most of them. A harbour that is cut off must work, so without them it serves the member that it knows,
+// or that a station in reach does, and asks again later. But only most witnesses can say that a token is new.
 var redeemMethod = link.Method{Name: "redeem"}
 
 var welcomeMethod = link.Method{Name: "welcome"}
@@ -56,12 +57,15 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 		return err
 	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
-	first, err := s.tokenHolder(ctx, r)
+	first, err := s.findHolder(ctx, r)
 	if err != nil {
 		return err
 	}
-	if first != r.Member.ID {
-		return op.BadInput("this token has been used, by member %s; ask for a new one", first)
+	if first.id != r.Member.ID {
+		return op.BadInput("this token has been used, by member %s; ask for a new one", first.id)
+	} else if !first.sure { // the list of members is read from the witnesses
+		s.holders.CompareAndDelete(r.Member.Invite, first)
+		return op.Unreachable("most witnesses have yet to note this token as used")
 	}
 	if r.Member.Role == member.Station {
 		s.welcome(ctx, r.Member.ID)
@@ -88,6 +92,12 @@ func (s *Station) serveWelcome(_ context.Context, _ member.Member, id member.ID)
 func (s *Station) admitCaller(ctx context.Context, method string, caller member.Member, credential []byte) error {
 	if method == exchange.JoinMethod.Name {
 		return nil
+	}
+	// A restored disk may have lost a revocation. Rosters still pass, also by way of a call, as they may be what it needs.
+	if caller.Role != member.Station && s.memo.restored.Load() && !slices.Contains([]string{"roster", "link.attend", exchange.SyncMethod.Name}, method) {
+		if err := s.admitOnceIntact(ctx, caller); err != nil {
+			return err
+		}
 	}
 	// Stations catch up from each other, so they wait for no witness unless there is cause.
 	if _, listed := s.roster().Station(caller.ID); listed || caller.Role == member.Station && !s.tokenTaken(caller) {
@@ -128,17 +138,25 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 	}
 
 	// Ask before telling, or a latecomer would win wherever the first member is not yet known.
-	answers, err := s.askRedeem(ctx, patience, peers.Up(s.x, peers.RecordKeepers(s.x)), custody.Redemption{Member: member.Member{Invite: invite}})
+	keepers := peers.RecordKeepers(s.x)
+	if known || peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) { // otherwise it can't do without those that seem to be down
+		keepers = peers.Up(s.x, keepers)
+	}
+	answers, err := s.askRedeem(ctx, patience, keepers, custody.Redemption{Member: member.Member{Invite: invite}})
 	first, sure := s.mostName(answers)
 	if err == nil && !sure {
 		first = r
+		heardOf := false
 		for _, a := range answers {
-			if a.First.Member.Invite == invite && a.First.Member != r.Member {
+			named := a.First.Member.Invite == invite && !a.First.Member.ID.IsZero()
+			if heardOf = heardOf || named; named && a.First.Member != r.Member {
 				first = a.First
 			}
 		}
 		if known {
 			first = ours
+		} else if !heardOf && !s.mostAnswer(answers) {
+			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up", r.Member.ID)
 		}
 		delete(answers, s.self)
 		if answers, err = s.askRedeem(ctx, patience, slices.Collect(maps.Keys(answers)), first); err == nil {
@@ -195,6 +213,13 @@ func (s *Station) askRedeem(ctx context.Context, patience time.Duration, others 
 	}
 	wg.Wait()
 	return answers, ctx.Err()
+}
+
+// mostAnswer reports whether most witnesses have answered, and have caught up.
+func (s *Station) mostAnswer(answers map[member.ID]redeemAnswer) bool {
+	witnesses := s.roster().Witnesses()
+	unheard := func(id member.ID) bool { return !answers[id].CaughtUp }
+	return len(slices.DeleteFunc(slices.Clone(witnesses), unheard)) >= quorum.Majority(len(witnesses))
 }
 
 // mostName returns the member that most witnesses name, counting only those that have caught up.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -27,6 +28,9 @@ var acknowledged = []string{"station/", "directory/", "name/"}
 type Memo struct {
 	path string // empty if the system has no volatile storage
 
+	place    place       // of the store
+	restored atomic.Bool // the store is known to be old or empty, and has not caught up
+
 	mu     sync.Mutex
 	text   memoText
 	saved  bool // the file holds text
@@ -39,14 +43,16 @@ type memoText struct {
 	Folder  string `cbor:",omitempty"`
 	// Inode is that of the file as it was written. Each write makes a new one, so a memo that a backup puts back has another.
 	Inode uint64 `cbor:",omitempty"`
+	// Booted is the machine's bootTime. A snapshot of its memory brings back the very file, but the clock then has to jump.
+	Booted int64 `cbor:",omitempty"`
 }
+
+// maxClockJump is the most that the clock may be put forward without the machine being taken for one that was resumed from a snapshot.
+const maxClockJump = 30 * time.Second
 
 // Open finds the memo of the station in dir, and erases it unless the store bears it out. It gives
 // an older roster back what that has lost. changes is what CountChanges returned.
-func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Book) error {
-	if atlas.VolatileDir() == "" {
-		return nil
-	}
+func (m *Memo) Open(dir string, self member.ID, store *chunk.Store, changes uint64, book *member.Book) error {
 	folder, err := filepath.Abs(dir)
 	if err == nil {
 		folder, err = filepath.EvalSymlinks(folder)
@@ -54,6 +60,20 @@ func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Boo
 	if err != nil {
 		return err
 	}
+	var behind bool
+	if atlas.VolatileDir() != "" {
+		if behind, err = m.read(folder, self, changes, book); err != nil {
+			return err
+		}
+	}
+	if err := book.KeepSpare(self, folder); err != nil {
+		return err
+	}
+	return m.checkPlace(store, folder, behind)
+}
+
+// read reports whether the memo shows the store to have lost changes.
+func (m *Memo) read(folder string, self member.ID, changes uint64, book *member.Book) (behind bool, err error) {
 	path := filepath.Join(atlas.VolatileDir(), "witness-"+self.Hex())
 	var text memoText
 	b, err := os.ReadFile(path)
@@ -64,26 +84,44 @@ func (m *Memo) Open(dir string, self member.ID, changes uint64, book *member.Boo
 		// A copy in another place may be an experiment, which must not be drawn into the fleet.
 		if err == nil && text.Folder == folder {
 			if _, err := book.Merge(known); err != nil {
-				return err
+				return false, err
 			}
 		}
-		held = err == nil && book.Roster().Merge(known) == book.Roster() && changes >= text.Changes
+		behind = changes < text.Changes
+		held = err == nil && book.Roster().Merge(known) == book.Roster() && !behind
 		info, err := os.Stat(path)
 		held = held && err == nil && inode(info) == text.Inode
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.path, m.saved = path, held
-	if m.text = (memoText{Memo: text.Memo, Changes: max(changes, m.text.Changes), Folder: folder}); !held {
+	if m.text = (memoText{Memo: text.Memo, Changes: max(changes, m.text.Changes), Folder: folder, Booted: text.Booted}); !held {
 		m.eraseLocked()
 	}
+	m.checkClockLocked()
 	m.copyRoster(book.Roster())
 	book.OnSave(func(r *member.Roster) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.copyRoster(r)
 	})
-	return nil
+	return behind, nil
+}
+
+// checkClock erases the memo if the clock has jumped forward since it was last looked at, and reports whether it has.
+func (m *Memo) checkClock() (jumped bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.checkClockLocked()
+}
+
+func (m *Memo) checkClockLocked() (jumped bool) {
+	before := m.text.Booted
+	m.text.Booted = bootTime()
+	if jumped = before != 0 && m.text.Booted-before > int64(maxClockJump); jumped {
+		m.eraseLocked()
+	}
+	return jumped
 }
 
 const rosterSuffix = ".roster"
@@ -166,6 +204,7 @@ func (m *Memo) eraseLocked() {
 // recallMemo returns what the memo says, and whether the folder bears that out.
 func (s *Station) recallMemo(ctx context.Context) (text quorum.Memo, held bool) {
 	s.memo.mu.Lock()
+	s.memo.checkClockLocked()
 	text, held = s.memo.text.Memo, s.memo.saved
 	s.memo.mu.Unlock()
 	return text, held && s.store.Stats().MetaLost == 0 && s.headsHold(ctx, text.Heads)

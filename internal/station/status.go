@@ -48,7 +48,7 @@ func (s *Station) Status(ctx context.Context) Status {
 		wait("%s", s.whyNotCaughtUp())
 	}
 	if missing := readWitness(s, (*quorum.Witness).Missing); len(missing) > 0 {
-		wait("no sync is fresh, as most witnesses were retired out of reach and may alone have the newest root; "+
+		wait("no sync is fresh, as witnesses that were retired out of reach may alone have the newest root; "+
 			"start those of %v that can be started, and revoke any that is lost for good", missing)
 	}
 	if !peers.IsMajority(s.x, func(id member.ID) bool { return !s.x.Health.Down(id) }) {

@@ -45,6 +45,9 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 	for _, id := range tally.Audience() {
 		s.spawn(func(ctx context.Context) {
 			ballot, err := s.askForBallot(ctx, id, req)
+			if err == nil { // also if it comes too late to count
+				s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action { return m.Meet(now, ballot.Lives) })
+			}
 			replies <- reply{id, ballot, err}
 		})
 	}
@@ -53,7 +56,6 @@ func (s *Station) putToVote(ctx context.Context, root history.Root, frames []chu
 		case r := <-replies:
 			if r.err == nil {
 				tally.Count(r.from, r.ballot)
-				s.stepWitness(func(m *quorum.Witness, now time.Duration) []quorum.Action { return m.Meet(now, r.ballot.Lives) })
 			} else {
 				tally.Fail(r.from)
 			}

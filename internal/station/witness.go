@@ -53,7 +53,7 @@ func (w *witness) init(s *Station) {
 	past, _, _ := history.ReadNote[quorum.Past](s.store, pastKey) // without it, the others' must do
 	_, behind, _ := s.store.Meta(behindKey)
 	w.behind.Store(behind)
-	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst}, quorum.Roster{})
+	w.machine = quorum.NewWitness(quorum.Config{Self: s.self, Past: past, Heads: s.heads.list, UpFirst: s.x.Health.UpFirst, Restored: s.memo.restored.Load}, quorum.Roster{})
 	w.ballots = map[uint64]chan<- quorum.Ballot{}
 }
 
@@ -67,6 +67,10 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 	if roster := s.roster(); roster != w.roster {
 		w.roster, actions = roster, w.machine.SetRoster(now, s.quorumRoster(roster))
 	}
+	if w.started.Load() && s.memo.checkClock() {
+		s.log.Warn("the clock has jumped forward, as when a machine is resumed from a snapshot; catching up with the other stations")
+		actions = append(actions, w.machine.Forget(now)...)
+	}
 	for _, action := range append(actions, event(w.machine, now)...) {
 		switch a := action.(type) {
 		case quorum.SaveMemo:
@@ -74,6 +78,9 @@ func (s *Station) stepWitness(event func(m *quorum.Witness, now time.Duration) [
 				w.recoveries++
 				w.behind.Store(true)
 				w.forgot = s.saveNote(behindKey, a.Memo.Heads) != nil
+			}
+			if !w.forgot {
+				s.memo.Level(s.store)
 			}
 			if !w.forgot && !w.atRest {
 				s.memo.write(a.Memo)

@@ -251,18 +251,21 @@ func (u *Upload) Secure(ctx context.Context, runs []history.Info) error {
 	defer u.securing.Store(false)
 	rep := u.replication
 	u.replication = nil
-	groups := make([][]member.ID, len(runs))
+	groups, caller := make([][]member.ID, len(runs)), new(u.stream.Peer())
 	for i := range runs {
 		groups[i] = u.holders[string(runs[i].Key())]
 		for _, id := range groups[i] {
-			rep.to(id).post(relayed{Run: &runs[i]}, len(runs[i].Marks))
+			rep.to(id).post(relayed{Run: &runs[i], Caller: caller}, len(runs[i].Marks))
 		}
 	}
 	// The runs enter the inbox last. A station that is cut off may have missed their author's
 	// revocation, and must not have them settled later if no other would take them now.
 	synced := make(chan error, 1)
 	go func() { synced <- u.ib.store.Sync() }()
-	err := u.ib.secureRuns(ctx, rep, runs, groups)
+	err := rep.secure(ctx, groups, func(i int) []byte { return runs[i].Key() }, func(c *replicaStream, i int) error {
+		c.post(relayed{Caller: caller}, 0)
+		return u.ib.relayRun(ctx, c, runs[i])
+	})
 	if err = errors.Join(err, <-synced); err == nil {
 		err = u.ib.admit(runs)
 	}

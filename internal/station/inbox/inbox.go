@@ -66,6 +66,8 @@ func relayMethod(bulk bool) link.Method {
 type relayed struct {
 	Chunk []byte        `cbor:"1,keyasint,omitempty"`
 	Run   *history.Info `cbor:"2,keyasint,omitempty"`
+	// Caller is the member that is handing the runs over. The receiver may know of its revocation where the sender doesn't.
+	Caller *member.Member `cbor:"3,keyasint,omitempty"`
 }
 
 // A sighting is when the inbox first found a run, and since when it has left that to others without a word.
@@ -161,8 +163,13 @@ func (ib *Inbox) serveRelay(ctx context.Context, stream *link.Stream) error {
 			return op.BadInput("a relayed run is malformed")
 		} else if m.Run != nil {
 			runs = append(runs, *m.Run)
-		} else if err := ib.store.PutFrame(chunk.Raw(chunk.New(m.Chunk))); err != nil {
-			return err
+		} else if m.Caller == nil {
+			if err := ib.store.PutFrame(chunk.Raw(chunk.New(m.Chunk))); err != nil {
+				return err
+			}
+		}
+		if m.Caller != nil && ib.roster().Revoked(*m.Caller) {
+			return op.Unreachable("%s %s is %w", m.Caller.Role, m.Caller.ID, member.ErrRevoked)
 		}
 	}
 	for _, r := range runs {

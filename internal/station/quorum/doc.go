@@ -52,7 +52,8 @@
 // also cover it if every station answered, since a root that none of them has is
 // beyond saving. Fewer answers prove nothing, however long the witness waits. A
 // retired station counts as having answered, or a lost majority could never be replaced.
-// But while a majority of a set are retired and unheard, no ballot counts.
+// But while a majority of a set are retired and unheard, no ballot counts. Nor does
+// it while any one is, if too few of the set remember and one knows that its disk is old or empty.
 //
 // A witness that may have forgotten must cover the present witnesses, to get back
 // what it voted for. Every witness must also get what was fresh under earlier
@@ -85,6 +86,10 @@
 // back to an old disk with a memo that fits it. Those who helped it to catch up
 // in between know of a later life, so its claim to remember is not believed, and
 // it begins a new life as soon as it hears of that one.
+//
+// A machine may also be resumed from a snapshot, with its memory. So a witness that
+// votes counts its life's number up now and then. Whoever has heard of a later number
+// than the snapshot's shows it up in the same way.
 //
 // # Invariants
 //

@@ -24,6 +24,7 @@ type Recollection struct {
 	Witnesses []member.ID
 	Standing  Standing
 	Past      Past
+	Restored  bool `cbor:",omitempty"` // it knows that its disk is old or empty, and has not caught up
 }
 
 // A hearing is one attempt to catch up.
@@ -50,7 +51,7 @@ func (w *Witness) Recollect(now time.Duration, known Lives) (Recollection, []Act
 }
 
 func (w *Witness) recollection() Recollection {
-	return Recollection{w.roster.Witnesses, w.standing.clone(), w.past}
+	return Recollection{w.roster.Witnesses, w.standing.clone(), w.past, !w.standing.Intact && w.config.Restored != nil && w.config.Restored()}
 }
 
 // Recalled ends a call. The answer is zero if none came, and saved says that the heads that came with it are on disk,

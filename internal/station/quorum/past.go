@@ -13,6 +13,7 @@ type Past struct {
 	Term    uint64        `cbor:",omitempty"` // greater for each set that has come into force
 	Since   [][]member.ID `cbor:",omitempty"` // the sets that its roster has named since then
 	// Owed is the earlier sets of which a majority were retired and have not been heard. Those may alone have a fresh root.
+	// So may a single one, if others of its set are known to have lost their disks. It is then a set by itself.
 	Owed [][]member.ID `cbor:",omitempty"`
 }
 
@@ -88,6 +89,11 @@ func (h *hearing) past() Past {
 	inForce := slices.ContainsFunc(latest, func(p Past) bool { return slices.Equal(p.InForce, past.InForce) && len(p.Since) == 0 })
 	if !inForce && len(h.leaders()) == 0 {
 		past.Term, owed = past.Term+1, append(owed, h.earlier()...)
+		for _, set := range h.earlier() {
+			if !h.covered(set) && slices.ContainsFunc(set, func(id member.ID) bool { return h.answers[id].Restored }) {
+				owed = slices.AppendSeq(owed, slices.Chunk(set, 1))
+			}
+		}
 	}
 	unheard := func(id member.ID) bool { return !h.heard(id) && slices.Contains(h.roster.Retired, id) }
 	for _, set := range owed {

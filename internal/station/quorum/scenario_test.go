@@ -25,6 +25,7 @@ import (
 //	backup a        copies a disk, and "restore a" stops the station and puts the copy back
 //	switch-back a   is restore, but with the memo that the station had at the backup
 //	wipe a          stops a station and empties its disk
+//	find-out a      has a stopped station see, until it has caught up, that its disk is not its last
 //	forget a        tells a running station that its disk has lost something
 //	retire a de     has a retire d and e, and "join a f" has it admit f; rosters spread with recalls
 //	revoke a de     has a revoke retired stations
@@ -121,6 +122,7 @@ type station struct {
 	memo       memo
 	backupDisk disk
 	backupMemo memo
+	foundOut   bool
 
 	witness *quorum.Witness // nil while it is stopped
 	casts   map[uint64]func(quorum.Ballot)
@@ -192,6 +194,7 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 	switch verb {
 	case "start":
 		config := quorum.Config{Self: s.id, Past: s.past, Heads: func() []history.Root { return s.heads }, UpFirst: slices.Clone[[]member.ID]}
+		config.Restored = func() bool { return s.foundOut }
 		s.witness, s.casts, s.said = quorum.NewWitness(config, f.rosterOf(s)), map[uint64]func(quorum.Ballot){}, ""
 		f.clock += int64(time.Hour)
 		held := reflect.DeepEqual(s.past, s.memo.past) && !slices.ContainsFunc(s.memo.Heads, func(root history.Root) bool { return !s.holds(root) })
@@ -208,6 +211,8 @@ func (f *fleet) stationCommand(verb string, s *station, arg string) {
 		s.witness, s.disk, s.memo = nil, s.backupDisk, s.backupMemo
 	case "wipe":
 		s.witness, s.heads, s.past = nil, nil, quorum.Past{}
+	case "find-out":
+		s.foundOut = true
 	case "forget":
 		s.said = ""
 		f.do(s, s.witness.Forget(f.now))
@@ -302,7 +307,7 @@ func (f *fleet) do(s *station, actions []quorum.Action) {
 		switch a := action.(type) {
 		case quorum.SaveMemo:
 			f.trace(s, "saves a memo of {%s}", digits(a.Memo.Heads...))
-			s.memo = memo{a.Memo, s.past}
+			s.memo, s.foundOut = memo{a.Memo, s.past}, false
 		case quorum.EraseMemo:
 			f.trace(s, "erases its memo")
 			s.memo = memo{}

@@ -14,6 +14,10 @@ const (
 	VoteWait = 2 * time.Second
 	// StuckAfter is how long a witness tries to catch up before its ballots say that it isn't worth waiting for.
 	StuckAfter = 10 * time.Second
+	// renewInterval is how often a witness that is voting counts its life's number up.
+	renewInterval = 10 * time.Second
+	// lifeGap keeps the number of a new life clear of those that an earlier one has counted up to unheard.
+	lifeGap = 1 << 30
 	// Never is the deadline of a witness that waits for nothing.
 	Never = time.Duration(1<<63 - 1)
 )
@@ -108,6 +112,8 @@ type Config struct {
 	Heads func() []history.Root
 	// UpFirst returns ids with those that seem to be down or slow moved to the end.
 	UpFirst func(ids []member.ID) []member.ID
+	// Restored, unless it is nil, reports whether the disk is known to be old or empty, where a missing memo only says that it may be.
+	Restored func() bool
 }
 
 // A Witness is one station's part in votes, from one start of that station until it stops.
@@ -124,6 +130,7 @@ type Witness struct {
 	intact   bool          // no hearing since this start has found fault with the standing, and one has ended
 	caughtUp bool          // with the present witnesses, since this start
 	since    time.Duration // when it began to catch up
+	renewAt  time.Duration // when its life's number is next counted up
 
 	hearing  *hearing // nil between hearings
 	hearings uint64
@@ -152,7 +159,7 @@ func NewWitness(config Config, roster Roster) *Witness {
 // The wall clock, in nanoseconds, numbers new lives. It may be wrong, which costs
 // a hearing, but two starts of a station must not read the very same value.
 func (w *Witness) Start(now time.Duration, clock int64, memo Memo, held bool) []Action {
-	w.clock, w.since, w.retryAt = clock-int64(now), now, now
+	w.clock, w.since, w.retryAt, w.renewAt = clock-int64(now), now, now, now+renewInterval
 	if life := memo.Standing.Lives[w.config.Self]; life != 0 && held {
 		w.standing = memo.Standing.clone()
 	} else {
@@ -162,7 +169,7 @@ func (w *Witness) Start(now time.Duration, clock int64, memo Memo, held bool) []
 	return w.flush()
 }
 
-// Forget tells the witness that its disk has lost something while it ran.
+// Forget tells the witness that its disk has lost something while it ran, or that its machine may have been resumed from a snapshot.
 func (w *Witness) Forget(now time.Duration) []Action {
 	w.beginLife(now, w.life())
 	return w.flush()
@@ -269,7 +276,7 @@ func (w *Witness) life() int64 { return w.standing.Lives[w.config.Self] }
 
 // beginLife gives up all claim to remember, in a life later than after.
 func (w *Witness) beginLife(now time.Duration, after int64) {
-	w.standing.Lives[w.config.Self] = max(w.clock+int64(now), after+1)
+	w.standing.Lives[w.config.Self] = max(w.clock+int64(now), after+lifeGap)
 	w.standing, w.intact, w.since, w.retryAt = Standing{Lives: w.standing.Lives}, false, now, now
 	w.doubt()
 	w.do(EraseMemo{})
@@ -303,6 +310,10 @@ func (w *Witness) castVotes(now time.Duration) {
 	for len(w.votes) > 0 && (w.caughtUp || now >= w.votes[0].until) {
 		vote := w.votes[0]
 		w.votes = w.votes[1:]
+		if w.caughtUp && now >= w.renewAt {
+			w.standing.Lives[w.config.Self]++
+			w.renewAt = now + renewInterval
+		}
 		w.saveMemo()
 		w.do(Cast{vote.id, Ballot{
 			Counts: w.caughtUp && !w.owes() && slices.Equal(vote.witnesses, w.roster.Witnesses),

@@ -1,0 +1,29 @@
+package station
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// bootTime returns the wall clock less the time for which the machine has run, in Unix ns. Pausing a process
+// doesn't change it. It moves on when the clock is put right after the machine was suspended, or resumed from a snapshot.
+func bootTime() (at int64) {
+	for range 2 { // a pause between the readings of the two clocks makes it too early
+		now := time.Now().UnixNano()
+		var running unix.Timespec
+		if unix.ClockGettime(unix.CLOCK_MONOTONIC, &running) == nil {
+			at = max(at, now-running.Nano())
+		}
+	}
+	return at
+}
+
+// birthTime returns when a file was made, in Unix ns, or 0 if the file system doesn't say.
+func birthTime(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
+}

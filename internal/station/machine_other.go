@@ -1,0 +1,7 @@
+//go:build !linux
+
+package station
+
+func bootTime() int64 { return 0 }
+
+func birthTime(string) int64 { return 0 }

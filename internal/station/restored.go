@@ -1,0 +1,61 @@
+package station
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+// A station without a memo has mostly just lost power. But often it can see that its store is not the one that it last
+// worked with: that is empty, or behind the memo, or a copy, whose directory the file system has made anew.
+// Until it has caught up it then takes less on trust: see quorum.Config.Restored, and admitCaller.
+//
+// placeKey notes the directory that the store was in when it was last known to lack nothing. The zero place says that it has since been found out.
+const placeKey = "station/place"
+
+type place struct {
+	Inode uint64
+	Born  int64
+}
+
+// checkPlace finds out whether the store has been restored. behind says that the memo has shown it.
+func (m *Memo) checkPlace(store *chunk.Store, folder string, behind bool) error {
+	dir := filepath.Join(folder, "store")
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	m.place = place{inode(info), birthTime(dir)}
+	noted, found, _ := history.ReadNote[place](store, placeKey)
+	now := m.place
+	if behind || found && noted != m.place && !m.saved || !found && isBlank(store) {
+		now = place{}
+		m.restored.Store(true)
+	}
+	if !found || noted != now {
+		_ = notePlace(store, now) // a full disk must open
+	}
+	return nil
+}
+
+// isBlank tells an emptied store from one of an earlier version, which has no note of its place either.
+func isBlank(store *chunk.Store) bool {
+	return store.ScanMeta("station/", func(string, []byte) error { return errors.New("a note") }) == nil
+}
+
+// Level notes that the store lacks nothing that the station has ever had, as that is new or has caught up.
+func (m *Memo) Level(store *chunk.Store) {
+	if m.restored.Swap(false) {
+		_ = notePlace(store, m.place) // or it is only more careful after the next reboot
+	}
+}
+
+func notePlace(store *chunk.Store, p place) error {
+	var b chunk.Batch
+	b.Set(placeKey, history.Marshal(p))
+	return cmp.Or(store.Apply(&b), store.Sync())
+}
