@@ -105,3 +105,38 @@ func TestACommitThatWasHandedOverIsNotGivenUpWhileItsStationIsDown(t *testing.T)
 		t.Error("a record is gone")
 	}
 }
+
+func TestADeletedRecordStaysDeletedIfACommitThatWasGivenUpTurnsUp(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"ashore", "at sea"} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1, 4)
+			boat, other := f.join("boat"), f.join("boat")
+			boat.commit(put(0), put(1))
+			_, parts, err := boat.db.Outgoing(patient)
+			check(t, err)
+			parcel := must(boat.db.Pack(patient, other.db.Holdings(), func(c chunk.Chunk) error { return other.store.Put(c, chunk.Chunk{}) }))
+			check(t, other.db.Unpack(patient, parcel))
+			boat.commit(fmt.Sprintf(`{"op":"delete","id":%q}`, idOf(0)))
+			check(t, boat.db.Seal())
+			check(t, boat.db.Unshelve([]history.Info{parts[0].Info}))
+			eventually(t, "repair gave the commit up", func() bool {
+				r, _ := boat.Repair(WithTimeout(patient, 2*time.Second))
+				return len(r.Lost) > 0
+			})
+
+			if where == "ashore" {
+				other.sync()
+			} else {
+				boat.syncWith(other.serve(ServeOptions{ManualSync: true}).addr())
+				if boat.has(idOf(0)) {
+					t.Error("the record is back aboard")
+				}
+			}
+			if got := f.stations[0].all(boat.sync().Root); len(got) != 1 {
+				t.Errorf("the shore has %q", got)
+			}
+		})
+	}
+}

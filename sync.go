@@ -209,14 +209,18 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 	}, nil
 }
 
-// finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
+// finishImports does what imports at sea, or a repair, had to leave until their records were in reach, and has that settled too.
 func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
 	w, err := p.db.RemoveSpareCopies(ctx)
 	contested, contestErr := p.db.ContestRemovedFields(ctx)
 	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
 		p.log.Warn("rows imported at sea could not be checked; the next sync tries again", "error", err)
 	}
-	if w.Root.IsZero() && contested.IsZero() {
+	reconciled, err := p.db.Reconcile(ctx)
+	if err != nil {
+		p.log.Warn("commits that repair gave up have settled, and their records could not be checked; the next sync tries again", "error", err)
+	}
+	if w.Root.IsZero() && contested.IsZero() && reconciled.IsZero() {
 		return first, nil
 	}
 	caller.Prefetcher = nil // it serves one call

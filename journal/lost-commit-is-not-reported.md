@@ -26,20 +26,41 @@ A loss that was noticed was only a counter in memory. And later commits name the
 Sealed small commits take twice their room on a boat until they settle. `status` reads each pending run's own chunk. Folder 2 has a new kind of record, two new files, and the notes `spare/` and `sent/`. A boat's sync may end with one more fsync. Socket 4 has `Lost` in the results of a sync and a repair.
 
 **What remains.** A large commit has one copy, so a lost sector takes it. A patch of a record that only the lost commit had put leaves a record
-with just the patched fields. Two things are open:
+with just the patched fields.
 
-- If a commit that was given up settles after all, by way of another boat, it is concurrent with the copies of the later ones. A record that they deleted comes back,
-  and a value that they replaced is a conflict. A copy can't name the lost commit as its past, as nothing could then settle it, and the other boat may never call.
-  `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` shows it. The record is listed by `conflicts`, so it can be deleted again. Two fixes were tried:
-  - Letting the later commits' originals settle with the lost one. That record then stays deleted, but the originals are concurrent with all that was done since `repair`:
-    a record that one of them put, and that was deleted after `repair`, came back instead.
-  - Not giving up a commit that was sent, if later ones build on it. Nothing comes back, but if the other boat never calls, no later commit ever settles, which loses more.
-- A patch of a record that the lost commit had put now needs the base's state of that record. If that is not aboard, queries exit 3 until the boat is in port,
-  as their answer can't be known. `TestKnownBugAPatchOfALostRecordStopsReadsAtSea` shows it.
-  `repair` names those records among its losses, and reads work again once they are put (`TestRepairNamesTheRecordsThatMustBePutAgainForReadsAtSea`).
-  Writing the patched fields as a put or an import, as `repair` could, was tried. The kept area could be read, but the shore's record of that id then showed only those fields.
-  What the lost commit did is not known, and the same damage may have taken the leaf under an ordinary patch, so that would trade a wait for lost fields.
-  Nor can a query pass over the record: the base may have a tombstone with a place in the kept area, which the patch brings back.
+## A commit that was given up turns up
+**How it showed.** Another boat had been given the lost commit, and handed it over. It was concurrent with the copies of the later ones, so a record that they had deleted came back,
+and a value that they had replaced was a conflict. If that boat had the later ones' originals too, those did the same to all that was done since `repair`.
+
+**Fix.** Each copy has a note of its original, and of what that had seen and it has not (`atlas/reconcile.go`). When a sync or a swap brings any of those into the head, one more commit
+replaces the values that the originals would have replaced. A value that is there twice, from a copy and its original, goes if either has been replaced. A field that would be a conflict anyway is left alone.
+
+**Tests.** `TestADeletedRecordStaysDeletedIfACommitThatWasGivenUpTurnsUp`, and in `internal/atlas` `TestACommitThatWasGivenUpBringsNothingBackOnceItsBoatHasCalled` and
+`TestARepairLeavesNoTraceOnceTheLostCommitHasTurnedUp`. The last compares random voyages with the same ones without damage, and was run once with 3,000.
+
+**Cost.** Folder 3 has the notes `copied/`, which each sync and swap then reads. The sync that finds such a commit reads the copies' records, and may make a second call.
+
+**Open.** The record is back, as a conflict, from when the lost commit settles until the repaired boat next syncs. `TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat` shows it.
+Promises 5 and 11 leave no way round that. Only a commit that names the lost one as its past can replace its values, and no root takes such a commit without the lost one.
+So the copies can't be such commits, or they never settle if the other boat doesn't call; and a root that has just them and the lost one has the record.
+- Leaving the later commits' originals ashore, to settle with the lost one, was tried. They are concurrent with all that was done since `repair`, so other records came back instead.
+- Not giving up a commit that was sent was tried. If the other boat never calls, no later commit ever settles, which loses more.
+
+The commit that mends it is an ordinary one, so it is concurrent with what other boats write to those records meanwhile. It passes over crowded records.
+What was written after `repair` has not seen the lost commit, and rightly conflicts with it.
+
+## A patch of a record that the lost commit had put
+**How it showed.** Such a patch needs the base's state of its record. If that was not aboard, every query exited 3 until the boat was in port.
+
+**Fix.** `repair` tries to fetch that state. If it can't, it splits the copies: the edits of those records go into commits that are carried, and the rest into the head.
+The carried ones travel in swaps, and settle at the next sync. If the record has been put again meanwhile, the commit described above lets that win.
+
+Writing the patched fields as a put or an import was tried, but the shore's record of that id then showed only those fields.
+Nor can a query pass over the record: the base may have a tombstone with a place in the kept area, which the patch brings back.
+
+**Test.** `TestAPatchOfALostRecordLeavesTheKeptAreaReadable` in `internal/atlas`.
+
+**Cost.** Until that sync, those patches are not in the head, so `pending` doesn't list them. `status` counts them as carried, and names their records among the losses. `log` shows a split commit as two.
 
 ## Attempts to break it
 - 1,500 random voyages of three boats, with swaps, imports, restarts, commits on older roots and port calls, each lost one run or its blocks. All the boat's other commits

@@ -20,7 +20,8 @@ A pending commit that is damaged beyond mending, and that no peer in reach has,
 is given up, so that the others can be read and handed over. If another peer may
 have it, that waits until every station has said that it doesn't. This peer's
 later commits keep their edits, but get new roots. Status and sync then say what
-was lost, until you delete the file that they name.`,
+was lost, until you delete the file that they name. If a commit that was given up
+turns up after all, the next sync replaces again what the later ones had replaced.`,
 		Example: "  tidewater repair",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {

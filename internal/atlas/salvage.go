@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/editblock"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -281,18 +282,15 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 	if slices.ContainsFunc(db.maybeElsewhere(ctx, w), func(s history.Stretch) bool { return !slices.Contains(notAshore, s) }) {
 		return op.Unreachable("some pending commits are damaged here, and another peer may have them; run repair again when all stations are in reach")
 	}
-	var b chunk.Batch
 	next := db.state
 	next.Head, next.Carried, next.Own, next.Imports = w.head(next.Head), w.carried, own{}, own{}
-	moved := db.cfg.Space.NewSet()
-	defer moved.Close()
-	again, err := db.commitAgain(ctx, &b, w, moved)
+	again, err := db.commitAgain(ctx, w, next.Head)
 	if err != nil {
 		return err
 	}
-	if next.Head, err = history.Join(ctx, db.store, next.Head.With(again...)); err != nil {
-		return err
-	}
+	defer again.moved.Close()
+	b := again.batch
+	next.Head, next.Carried = again.head, history.DistinctTips(next.Carried, again.aside)
 	lost, mayBeImports := slices.Clone(w.gaps), map[record.Writer]bool{}
 	for _, gap := range w.gaps {
 		mayBeImports[gap.Writer] = true
@@ -302,34 +300,38 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 		mayBeImports[p.Writer] = mayBeImports[p.Writer] || p.First == p.Last
 	}
 	for _, p := range slices.Concat(w.broken, w.unsound, w.stranded) {
-		db.shelf.Remove(&b, p.Info)
+		db.shelf.Remove(b, p.Info)
 	}
-	if err := db.mendImportLog(ctx, &b, mayBeImports, moved); err != nil {
+	if err := db.mendImportLog(ctx, b, mayBeImports, again.moved); err != nil {
 		return err
 	}
 	for _, l := range lost {
 		db.store.NoteLoss(fmt.Sprintf("this disk has lost commits %d to %d of writer %s, the last with root %s (given up %s): "+
 			"unless another peer has them, their edits must be made again; later commits have new roots", l.From, l.To, l.Writer, l.End.Short(), db.today()))
 	}
-	if err := db.save(&b, next); err != nil {
+	if err := db.save(b, next); err != nil {
 		return err
 	}
-	if ids, n := db.unreadable(ctx, next.Head); n > 0 {
+	if ids := again.apart; len(ids) > 0 {
 		db.store.NoteLoss(fmt.Sprintf("%d records that later commits patch are not aboard, such as %q (found %s): a lost commit may have put them; "+
-			"queries fail out of reach of a station, until each is put again with all its fields", n, ids, db.today()))
+			"those patches are carried until the next sync, and are not in the head before that", len(ids), ids[:min(len(ids), 20)], db.today()))
+	}
+	if ids := db.unreadable(ctx, next.Head); len(ids) > 0 {
+		db.store.NoteLoss(fmt.Sprintf("%d records that pending commits edit are not aboard, such as %q (found %s): "+
+			"queries fail out of reach of a station, until each is put again with all its fields", len(ids), ids[:min(len(ids), 20)], db.today()))
 	}
 	return nil
 }
 
-// unreadable counts the records whose pending edits depend on a state that a boat lacks, and returns the first few. It does what it can.
-func (db *DB) unreadable(ctx context.Context, head history.Version) (ids []string, n int) {
+// unreadable returns, in order, the records whose pending edits depend on a state that a boat lacks. It does what it can.
+func (db *DB) unreadable(ctx context.Context, head history.Version) (ids []string) {
 	if db.cfg.Ashore {
-		return nil, 0
+		return nil
 	}
 	ctx = Offline(ctx)
 	v, err := db.view(ctx, head)
 	if err != nil {
-		return nil, 0
+		return nil
 	}
 	defer v.close()
 	_ = v.eachEdited(nil, func(batch []edited) error {
@@ -340,16 +342,13 @@ func (db *DB) unreadable(ctx context.Context, head history.Version) (ids []strin
 		}
 		readable = settle.SortKeys(readable)
 		for _, key := range keys {
-			if _, held := slices.BinarySearchFunc(readable, key, bytes.Compare); held {
-				continue
-			}
-			if n++; len(ids) < 20 {
+			if _, held := slices.BinarySearchFunc(readable, key, bytes.Compare); !held {
 				ids = append(ids, string(index.ID(key)))
 			}
 		}
 		return nil
 	})
-	return ids, n
+	return ids
 }
 
 // maybeElsewhere returns the lost pending commits that may settle by way of other peers:
@@ -386,18 +385,66 @@ func (db *DB) fetchLost(ctx context.Context, w *wreck) {
 	wg.Wait()
 }
 
-// commitAgain shelves, as part of b, a new run for each of this peer's stranded ones, and returns their tips. Each has
-// the same edits, on the same parent less what is lost, so it replaces no value that it had not seen.
-// Other members' stranded runs are left to their authors, who hold all that they build on.
-// moved gets the id of each edit that may be in the import log, with its old writer and its new one.
-func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck, moved *sheet.Set) (tips []history.Tip, err error) {
-	moves := moved.NewWriter()
-	defer func() { err = cmp.Or(err, moves.Close()) }()
-	type stand struct {
-		last uint64 // of the stranded run
-		tip  history.Tip
+// A recommit is the copies of this peer's stranded runs.
+type recommit struct {
+	batch *chunk.Batch // shelves them, with their notes
+	runs  []history.Info
+	head  history.Version
+	apart []string      // the records whose edits are not in that head, in order
+	aside []history.Tip // the commits that have those
+	moved *sheet.Set    // the id of each edit that may be in the import log → its old writer and its new one
+}
+
+// commitAgain adds copies of this peer's stranded runs to the sound part of the head. A patch of a record that
+// a lost commit had put now needs that record's state in the base, without which no query could be answered.
+// If that is out of reach, the record's edits get commits of their own, to be carried ashore.
+func (db *DB) commitAgain(ctx context.Context, w *wreck, sound history.Version) (*recommit, error) {
+	whole, err := db.copyStranded(ctx, w, sound, nil)
+	if err != nil || db.cfg.Ashore {
+		return whole, err
 	}
-	standIns, nonces := map[record.Writer][]stand{}, map[record.Writer]history.Nonce{}
+	// They can be read only from the shelf, where they stay only if the head is saved with them.
+	var lacked []string
+	var list, unlist chunk.Batch
+	for _, info := range whole.runs {
+		db.shelf.Add(&list, info)
+		db.shelf.Remove(&unlist, info)
+	}
+	if err = db.ShelveChecked(&list, nil); err == nil && db.fetchPriors(briefly(ctx), whole.head) != nil {
+		lacked = db.unreadable(ctx, whole.head)
+	}
+	if err = cmp.Or(db.ShelveChecked(&unlist, nil), err); err == nil && len(lacked) == 0 {
+		return whole, nil
+	}
+	if whole.moved.Close(); err != nil {
+		return nil, err
+	}
+	return db.copyStranded(ctx, w, sound, lacked)
+}
+
+// copyStranded stores a copy of each of this peer's stranded runs, and a second with the edits of some records, if it has any.
+// Other members' stranded runs are left to their authors, who hold all that they build on.
+func (db *DB) copyStranded(ctx context.Context, w *wreck, sound history.Version, apart []string) (_ *recommit, err error) {
+	again := &recommit{batch: new(chunk.Batch), moved: db.cfg.Space.NewSet()}
+	moves := again.moved.NewWriter()
+	defer func() {
+		if err = cmp.Or(err, moves.Close()); err != nil {
+			again.moved.Close()
+		}
+	}()
+	found := make([]bool, len(apart))
+	isApart := func(e record.Edit) bool {
+		i, is := slices.BinarySearch(apart, string(e.ID))
+		if is {
+			found[i] = true
+		}
+		return is
+	}
+	rest, aside := newCopier(db, w, moves), newCopier(db, w, moves)
+	if len(apart) > 0 {
+		rest.takes, aside.takes = func(e record.Edit) bool { return !isApart(e) }, isApart
+	}
+	var tips []history.Tip
 	for left := slices.Clone(w.stranded); len(left) > 0; {
 		i := max(0, slices.IndexFunc(left, func(p history.Part) bool {
 			return !slices.ContainsFunc(left, func(q history.Part) bool {
@@ -413,48 +460,126 @@ func (db *DB) commitAgain(ctx context.Context, b *chunk.Batch, w *wreck, moved *
 		if run.Author != db.cfg.Signer.PublicKey() {
 			continue
 		}
-		past := run.Parent
-		if run.First > 1 {
-			past = past.With(p.PrevTip())
-		}
-		run.Parent = w.head(past)
-		for _, t := range past.Tips {
-			for _, s := range standIns[t.Writer] {
-				if s.last <= t.Seq {
-					run.Parent = run.Parent.With(s.tip)
-				}
-			}
-		}
-		var prev history.Tip
-		if earlier := standIns[p.Writer]; len(earlier) > 0 {
-			prev = earlier[len(earlier)-1].tip
-		} else {
-			nonces[p.Writer] = history.NewNonce(db.cfg.Now())
-		}
-		run.Nonce, run.First, run.Prev, run.Tip = nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash
-		writer, digests := run.Writer(), make([]history.EditDigest, p.Last-p.First+1)
-		move := slices.Concat(p.Writer[:], writer[:])
-		_, _, err = db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-			if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
-				return nil
-			}
-			return moves.Add(e.ID, move)
-		})
+		info, err := rest.copy(ctx, again.batch, p, *run, history.Tip{})
 		if err != nil {
 			return nil, err
 		}
-		hashes := make([]chunk.Hash, len(digests))
-		for i := range hashes {
-			run.Tip = run.CommitHash(writer, i, run.Tip, digests[i].Sum())
-			hashes[i] = run.Tip
+		if again.runs, tips = append(again.runs, info), append(tips, info.LastTip()); info.Edits < p.Edits {
+			if info, err = aside.copy(ctx, again.batch, p, *run, info.LastTip()); err != nil {
+				return nil, err
+			}
+			again.aside = history.Version{Tips: again.aside}.With(info.LastTip()).Tips
 		}
-		if err := db.putRun(b, run, hashes); err != nil {
-			return nil, err
-		}
-		tip := history.Tip{Writer: writer, Seq: run.Last(), Hash: run.Tip}
-		standIns[p.Writer], tips = append(standIns[p.Writer], stand{p.Last, tip}), append(tips, tip)
 	}
-	return tips, nil
+	for i, id := range apart {
+		if found[i] {
+			again.apart = append(again.apart, id)
+		}
+	}
+	again.head, err = history.Join(ctx, db.store, sound.With(tips...))
+	return again, err
+}
+
+// A copier makes copies of stranded runs, each after those of its past. A copy has the same
+// edits, on the same parent less what is lost, so it replaces no value that it had not seen.
+type copier struct {
+	db     *DB
+	wreck  *wreck
+	moves  *sheet.Writer
+	takes  func(record.Edit) bool      // nil for all edits
+	made   map[record.Writer][]madeFor // by the stranded runs' writer
+	nonces map[record.Writer]history.Nonce
+}
+
+type madeFor struct {
+	last uint64 // of the stranded run
+	tip  history.Tip
+}
+
+func newCopier(db *DB, w *wreck, moves *sheet.Writer) *copier {
+	return &copier{db: db, wreck: w, moves: moves, made: map[record.Writer][]madeFor{}, nonces: map[record.Writer]history.Nonce{}}
+}
+
+// copy stores a copy of p's run, and shelves and notes it as part of b.
+func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run history.Run, beside history.Tip) (history.Info, error) {
+	past := run.Parent
+	if run.First > 1 {
+		past = past.With(p.PrevTip())
+	}
+	note := copied{Original: history.StretchTo(p.First-1, p.LastTip()), Beside: beside}
+	sound := c.wreck.head(past)
+	run.Parent = sound
+	for _, t := range past.Tips {
+		if held := sound.Seq(t.Writer); held < t.Seq {
+			note.Lacks = append(note.Lacks, history.StretchTo(held, t))
+		}
+		for _, m := range c.made[t.Writer] {
+			if m.last <= t.Seq {
+				run.Parent = run.Parent.With(m.tip)
+			}
+		}
+	}
+	var prev history.Tip
+	if earlier := c.made[p.Writer]; len(earlier) > 0 {
+		prev = earlier[len(earlier)-1].tip
+	} else {
+		c.nonces[p.Writer] = history.NewNonce(c.db.cfg.Now())
+	}
+	run.Nonce, run.First, run.Prev, run.Tip = c.nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash
+	digests, err := c.copyEdits(ctx, p, &run)
+	if err != nil {
+		return history.Info{}, err
+	}
+	hashes := make([]chunk.Hash, len(digests))
+	for i := range hashes {
+		run.Tip = run.CommitHash(run.Writer(), i, run.Tip, digests[i].Sum())
+		hashes[i] = run.Tip
+	}
+	signed := run.Sign(c.db.cfg.Signer)
+	info := history.NewInfo(signed.Hash, &run, hashes)
+	c.made[p.Writer], note.Copy = append(c.made[p.Writer], madeFor{p.Last, info.LastTip()}), history.StretchTo(prev.Seq, info.LastTip())
+	c.db.shelf.Add(b, info)
+	b.Set(note.key(), history.Marshal(note))
+	return info, c.db.store.PutInReserve(signed)
+}
+
+// copyEdits returns the digest of each commit of run, the copy of p. Unless that takes all edits, it gets blocks of its own.
+func (c *copier) copyEdits(ctx context.Context, p history.Part, run *history.Run) ([]history.EditDigest, error) {
+	writer, digests, counts := run.Writer(), make([]history.EditDigest, len(run.Commits)), make([]uint64, len(run.Commits))
+	move := slices.Concat(p.Writer[:], writer[:])
+	var blocks []chunk.Hash
+	var block []record.Edit
+	var size int
+	flush := func() error {
+		if len(block) == 0 {
+			return nil
+		}
+		h, err := c.db.putBlock(editblock.Encode(block))
+		blocks, block, size = append(blocks, h), nil, 0
+		return err
+	}
+	_, _, err := c.db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
+		if c.takes != nil {
+			if !c.takes(e) {
+				return nil
+			} else if size+e.Size() > blockBytes {
+				err = flush()
+			}
+			block, size = append(block, e.Clone()), size+e.Size()
+		}
+		counts[d.Seq-p.First]++
+		if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
+			return err
+		}
+		return cmp.Or(err, c.moves.Add(e.ID, move))
+	})
+	if err = cmp.Or(err, flush()); c.takes != nil {
+		run.Blocks, run.Commits = blocks, slices.Clone(run.Commits)
+		for i, n := range counts {
+			run.Commits[i].Edits = n
+		}
+	}
+	return digests, err
 }
 
 // mendImportLog gives, as part of b, the rows that were committed again their new writers.

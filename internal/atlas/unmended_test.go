@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/knownbug"
 )
 
+// It is back only until that boat's next sync.
 func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
 	knownbug.Expect(t, "the deleted record is back", func(t *testing.T) {
 		s := newSea(t, 4)
@@ -28,22 +29,6 @@ func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
 		other.offline.Store(false)
 		if station.settle(boat.Head(), other.Head()); len(station.all(station.Head())) > 0 {
 			t.Error("the deleted record is back")
-		}
-	})
-}
-
-func TestKnownBugAPatchOfALostRecordStopsReadsAtSea(t *testing.T) {
-	knownbug.Expect(t, "the kept area can't be read", func(t *testing.T) {
-		_, boats := port(t, 1)
-		boat := boats[0]
-		id := boat.farOff()
-		lost := boat.lastRun(boat.commit(put(id, "")))
-		boat.commit(patch(id, `"n":1`))
-		check(t, boat.Seal())
-		boat.loseBlocks(lost)
-		check(t, boat.Salvage(ctx, noAnswer))
-		if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
-			t.Errorf("the kept area can't be read: %v", err)
 		}
 	})
 }
