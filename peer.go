@@ -235,6 +235,9 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.awaitHead,
 		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
+	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.disk == nil {
+		return nil, err
+	}
 	if self.Role() >= member.Boat {
 		cfg.Signer = signer{self}
 	}

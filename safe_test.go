@@ -249,11 +249,12 @@ func TestARefillRetainsARootThatOneStationHasCollectedAndAnotherHasNot(t *testin
 	}
 }
 
-// untagInACopy has a copy of a boat's folder remove the tag of an old root. retentionPasses makes that root old again.
-func untagInACopy(t *testing.T) (f *fleet, boat *testPeer, retentionPasses func()) {
+// copyWithATag copies the folder of a boat that has tagged an old root. retentionPasses makes that root old again.
+func copyWithATag(t *testing.T) (f *fleet, boat, twin *testPeer, retentionPasses func()) {
 	f = newFleet(t, 1, 5)
 	f.load(20)
-	station, boat, twin := f.stations[0], f.join("boat"), f.join("boat")
+	station := f.stations[0]
+	boat, twin = f.join("boat"), f.join("boat")
 	must(boat.Tag(patient, "paper", f.loaded))
 	station.rewrite(20, 1)
 	f.awaitCheckpoint()
@@ -262,32 +263,65 @@ func untagInACopy(t *testing.T) (f *fleet, boat *testPeer, retentionPasses func(
 	})
 	retentionPasses = func() { station.lastHeadAt(must(chunk.ParseHash(f.loaded)), time.Now().Add(-2*DefaultRetention)) }
 	retentionPasses()
-	check(t, twin.Untag(patient, "paper"))
-	return f, boat, retentionPasses
+	return f, boat, twin, retentionPasses
 }
 
-func TestKnownBugATagThatACopyRemovesLapsesWhileTheOriginalIsAway(t *testing.T) {
+func TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the original still has the tag", func(t *testing.T) {
-		f, _, retentionPasses := untagInACopy(t)
+	f, boat, twin, retentionPasses := copyWithATag(t)
+	check(t, twin.Untag(patient, "paper"))
+	retentionPasses()
+	if f.stations[0].collect(); f.stations[0].hasGivenUp(f.loaded) {
+		t.Error("the root was collected, although the original still has the tag")
+	}
+	check(t, boat.Untag(patient, "paper"))
+	eventually(t, "the root went with the original's tag", func() bool {
+		retentionPasses()
+		f.stations[0].collect()
+		return f.stations[0].hasGivenUp(f.loaded)
+	})
+}
+
+func TestATagThatTheOriginalRemovesHoldsForACopyThatHasCalled(t *testing.T) {
+	t.Parallel()
+	f, boat, twin, retentionPasses := copyWithATag(t)
+	twin.sync()
+	check(t, boat.Untag(patient, "paper"))
+	retentionPasses()
+	if f.stations[0].collect(); f.stations[0].hasGivenUp(f.loaded) {
+		t.Error("the root was collected, although the copy still has the tag")
+	}
+}
+
+func TestKnownBugATagLapsesForACopyThatHasNeverCalled(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the copy still has the tag", func(t *testing.T) {
+		f, boat, _, retentionPasses := copyWithATag(t)
+		check(t, boat.Untag(patient, "paper"))
 		retentionPasses()
 		if f.stations[0].collect(); f.stations[0].hasGivenUp(f.loaded) {
-			t.Error("the root was collected, although the original still has the tag")
+			t.Error("the root was collected, although the copy still has the tag")
 		}
 	})
 }
 
 func TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot(t *testing.T) {
 	t.Parallel()
-	f, boat, retentionPasses := untagInACopy(t)
-	station := f.stations[0]
-	if station.collect(); station.hasGivenUp(f.loaded) {
-		t.Error("the root went before the original could say that it still has the tag")
-	}
-	boat.sync()
-	retentionPasses()
-	if station.collect(); station.hasGivenUp(f.loaded) {
-		t.Error("the root went although the original has synced since")
+	for _, swapped := range []bool{false, true} {
+		f, boat, twin, retentionPasses := copyWithATag(t)
+		if swapped {
+			boat, twin = twin, boat
+		}
+		check(t, twin.Untag(patient, "paper"))
+		station := f.stations[0]
+		if station.collect(); station.hasGivenUp(f.loaded) {
+			t.Error("the root went before the other folder could say that it still has the tag")
+		}
+		boat.sync()
+		retentionPasses()
+		if station.collect(); station.hasGivenUp(f.loaded) {
+			t.Error("the root went although the other folder has synced since")
+		}
 	}
 }
 

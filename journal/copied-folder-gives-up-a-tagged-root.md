@@ -9,10 +9,14 @@ Covers `copied-folder-gives-up-a-tagged-root`.
 **Fix.** A withdrawal starts the root's retention period anew. Every `sync` claims the tags again, and an automatic one does once a minute.
 The original so learns of the withdrawal, and gives its tag a new id.
 
-**What is left.** If the original stays away for that whole period, the root goes, and its next sync reports the tag as late. The stations can't
-tell that case from a folder that was never copied, or was restored: the same messages reach them. To keep the root then, they would have to keep every root that ever had a tag.
-`TestKnownBugATagThatACopyRemovesLapsesWhileTheOriginalIsAway` shows it.
+That left the root to go if the original stayed away for the whole period. The stations can't know that there is a copy, but the copy can.
+A tag now has the place of the folder that drew its id: the inodes of that folder and of its store. A folder in another place never withdraws that id, and claims the root under a new one.
 
-**Test.** `TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot`.
+**Tests.** `TestATagThatACopyOfTheFolderRemovesStillHoldsItsRoot`, `TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway` and `TestATagThatTheOriginalRemovesHoldsForACopyThatHasCalled`.
 
 **Cost.** A root stays for one more retention period after its last tag. A sync of a member with tags takes one more round trip, and its station one to the record keepers.
+Folder 3 has the tag's `Place`. A folder that is restored, or moved to another file system, passes for a copy. The roots that it had tagged by then stay until its member is revoked.
+
+**Open.** If it is the original that removes the tag, and the copy has never called and stays away for the whole period, the root goes. The copy's first sync reports the tag as late.
+Copying changes nothing in the original or ashore, so all there goes as if there were no copy, and then the root must be collected (`TestOldRootsGoUnlessTaggedOnAnyPeer`).
+`TestKnownBugATagLapsesForACopyThatHasNeverCalled` shows it. An image of a disk has the same inodes, and a tag of folder 2 gets its place only at the next claim. In those cases both folders pass for the original.

@@ -50,6 +50,8 @@ type Config struct {
 	// NoteDir is a folder that does not survive a reboot and is not part of any
 	// backup; see continuity. If it is empty, each process starts a new writer.
 	NoteDir string
+	// Place differs between a folder and a copy of it, as far as that can be told.
+	Place string
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.

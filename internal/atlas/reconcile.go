@@ -34,7 +34,9 @@ type copied struct {
 	Checked uint64
 }
 
-func (c copied) key() string { return fmt.Sprintf("%s%s/%012x", copiedPrefix, c.Copy.Writer, c.Copy.From) }
+func (c copied) key() string {
+	return fmt.Sprintf("%s%s/%012x", copiedPrefix, c.Copy.Writer, c.Copy.From)
+}
 
 // awaited returns the commits that may bring values back when they join the head.
 func (c copied) awaited() []history.Stretch {

@@ -21,6 +21,35 @@ type tag struct {
 	// ID stands for one act of tagging. Copies of a folder are one member, so the
 	// shore lets go of a root by this, which only those that had the tag know.
 	ID string
+	// Place is that of the folder that drew the id, and alone may withdraw it. It is empty in the tags of folder version 2.
+	Place string `cbor:",omitempty"`
+}
+
+func (db *DB) newTag(root history.Named) []byte {
+	return history.Marshal(tag{root, rand.Text(), db.cfg.Place})
+}
+
+// isInherited reports whether a tag came with a copy of another folder, which may still have it.
+func (db *DB) isInherited(t tag) bool { return t.Place != "" && t.Place != db.cfg.Place }
+
+// AdoptTags gives each inherited tag an id of its own, so that it outlives the other folder's.
+func (db *DB) AdoptTags() error {
+	db.tagMu.Lock()
+	defer db.tagMu.Unlock()
+	var b chunk.Batch
+	some := false
+	err := history.ScanNotes(db.store, tagPrefix, func(key string, t tag) error {
+		if some = some || t.Place != db.cfg.Place; db.isInherited(t) {
+			b.Set(key, db.newTag(t.Named))
+		} else if t.Place != db.cfg.Place {
+			b.Set(key, history.Marshal(tag{t.Named, t.ID, db.cfg.Place}))
+		}
+		return nil
+	})
+	if err != nil || !some {
+		return err
+	}
+	return db.persist(&b)
 }
 
 // SharedTags name settled roots for every member.
@@ -72,7 +101,7 @@ func (db *DB) Tag(name string, root history.Named) error {
 	if _, err := db.withdraw(&b, name); err != nil {
 		return err
 	}
-	b.Set(tagPrefix+name, history.Marshal(tag{root, rand.Text()}))
+	b.Set(tagPrefix+name, db.newTag(root))
 	return db.persist(&b)
 }
 
@@ -101,7 +130,7 @@ func (db *DB) PassingTagID() (string, error) {
 // withdraw notes, as part of b, that a tag goes, and reports whether there is one.
 func (db *DB) withdraw(b *chunk.Batch, name string) (bool, error) {
 	old, ok, err := history.ReadNote[tag](db.store, tagPrefix+name)
-	if ok {
+	if ok && !db.isInherited(old) {
 		b.Set(withdrawnPrefix+old.ID, history.Marshal(old.ID))
 	}
 	return ok, err
@@ -152,7 +181,7 @@ func (db *DB) Withdrawn(ids []string) error {
 	}
 	err := history.ScanNotes(db.store, tagPrefix, func(key string, t tag) error {
 		if gone[t.ID] {
-			b.Set(key, history.Marshal(tag{t.Named, rand.Text()}))
+			b.Set(key, db.newTag(t.Named))
 		}
 		return nil
 	})
