@@ -19,7 +19,18 @@ What a full disk took of a write is overwritten. If the disk takes no write at a
 On a serving peer with real sockets, each operation of the disk was failed in turn, once and for good, under put, patch, import, revert, keep, release, sync, a swap and `gc`:
 some 1,600 cases. No command that failed changed a kept area's records, but for a swap, and each worked when it was repeated.
 
-**Open.** If an fsync fails, and the disk then takes no write until the process ends, what was written may or may not be on it. Nothing can be written to take it back.
+## A failed commit came back after a restart
+**How it showed.** A full disk took the first copy of a journal entry, and had no room for the new journal that was to take it back. The commit exited 1 with "the disk is full", and was there after a restart.
+On a disk that failed an fsync and then took no more writes, any commit could come back.
+
+**Fix.** The journal overwrites such an entry with zeros, which needs no room. If even that fails, the commit's hash is noted in volatile storage, beside the note of its writer,
+and the next opening drops that entry. The error says that a change could not be taken back exactly when the file may still have it, on a full disk too.
+
+**Tests.** `TestACommitThatAFullDiskRefusedIsGoneOrSaysSo`, `TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart` and `TestACommitThatMayComeBackSaysSo` in `internal/atlas`.
+
+**Cost.** A look for that note at each opening with a journal.
+
+**Open.** After a reboot that note is gone. The disk then has the same bytes as if the fsync had worked, the root had been returned and the power had gone, and in that case promise 1 demands the commit.
 A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
 Counting only the entries that the journal's mirror has too, which gets them after the fsync, was tried. That test then passed, but `TestEveryReturnedRootSurvivesEveryFault` lost confirmed commits.
-So the error now says when a change could not be taken back, and to look for it after a restart (`TestACommitThatMayComeBackSaysSo`). A full disk's error is as it was.
+A large commit has no such note. Another user, who can't see the note, could open the folder and build on that commit, and taking it back after that would strand saved ones.

@@ -51,9 +51,26 @@ func (c *continuity) claim(t history.Tip) bool {
 // note records t, which is on disk, as its writer's last commit.
 func (c *continuity) note(t history.Tip) {
 	c.last = t
-	if c.dir != "" && os.WriteFile(c.path(t), nil, 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
-		_ = os.WriteFile(c.path(t), nil, 0o600)
+	c.create(c.path(t))
+}
+
+func (c *continuity) create(path string) {
+	if c.dir != "" && os.WriteFile(path, nil, 0o600) != nil && os.MkdirAll(c.dir, 0o700) == nil {
+		_ = os.WriteFile(path, nil, 0o600)
 	}
+}
+
+const failedSuffix = ".failed"
+
+// noteFailed records that t was not saved, where a disk that takes no more writes may have it all the same.
+func (c *continuity) noteFailed(t history.Tip) { c.create(c.path(t) + failedSuffix) }
+
+func (c *continuity) hasFailed(t history.Tip) bool {
+	if c.dir == "" {
+		return false
+	}
+	_, err := os.Stat(c.path(t) + failedSuffix)
+	return err == nil
 }
 
 const (

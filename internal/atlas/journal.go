@@ -78,6 +78,7 @@ func (db *DB) replayJournal(ctx context.Context) error {
 	}
 	db.journal = journal
 	var open *openRun
+	failed := false
 	for ; len(entries) > 0; entries = entries[1:] {
 		var entry journalEntry
 		if history.Unmarshal(entries[0], &entry) != nil {
@@ -87,13 +88,18 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		if err != nil {
 			break
 		}
-		open = next
+		if failed = len(entries) == 1 && db.continuity.hasFailed(next.info.LastTip()); !failed {
+			open = next
+		}
 	}
 	if open != nil {
 		err = db.reopenRun(ctx, open)
 	}
 	if err == nil && len(entries) > 0 {
 		err = db.salvageJournal(entries)
+	}
+	if err == nil && failed {
+		_ = db.seal() // or else the next commit does, as the failed one has ended its writer
 	}
 	return err
 }
@@ -192,7 +198,9 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		}
 	}
 	if err := db.journal.Append(history.Marshal(entry)); err != nil {
-		if db.seal() != nil { // if it can be helped, the entry must not come back after a restart
+		// If it can be helped, the entry must not come back after a restart.
+		if db.seal() != nil && db.journal.MayComeBack() {
+			db.continuity.noteFailed(open.info.LastTip())
 			err = chunk.InDoubt(err)
 		}
 		return chunk.Hash{}, err

@@ -33,6 +33,7 @@ func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
 	})
 }
 
+// A peer without volatile storage stands for a machine that is rebooted.
 func TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites(t *testing.T) {
 	knownbug.Expect(t, "the commit that failed is there", func(t *testing.T) {
 		var doomed, dead atomic.Bool

@@ -40,6 +40,7 @@ type appender struct {
 	durable  uint64   // how many of them an fsync has covered
 	headroom int      // bytes that may be added before the free space is checked again
 	receipt  *receipt
+	stray    bool  // the file may hold some of buf
 	broken   error // set once accepted records are known to be lost
 }
 
@@ -147,16 +148,25 @@ func (a *appender) flush() (err error) {
 	if n, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
 		// What did fit must not come back after a restart. Even a full disk lets it be overwritten.
 		if n > 0 {
-			_, _ = a.file.WriteAt(make([]byte, min(n, headerSize)), a.pack.size.Load())
+			_, eraseErr := a.file.WriteAt(make([]byte, min(n, headerSize)), a.pack.size.Load())
+			a.stray = eraseErr != nil
 		}
 		return writeError(a.pack.path, err)
 	}
+	a.stray = false
 	a.pack.size.Add(int64(len(a.buf)))
 	a.written.Add(int64(len(a.buf)))
 	if a.buf = a.buf[:0]; cap(a.buf) > 4*writeSize {
 		a.buf = nil
 	}
 	return nil
+}
+
+// mayHaveWritten reports whether a restart may find the record that was added at a position.
+func (a *appender) mayHaveWritten(at position) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.stray || a.pack.id != at.pack || a.pack.size.Load() > at.offset
 }
 
 // sync makes every record added so far durable. Callers that wait for the same fsync share the next.

@@ -29,6 +29,7 @@ type Journal struct {
 	mirror vfs.File // likewise
 	size   int64    // of the part of the file that counts
 	failed bool     // the file may hold an entry whose Append failed
+	stray  bool     // that was the last Append, and it could not be erased
 	count  uint64
 	rooted bool // the folders above are known to be durable
 	closed bool
@@ -155,23 +156,28 @@ func appendEntry(dst []byte, offset int64, ordinal uint64, entry []byte) []byte 
 	return dst
 }
 
-// Append adds an entry, which is durable on return. If it fails, the entry may
-// or may not be there after a restart, and the journal can still be used.
+// Append adds an entry, which is durable on return. If it fails, the journal
+// can still be used; see MayComeBack.
 func (j *Journal) Append(entry []byte) error {
 	if len(entry) > MaxSize {
 		return fmt.Errorf("an entry of %d bytes for %s is larger than the limit of %d", len(entry), j.path, MaxSize)
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.stray = false
 	if err := j.ready(); err != nil {
 		return err
 	}
 	b := appendEntry(nil, j.size, j.count+1, entry)
-	_, err := j.file.WriteAt(b, j.size)
+	n, err := j.file.WriteAt(b, j.size)
 	if err == nil {
 		err = j.file.SyncData()
 	}
 	if err != nil {
+		if n > 0 { // even a full disk lets it be overwritten
+			_, eraseErr := j.file.WriteAt(make([]byte, n), j.size)
+			j.stray = eraseErr != nil || j.file.SyncData() != nil
+		}
 		j.closeFile()
 		j.failed = true
 		return writeError(j.path, err)
@@ -180,6 +186,13 @@ func (j *Journal) Append(entry []byte) error {
 	j.store.out.written.Add(2 * int64(len(b)))
 	j.size, j.count = j.size+int64(len(b)), j.count+1
 	return nil
+}
+
+// MayComeBack reports whether the entry of the last Append, which failed, may be there after a restart.
+func (j *Journal) MayComeBack() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.failed && j.stray
 }
 
 // ready opens the file for appending, leaving behind whatever a failed write put there.

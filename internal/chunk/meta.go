@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -70,6 +69,7 @@ func (s *Store) Apply(b *Batch) error {
 // A crash just then may still keep them, all or none. Two Saves of one key must not overlap.
 func (s *Store) Save(b *Batch) error {
 	var applied []change
+	var at position
 	err := s.shared(func() error {
 		if err := s.checkpointIfDue(); err != nil {
 			return err
@@ -82,7 +82,7 @@ func (s *Store) Save(b *Batch) error {
 				}
 			}
 			maps.Copy(s.before, before)
-			applied = changes
+			applied, at = changes, s.out.end()
 			return nil
 		})
 	})
@@ -91,17 +91,15 @@ func (s *Store) Save(b *Batch) error {
 	}
 	err = s.Sync()
 	_ = s.shared(func() error { s.endSave(applied, err != nil); return nil }) // it fails only once the store is closed
-	if err != nil && s.Sync() != nil {                                        // if it can be helped, what failed must not come back after a restart
+	// If it can be helped, what failed must not come back after a restart.
+	if err != nil && s.Sync() != nil && len(applied) > 0 && s.out.mayHaveWritten(at) {
 		return InDoubt(err)
 	}
 	return err
 }
 
-// InDoubt adds to the error of a write that it could not be taken back either. A full disk has its own advice.
+// InDoubt adds to the error of a write that it could not be taken back either.
 func InDoubt(err error) error {
-	if errors.Is(err, ErrDiskFull) {
-		return err
-	}
 	return fmt.Errorf("%w; the change could not be taken back either, so look for it after a restart before you repeat it", err)
 }
 
