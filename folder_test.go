@@ -65,3 +65,33 @@ func TestAFolderWithAnUnknownCodecIsNotUpgraded(t *testing.T) {
 		t.Errorf("opening gives %v, and leaves a folder of version %d", err, version)
 	}
 }
+
+func TestNoOneUnreadableNoteStopsTheOpening(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	f.load(20)
+	boat := f.join("boat")
+	boat.sync()
+	must(boat.Keep(patient, west))
+	must(boat.Tag(patient, "paper", ""))
+	must(boat.Import(patient, sightings(20, 22), ImportOptions{}))
+	boat.commit(patch(0, `"n":1`))
+	for _, p := range []*testPeer{boat, f.stations[0]} {
+		var keys []string
+		check(t, p.store.ScanMeta("", func(key string, _ []byte) error { keys = append(keys, key); return nil }))
+		check(t, p.Close())
+		for _, key := range keys {
+			dir := t.TempDir()
+			check(t, os.CopyFS(dir, os.DirFS(p.dir)))
+			store := must(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true}))
+			var b chunk.Batch
+			b.Set(key, []byte("junk"))
+			check(t, errors.Join(store.Save(&b), store.Close()))
+			if opened, err := Open(dir, Options{}); err != nil {
+				t.Errorf("with junk in %s, a %s doesn't open: %v", key, p.self.Role(), err)
+			} else {
+				check(t, opened.Close())
+			}
+		}
+	}
+}

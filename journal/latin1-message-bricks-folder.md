@@ -33,5 +33,11 @@ A folder that `d609c87` had locked with a Latin-1 message opened with all its co
 
 A kept query that can't be decoded stops `gc`, and keeps `sync` from moving the head once it has handed over. That stays, as the area would otherwise be dropped in silence. The error names the way out, `release`.
 
-**Open.** A `head` note that can't be decoded stops the opening, which `TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening` shows by writing junk. Damage fails the checksum instead,
-so only a bug in a build could cause it. Opening with an empty head would give wrong answers, and the next save would overwrite a note that a corrected build could still read.
+## A head that can't be decoded
+Only a bug in a build can write one, as damage fails the checksum. It stopped the opening, and an empty head would have given wrong answers.
+
+The head is now made again (`atlas/rehead.go`). Its base is the latest listed root of the shore. The shelved commits beyond that join it as they would after a swap, or are carried, and the journal's come on top.
+A station takes only its own. The old note is kept as `head-unreadable`, which folder 3 adds, and `status` and `sync` report it as a loss.
+The new head may have other boats' commits that the old one had only read.
+
+**Tests.** `TestAHeadThatCannotBeDecodedIsMadeAgain` in `internal/atlas`. `TestNoOneUnreadableNoteStopsTheOpening` puts junk in each note of a boat and a station in turn.

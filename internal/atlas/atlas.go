@@ -139,13 +139,13 @@ func Open(ctx context.Context, cfg Config) (*DB, error) {
 
 	var found bool
 	var err error
-	if db.state, found, err = history.ReadNote[state](db.store, stateKey); err != nil {
-		return nil, err
+	if db.state, found, err = history.ReadNote[state](db.store, stateKey); errors.Is(err, history.ErrUnreadableNote) {
+		err = db.rebuildHead(ctx)
+	} else if err == nil && !found {
+		err = db.start()
 	}
-	if !found {
-		if err := db.start(); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
 	if err := db.replayJournal(ctx); err != nil {
 		return nil, errors.Join(err, db.Close())

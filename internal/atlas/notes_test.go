@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tidewater/internal/chunk"
@@ -41,4 +42,47 @@ func TestAnUnreadableNoteStopsNoScanAndLetsNothingBeDropped(t *testing.T) {
 	}
 	must(boat.Release(ctx, nil))
 	must(boat.Collect(ctx, Policy{}))
+}
+
+func TestAHeadThatCannotBeDecodedIsMadeAgain(t *testing.T) {
+	station, boats := port(t, 2)
+	boat, other := boats[0], boats[1]
+	boat.commit(put("settled", ""))
+	boat.online(func() { boat.call(station) })
+	other.online(func() { other.call(station) })
+	boat.commit(patch(idOf(1), `"n":1`))
+	other.commit(put("swapped", ""))
+	swap(other, boat)
+	other.online(func() { other.call(station) })
+	other.restart()
+	other.commit(put("carried", ""))
+	swap(other, boat)
+	boat.commit(patch(idOf(1), `"n":2`))
+	check(t, boat.Seal())
+	boat.commit(patch(idOf(1), `"n":3`))
+	station.commit(put("ashore", ""))
+	check(t, station.Seal())
+	if h := boat.Holdings(); len(h.Head.Tips) != 2 || len(h.Carried) != 1 {
+		t.Fatalf("the boat holds %v", h)
+	}
+
+	for _, p := range []*peer{boat, station} {
+		for _, sealed := range []bool{false, true} {
+			if sealed {
+				check(t, p.Seal())
+			}
+			before := p.Holdings()
+			var b chunk.Batch
+			b.Set(stateKey, []byte("junk"))
+			check(t, p.persist(&b))
+			p.stop()
+			if err := p.start(); err != nil {
+				t.Fatalf("the folder doesn't open: %v", err)
+			}
+			if now := p.Holdings(); !now.Head.Equal(before.Head) || !slices.Equal(now.Tips(), before.Tips()) || len(p.store.Lost()) != 1 {
+				t.Errorf("it held %v, and now %v, with the losses %q", before, now, p.store.Lost())
+			}
+		}
+	}
+	agrees(t, boat, station, west)
 }

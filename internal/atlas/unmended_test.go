@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/chunk"
 	"tidewater/internal/knownbug"
 )
 
@@ -92,19 +91,4 @@ func TestACommitThatMayComeBackSaysSo(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening(t *testing.T) {
-	knownbug.Expect(t, "the folder doesn't open", func(t *testing.T) {
-		s := newSea(t, 4)
-		s.add()
-		boat := s.add()
-		var b chunk.Batch
-		b.Set(stateKey, []byte("junk"))
-		check(t, boat.persist(&b))
-		boat.stop()
-		if err := boat.start(); err != nil {
-			t.Errorf("the folder doesn't open: %v", err)
-		}
-	})
 }
