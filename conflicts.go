@@ -107,7 +107,7 @@ func (p *Peer) conflicts(ctx context.Context, q ConflictQuery, withRoot bool, w 
 		return p.explain(ctx, err, named.Version)
 	}
 	if !q.Unshown {
-		p.noteShown(shown, named.Hash, q.Shared)
+		p.noteShown(op.User(ctx), shown, named.Hash, q.Shared)
 	}
 	return cmp.Or(out.Flush(), unseen(err, "only the conflicts of records aboard are listed"))
 }
@@ -228,6 +228,6 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		return CommitResult{}, err
 	}
 	p.noteWrite()
-	p.noteShown(shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
+	p.noteShown(op.User(ctx), shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil
 }

@@ -10,11 +10,12 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
 // The head can move between listing a conflict and resolving it. So a peer
-// notes which values it has listed, and a resolution that names no root replaces no others.
+// notes which values it has listed to each user, and a resolution that names no root replaces no others.
 
 const (
 	shownKey = "shown-conflicts"
@@ -22,7 +23,33 @@ const (
 	longListKey = "shown-root"
 	// maxShown bounds the note. Of a longer list it has the start.
 	maxShown = 4096
+	// usersKey lists the named users who have such notes, the one who last listed conflicts first.
+	usersKey = "shown-users"
+	maxUsers = 32
 )
+
+// noteOf returns the key of one user's note.
+func noteOf(key, user string) string {
+	if user == "" {
+		return key
+	}
+	return key + "/" + user
+}
+
+// noteUser puts a user first in their list, and forgets the last if there are too many. It reports whether that changes anything.
+func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
+	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
+	if user == "" || slices.Index(users, user) == 0 {
+		return false
+	}
+	users = slices.Insert(slices.DeleteFunc(users, func(u string) bool { return u == user }), 0, user)
+	for ; len(users) > maxUsers; users = users[:len(users)-1] {
+		b.Delete(noteOf(shownKey, users[len(users)-1]))
+		b.Delete(noteOf(longListKey, users[len(users)-1]))
+	}
+	b.Set(usersKey, history.Marshal(users))
+	return true
+}
 
 // A shownConflict is the hashes of a record's field and of its values. Without values, the conflict has been resolved.
 type shownConflict struct {
@@ -54,15 +81,15 @@ func (s *shownConflicts) add(id, field string, v record.Value) {
 	last.Values = append(last.Values, shownValueOf(field, v))
 }
 
-// noteShown puts the conflicts of a root at the start of the note. If the list was shared, those that are
+// noteShown puts the conflicts of a root at the start of a user's note. If the list was shared, those that are
 // there keep their values. A full disk is no reason to fail a read, so it reports nothing.
-func (p *Peer) noteShown(latest shownConflicts, root chunk.Hash, shared bool) {
+func (p *Peer) noteShown(user string, latest shownConflicts, root chunk.Hash, shared bool) {
 	if len(latest) == 0 {
 		return
 	}
 	p.shownMu.Lock()
 	defer p.shownMu.Unlock()
-	earlier, _, _ := history.ReadNote[shownConflicts](p.store, shownKey)
+	earlier, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
 	kept := map[uint64][]uint64{}
 	if shared {
 		for _, c := range earlier {
@@ -81,23 +108,41 @@ func (p *Peer) noteShown(latest shownConflicts, root chunk.Hash, shared bool) {
 		taken[c.Field] = true
 	}
 	var b chunk.Batch
-	if _, some, _ := p.store.Meta(longListKey); len(latest) == maxShown && !(shared && some) {
-		b.Set(longListKey, history.Marshal(root))
-	} else if bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
+	moved := p.noteUser(&b, user)
+	if _, some, _ := p.store.Meta(noteOf(longListKey, user)); len(latest) == maxShown && !(shared && some) {
+		b.Set(noteOf(longListKey, user), history.Marshal(root))
+	} else if !moved && bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
 		return
 	}
-	b.Set(shownKey, history.Marshal(all))
+	b.Set(noteOf(shownKey, user), history.Marshal(all))
 	_ = p.store.Apply(&b)
 }
 
-// lastShown returns the values that were listed of a conflict, if it was. They are none if that can't be told any more.
+// lastShown returns the values that were listed of a conflict to the user who asks. One who has not listed
+// it may have read any other's list, and so has seen only the values that all those had.
 func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64, listed bool) {
-	all, _, _ := history.ReadNote[shownConflicts](p.store, shownKey)
+	if values, listed = p.lastShownTo(ctx, op.User(ctx), id, field); listed {
+		return values, true
+	}
+	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
+	for _, user := range append(users, "") {
+		if theirs, ok := p.lastShownTo(ctx, user, id, field); ok && listed {
+			values = slices.DeleteFunc(values, func(v uint64) bool { return !slices.Contains(theirs, v) })
+		} else if ok {
+			values, listed = theirs, true
+		}
+	}
+	return values, listed
+}
+
+// lastShownTo returns the values that were listed of a conflict to one user, if it was. They are none if that can't be told any more.
+func (p *Peer) lastShownTo(ctx context.Context, user, id, field string) (values []uint64, listed bool) {
+	all, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
 	key := shownKeyOf(id, field)
 	if i := slices.IndexFunc(all, func(c shownConflict) bool { return c.Field == key }); i >= 0 {
 		return all[i].Values, true
 	}
-	root, some, _ := history.ReadNote[chunk.Hash](p.store, longListKey)
+	root, some, _ := history.ReadNote[chunk.Hash](p.store, noteOf(longListKey, user))
 	if !some {
 		return nil, false
 	}

@@ -197,7 +197,7 @@ type Resolution struct {
 	Field string          `json:"field"`
 	Value json.RawMessage `json:"value"`
 	// Root is where the conflict was read. Values that came later stay, and conflict with this one. Without it
-	// the head's values are replaced, unless one of them has come since this peer last listed the conflict. See ConflictQuery.Shared.
+	// the head's values are replaced, unless one of them has come since this peer last listed the conflict to its caller. See ConflictQuery.Shared.
 	Root string `json:"root,omitempty"`
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
 )
 
 // A desk is the only peer of an atlas.
@@ -468,19 +469,32 @@ func TestKnownBugAnImportOnACollectedRootRefillsAnEmptiedRecord(t *testing.T) {
 	})
 }
 
-func TestKnownBugTwoUsersOfOneFolderShareWhatTheyHaveListed(t *testing.T) {
-	knownbug.Expect(t, "resolving x of a gives <nil>", func(t *testing.T) {
-		p := must(Init(t.TempDir(), 0, Options{}))
-		defer p.Close()
-		d := desk{p, t}
-		base := d.on("", putA(`"x":0`))
-		d.on(base, setA(`"x":1`))
-		d.on(base, setA(`"x":2`))
-		d.list(ConflictQuery{})
-		d.on(base, setA(`"x":3`))
-		d.list(ConflictQuery{}) // by somebody else
-		d.refusesToResolve("a", "x", "2")
-	})
+func TestUsersOfOneFolderDoNotShareWhatTheyHaveListed(t *testing.T) {
+	d := newDesk(t)
+	list := func(user string) { check(t, d.Conflicts(op.WithUser(patient, user), "", io.Discard)) }
+	resolve := func(user string) error {
+		_, err := d.Resolve(op.WithUser(patient, user), Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")})
+		return err
+	}
+	refused := func(user string) {
+		t.Helper()
+		if err := resolve(user); !errors.Is(err, ErrBadInput) {
+			t.Fatalf("to %s, resolving gives %v", user, err)
+		}
+	}
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	list("first")
+	d.on(base, setA(`"x":3`))
+	list("second")
+	refused("first")
+	refused("one who may have read either list")
+	check(t, resolve("second"))
+	d.on(base, setA(`"x":4`))
+	refused("first")
+	list("first")
+	check(t, resolve("first"))
 }
 
 func TestARescueOnCollectedRootsKeepsConflicts(t *testing.T) {

@@ -29,5 +29,15 @@ At sea, undoing an import exits 3 if what it displaced is not aboard. A plain `p
 
 A conflict that nobody has listed has no guard. Its user names the field and a value and was shown no others, just as with `patch`, which replaces the head's too.
 
-**Still open.** Two people on the command line of one folder are one user to it (`TestKnownBugTwoUsersOfOneFolderShareWhatTheyHaveListed`). "List, list again, resolve" is the same three commands whether one ran them or two,
-so only requiring `--root` could refuse the one and not the other. That would break every `resolve ID FIELD=VALUE` that follows a refusal and a new list.
+## Two users of one folder
+**How it showed.** One person listed a conflict, a value came, and another person listed it too. The first one's `resolve` then replaced that value. A list on the command line also counted for HTTP clients.
+
+**Cause.** The folder had one note of what was shown. It was thought that only requiring `--root` could help, as the commands are the same whether one person runs them or two. But their terminals differ.
+
+**Fix.** There is a note for each user. On the command line that is an account and its terminal's session, or the account alone where there is no terminal; on Windows it is the shell. All HTTP clients are one more, whose
+first list counts. A user who has not listed a conflict may replace only the values that were in everybody's list of it.
+
+**Test.** `TestUsersOfOneFolderDoNotShareWhatTheyHaveListed`; `TestAListInAnotherTerminalShowsNothingInThisOne` in `cmd/tidewater`.
+
+**Cost.** A field in the socket's arguments, and notes for the last 32 users. An older note counts as one more user's. Once another user has ended a conflict, a new one of that field must be listed before it is resolved, or over HTTP be given its root.
+Whoever takes over a terminal takes over what it has shown, and scripts without one that share an account are one user, so they must give `--root`.

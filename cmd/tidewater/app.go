@@ -10,6 +10,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/control"
+	"tidewater/internal/op"
 )
 
 // app holds what all commands share.
@@ -27,7 +28,7 @@ type app struct {
 // operation returns the context of one piece of work. Call done before printing
 // anything, as it clears the progress line.
 func (a *app) operation() (ctx context.Context, done func()) {
-	ctx = tidewater.WithTimeout(context.Background(), a.timeout)
+	ctx = tidewater.WithTimeout(op.WithUser(context.Background(), thisUser()), a.timeout)
 	if !isTerminal(a.stderr) {
 		return ctx, func() {}
 	}

@@ -26,7 +26,8 @@ With --combine, name only the field: a list, such as measurements, in which the
 edits changed different things. It commits a list with all of them.
 
 With --root, it replaces only the values at that root, and any later one stays in
-conflict. Without, it refuses if a value has come since conflicts last listed the field.
+conflict. Without, it refuses if a value has come since conflicts last listed the field
+in this terminal. Scripts that run side by side under one account must give --root.
 
 ` + valueHelp,
 		Example: `  tidewater resolve haul-7/1 "scientificName=Gadus morhua"

@@ -29,6 +29,7 @@ func (f folder) atTerminal(typed string, args ...string) (stdout, screen string)
 	var out strings.Builder
 	cmd := f.command("", args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = terminal, &out, terminal
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true, Setctty: true}
 	check(cmd.Start())
 	terminal.Close()
 	_, err = keyboard.WriteString(typed)
@@ -111,5 +112,27 @@ func TestReplacingOthersRecordsAsksFirstAtATerminal(t *testing.T) {
 	boat.atTerminal("y\n", "commit", write(puts(checked("b"))))
 	if n := boat.must("", "query", "--where=checked=true", "--count"); n != "24" {
 		t.Errorf("after consent, %s records are replaced", n)
+	}
+}
+
+func TestAListInAnotherTerminalShowsNothingInThisOne(t *testing.T) {
+	t.Parallel()
+	for _, served := range []bool{false, true} {
+		f := newFolder(t, t.TempDir())
+		if served {
+			f.serve()
+		}
+		base := f.must(`{"op":"put","doc":{"occurrenceID":"a"}}`, "commit", "-")
+		set := func(x string) { f.must(`{"op":"patch","id":"a","set":{"x":`+x+`}}`, "commit", "-", "--root", base) }
+		set("1")
+		set("2")
+		f.must("", "conflicts")
+		set("3")
+		f.atTerminal("", "conflicts")
+		if _, stderr, status := f.run("", "resolve", "a", "x=2"); status != 2 {
+			t.Fatalf("resolve exits %d: %s", status, stderr)
+		}
+		f.must("", "conflicts")
+		f.must("", "resolve", "a", "x=2")
 	}
 }

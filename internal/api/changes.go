@@ -79,12 +79,15 @@ func (s *server) history(out *reply, r *http.Request) error {
 	return out.perhapsPartial(r, map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
 }
 
+// anyClient is the user to whom conflicts are listed. The server can't tell its clients apart.
+const anyClient = "http"
+
 func (s *server) conflicts(out *reply, r *http.Request) error {
 	q := tidewater.ConflictQuery{Root: r.URL.Query().Get("root"), ID: r.URL.Query().Get("id"), Shared: true}
 	if q.ID != "" {
 		q.Before = 100
 	}
-	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(r.Context(), q, w) })
+	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w) })
 }
 
 func (s *server) pending(out *reply, r *http.Request) error {

@@ -189,7 +189,7 @@ func (s *server) resolve(out *reply, r *http.Request) error {
 	if res.ID == "" || res.Field == "" || res.Value == nil {
 		return op.BadInput("a resolution needs id, field and value; a value of null unsets the field")
 	}
-	return out.result(s.db.Resolve(r.Context(), res))
+	return out.result(s.db.Resolve(op.WithUser(r.Context(), anyClient), res))
 }
 
 func (s *server) sync(out *reply, r *http.Request) error {

@@ -28,7 +28,7 @@ func call[R, A any](ctx context.Context, c *Client, method string, args A) (R, e
 func exchange[R, A any](ctx context.Context, c *Client, method string, args A, in io.Reader, out io.Writer) (result R, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	request, err := newRequest(method, arguments[A]{args, op.Timeout(ctx)}, in, cancel)
+	request, err := newRequest(method, arguments[A]{args, op.Timeout(ctx), op.User(ctx)}, in, cancel)
 	if err != nil {
 		return result, err
 	}

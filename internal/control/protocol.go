@@ -55,6 +55,7 @@ const (
 type arguments[A any] struct {
 	Args    A
 	Timeout time.Duration
+	User    string
 }
 
 // outcome ends an answer. A DB may return a result beside an error, as Sync

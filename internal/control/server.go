@@ -165,7 +165,7 @@ func handleCall[A, R any](mux *http.ServeMux, method string, f func(context.Cont
 		}
 		out := startAnswer(w)
 		defer out.stop()
-		ctx := op.WithProgress(op.WithTimeout(r.Context(), call.Timeout), out.report)
+		ctx := op.WithProgress(op.WithTimeout(op.WithUser(r.Context(), call.User), call.Timeout), out.report)
 		result, err := f(ctx, call.Args, &receivedUpload{body: r.Body}, out)
 		if errors.Is(err, context.Canceled) && context.Cause(ctx) == errStopping {
 			err = errStopping
