@@ -563,18 +563,16 @@ func TestARescueKeepsCredits(t *testing.T) {
 	}
 }
 
-func TestTheRefusalOfARowWhoseRecordWasDeletedGivesAdviceThatWorks(t *testing.T) {
-	t.Parallel()
-	d := desk{newFleet(t, 1, 4).stations[0].Peer, t}
+func TestACorrectedRowIsInConflictWithTheDeleteOfAReplacedRecord(t *testing.T) {
+	d := newDesk(t)
 	d.bring("", docA(`"x":1,"y":1`))
 	d.on("", putA(`"x":2`))
 	d.on("", deleteA)
-	row := docA(`"x":3,"y":1`)
-	if _, err := d.Import(patient, strings.NewReader(row), ImportOptions{}); err == nil || !strings.Contains(err.Error(), "put the record with that field") {
-		t.Fatalf("the import gives %v", err)
-	}
-	d.on("", putA(`"x":3,"y":1`))
-	d.bring("", row)
+	d.bring("", docA(`"x":3,"y":1`))
+	holdsValues(t, d.Peer, "a._deleted=true a.x=2 a.x=3 a.y=1")
+	must(d.Resolve(patient, Resolution{ID: "a", Field: "_deleted", Value: json.RawMessage("true")}))
+	d.bring("", docA(`"x":3,"y":1`))
+	holdsValues(t, d.Peer, "")
 }
 
 func TestKnownBugASyncNamesAConflictThatItsLaterCommitsEnded(t *testing.T) {

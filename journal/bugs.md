@@ -62,7 +62,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Equal values of a crowded record were listed as conflicts](equal-values-are-conflicts-in-a-crowded-record.md)
 - [Readers believed the tree of a commit's parent](history-and-revert-believe-a-false-parent.md)
 - [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
-- [An import was refused with advice that could not be followed](import-refused-for-a-deleted-record.md)
+- [An import was refused for the row of a deleted record](import-refused-for-a-deleted-record.md)
 
 ## Files
 - [Shifted, split and cut rows were imported](csv-shifted-rows.md)

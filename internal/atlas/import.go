@@ -249,8 +249,7 @@ func (m *importer) checkRemovedFields() error {
 		for field := record.Iterate(fields); field.Next(); {
 			if !has[string(field.Name)] {
 				return op.BadInput("record %q has been replaced since you imported it, by one without %q, so nothing was imported; "+
-					"patch that field to set or unset it, and import again; if the record has since been deleted, leave its row out, "+
-					"or put the record with that field; to overwrite all edits, give --replace", e.ID, field.Name.String())
+					"patch that field to set or unset it, and import again; to overwrite all edits, give --replace", e.ID, field.Name.String())
 			}
 		}
 		more = it.Next()
@@ -408,7 +407,8 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 			r.own = append(r.own, d.Writer)
 		}
 	}
-	if held && !unedited && (r.others || r.edited) && !r.before.remainsAmong(dots) {
+	// A delete has removed all fields, and becomes a conflict with the whole row.
+	if held && r.live && !unedited && (r.others || r.edited) && !r.before.remainsAmong(dots) {
 		_, fields := state.Cut()
 		r.fields = append([]byte{}, fields...)
 	}
