@@ -461,12 +461,11 @@ func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T)
 	}
 }
 
-func TestKnownBugAnImportOnACollectedRootRefillsAnEmptiedRecord(t *testing.T) {
-	knownbug.Expect(t, "y is back", func(t *testing.T) {
-		if _, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); !seen.inConflict("a", "y") {
-			t.Error("y is back, with no conflict")
-		}
-	})
+func TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence(t *testing.T) {
+	t.Parallel()
+	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 1 || !seen.inConflict("a", "y") {
+		t.Errorf("y is back, and the sync reports %+v", r)
+	}
 }
 
 func TestUsersOfOneFolderDoNotShareWhatTheyHaveListed(t *testing.T) {

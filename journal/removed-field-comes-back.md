@@ -26,5 +26,16 @@ A put that the boat had not received when it imported is concurrent with the imp
 
 **Cost.** That sync reads all corrected rows at their imports' parents, and not only those that others had written.
 
-**Still open.** A put that left no field, before an import whose parent has been collected (`TestKnownBugAnImportOnACollectedRootRefillsAnEmptiedRecord`). The import leaves no trace of such a put in the record,
-and the root that had it is gone. To find it would take reading every commit since the earlier import. To assume it would make a conflict of every field of every row corrected on a long voyage.
+## A record that a put had emptied, on a collected root
+**Cause.** An import leaves no trace of a put that had no field, and the root that had it is gone.
+
+**Fix.** Any root will do that holds the import's parent and not the import, and the station's head at the start of the call is one. The boat now notes that head, and checks there. That costs the same in an atlas of any size.
+If the import was ashore already, the boat reads the commits of its parent for such puts, as `history` does, up to 250,000 edits.
+
+**Test.** `TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence`; `TestRemovedFieldsAreFoundAtTheStationsRootHoweverLargeTheAtlas` and `TestRemovedFieldsAreFoundInTheCommitsIfNoRootIsLeft` in `internal/atlas`.
+
+**Cost.** A new note. No message has changed: such a call says that it prefetches, and so gets no padding. On a collected root, a field that a concurrent put has left out becomes a conflict too.
+
+**Still open.** All of these together (`TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas`): a put of no field; the import came ashore by another boat, or by a call that ended before it had settled;
+the boat's next sync comes after the roots before the import were collected; and the atlas has over 250,000 edits. Then only the commits know of the put, and a boat can't read those of a whole atlas.
+To assume the put would make a conflict of every field of every row that such a boat has corrected.

@@ -39,39 +39,52 @@ func (db *DB) history(ctx context.Context, version history.Version, id string, m
 	if err != nil {
 		return nil, false, err
 	}
-	var edits uint64
-	for _, run := range history.RunsOf(parts) {
-		edits += min(run.Edits, mostEdits+1)
-	}
-	if edits > mostEdits {
+	if hasMoreEdits(parts, mostEdits) {
 		return changes, false, nil
 	}
 	changes, err = db.search(ctx, parts, []byte(id))
 	return changes, true, err
 }
 
+func hasMoreEdits(parts []history.Part, most uint64) bool {
+	var edits uint64
+	for _, run := range history.RunsOf(parts) {
+		edits += min(run.Edits, most+1)
+	}
+	return edits > most
+}
+
 // search reads the parts for the edits of one record.
-func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) (changes []Change, err error) {
+func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) ([]Change, error) {
+	changes, err := db.changesIn(ctx, parts, func(_ record.Dot, e record.Edit) bool { return bytes.Equal(e.ID, id) })
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return db.orderChanges(ctx, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
+}
+
+// changesIn reads the parts, and returns the edits that are wanted, in no order.
+func (db *DB) changesIn(ctx context.Context, parts []history.Part, wanted func(record.Dot, record.Edit) bool) (changes []Change, err error) {
 	if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
 		return nil, err
 	}
 	for _, p := range parts {
-		edits := map[uint64]record.Edit{}
+		first := len(changes)
 		commits, err := db.readLogged(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-			if p.From <= d.Seq && d.Seq <= p.To && bytes.Equal(e.ID, id) {
-				edits[d.Seq] = e.Clone()
+			if p.From <= d.Seq && d.Seq <= p.To && wanted(d, e) {
+				changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
 			}
 			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
-		for seq, e := range edits {
-			changes = append(changes, Change{commits[seq-commits[0].Dot.Seq], e})
+		for i := first; i < len(changes); i++ {
+			changes[i].Logged = commits[changes[i].Dot.Seq-commits[0].Dot.Seq]
 		}
 	}
-	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
-	return db.orderChanges(ctx, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
+	return changes, nil
 }
 
 // orderChanges puts changes newest first.

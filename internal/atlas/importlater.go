@@ -16,10 +16,30 @@ import (
 	"tidewater/internal/record"
 )
 
+// HasUncheckedRows reports whether ContestRemovedFields has anything to do.
+func (db *DB) HasUncheckedRows() bool {
+	_, some, _ := db.store.Meta(uncheckedRowsKey)
+	return some
+}
+
+// NoteShoreRoot notes the head of a station that is about to be handed such rows. Their imports' parents may have been collected, and
+// that root then has what they met. lacksAll says that it has none of the call's commits; if it has some, an earlier root is kept.
+func (db *DB) NoteShoreRoot(root chunk.Hash, lacksAll bool) {
+	if _, noted, _ := db.store.Meta(shoreRootKey); db.HasUncheckedRows() && (lacksAll || !noted) {
+		var b chunk.Batch
+		b.Set(shoreRootKey, history.Marshal(root))
+		_ = db.store.Apply(&b) // a full disk is no reason to fail a call
+	}
+}
+
 // ContestRemovedFields does for rows that were corrected at sea what checkRemovedFields does in port. It is too late to
 // refuse them. So where one has brought back a field that a put had removed, it unsets the field concurrently with
 // the import, which makes a conflict. It returns a zero root if there is none, and leaves all for later if it fails.
 func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err error) {
+	return db.contestRemovedFields(ctx, maxSearched)
+}
+
+func (db *DB) contestRemovedFields(ctx context.Context, mostEdits uint64) (root chunk.Hash, err error) {
 	if _, some, err := db.store.Meta(uncheckedRowsKey); err != nil || !some {
 		return root, err
 	}
@@ -28,7 +48,7 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 	}
 	defer db.importMu.Unlock()
 	defer db.Work()()
-	m, c := db.newImporter(ImportOptions{}), contester{rescue: newRescue(db), earliest: math.MaxInt64}
+	m, c := db.newImporter(ImportOptions{}), contester{rescue: newRescue(db), earliest: math.MaxInt64, mostEdits: mostEdits}
 	defer m.close()
 	defer c.close()
 	var sealed Holdings
@@ -65,6 +85,7 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 		if err == nil && m.entries.Rows() > 0 {
 			err = m.updateLog(ctx, &b, record.Dot{})
 		}
+		b.Delete(shoreRootKey)
 		if b.Delete(uncheckedRowsKey); err == nil {
 			err = db.persist(&b)
 		}
@@ -76,8 +97,9 @@ func (db *DB) ContestRemovedFields(ctx context.Context) (root chunk.Hash, err er
 // A contester gathers the edits of ContestRemovedFields, with a side for each commit of an import.
 type contester struct {
 	*rescue
-	head     history.Version // at which the records are looked at
-	earliest int64           // of their times
+	head      history.Version // at which the records are looked at
+	earliest  int64           // of their times
+	mostEdits uint64          // that it reads to find a put
 }
 
 // A suspect is a record in which an import at sea may have brought fields back.
@@ -122,7 +144,10 @@ func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []
 	if err != nil {
 		return err
 	}
-	if c.db.partlyCollected(ctx, run.Parent) { // to read it would take the whole timeout
+	parent, ok, err := c.parentOf(ctx, run)
+	if err != nil {
+		return err
+	} else if !ok {
 		return c.checkByCommits(ctx, run, suspects)
 	}
 	slices.SortFunc(suspects, func(a, b suspect) int { return bytes.Compare(a.key, b.key) })
@@ -130,12 +155,12 @@ func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []
 	for _, s := range suspects {
 		keys = append(keys, s.key)
 	}
-	before, err := c.db.wholeStates(ctx, run.Parent, keys)
+	before, err := c.db.wholeStates(ctx, parent, keys)
 	var after []record.State
 	if err == nil {
-		after, err = c.db.wholeStates(ctx, run.Parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), keys)
+		after, err = c.db.wholeStates(ctx, parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), keys)
 	}
-	if err = c.db.Explain(ctx, err, run.Parent); errors.Is(err, ErrCollected) {
+	if err = c.db.Explain(ctx, err, parent); errors.Is(err, ErrCollected) {
 		return c.checkByCommits(ctx, run, suspects)
 	} else if err != nil {
 		return err
@@ -156,6 +181,23 @@ func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []
 		}
 	}
 	return nil
+}
+
+// parentOf returns an import's parent or, if that has been collected, a version that holds all of it and not the import.
+func (c *contester) parentOf(ctx context.Context, run *history.Run) (parent history.Version, ok bool, err error) {
+	if !c.db.partlyCollected(ctx, run.Parent) { // else to read it would take the whole timeout
+		return run.Parent, true, nil
+	}
+	root, noted, _ := history.ReadNote[chunk.Hash](c.db.store, shoreRootKey)
+	if !noted || c.db.partlyCollected(ctx, history.Settled(root)) {
+		return parent, false, nil
+	}
+	if parent, err = history.Join(ctx, c.db.reader, run.Parent, history.Settled(root)); err != nil {
+		return parent, false, err
+	}
+	past := history.NewPast(ctx, c.db.reader, parent)
+	ok = slices.Equal(parent.Bases, []chunk.Hash{root}) && past.Seq(run.Writer()) < run.First
+	return parent, ok, past.Err()
 }
 
 // isUnchecked reports whether an import is the first that was not checked, or a later one. Only another writer's is told by the clock.
@@ -181,7 +223,7 @@ func removedBy(dot record.Dot, was map[string][]record.Value, after record.State
 	return latest, ok
 }
 
-// checkByCommits is checkImport where the import's parent has been collected. The records
+// checkByCommits is checkImport where no root is left of what the import met. The records
 // still have the values that it displaced, and their commits say whether a put wrote them.
 func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspects []suspect) error {
 	displaced := map[record.Dot]map[string]suspect{} // by id
@@ -197,7 +239,10 @@ func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspec
 			}
 		}
 	}
-	replaced := map[string]suspect{}
+	replaced, err := c.emptied(ctx, run.Parent, suspects)
+	if err != nil {
+		return err
+	}
 	for dot, byID := range displaced {
 		err := c.db.eachEditOf(ctx, dot, func(e record.Edit) {
 			if s, ok := byID[string(e.ID)]; ok && e.Op == record.Put {
@@ -214,6 +259,42 @@ func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspec
 		}
 	}
 	return nil
+}
+
+// emptied returns, by id, the suspects that a put has left with no field in a version. An import leaves no
+// trace of such a put, so it reads all the version's commits. It finds none if they are too many.
+func (c *contester) emptied(ctx context.Context, version history.Version, suspects []suspect) (map[string]suspect, error) {
+	found, byID := map[string]suspect{}, map[string]suspect{}
+	parts, err := c.db.allParts(ctx, version)
+	if err != nil || hasMoreEdits(parts, c.mostEdits) {
+		return found, err
+	}
+	for _, s := range suspects {
+		byID[string(index.ID(s.key))] = s
+	}
+	wholes := map[string][]Change{}
+	changes, err := c.db.changesIn(ctx, parts, func(d record.Dot, e record.Edit) bool {
+		s, ok := byID[string(e.ID)]
+		return ok && (e.Op == record.Put || e.Op == record.Import && !s.isUnchecked(d))
+	})
+	for _, change := range changes {
+		wholes[string(change.Edit.ID)] = append(wholes[string(change.Edit.ID)], change)
+	}
+	saw := func(a, b Change) bool {
+		past := history.NewPast(ctx, c.db.reader, a.parent)
+		has := past.Has(b.Dot)
+		err = cmp.Or(err, past.Err())
+		return has
+	}
+	for id, all := range wholes {
+		for _, put := range all {
+			if len(put.Edit.Fields) == 0 && slices.ContainsFunc(all, func(o Change) bool { return saw(put, o) }) &&
+				!slices.ContainsFunc(all, func(o Change) bool { return saw(o, put) }) {
+				found[id] = byID[id]
+			}
+		}
+	}
+	return found, err
 }
 
 // contest unsets, on the parent of an import, the fields that a record didn't have there, and now has from the row alone.

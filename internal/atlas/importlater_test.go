@@ -1,10 +1,13 @@
 package atlas
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/record"
 )
 
@@ -147,4 +150,64 @@ func TestARowThatAnOldFolderLetGoOfKeepsTheMembersDelete(t *testing.T) {
 	h.a.clock.Add(1)
 	h.bring(h.a, ImportOptions{}, file...)
 	h.shows(file, "h1._deleted true false")
+}
+
+// correctsBeyondRetention has a boat correct rows twice at sea, after puts of some of their records, on a root that is then collected.
+// Its call is told the station's root, unless its commits have come ashore before. It then reads at most so many edits.
+func correctsBeyondRetention(t *testing.T, handedOverBefore bool, mostEdits uint64) string {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	file := func(n string) (docs []string) {
+		for _, id := range []string{"h1", "h2", "h3", "h4"} {
+			docs = append(docs, doc(id, `"n":`+n+`,"x":1`))
+		}
+		return docs
+	}
+	h.bring(h.a, ImportOptions{}, file("0")...)
+	h.correct(put("h4", "")) // which the next import has seen
+	h.bring(h.a, ImportOptions{Replace: true}, file("1")...)
+	h.bring(h.a, ImportOptions{}, file("2")...)
+	h.finish(h.a)
+	h.correct(put("h1", ""), put("h2", `"n":4`))
+	h.a.clock.Add(1)
+	must(h.try(h.a, ImportOptions{}, file("3")...))
+	h.a.clock.Add(1)
+	must(h.a.Import(ctx, lines(file("4")...), ImportOptions{}))
+	h.correct(put("other", ""))
+	if handedOverBefore {
+		h.a.online(func() { station.settle(h.a.Head()) })
+	}
+	must(station.Expire(ctx, -time.Hour, nil))
+	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	h.a.NoteShoreRoot(station.Head().Bases[0], !handedOverBefore)
+	h.call(h.a)
+	h.a.online(func() { must(h.a.contestRemovedFields(ctx, mostEdits)) })
+	h.call(h.a)
+	var fields []string
+	for _, c := range conflictsAt(station) {
+		fields = append(fields, strings.Fields(c)[0])
+	}
+	return strings.Join(fields, " ")
+}
+
+const removedBeyondRetention = "h1.n h1.x h2.x"
+
+func TestRemovedFieldsAreFoundAtTheStationsRootHoweverLargeTheAtlas(t *testing.T) {
+	if got := correctsBeyondRetention(t, false, 0); got != removedBeyondRetention {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
+func TestRemovedFieldsAreFoundInTheCommitsIfNoRootIsLeft(t *testing.T) {
+	if got := correctsBeyondRetention(t, true, maxSearched); got != removedBeyondRetention {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
+func TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas(t *testing.T) {
+	knownbug.Expect(t, `the conflicts are "h2.x"`, func(t *testing.T) {
+		if got := correctsBeyondRetention(t, true, 0); got != removedBeyondRetention {
+			t.Errorf("the conflicts are %q", got)
+		}
+	})
 }

@@ -28,6 +28,9 @@ const spareCopiesKey = "spare-copies"
 // uncheckedRowsKey is set while it may have entries with entryUnchecked.
 const uncheckedRowsKey = "unchecked-rows"
 
+// shoreRootKey then holds the root that a station had before it was handed those imports.
+const shoreRootKey = "unchecked-rows-root"
+
 // An importEntry is what the log holds for one id. The zero value is no entry.
 type importEntry struct {
 	flags  byte
