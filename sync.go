@@ -114,8 +114,9 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	case err != nil:
 	case peer.Role == member.Station:
 		finish, before := p.refreshDirectory(ctx, automatic), p.db.Head().Bases
-		if result, err = p.portCall(ctx, caller, peer.ID); err == nil && result.Settled {
-			result, err = p.finishImports(ctx, caller, peer.ID, result)
+		var calls boat.Report
+		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
+			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
 		}
 		if err == nil {
 			finish()
@@ -191,17 +192,22 @@ func (p *Peer) partner(ctx context.Context, with link.Target) (peer member.Membe
 	return peer, err
 }
 
-func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID) (SyncResult, error) {
+// portCall makes one more call of a sync, and adds it to calls. Its result is of them all.
+func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID, calls *boat.Report) (SyncResult, error) {
+	defer p.db.Work()()
 	defer p.attendIfSlow(ctx)()
 	began := time.Now()
 	report, err := caller.Sync(ctx, station, p.syncer.broken.Load())
 	if p.syncer.broken.Store(err != nil || report.Left); err != nil {
 		return SyncResult{}, err
 	}
-	if report.Left {
+	if report.Include(*calls); report.Left {
 		return SyncResult{HandedOver: true, Peer: report.Station.String(), Commits: report.Commits, Edits: report.Edits}, nil
 	}
-	p.noteSynced(began)
+	if p.noteSynced(began); !caller.Casual { // nobody reads an automatic sync's result
+		caller.Recount(ctx, &report)
+	}
+	*calls = report
 	return SyncResult{
 		Root: report.Root.Hash.String(), Settled: true, HandedOver: true, Fresh: report.Fresh, Peer: report.Station.String(),
 		Commits: report.Commits, Edits: report.Edits,
@@ -210,7 +216,7 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 }
 
 // finishImports does what imports at sea had to leave until their records were in reach, and has that settled too.
-func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult) (SyncResult, error) {
+func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult, calls *boat.Report) (SyncResult, error) {
 	w, err := p.db.RemoveSpareCopies(ctx)
 	contested, contestErr := p.db.ContestRemovedFields(ctx)
 	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded
@@ -220,11 +226,7 @@ func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station memb
 		return first, nil
 	}
 	caller.Prefetcher = nil // it serves one call
-	result, err := p.portCall(ctx, caller, station)
-	result.Commits, result.Edits = result.Commits+first.Commits, result.Edits+first.Edits
-	result.Conflicts, result.ConflictIDs = result.Conflicts+first.Conflicts, append(first.ConflictIDs, result.ConflictIDs...)
-	result.ConflictIDs = result.ConflictIDs[:min(len(result.ConflictIDs), 100)]
-	return result, err
+	return p.portCall(ctx, caller, station, calls)
 }
 
 // syncedKey notes when a boat or a reader began its last sync with a station, in Unix milliseconds.

@@ -574,19 +574,29 @@ func TestACorrectedRowIsInConflictWithTheDeleteOfAReplacedRecord(t *testing.T) {
 	holdsValues(t, d.Peer, "")
 }
 
-func TestKnownBugASyncNamesAConflictThatItsLaterCommitsEnded(t *testing.T) {
-	knownbug.Expect(t, "names a conflict that its root lacks", func(t *testing.T) {
-		boat := newFleet(t, 1, 4).join("boat")
-		aboard := desk{boat.Peer, t}
-		aboard.on("", putA(`"x":0`))
+func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
+	t.Parallel()
+	boat := newFleet(t, 1, 4).join("boat")
+	aboard := desk{boat.Peer, t}
+	boat.boat.InstalmentBytes = 1 // so that the commits settle one after another
+	// Stations list a hundred ids. The last records are deleted again.
+	for from, c := range []struct{ records, standing int }{{1, 0}, {3, 2}, {130, 120}} {
+		each := func(first int, format string) (edits []string) {
+			for n := first; n < c.records; n++ {
+				edits = append(edits, fmt.Sprintf(format, fmt.Sprintf("%d-%03d", from, n)))
+			}
+			return edits
+		}
+		aboard.on("", each(0, `{"op":"put","doc":{"occurrenceID":%q}}`)...)
 		base := boat.sync().Root
-		for _, edit := range [][2]string{{base, setA(`"x":1`)}, {base, setA(`"x":2`)}, {"", deleteA}} {
-			aboard.on(edit[0], edit[1])
+		for x := range 2 {
+			aboard.on(base, each(0, `{"op":"patch","id":%q,"set":{"x":`+fmt.Sprint(x)+`}}`)...)
 			check(t, boat.db.Seal())
 		}
-		boat.boat.InstalmentBytes = 1 // so that they settle one after another
-		if r := boat.sync(); r.Conflicts > 0 && len(sightOf(boat.Peer).conflicts) == 0 {
-			t.Error("the sync names a conflict that its root lacks")
+		aboard.on("", each(c.standing, `{"op":"delete","id":%q}`)...)
+		r, seen := boat.sync(), sightOf(boat.Peer)
+		if r.Conflicts != int64(c.standing) || len(r.ConflictIDs) != min(c.standing, 100) || slices.ContainsFunc(r.ConflictIDs, func(id string) bool { return !seen.inConflict(id, "x") }) {
+			t.Errorf("%d conflicts stand, and the sync counts %d and names %d", c.standing, r.Conflicts, len(r.ConflictIDs))
 		}
-	})
+	}
 }

@@ -81,7 +81,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`--taxon` depended on case and authorship](taxon-depends-on-case-and-authorship.md)
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
-- [A sync names a conflict that its root doesn't have](sync-names-a-conflict-that-is-gone.md)
+- [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [`keep` is silent about credits that it lacks](a-kept-area-cannot-be-exported.md)
 
 ## Waits and stalls

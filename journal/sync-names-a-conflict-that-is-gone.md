@@ -1,11 +1,15 @@
-# A sync names a conflict that its root doesn't have
+# A sync named a conflict that its root didn't have
 
-**It is open.**
+Covers `sync-names-a-conflict-that-is-gone`.
 
-**How it shows.** Once, just after all stations had restarted, a boat handed over nine commits. Two made a conflict, and later ones deleted that record. The sync still named it. The records, and `conflicts`, were right.
+**How it showed.** Once, just after all stations had restarted, a boat handed over nine commits. Two made a conflict, and later ones deleted that record. The sync still named it. The records, and `conflicts`, were right.
 
-**Cause.** Conflicts are counted for each epoch and each instalment, and added up. None is taken off when a later one ends it. The test shows that for instalments; for the case that was seen it is inferred.
+**Cause.** Conflicts were counted for each epoch, each instalment and each call of a sync, and added up. None was taken off when a later one ended it.
 
-**No fix has been tried.** Where more than one epoch answered, the named records could be checked at the last root.
+**Fix.** The boat reads them again at the root that the sync returns, which serves all three. If the stations have named them all, it looks those up. If there were more than they name, it counts them itself,
+among the conflicts from the least to the greatest id that it edited.
 
-**Test.** `TestKnownBugASyncNamesAConflictThatItsLaterCommitsEnded`.
+**Test.** `TestASyncNamesNoConflictThatItsLaterCommitsEnded`.
+
+**Cost.** Nothing for a sync that meets no conflict, or an automatic one. Any other reads the conflicting records. With over a hundred it also decodes its own commits again, and reads other members' conflicts among its ids.
+No message has changed. If that read gets nowhere for 10 s, the sync still succeeds, as its commits have settled. It then gives the stations' list, and warns that some may have ended.

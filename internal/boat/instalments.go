@@ -38,7 +38,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 			pending = append(pending, p)
 		}
 	}
-	sum.Commits, sum.Edits = commits, edits
+	sum.Commits, sum.Edits, sum.parts = commits, edits, slices.Clip(parts)
 	rest, bases := history.PastFirst(append(pending, others...)), holdings.Head.Bases
 	var held []history.Tip
 	for _, instalment := range history.Instalments(rest, b.instalmentBytes()) {

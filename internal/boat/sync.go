@@ -43,6 +43,8 @@ type Report struct {
 	Station        member.ID
 	Commits, Edits int64 // handed over
 	Left           bool  // the call ended at the hand-over, so there is no Result
+
+	parts []history.Part // handed over
 }
 
 // A call is one port call, over as many attempts as it takes.
@@ -84,6 +86,7 @@ func (b Boat) Sync(ctx context.Context, first member.ID, resuming bool) (Report,
 		report, err := b.handOver(ctx, first, resuming)
 		if sum.Commits > 0 { // an earlier call handed them over
 			report.Commits, report.Edits, report.Conflicts, report.ConflictIDs = sum.Commits, sum.Edits, sum.Conflicts, sum.ConflictIDs
+			report.parts = sum.parts
 		}
 		// A station's head follows the shore by itself. As a split heals, it may have
 		// moved to another sequencer's root meanwhile; the next root will hold both.

@@ -1,0 +1,80 @@
+package atlas
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+)
+
+// Stations count conflicts as they settle commits, which may take several steps. A later step can end one.
+
+// StillInConflict returns those of some records that have a conflict at a settled root.
+func (db *DB) StillInConflict(ctx context.Context, root chunk.Hash, ids []string) (still []string, err error) {
+	base, err := history.LoadRoot(ctx, db.reader, root)
+	if err != nil {
+		return nil, err
+	}
+	var keys prolly.Keys
+	for _, id := range ids {
+		keys = append(keys, conflictKey([]byte(id)))
+	}
+	err = db.readKeys(ctx, base, settle.SortKeys(keys), func(key, _ []byte) { still = append(still, string(index.ID(key))) })
+	return still, err
+}
+
+func conflictKey(id []byte) []byte { return append([]byte{byte(index.Conflicts)}, id...) }
+
+// ConflictsOf counts the records that some commits have edited, and in which one of their writers
+// is party to a conflict at a settled root. It lists the first of them.
+func (db *DB) ConflictsOf(ctx context.Context, root chunk.Hash, parts []history.Part) (count int64, ids []string, err error) {
+	base, err := history.LoadRoot(ctx, db.reader, root)
+	if err != nil {
+		return 0, nil, err
+	}
+	var first, last []byte // of the edited ids
+	since := map[record.Writer]uint64{}
+	for _, p := range parts {
+		if from, ok := since[p.Writer]; !ok || p.From < from {
+			since[p.Writer] = p.From
+		}
+		_, _, err := db.shop.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) error {
+			if first == nil || bytes.Compare(e.ID, first) < 0 {
+				first = append(first[:0], e.ID...)
+			}
+			if bytes.Compare(e.ID, last) > 0 {
+				last = append(last[:0], e.ID...)
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+	isParty := func(c record.Conflict) bool {
+		return slices.ContainsFunc(c.Values, func(v record.Value) bool { return since[v.Dot.Writer] > 0 })
+	}
+	span := prolly.Span{Lo: conflictKey(first), Hi: append(conflictKey(last), 0)}
+	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: index.Selection{Spans: prolly.Spans{span}}}, func(key, value []byte) error {
+		if !span.Contains(key) {
+			return nil
+		}
+		state := record.State(value)
+		dots, err := db.dots(ctx, history.Settled(root), string(index.ID(key)), state)
+		edited := slices.ContainsFunc(dots, func(d record.Dot) bool { return since[d.Writer] > 0 && d.Seq >= since[d.Writer] })
+		if edited && (state.Crowded() || slices.ContainsFunc(state.Conflicts(), isParty)) {
+			if count++; len(ids) < settle.MaxConflictIDs {
+				ids = append(ids, string(index.ID(key)))
+			}
+		}
+		return err
+	})
+	return count, ids, err
+}
