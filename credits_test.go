@@ -1,12 +1,13 @@
 package tidewater
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"tidewater/internal/index"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/record"
 )
 
@@ -41,36 +42,73 @@ func TestASyncThatFindsNothingNewBringsCreditsThatWereMissed(t *testing.T) {
 	}
 }
 
-// An export to a file is refused while its credits are incomplete.
-func TestKnownBugARevertOfVeryManyDataSetsLeavesTheirCreditsIncompleteForGood(t *testing.T) {
+func TestAnAutomaticSyncBringsCreditsThatWereMissed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the credits are incomplete, with every commit in reach", func(t *testing.T) {
-		const sets = 220
-		station := newFleet(t, 1, 5).stations[0]
-		var overwrite []string
-		for n := range sets {
-			must(station.Import(patient, sightings(n, n+1), ImportOptions{Message: Credit{Title: fmt.Sprint("Survey ", n)}.Message("")}))
-			overwrite = append(overwrite, fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q}}`, idOf(n)))
-		}
-		must(station.Revert(patient, RevertOptions{Root: station.commit(overwrite...)}))
-		if must(station.Query(patient, Query{Credits: true}, io.Discard)).Credits.Incomplete {
-			t.Fatal("the credits are incomplete, with every commit in reach")
-		}
-	})
+	f, boat := keepsWithoutCredits(t)
+	must(boat.Peer.sync(patient, SyncOptions{}, true))
+	f.cutOff(true)
+	if got := must(boat.Query(hasty, Query{Filter: west, Credits: true}, io.Discard)).Credits; got.Incomplete || len(got.Datasets) != 1 {
+		t.Errorf("at sea, the credits are %+v", got)
+	}
 }
 
-func TestKnownBugKeepIsSilentAboutCreditsThatItLacks(t *testing.T) {
-	knownbug.Expect(t, "keep succeeded, and the credits are incomplete", func(t *testing.T) {
-		f := newFleet(t, 1, 5)
-		must(f.stations[0].Import(patient, sightings(0, 200), ImportOptions{Message: Credit{Licence: "CC-BY-4.0"}.Message("")}))
+func keepsWithoutCredits(t *testing.T) (*fleet, *testPeer) {
+	f := newFleet(t, 1, 5)
+	must(f.stations[0].Import(patient, sightings(0, 200), ImportOptions{Message: Credit{Licence: "CC-BY-4.0"}.Message("")}))
+	f.stations[0].sync()
+	boat := f.join("boat")
+	boat.sync()
+	_, _, err := boat.db.Keep(patient, index.Filter(west), func(record.State) {}) // which brings the records alone
+	check(t, err)
+	return f, boat
+}
+
+func TestKeepSaysThatCreditsAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	f, boat := keepsWithoutCredits(t)
+	f.cutOff(true)
+	if _, err := boat.Keep(hasty, west); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("without the credits, keep gives %v", err)
+	}
+	f.cutOff(false)
+	must(boat.Keep(patient, west))
+	f.cutOff(true)
+	must(boat.Keep(hasty, west))
+}
+
+// A message may name a commit that was never made or, if an older build wrote it, say that it had no room for some.
+func TestCreditsThatNobodyHasDoNotStopAKeep(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	boat := f.join("boat")
+	for _, named := range []string{"0123456789abcdef01234567:1", "000000000000000000000000:0"} {
+		must(f.stations[0].Commit(patient, strings.NewReader(put(0)), CommitOptions{Message: Credit{Title: "Survey"}.Message("Credits of: " + named)}))
 		f.stations[0].sync()
-		boat := f.join("boat")
 		boat.sync()
-		_, _, err := boat.db.Keep(patient, index.Filter(west), func(record.State) {}) // which brings the records alone
-		check(t, err)
-		f.cutOff(true)
-		if _, err := boat.Keep(hasty, west); err == nil && must(boat.Query(hasty, Query{Filter: west, Credits: true}, io.Discard)).Credits.Incomplete {
-			t.Error("keep succeeded, and the credits are incomplete")
+		must(boat.Keep(patient, Filter{}))
+		if got := must(boat.Query(patient, Query{Credits: true}, io.Discard)).Credits; got.Incomplete != strings.HasSuffix(named, ":0") {
+			t.Errorf("with %s, the credits are %+v", named, got)
 		}
-	})
+	}
+}
+
+func TestARevertOfVeryManyDataSetsKeepsAllTheirCredits(t *testing.T) {
+	t.Parallel()
+	const sets = 220
+	f := newFleet(t, 1, 5)
+	boat, other := f.join("boat"), f.join("boat")
+	var overwrite []string
+	for n := range sets {
+		must(boat.Import(patient, sightings(n, n+1), ImportOptions{Message: Credit{Title: fmt.Sprint("Survey ", n)}.Message("")}))
+		overwrite = append(overwrite, fmt.Sprintf(`{"op":"put","doc":{"occurrenceID":%q}}`, idOf(n)))
+	}
+	roots := []string{boat.commit(overwrite...)}
+	for i, want := range []int{sets, 0, sets} { // the revert is undone, and made again
+		roots = append(roots, must(boat.Revert(patient, RevertOptions{Root: roots[i%2]})).Root)
+		boat.sync()
+		other.sync()
+		if got := must(other.Query(patient, Query{Credits: true}, io.Discard)).Credits; got.Incomplete || len(got.Datasets) != want {
+			t.Fatalf("there are %d of %d credits, and incomplete is %v", len(got.Datasets), want, got.Incomplete)
+		}
+	}
 }

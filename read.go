@@ -31,6 +31,9 @@ const cheapCount = 250_000
 // creditTimeout is how long an answer at sea waits for its credits before it says that they are incomplete.
 const creditTimeout = 3 * time.Second
 
+// keptCreditsTimeout is how long a sync waits for the credits of what is kept. It outlasts a silent station.
+const keptCreditsTimeout = 10 * time.Second
+
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = fetch.ForReading(ctx)
@@ -93,7 +96,8 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 		}
 	}
 	if err == nil && q.Credits {
-		result.Credits, err = p.credits(ctx, tally)
+		ctx, finder := p.creditFinder(ctx, root.Version)
+		result.Credits, err = finder.Find(ctx, tally)
 	}
 	result.Plan = Plan{
 		Index: reading.Range.String(), Nodes: reading.Nodes, Leaves: reading.Leaves, Entries: reading.Entries,
@@ -102,12 +106,13 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 	return result, p.explain(ctx, err, root.Version)
 }
 
-func (p *Peer) credits(ctx context.Context, t credit.Tally) (*Credits, error) {
-	finder := credit.Finder{Reader: p.db.Shop().Reader, FindRuns: p.db.FindRuns}
+// creditFinder returns what finds the credits of a version's records, and the context to do that under.
+func (p *Peer) creditFinder(ctx context.Context, v history.Version) (context.Context, credit.Finder) {
 	if !p.online() {
 		ctx = op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout))
 	}
-	return finder.Find(ctx, t)
+	reader := p.db.Shop().Reader
+	return ctx, credit.Finder{Reader: reader, FindRuns: p.db.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
 
 // explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
@@ -284,28 +289,37 @@ func (p *Peer) Keep(ctx context.Context, f Filter) (KeepResult, error) {
 	if err != nil {
 		return KeepResult{}, err
 	}
-	// This notes the credits for exports at sea. If it fails, those will say that some may be missing.
-	_, _ = p.credits(ctx, tally)
+	noting, finder := p.creditFinder(ctx, version)
+	if err := finder.Note(noting, tally); err != nil {
+		p.syncer.credited.Store(nil)
+		return KeepResult{}, fmt.Errorf("the records are kept, but can't be exported to a file yet: %w; sync, or keep them again, in port", err)
+	}
 	named, err := p.db.Name(ctx, version)
 	return KeepResult{Root: named.Hash.String(), Records: records, Stale: p.stale("")}, err
 }
 
-// noteKeptCredits does for a new head what Keep does. It reads only what is aboard, and fetches only credits that are new.
-func (p *Peer) noteKeptCredits(ctx context.Context) {
+// noteKeptCredits does for the head what Keep does. It reads only what is aboard, and fetches only credits that are new.
+// After an automatic sync it does nothing if it has had them all at that settled root.
+func (p *Peer) noteKeptCredits(ctx context.Context, automatic bool) {
 	kept, _ := p.db.Kept()
 	if len(kept) == 0 || p.isStation() {
 		return
 	}
 	head, release, err := p.db.ResolveToRead(ctx, "")
 	defer release()
-	if err != nil {
+	if done := p.syncer.credited.Load(); err != nil || automatic && done != nil && slices.Equal(*done, head.Version.Bases) {
 		return
 	}
 	tally := credit.Tally{}
 	for _, k := range kept {
 		_, _ = p.db.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
 	}
-	_, _ = p.credits(op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout)), tally)
+	ctx, finder := p.creditFinder(op.WithTimeout(ctx, op.AtMost(ctx, keptCreditsTimeout)), head.Version)
+	if err := finder.Note(ctx, tally); err == nil {
+		p.syncer.credited.Store(&head.Version.Bases)
+	} else if !automatic {
+		p.log.Warn("kept records can't be exported to a file at sea; sync again before you sail", "error", err)
+	}
 }
 
 // Release implements DB.

@@ -25,9 +25,10 @@ import (
 type syncer struct {
 	turn      op.Turn
 	progress  atomic.Pointer[Progress]
-	broken    atomic.Bool               // the last sync failed or didn't wait, so a station may hold part of the upload
-	periodic  atomic.Bool               // the peer syncs by itself
-	refreshed atomic.Pointer[time.Time] // when a sync last brought the directory
+	broken    atomic.Bool                  // the last sync failed or didn't wait, so a station may hold part of the upload
+	periodic  atomic.Bool                  // the peer syncs by itself
+	refreshed atomic.Pointer[time.Time]    // when a sync last brought the directory
+	credited  atomic.Pointer[[]chunk.Hash] // the head's bases, when it last had the credits of all that is kept
 
 	mu       sync.Mutex
 	giveWay  context.CancelFunc // of the automatic sync under way
@@ -113,16 +114,14 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	switch {
 	case err != nil:
 	case peer.Role == member.Station:
-		finish, before := p.refreshDirectory(ctx, automatic), p.db.Head().Bases
+		finish := p.refreshDirectory(ctx, automatic)
 		var calls boat.Report
 		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
 			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
 		}
 		if err == nil {
 			finish()
-			if !automatic || !slices.Equal(before, p.db.Head().Bases) { // an earlier call may have ended before the credits came
-				p.noteKeptCredits(ctx)
-			}
+			p.noteKeptCredits(ctx, automatic)
 			if automatic {
 				p.renewClaim(ctx, automaticRenewal)
 			} else {

@@ -82,7 +82,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
-- [`keep` is silent about credits that it lacks](a-kept-area-cannot-be-exported.md)
+- [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)

@@ -31,7 +31,4 @@ Leaving the file alone made two exports fail that `d609c87` saved, without some 
 
 - A boat that had missed the credits of kept records, as after a sync by `d609c87` or one that was cut short, didn't get them from a sync that found nothing new. At sea its export was refused.
   Every sync that a user asks for now brings them (`TestASyncThatFindsNothingNewBringsCreditsThatWereMissed`). That costs an idle one a local read of the kept areas, and no traffic if no credit is missing.
-- **Still open.** A commit message has room to name about 190 commits. A `revert` that restores overwritten values of more data sets than that says that there were others, and its records' credits are then incomplete for good.
-  An export of them to a file exits 3, even on a station. `export - --format FORMAT > FILE` still writes them all. By the code, the same holds if a record's commit is lost on every peer, or a message names a commit that was never made.
-  Saving with exit 0 would pass off a part of the credits as the whole, and naming them all needs a new place for them in a commit.
-  `TestKnownBugARevertOfVeryManyDataSetsLeavesTheirCreditsIncompleteForGood`.
+- A `revert` that restored values of more than about 190 data sets had no room to name their commits, so its records' credits were incomplete for good. [It now names them all](licences-are-lost.md#very-many-data-sets).

@@ -18,6 +18,7 @@ func (a *app) keepCommand() *cobra.Command {
 		Long: `Keep fetches a query's data and holds it, so that any query within it, and any
 edit of its records, works offline. Each sync refreshes it. On a terminal, keep
 first offers to sync if the root is old, and says how large the data is.
+It also fetches the credits that an export needs, and exits 3 if it can't.
 
 ` + filterHelp,
 		Example: `  tidewater keep --bbox=-10,50,5,62 --from 2015 --dry-run

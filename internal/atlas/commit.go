@@ -113,8 +113,10 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 		w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in)
 	case r != nil && r.imports.entries.Rows() > 0:
 		if r.imports.log, err = db.importLog(); err == nil {
-			w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, r.imports)
+			w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, r.imports)
 		}
+	case r != nil && dataset != credit.Credit{}:
+		w.Root, err = db.commitChain(ctx, f.parent, r.credits.Messages, f.in, nil)
 	case f.in.bytes <= smallCommitBytes && dataset == credit.Credit{}: // a credit is looked for only in a run of one commit
 		var edits [][]byte
 		if err = f.in.each(func(e record.Edit) error { edits = append(edits, e.Append(nil)); return nil }); err == nil {
@@ -162,6 +164,12 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 // one, or for an import, whose log it saves too, as many as it takes.
 // The caller holds writeMu.
 func (db *DB) commitLarge(ctx context.Context, parent history.Version, message string, edits *input, m *importer) (chunk.Hash, error) {
+	return db.commitChain(ctx, parent, func(record.Writer, uint64) []string { return []string{message} }, edits, m)
+}
+
+// commitChain is commitLarge with messages that depend on the first commit's writer and number.
+// The edits get the last. Each of the others goes before them, in a commit of no edits.
+func (db *DB) commitChain(ctx context.Context, parent history.Version, messagesFrom func(record.Writer, uint64) []string, edits *input, m *importer) (chunk.Hash, error) {
 	if err := db.seal(); err != nil {
 		return chunk.Hash{}, err
 	}
@@ -187,8 +195,12 @@ func (db *DB) commitLarge(ctx context.Context, parent history.Version, message s
 		return chunk.Hash{}, err
 	}
 	var tip history.Tip
-	for _, d := range drafts {
-		run.Commits = []history.Commit{{Time: now, Message: message, Edits: d.edits}}
+	messages := messagesFrom(run.Writer(), run.First)
+	for range messages[1:] {
+		drafts = slices.Insert(drafts, 0, new(draft))
+	}
+	for i, d := range drafts {
+		run.Commits = []history.Commit{{Time: now, Message: messages[min(i, len(messages)-1)], Edits: d.edits}}
 		run.Blocks = nil
 		for _, h := range d.blocks {
 			run.Blocks = append(run.Blocks, *h)

@@ -97,10 +97,12 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 		return r.result, err
 	}
 	// Restored values get this commit's dot, so its message takes over their credits.
-	message, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns}.PassOn(ctx, r.restored, cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
+	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
 	if err != nil {
 		return Reverted{}, err
 	}
+	longest := r.credits.Messages(record.Writer{}, record.MaxSeq) // the commits have no numbers yet
+	message = longest[len(longest)-1]
 	it := lines.Read(nil, nil)
 	defer it.Close()
 	// On the head that was read, so that whatever is written meanwhile conflicts, and isn't replaced.
@@ -125,6 +127,7 @@ type reverter struct {
 	touched     *sheet.Set    // key of a document that they edit → the op, and the digest of its fields
 	edits       *sheet.Iter   // over touched
 	restored    credit.Tally  // the commits whose values come back
+	credits     credit.Passed // of those
 	imports     *importer     // has the import log's new entries
 
 	lines, entries *sheet.Writer // by id

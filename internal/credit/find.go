@@ -91,6 +91,8 @@ func (t Tally) add(s source, records int64) {
 type Finder struct {
 	Reader   fetch.Reader
 	FindRuns func(context.Context, []history.Stretch) ([]history.Info, error)
+	// Past, unless it is nil, is that of the records. A message may name any commit, but only one in there has a credit to give.
+	Past *history.Past
 }
 
 const (
@@ -122,6 +124,21 @@ func (f Finder) Find(ctx context.Context, t Tally) (*Credits, error) {
 		return cmp.Or(cmp.Compare(b.Records, a.Records), cmp.Compare(a.String(), b.String()))
 	})
 	return c, nil
+}
+
+// Note has the credits of the tallied records at hand for later. It fails if
+// some are out of reach, but not for those that an older revert has left unnamed.
+func (f Finder) Note(ctx context.Context, t Tally) error {
+	found, err := f.find(ctx, t)
+	if err == nil && slices.ContainsFunc(found.unknown, func(s source) bool { return s != source{} }) {
+		err = op.Unreachable("some of their data sets' credits are out of reach")
+	}
+	return err
+}
+
+// madeUp reports whether a message's source is known to be no commit.
+func (f Finder) madeUp(s source) bool {
+	return f.Past != nil && s != source{} && (s.Seq == 0 || f.Past.Seq(s.Writer) < s.Seq && f.Past.Err() == nil)
 }
 
 type finding struct {
@@ -173,6 +190,9 @@ func (f Finder) find(ctx context.Context, t Tally) (finding, error) {
 			for seq := range left {
 				found.unknown = append(found.unknown, source{w, seq})
 			}
+		}
+		for w, seqs := range next {
+			maps.DeleteFunc(seqs, func(seq uint64, _ int64) bool { return f.madeUp(source{w, seq}) })
 		}
 		t = next
 	}

@@ -17,20 +17,28 @@ import (
 
 // A commit that brings back the values of several data sets has no room for all their credits.
 // So the line before its own credit names commits that have them. Its own is for people, and for older peers.
+// If there is no room to name them all either, commits without edits come before it and name some, and it names those.
 
 const sourcesHeading = "Credits of:"
 
-// A source is a commit. The zero value stands for those that there was no room to name.
+// A source is a commit. In older messages, the zero value stands for those that there was no room to name.
 type source struct {
 	Writer record.Writer
 	Seq    uint64
 }
 
-// PassOn returns a commit message that gives the credits of the tallied commits to the records that it writes.
-func (f Finder) PassOn(ctx context.Context, t Tally, message string) (string, error) {
+// Passed is the credits that a commit gives to the records that it writes.
+type Passed struct {
+	message string
+	joined  Credit
+	sources []source // none if joined says it all
+}
+
+// PassOn returns the credits of the tallied commits, for a commit with the given message.
+func (f Finder) PassOn(ctx context.Context, t Tally, message string) (Passed, error) {
 	found, err := f.find(ctx, t)
 	if err != nil {
-		return "", err
+		return Passed{}, err
 	}
 	delete(found.sources, Credit{})
 	var all Credits
@@ -40,27 +48,44 @@ func (f Finder) PassOn(ctx context.Context, t Tally, message string) (string, er
 	}
 	joined := all.Joined()
 	if len(sources) <= 1 && len(found.unknown) == 0 {
-		return joined.Message(message), nil
+		return Passed{message: message, joined: joined}, nil
 	}
 	slices.SortFunc(found.unknown, func(a, b source) int {
 		return cmp.Or(bytes.Compare(a.Writer[:], b.Writer[:]), cmp.Compare(a.Seq, b.Seq))
 	})
 	joined = Credit{Title: cmp.Or(joined.Title, "Those of the values that it restores"), Licence: oneLine(joined.Licence, 300), Citation: oneLine(joined.Citation, 300)}
-	message += "\n\n" + sourcesHeading
-	room := history.MaxMessage - len(joined.Message(message))
-	for _, s := range slices.Concat(sources, found.unknown) {
-		if room < 2*maxSourceBytes {
-			s = source{}
-		}
-		text := fmt.Sprintf(" %s:%d", s.Writer, s.Seq)
-		if message, room = message+text, room-len(text); s == (source{}) {
-			break
-		}
-	}
-	return joined.Message(message), nil
+	return Passed{message, joined, slices.Concat(sources, found.unknown)}, nil
 }
 
-const maxSourceBytes = 48
+// Messages returns those of a writer's commits from number first on. The last is of the one with the edits, and is nearly always the only one.
+func (p Passed) Messages(w record.Writer, first uint64) (messages []string) {
+	if len(p.sources) == 0 {
+		return []string{p.joined.Message(p.message)}
+	}
+	for sources := slices.Clip(p.sources); ; {
+		message, rest := naming(p.message, p.joined, sources)
+		if len(rest) == 0 {
+			return append(messages, message)
+		}
+		message, rest = naming("Name credits for the revert that follows", Credit{Title: "Those of the values that it restores"}, sources)
+		sources = append(rest, source{w, first + uint64(len(messages))})
+		messages = append(messages, message)
+	}
+}
+
+// naming returns a message that names as many sources as fit, but at least one, and those that are left.
+func naming(message string, c Credit, sources []source) (_ string, rest []source) {
+	message += "\n\n" + sourcesHeading
+	room := history.MaxMessage - len(c.Message(message))
+	for i, s := range sources {
+		text := fmt.Sprintf(" %s:%d", s.Writer, s.Seq)
+		if room -= len(text); room < 0 && i > 0 {
+			return c.Message(message), sources[i:]
+		}
+		message += text
+	}
+	return c.Message(message), nil
+}
 
 func parseWithSources(message string) (c Credit, sources []source) {
 	c, _ = Parse(message)
