@@ -10,8 +10,14 @@ Covers `history-order-follows-the-clock`.
 
 **Test.** `TestACommitIsListedBeforeThoseThatItHadSeenWhateverTheClocks` and `TestAHistoryOfManyWritersIsInOrder` in `internal/atlas`.
 
-**Cost.** Both read the logs of commits' parents: `history` all of them, and `log` those of the 128 writers whose latest commits are newest by the clock.
+**Cost.** Both read the logs of commits' parents.
 
-**Still open.** In a `log` of more writers, a commit of one of the others is put only before that writer's earlier commits, and those that its parent names as pending. So it can come after a settled
-commit that it had seen (`TestKnownBugALogOfManyWritersFollowsASlowClock`). Without the bound the order is right, as in `history`. But only a parent's log says what it holds, so every `log` would fetch
-a part of one log for each writer that the atlas has ever had. Stations would have to keep the order in which commits settled, and tell it.
+## More than 128 writers
+**Cause.** To bound that cost, `log` read the parents' logs of only the 128 writers whose latest commits were newest by the clock. A commit with a slow clock is not among those.
+
+**Fix.** The bound is gone. A commit can't have been seen by one that it had seen itself. So `log` reads the candidate's own parent's log, and then only those of the writers whose next commit that lacks.
+
+**Test.** `TestALogOfManyWritersIsInOrder`, `TestALogOfManyWritersReadsFewOfTheirParents`.
+
+**Cost.** One whole log, and then its differences from one listed commit's parent to the next's. Placing the commit of a boat that was long away reads a part of one log for each writer that has committed since it sailed,
+which may be more than 128. For most commits it is fewer.

@@ -93,7 +93,7 @@ func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Cha
 	for i, c := range changes {
 		entries[i] = &listEntry{dot: c.Dot, hash: c.Hash, parent: c.parent, index: i}
 	}
-	err = db.eachNewest(ctx, entries, len(entries), func(e *listEntry) ([]*listEntry, error) {
+	err = db.eachNewest(ctx, entries, func(e *listEntry) ([]*listEntry, error) {
 		ordered = append(ordered, changes[e.index])
 		return nil, nil
 	})

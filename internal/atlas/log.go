@@ -65,7 +65,7 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 	}
 	var read, log []Logged
 	seen := map[chunk.Hash]bool{}
-	err = db.eachNewest(ctx, entries, maxCompared, func(e *listEntry) (instead []*listEntry, err error) {
+	err = db.eachNewest(ctx, entries, func(e *listEntry) (instead []*listEntry, err error) {
 		if !e.unread {
 			if log = append(log, read[e.index]); len(log) == limit {
 				return nil, errEnough

@@ -15,8 +15,8 @@ import (
 
 // Clocks may be wrong. So "newest first" puts a commit before all that it had seen, and goes by the clock only among the rest.
 
-// maxCompared bounds the writers whose parents' logs are read to place one commit in a log: those with the latest
-// commits, by the clock. Any writer's commit is still put before its own earlier ones, and those that its parent names as pending.
+// maxCompared is the most writers whose parents' logs are all read to place one commit. Of more, it first leaves
+// out those whose next commit that one had seen, as they can't have seen it too. That takes its own parent's whole log.
 const maxCompared = 128
 
 // A listEntry is a commit to be listed, or a run that is yet to be read. That has its last number and its latest time.
@@ -37,14 +37,13 @@ func (e *listEntry) compare(o *listEntry) int {
 // A backlist is one writer's entries, the last first.
 type backlist struct {
 	entries []*listEntry
-	fetched bool // logs have been asked about this writer
+	asked   map[*history.Past]bool // about this writer
 }
 
 var errEnough = errors.New("enough are listed")
 
-// eachNewest passes f the entries, newest first, reading the logs of at most so many writers' parents to place one.
-// Those that f returns take the place of the one that it was given.
-func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, most int, f func(*listEntry) ([]*listEntry, error)) error {
+// eachNewest passes f the entries, newest first. Those that f returns take the place of the one that it was given.
+func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, f func(*listEntry) ([]*listEntry, error)) error {
 	pasts := map[chunk.Hash]*history.Past{}
 	prepare := func(entries []*listEntry) {
 		for _, e := range entries {
@@ -63,15 +62,16 @@ func (db *DB) eachNewest(ctx context.Context, entries []*listEntry, most int, f 
 	for _, e := range entries {
 		l := byWriter[e.dot.Writer]
 		if l == nil {
-			l = new(backlist)
+			l = &backlist{asked: map[*history.Past]bool{}}
 			byWriter[e.dot.Writer], lists = l, append(lists, l)
 		}
 		l.entries = append(l.entries, e)
 	}
 	byClock := func(a, b *backlist) int { return a.entries[0].compare(b.entries[0]) }
 	slices.SortFunc(lists, byClock)
+	var log wholeLog
 	for len(lists) > 0 {
-		at, err := newestList(ctx, lists, most)
+		at, err := db.newestList(ctx, lists, &log)
 		if err != nil {
 			return err
 		}
@@ -101,29 +101,59 @@ func overlap(entries []*listEntry, n int) int {
 	return n
 }
 
+// A wholeLog has each writer's last number in one settled root. To move it to another costs their difference.
+type wholeLog struct {
+	root history.Root
+	seqs map[record.Writer]uint64
+}
+
+// moveTo leaves the log empty if it fails.
+func (l *wholeLog) moveTo(ctx context.Context, src chunk.Source, h chunk.Hash) error {
+	if h == l.root.Hash {
+		return nil
+	} else if l.seqs == nil {
+		l.seqs = map[record.Writer]uint64{}
+	}
+	root, err := history.LoadRoot(ctx, src, h)
+	if err == nil {
+		err = history.DiffLogs(ctx, src, l.root, root, func(_, tip history.Tip) error { l.seqs[tip.Writer] = tip.Seq; return nil })
+	}
+	if l.root = root; err != nil {
+		*l = wholeLog{}
+	}
+	return err
+}
+
 // newestList returns the first list, unless another's next entry had seen its next; then that one, and so on.
-func newestList(ctx context.Context, lists []*backlist, most int) (at int, err error) {
-	compared := lists[:min(len(lists), most)]
+func (db *DB) newestList(ctx context.Context, lists []*backlist, log *wholeLog) (at int, err error) {
 	for range lists { // numbers can go round in a circle where a writer has forked
 		l := lists[at]
-		dot := l.entries[0].dot
-		if !l.fetched {
-			var g errgroup.Group
-			g.SetLimit(logFetches)
-			asked := map[*history.Past]bool{}
-			for _, other := range compared {
-				if past := other.entries[0].bases; other != l && !asked[past] {
-					asked[past] = true
-					g.Go(func() error { past.Has(dot); return nil })
-				}
-			}
-			l.fetched, _ = true, g.Wait()
+		next := l.entries[0]
+		if len(lists) <= maxCompared || len(next.parent.Bases) == 0 { // a change that is not aboard has no parent
+			*log = wholeLog{}
+		} else if err := log.moveTo(ctx, db.reader, next.parent.Bases[0]); err != nil && !notAboard(ctx, err) {
+			return 0, err
 		}
+		var rivals []int
+		var g errgroup.Group
+		g.SetLimit(logFetches)
+		for i, other := range lists {
+			e := other.entries[0]
+			if i == at || e.dot.Seq <= log.seqs[e.dot.Writer] {
+				continue
+			}
+			if rivals = append(rivals, i); !l.asked[e.bases] {
+				l.asked[e.bases] = true
+				g.Go(func() error { e.bases.Has(next.dot); return nil })
+			}
+		}
+		_ = g.Wait()
 		later := -1
-		for i := 0; i < len(lists) && later < 0; i++ {
+		for _, i := range rivals {
 			e := lists[i].entries[0]
-			if i != at && (e.parent.Seq(dot.Writer) >= dot.Seq || i < len(compared) && e.bases.Has(dot)) {
+			if e.parent.Seq(next.dot.Writer) >= next.dot.Seq || e.bases.Has(next.dot) {
 				later = i
+				break
 			} else if err := e.bases.Err(); err != nil && !notAboard(ctx, err) {
 				return 0, err
 			}

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tidewater/internal/chunk"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -57,12 +56,31 @@ func TestAHistoryOfManyWritersIsInOrder(t *testing.T) {
 	}
 }
 
-func TestKnownBugALogOfManyWritersFollowsASlowClock(t *testing.T) {
-	knownbug.Expect(t, "is not the first listed", func(t *testing.T) {
-		if p, last := slowAmongMany(t); must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
-			t.Error("the last commit is not the first listed")
-		}
-	})
+func TestALogOfManyWritersIsInOrder(t *testing.T) {
+	if p, last := slowAmongMany(t); must(p.Log(ctx, p.Head(), 1))[0].Hash != last {
+		t.Error("the last commit is not the first listed")
+	}
+}
+
+func TestALogOfManyWritersReadsFewOfTheirParents(t *testing.T) {
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	var want []chunk.Hash
+	for n := range maxCompared + 20 {
+		station.restart() // so that each has a writer, and a parent, of its own
+		want = slices.Insert(want, 0, station.commit(put(fmt.Sprint(n), "")))
+		station.settle()
+	}
+	if log := must(reader.Log(ctx, station.Head(), 1)); log[0].Hash != want[0] || reader.fetched.Load() > maxCompared/2 {
+		t.Errorf("it fetched %d chunks, to list commit %s", reader.fetched.Load(), log[0].Hash.Short())
+	}
+	station.restart()
+	station.clock.Store(0)
+	want = slices.Insert(want, 0, station.commit(put("slow", "")))
+	station.settle()
+	if log := must(reader.Log(ctx, station.Head(), 0)); !slices.EqualFunc(log, want, func(c Logged, h chunk.Hash) bool { return c.Hash == h }) {
+		t.Error("the log is out of order")
+	}
 }
 
 func TestAPartOfAnImportIsNotReverted(t *testing.T) {
