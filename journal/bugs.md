@@ -63,7 +63,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Equal values of a crowded record were listed as conflicts](equal-values-are-conflicts-in-a-crowded-record.md)
 - [Readers believed the tree of a commit's parent](history-and-revert-believe-a-false-parent.md)
 - [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
-- [An import was refused with advice that could not be followed](import-refused-for-a-deleted-record.md)
+- [An import was refused for the row of a deleted record](import-refused-for-a-deleted-record.md)
 
 ## Files
 - [Shifted, split and cut rows were imported](csv-shifted-rows.md)
@@ -85,8 +85,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A mistyped field matched nothing](mistyped-field-matches-nothing.md)
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
-- [A sync names a conflict that its root doesn't have](sync-names-a-conflict-that-is-gone.md)
-- [`keep` is silent about credits that it lacks](a-kept-area-cannot-be-exported.md)
+- [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
+- [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
