@@ -39,6 +39,10 @@ func (p *process) watch(event epoch.Event, actions []epoch.Action) {
 			if a.Replayed != nil && a.Replayed.Err == "" {
 				replayed = append(replayed, *a.Replayed)
 			}
+		case epoch.Build:
+			if c, by := &p.w.checker, (builtBy{a.Order.Name, p.number}); c.built != nil {
+				c.builtTwice, c.built[by] = c.builtTwice || c.built[by], true
+			}
 		case epoch.Warn:
 			if strings.Contains(a.Why, "did not give segment") || strings.Contains(a.Why, "where another built") {
 				p.w.checker.remade = a.Why
