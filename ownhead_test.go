@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,5 +32,26 @@ func TestAStationShowsWhatItHasJustSettledForABoat(t *testing.T) {
 	}
 	if missed > 0 {
 		t.Errorf("the station lacked %d records that it had settled", missed)
+	}
+}
+
+func TestAStationShowsWhatItHasJustSettledHoweverSlowItsDisk(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	var delay atomic.Int64
+	slow := f.stations[0].options()
+	slow.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if o.Kind == errorfs.OpFileSync || o.Kind == errorfs.OpFileSyncData {
+			time.Sleep(time.Duration(delay.Load()))
+		}
+		return nil
+	}))
+	f.stations[0].reopen(slow)
+	boat := f.join("boat")
+	boat.commit(`{"op":"put","doc":{"occurrenceID":"haul"}}`)
+	delay.Store(int64(1200 * time.Millisecond))
+	defer delay.Store(0)
+	if boat.sync(); !f.stations[0].has("haul") {
+		t.Error("the station lacked a record that it had settled")
 	}
 }

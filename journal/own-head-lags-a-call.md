@@ -14,3 +14,6 @@ Only `sync` promises the newest root, as before.
 
 ## Attempts to break it
 Four boats synced 371 times in 10 s with one station of three, which patched each new record at once with `--timeout 500ms`. None failed, and the slowest took 0.2 s. Killed, and not serving, the station then counted them all in 0.1 s.
+
+The test then failed on a busy machine, as the move itself took over a second. So would it on a slow disk. The limit of a second now holds only while the move is waiting for a write or for other stations.
+Otherwise a command waits up to 8 s, or its timeout (`TestAStationShowsWhatItHasJustSettledHoweverSlowItsDisk`).

@@ -122,6 +122,13 @@ func charge(ctx context.Context, lost time.Duration) context.Context {
 	return ctx
 }
 
+// Waits returns a context to work under, and a function that reports whether that work is waiting for peers or for a turn.
+func Waits(ctx context.Context) (_ context.Context, waiting func() bool) {
+	h := new(holder)
+	h.outer, _ = ctx.Value(holderKey{}).(*holder)
+	return context.WithValue(ctx, holderKey{}, h), func() bool { return h.waits.Load() > 0 }
+}
+
 // Watch returns a context to work under, and a function that reports whether
 // that work is waiting for peers, and has got nothing from them since the last call.
 func Watch(ctx context.Context) (_ context.Context, stalled func() bool) {

@@ -190,8 +190,9 @@ func (s *Station) followLoop(ctx context.Context) {
 	for {
 		changed, heard := s.heads.changed.Listen(), s.witness.heard.Listen()
 		head := s.Head().Hash
-		s.following.Store(&followed{began: time.Now()})
-		s.followHead(ctx)
+		moving, waiting := op.Waits(ctx)
+		s.following.Store(&followed{began: time.Now(), waiting: waiting})
+		s.followHead(moving)
 		s.following.Store(&followed{root: head})
 		s.ownHeadIsLevel(ctx) // while the roots that it goes by are still retained
 		if !task.Await(ctx, 5*time.Second, changed, heard) {
@@ -202,11 +203,12 @@ func (s *Station) followLoop(ctx context.Context) {
 
 // followed is the root that followLoop last went by or, while it is at work, when it began.
 type followed struct {
-	root  chunk.Hash
-	began time.Time
+	root    chunk.Hash
+	began   time.Time
+	waiting func() bool // for a long write, or for other stations
 }
 
-// followPatience is how long a command waits for followLoop, which may itself be waiting for a long write.
+// followPatience is how long a command waits for followLoop if that is itself waiting. A slow disk gets until it is taken to hang.
 const followPatience = time.Second
 
 // awaitFollowed gives this peer's own head a moment to follow the station's, so that it has what a boat has just been told is settled.
@@ -216,7 +218,11 @@ func (s *Station) awaitFollowed(ctx context.Context) {
 		if !f.began.IsZero() && f.began.Before(since) {
 			since = f.began
 		}
-		if time.Since(since) > followPatience || op.Sleep(ctx, time.Millisecond) != nil {
+		patience := followPatience
+		if f.waiting == nil || !f.waiting() {
+			patience = max(patience, op.AtMost(ctx, hungAfter))
+		}
+		if time.Since(since) > patience || op.Sleep(ctx, time.Millisecond) != nil {
 			return
 		}
 	}

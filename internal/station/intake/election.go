@@ -50,8 +50,9 @@ type peer struct {
 	since   epoch.Time
 	heard   epoch.Time // its last heartbeat or work, or else the dial
 	greeted bool       // it has sent one on this stream
+	first   epoch.Time // when
 	says    epoch.Heartbeat
-	failed  bool // the last stream broke, and no later one has been greeted and lasted
+	failed  bool // the last stream broke, and no later one has been greeted and then heard again
 }
 
 // standsAside reports whether stations of lower rank needn't wait for this one to lead.
@@ -103,6 +104,9 @@ func (e *election) Heard(now epoch.Time, id member.ID, h epoch.Heartbeat) {
 		if h.Term != p.says.Term {
 			e.leave(id)
 		}
+		if !p.greeted {
+			p.first = now
+		}
 		p.greeted, p.heard, p.says = true, now, h
 	}
 }
@@ -144,8 +148,8 @@ func (e *election) Elect(now epoch.Time, own Candidate) {
 			e.out.Do(epoch.HangUp{To: p.id})
 			e.Broke(now, p.id)
 		}
-		// One that greets and then breaks would otherwise end its successor's term each time that it was dialled.
-		if p.greeted && now-p.since >= redialPause {
+		// One that greets and then breaks, or falls silent, would otherwise end its successor's term each time that it was dialled.
+		if p.greeted && p.heard-p.first >= redialPause {
 			p.failed = false
 		}
 	}
