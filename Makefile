@@ -23,8 +23,9 @@ FLEETS   = $(addprefix ./tools/,checker demo fleet portcall scale sidebyside) ./
 THE_REST = $(filter-out $(shell go list $(RACED) $(FLEETS)),$(shell go list ./...))
 # The tests of atlas that start goroutines. It would take too long to race the others.
 RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
-# The root package's tests with the most stations or records. The race detector makes them many times
-# as costly, and smaller tests take the same code through it. `go test -race -timeout 1h .` races them too.
+# The tests with the most stations or records. The race detector makes them many times as costly, so they don't run
+# under it beside the others, but afterwards, two at a time. Those that are NEVER_RACED would run out of time even then.
+NEVER_RACED = WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|RequestsThatWaitFill
 TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
 	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|RequestsThatWaitFill
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
@@ -59,6 +60,7 @@ test-race:
 	@CGO_ENABLED=1 $(COMPILE) -race $(RACED)
 	CGO_ENABLED=1 $(TEST) -race -skip '$(TOO_LARGE_TO_RACE)' $(RACED)
 	CGO_ENABLED=1 $(TEST) -race -run '$(RACED_IN_ATLAS)' ./internal/atlas
+	CGO_ENABLED=1 $(TEST) -race -parallel 2 -run '$(TOO_LARGE_TO_RACE)' -skip '$(NEVER_RACED)' .
 
 # The tools' tests run the binary, so the race detector would see only the tool.
 test-fleets:

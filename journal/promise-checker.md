@@ -689,7 +689,7 @@ Four of them upgraded from `d609c87`. **This is no full campaign**: it has eleve
 | 64 | Such segments are made again in `builder-away`. That they are found without a search was not checked |
 | 86 | Held through one serving process: 390 commits from 16 threads, a clean stop, and a second `serve` refused |
 | 87 | Held on a terminal and over HTTP, for deletions |
-| 35, 54 | **No verdict.** They need a second reader of the formats, and a station that builds wrongly |
+| 35, 54 | Held: see [below](#the-formats-and-a-station-that-builds-wrongly) |
 
 ## The same check after the last fixes
 
@@ -735,3 +735,28 @@ All stations had been killed, and one was down again, so the others were still c
 M and N have small reproductions, which fail at aba71e0 too.
 
 After these runs K got [a fix](halving-counts-as-progress.md), which no recording has tried, and M [advice that works](import-refused-for-a-deleted-record.md). L, N and O are [known issues](../README.md#known-issues).
+
+## The formats, and a station that builds wrongly
+
+**Promise 35 held,** at 3d70ca8. A reader of 270 lines of Python was written from [format.md](../docs/format.md), [storage.md](../docs/storage.md) and the table of terms, and not kept. Its author had read the latest changes to `internal/chunk`, but none of the codecs or trees.
+It read three stopped stations with 25,000 records, published and generated, and worked at the first try.
+
+| Part | What it did |
+|---|---|
+| Store | Checked every record of the packs, the receipt, the journal and its mirror, and each row of the index against its pack. Decoded all four codecs, with every kind of suffix and every alphabet, to the right hashes |
+| Trees | Derived every index key from the documents, built the segments, top tree and log again, and got the same root. The records were those of `query`, with conflicts, a delete and a crowded record among them |
+| Commits | Checked each run's signature and writer, and computed 11 commits' hashes from the edits that had been sent |
+| Not read | Blocks of edits, whose models only the source defines; the metadata's values; forks; displaced values; unusual dates |
+
+`strace` of 18 commands on a small disk showed the six rules for the order of writes kept, in 214 writes to packs, 4 new packs, 2 removed ones, 8 checkpoints and 12 renames. No answer came before its fsync, and no file was truncated.
+No serving process was traced. storage.md lacked four details, which it now has: old bytes may follow the receipt, a mirror that is already right isn't replaced, which suffix is a UUID, and that the metadata's values aren't described.
+
+**Promise 54 held,** at 3d70ca8 with the later version numbers. One station was a real process with a deliberate bug that struck one key in eight. It was the sequencer of four, another of four, or alone.
+A boat made four calls of 40 to 20,000 edits. A sound reader then ran `verify --commits` on every root that any station had logged, had as its head, or returned.
+
+| The bug | Among four | Alone |
+|---|---|---|
+| Drops derived rows; skips edits; alters index values; hides new anchors | One to four epochs were refused, and then all calls settled without it. Every root was right | No wrong root. Calls exited 3, naming the sums, and settled once a sound build had taken over |
+| Drops index entries after the sums are taken | **The sums agreed, and wrong roots were published.** A later edit of those records was refused. `recompute` moved all stations and the boat to a right root | The same |
+
+The last is outside the promise, and among [what the sums don't show](sums.md#what-they-dont-show). A run in which the faulty station got no such job was made again, as it tested nothing.

@@ -51,6 +51,7 @@ The medians differ by 5%, which is within the spread of either. In one profile, 
 
 ## What they don't show
 - That an edit was applied rightly. A fault in the merge rule or in deriving keys is on both sides of the comparison.
+- That a leaf holds what was handed to it: the sums are taken just before the tree is built. A build that drops entries there [publishes a wrong root](promise-checker.md#the-formats-and-a-station-that-builds-wrongly).
 - That an edit's bytes are those of its commit, if they were altered outside a block: edits are counted, not hashed.
 - A fault that the base already has, until a commit touches that record. That commit then can't settle until the root is [recomputed](recomputing.md).
   We prefer that to building on the fault.

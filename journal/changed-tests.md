@@ -1,0 +1,27 @@
+# The fault tests that changed between d609c87 and 3d70ca8
+
+They were checked apart from the work that changed them, for limits, timing, workload, seeds and judges. **Two were looser.** No test function of d609c87 is gone.
+
+| Change | As strict as before? |
+|---|---|
+| Checker: `campaign.go`, `main.go`, `run.go`, `history.go`, `traffic/peer.go`, `traffic/errands.go` | Yes. They add the drills, and record each call's timeout |
+| `judge/judge.go` | **Not quite.** Any call that printed `truncated` was excused from having to succeed, and only `checkListing` made up for it. Now only a `history` is, with exit 3 and short retention. That a part must exit 3 is new, and only drills may expect exit 2 |
+| `judge/accounts.go`, `traffic/finish.go` | Stricter: cut histories are judged, and the large profile's `history` must succeed again |
+| `disk.go` | Yes. The same dice flip the same bits, and a second one in half the bytes, as a store now mends one |
+| `upgrade.go`, `mutants.go` | Yes. A boat of protocol 1 must now be refused, [on purpose](early-protocol-1-boat-misreads-records.md). The mutant is the same bug |
+| Attack tests: rogues are welcomed (3d70ca8) | **No.** No check changed, but no test met a station that gets on the roster without joining any more, and [the product does stop for one](a-station-that-nobody-saw-join.md). A test now shows that every time |
+| `restored_test.go` waits for one more sync | Yes, and it now demands that sync's advice too. `pending` can only go by what the boat has been told |
+| Simulator: `check.go` | Yes. Sums may disagree only while a station loses rows, in a new last phase. A boat whose call fails after calm calls once more, and that call must end too |
+| `storm.go`, `station.go`, `network.go`, `jobs.go`, `custody.go` | Yes. Without a flaw they draw the same dice and do the same. A job says that it moves every 0.4 s, as real ones now do |
+| `sequencing.go`, `votes.go`, `storage.go`, `calls.go`, `capacity/station.go` | Yes. They follow new events of the machines. An old disk loses the witnesses' past too |
+| `flaws.go`, and the three new test files | They only add checks. The fixed seeds and the seeded bugs are unchanged |
+
+## The race detector
+No test that was raced at d609c87 had left it: all that were added to `TOO_LARGE_TO_RACE` were new. Each on that list was then raced once, two at a time, at a load of 45 to 110. **None showed a race.**
+
+| Tests | Under the detector | Now |
+|---|---|---|
+| The three of crowded records, `…ASegmentUnderANode…`, `…AHistoryThatEndsAtCollectedRoots…`, and five of the seven that had left it earlier | Passed, in 3 to 86 s | `make test` races them after the others, which took 222 s more at a load of 110 |
+| `…AnyAmountOfCarriedCommits…` | Passed, in 200 s | Not raced. `TestCommitsGoAshoreInAsManyCallsAsItTakes` races instalments, of calls and of swaps |
+| The two `…WithVeryManyTips…` | One passed. In the other `gc`, its last step, ran out of time | Not raced. Only their size is special, and other attack tests take the same paths |
+| `…ASmallCallCostsEachStation…`, and three `…InALargeFleet…` | Ran out of time while setting up | Not raced, so **no raced test has over 25 real stations** |
