@@ -25,7 +25,7 @@ Two parts still passed for the whole.
   (`TestASyncBringsTheCreditsOfWhatIsKept`), and an export that may still lack one exits 3 (`credits.txtar`). At first it still saved its file, which the check of the promises found; now it leaves the file alone. That costs such a sync a local read of the kept areas, and
   two round trips if they have new commits. `query`, on every path, promises only records; its result and its files say if their credits are incomplete.
 
-In Chromium, with the station paused, the page showed its conflicts, changes and members as parts.
+In Chromium, with the station paused, the page showed its conflicts, changes and members as parts. The days at sea of `web/test/season.test.js` also passed with every packet to and from the station dropped by a firewall.
 
 Leaving the file alone made two exports fail that `d609c87` saved, without some credits.
 

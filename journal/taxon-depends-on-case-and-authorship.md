@@ -22,4 +22,6 @@ has the selection read up to its first record, or twice if there is none. `gadus
 The list of authors made *Galeocerdo cuvier* and *Electrona risso* match their whole genera. After a genus those two words are now epithets, so `Sebastes Cuvier` needs its year.
 Test: `TestAnEpithetThatIsAnAuthorsNameStays`. The list has not been held against a register of names.
 
+The page lost its advice for a misspelt species, as its try of that name as a group was now refused; `web/test/season.test.js` showed that. It passes over such a try, and a zoomed map that is refused keeps the coarser cells.
+
 `Zostera marina` missed all 3,659 records of the Hakai sample, which has `Zostera subg. Zostera marina`. A subgenus is now left out in that form too (`TestABotanistsSubgenusIsLeftOut`).

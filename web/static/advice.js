@@ -52,7 +52,7 @@ export async function* alternatives(filter, knownNames, signal) {
       const { count } = await api.get('map', { ...other, cell: 360, timeout }, signal);
       if (count) yield [text, other, count];
     } catch (error) {
-      if (error.code !== 'unreachable') throw error;
+      if (error.code !== 'unreachable' && error.code !== 'bad_input') throw error; // as a group, a misspelt name may be ambiguous
     }
   }
 }

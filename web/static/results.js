@@ -139,7 +139,11 @@ export class Results {
     const part = filter.bbox ? within(parseBox(filter.bbox), margin) : margin;
     if (!part) return;
     const bbox = formatBox(part, 9);
-    this.chart.show({ records: await api.get('map', { ...filter, root, cell, bbox, timeout }, signal) });
+    const records = await api.get('map', { ...filter, root, cell, bbox, timeout }, signal).catch(error => {
+      if (error.code !== 'bad_input' || !filter.taxon) throw error;
+      return overview; // the record that told an author from a species is out of view
+    });
+    this.chart.show({ records });
   }
 
   async #addPage(shown) {
