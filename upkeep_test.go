@@ -51,6 +51,27 @@ func TestAWrongCopyIsFoundAndMendedUnread(t *testing.T) {
 	must(chunk.GetOne(patient, receiver.store, leaf.Hash))
 }
 
+func TestAWrongChunkThatNobodyAskedForIsFoundUnread(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	source, receiver := f.stations[0], f.stations[1]
+	receiver.note(scrubKey, scrubPlace{Began: time.Now()}) // or the scrub would find it
+	receiver.reopen(receiver.options())
+	f.awaitAllCopies()
+	wanted := prolly.Subtree{Anchor: []byte("x"), Hash: chunk.Hash{1}, Count: 1, Kind: prolly.Leaf}
+	source.node.Handle(link.Method{Name: "copy"}, func(_ context.Context, stream *link.Stream) error {
+		var frames chunk.Bundle
+		frames.Add(chunk.Frame{Hash: chunk.Hash{2}, Body: chunk.Pack(chunk.New([]byte("something else")), chunk.Chunk{}).Body})
+		must(io.Copy(io.Discard, stream))
+		return stream.Send([]any{frames.Seal(), []int{}})
+	})
+	receiver.x.Builders.Note([]exchange.Built{exchange.NewBuilt(source.self.ID(), [][]byte{wanted.Anchor})})
+	eventually(t, "the wrong chunk was found", func() bool {
+		receiver.workingStation().Custody().CopyNow(patient, []prolly.Subtree{wanted})
+		return receiver.store.Stats().Damaged > 0
+	})
+}
+
 func TestASmallRoundCostsABystanderLittle(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 2)

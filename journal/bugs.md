@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
 - [A member's flood takes a peer past 700 MiB](a-flood-exhausts-memory.md)
 - [`verify` passed a root that a boat had made up](verify-passes-a-made-up-root.md)
+- [Chunks that nobody asked for, and false rows](what-a-hostile-station-can-send.md)
 - [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 

@@ -213,7 +213,8 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	ctx, cancel := context.WithTimeout(ctx, longestCopy)
 	defer cancel()
 	r := &copyReceiver{Custodian: cu, source: source, deadline: deadline}
-	var whole []prolly.Subtree
+	var whole, marked []prolly.Subtree
+	defer func() { cu.arrived(r.frames, marked) }() // frames stay even if the copy breaks off, or has none of what was asked for
 	err := r.ask(ctx, copyRequest{Segments: wanted}, func(m copied) error {
 		for _, i := range m.Whole {
 			if i < 0 || i >= len(wanted) || len(whole) == len(wanted) {
@@ -232,7 +233,7 @@ func (cu *Custodian) copyFrom(ctx context.Context, source member.ID, wanted []wa
 	if err != nil || len(whole) == 0 {
 		return err
 	}
-	defer cu.arrived(r.frames, whole)
+	marked = whole
 	cu.metrics.copied.Add(float64(len(whole)))
 	return cu.MarkWhole(whole)
 }

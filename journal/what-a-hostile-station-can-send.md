@@ -1,0 +1,21 @@
+# Chunks that nobody asked for, and false rows
+
+Both had been found by reading, and never tried.
+
+## A copy's frames were not always checked
+**How it showed.** A source sent other bytes under some hash, and none of the segments that were asked for. The receiver stored them, and took itself to hold that chunk until a read or the scrub came to it.
+
+**Cause.** Frames were queued for their check only if a segment came whole, so those of a copy that broke off weren't either.
+
+**Fix.** They are queued however the copy ends.
+
+**Test.** `TestAWrongChunkThatNobodyAskedForIsFoundUnread`. **Cost.** An idle station reads those frames too.
+
+Sound chunks that nobody asked for still stay until the next collection. That is no bug of its own: they change no answer, and any boat can fill the stations' disks with commits. To refuse them, a copy would have to be read as it comes.
+
+## Still open: false rows
+A station that offers a run serves its sorted edits too, and owners don't compare those with the signed run. Well-formed false ones make a wrong root, which only `verify --commits` notices.
+`TestKnownBugAStationsFalseRowsMakeAWrongRoot` in `internal/attack` shows it. Checking the rows would not close it: an owner can as well report a false segment. Only doing every job on two stations would, and the
+[threat model](../docs/threat-model.md) trusts stations instead.
+
+The same rows were also put into a false uncopied epoch, and the true commit was then settled, by a call or by an offer. In six runs the later epoch had the true record. That doesn't rule it out, but it would give a station nothing that an offer doesn't.
