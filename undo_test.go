@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
 )
 
 // A desk is the only peer of an atlas.
@@ -460,27 +461,39 @@ func TestASyncShowsTheFieldThatAnImportOnACollectedRootBroughtBack(t *testing.T)
 	}
 }
 
-func TestKnownBugAnImportOnACollectedRootRefillsAnEmptiedRecord(t *testing.T) {
-	knownbug.Expect(t, "y is back", func(t *testing.T) {
-		if _, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); !seen.inConflict("a", "y") {
-			t.Error("y is back, with no conflict")
-		}
-	})
+func TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence(t *testing.T) {
+	t.Parallel()
+	if r, seen := correctsOnACollectedRoot(t, `{"op":"put","doc":{"occurrenceID":"a"}}`); r.Conflicts != 1 || !seen.inConflict("a", "y") {
+		t.Errorf("y is back, and the sync reports %+v", r)
+	}
 }
 
-func TestKnownBugTwoUsersOfOneFolderShareWhatTheyHaveListed(t *testing.T) {
-	knownbug.Expect(t, "resolving x of a gives <nil>", func(t *testing.T) {
-		p := must(Init(t.TempDir(), 0, Options{}))
-		defer p.Close()
-		d := desk{p, t}
-		base := d.on("", putA(`"x":0`))
-		d.on(base, setA(`"x":1`))
-		d.on(base, setA(`"x":2`))
-		d.list(ConflictQuery{})
-		d.on(base, setA(`"x":3`))
-		d.list(ConflictQuery{}) // by somebody else
-		d.refusesToResolve("a", "x", "2")
-	})
+func TestUsersOfOneFolderDoNotShareWhatTheyHaveListed(t *testing.T) {
+	d := newDesk(t)
+	list := func(user string) { check(t, d.Conflicts(op.WithUser(patient, user), "", io.Discard)) }
+	resolve := func(user string) error {
+		_, err := d.Resolve(op.WithUser(patient, user), Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")})
+		return err
+	}
+	refused := func(user string) {
+		t.Helper()
+		if err := resolve(user); !errors.Is(err, ErrBadInput) {
+			t.Fatalf("to %s, resolving gives %v", user, err)
+		}
+	}
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	list("first")
+	d.on(base, setA(`"x":3`))
+	list("second")
+	refused("first")
+	refused("one who may have read either list")
+	check(t, resolve("second"))
+	d.on(base, setA(`"x":4`))
+	refused("first")
+	list("first")
+	check(t, resolve("first"))
 }
 
 func TestARescueOnCollectedRootsKeepsConflicts(t *testing.T) {
@@ -549,33 +562,41 @@ func TestARescueKeepsCredits(t *testing.T) {
 	}
 }
 
-func TestTheRefusalOfARowWhoseRecordWasDeletedGivesAdviceThatWorks(t *testing.T) {
-	t.Parallel()
-	d := desk{newFleet(t, 1, 4).stations[0].Peer, t}
+func TestACorrectedRowIsInConflictWithTheDeleteOfAReplacedRecord(t *testing.T) {
+	d := newDesk(t)
 	d.bring("", docA(`"x":1,"y":1`))
 	d.on("", putA(`"x":2`))
 	d.on("", deleteA)
-	row := docA(`"x":3,"y":1`)
-	if _, err := d.Import(patient, strings.NewReader(row), ImportOptions{}); err == nil || !strings.Contains(err.Error(), "put the record with that field") {
-		t.Fatalf("the import gives %v", err)
-	}
-	d.on("", putA(`"x":3,"y":1`))
-	d.bring("", row)
+	d.bring("", docA(`"x":3,"y":1`))
+	holdsValues(t, d.Peer, "a._deleted=true a.x=2 a.x=3 a.y=1")
+	must(d.Resolve(patient, Resolution{ID: "a", Field: "_deleted", Value: json.RawMessage("true")}))
+	d.bring("", docA(`"x":3,"y":1`))
+	holdsValues(t, d.Peer, "")
 }
 
-func TestKnownBugASyncNamesAConflictThatItsLaterCommitsEnded(t *testing.T) {
-	knownbug.Expect(t, "names a conflict that its root lacks", func(t *testing.T) {
-		boat := newFleet(t, 1, 4).join("boat")
-		aboard := desk{boat.Peer, t}
-		aboard.on("", putA(`"x":0`))
+func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
+	t.Parallel()
+	boat := newFleet(t, 1, 4).join("boat")
+	aboard := desk{boat.Peer, t}
+	boat.boat.InstalmentBytes = 1 // so that the commits settle one after another
+	// Stations list a hundred ids. The last records are deleted again.
+	for from, c := range []struct{ records, standing int }{{1, 0}, {3, 2}, {130, 120}} {
+		each := func(first int, format string) (edits []string) {
+			for n := first; n < c.records; n++ {
+				edits = append(edits, fmt.Sprintf(format, fmt.Sprintf("%d-%03d", from, n)))
+			}
+			return edits
+		}
+		aboard.on("", each(0, `{"op":"put","doc":{"occurrenceID":%q}}`)...)
 		base := boat.sync().Root
-		for _, edit := range [][2]string{{base, setA(`"x":1`)}, {base, setA(`"x":2`)}, {"", deleteA}} {
-			aboard.on(edit[0], edit[1])
+		for x := range 2 {
+			aboard.on(base, each(0, `{"op":"patch","id":%q,"set":{"x":`+fmt.Sprint(x)+`}}`)...)
 			check(t, boat.db.Seal())
 		}
-		boat.boat.InstalmentBytes = 1 // so that they settle one after another
-		if r := boat.sync(); r.Conflicts > 0 && len(sightOf(boat.Peer).conflicts) == 0 {
-			t.Error("the sync names a conflict that its root lacks")
+		aboard.on("", each(c.standing, `{"op":"delete","id":%q}`)...)
+		r, seen := boat.sync(), sightOf(boat.Peer)
+		if r.Conflicts != int64(c.standing) || len(r.ConflictIDs) != min(c.standing, 100) || slices.ContainsFunc(r.ConflictIDs, func(id string) bool { return !seen.inConflict(id, "x") }) {
+			t.Errorf("%d conflicts stand, and the sync counts %d and names %d", c.standing, r.Conflicts, len(r.ConflictIDs))
 		}
-	})
+	}
 }

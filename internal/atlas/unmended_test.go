@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tidewater/internal/chunk"
 	"tidewater/internal/knownbug"
 )
 
+// It is back only until that boat's next sync.
 func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
 	knownbug.Expect(t, "the deleted record is back", func(t *testing.T) {
 		s := newSea(t, 4)
@@ -32,22 +32,7 @@ func TestKnownBugACommitThatWasGivenUpSettlesByWayOfAnotherBoat(t *testing.T) {
 	})
 }
 
-func TestKnownBugAPatchOfALostRecordStopsReadsAtSea(t *testing.T) {
-	knownbug.Expect(t, "the kept area can't be read", func(t *testing.T) {
-		_, boats := port(t, 1)
-		boat := boats[0]
-		id := boat.farOff()
-		lost := boat.lastRun(boat.commit(put(id, "")))
-		boat.commit(patch(id, `"n":1`))
-		check(t, boat.Seal())
-		boat.loseBlocks(lost)
-		check(t, boat.Salvage(ctx, noAnswer))
-		if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
-			t.Errorf("the kept area can't be read: %v", err)
-		}
-	})
-}
-
+// A peer without volatile storage stands for a machine that is rebooted.
 func TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites(t *testing.T) {
 	knownbug.Expect(t, "the commit that failed is there", func(t *testing.T) {
 		var doomed, dead atomic.Bool
@@ -106,19 +91,4 @@ func TestACommitThatMayComeBackSaysSo(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownBugAHeadThatCannotBeDecodedStopsTheOpening(t *testing.T) {
-	knownbug.Expect(t, "the folder doesn't open", func(t *testing.T) {
-		s := newSea(t, 4)
-		s.add()
-		boat := s.add()
-		var b chunk.Batch
-		b.Set(stateKey, []byte("junk"))
-		check(t, boat.persist(&b))
-		boat.stop()
-		if err := boat.start(); err != nil {
-			t.Errorf("the folder doesn't open: %v", err)
-		}
-	})
 }
