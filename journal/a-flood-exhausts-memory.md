@@ -14,4 +14,5 @@ unreachable, and callers try such requests again. It doesn't wait, as it would t
 ## Still open
 - Bytes that no handler has read yet: 128 MiB on each of a member's 8 connections. net/http's windows are fixed, and it doesn't say how full they are. Smaller ones would let a few
   stalled streams stop an honest boat's others. `TestKnownBugRequestsThatWaitFillAStationsMemory` in `internal/attack` shows it.
-- What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; several members together; and stations, which are trusted with more.
+- What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; several members together; and stations, which are trusted with more. Beside one that answered with endless noise,
+  a station of the checker's seed 70301 reached 697 MiB. That was not looked into further.

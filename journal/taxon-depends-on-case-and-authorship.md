@@ -9,14 +9,19 @@ Covers `taxon-depends-on-case-and-authorship`.
 **Fix.** An initial, a word before a second author, a word before a year, and some forty well-known authors are authorship in any case. No rule can read
 any other bare surname: `Solea Quensel` has the same form as `Gadus Morhua`, and Latin endings don't tell them apart (*Gadus ogac*, Linnaeus). At first that only got a warning.
 
-Now the records decide, before the answer begins (`SettleTaxa`). The word is an epithet if a selected record has it as one, and else an author if a record has it as one. If neither, and
+Now the records decide, before the answer begins (`SettleTaxa`). The word is an epithet if a selected record has it as one, and else an author if a record has it as one. If neither, the word has a capital, and
 the two readings differ, the search is bad input. Dropping the word would answer a search for an unrecorded species with its whole genus. A capitalised genus with
 the rest in lower case says by itself that it is a species, and is not looked into.
 
 **Test.** `TestAuthorshipIsLeftOutInAnyCase` and `TestTheRecordsShowWhetherAWordIsAnAuthor` in `internal/index`; `authors.txtar` in `cmd/tidewater`.
 
 **Cost.** `gadus morhua 1758`, in lower case and with a year but no author, now means the genus, as it did in capitals. A name of several words in another than the usual case
-has the selection read up to its first record, or twice if there is none. `gadus ogac` is refused, and no longer empty, where there are only other cod; `Gadus ogac` is empty.
+has the selection read up to its first record, or twice if there is none. `Gadus Ogac` is refused, and no longer empty, where there are only other cod; `Gadus ogac` and `gadus ogac` are empty.
+
+## Still open
+All in one case, an author whom no selected record names is taken for a species. No rule can do better. Where the only record is *Solea solea*, `solea quensel` must find it, and `solea aegyptiaca` must be an empty answer.
+They differ only in a word that neither the records nor the program knows. Refusing both was tried, and fails the common search for a species in an area that has only its relatives.
+`TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName` shows it.
 
 ## Attempts to break it
 The list of authors made *Galeocerdo cuvier* and *Electrona risso* match their whole genera. After a genus those two words are now epithets, so `Sebastes Cuvier` needs its year.

@@ -37,7 +37,8 @@ func (t taxon) sureWords() int {
 
 // SettleTaxa decides whether the doubtful words of m's taxa are names or authors, and must come before any use of Match.
 // If there are any, it calls scan, which passes see the records that m's selectors select until see returns true.
-// It fails with op.ErrBadInput if the records don't tell, and the answer would depend on it.
+// It fails with op.ErrBadInput if the records don't tell, a capital points to an author, and the answer would depend on it.
+// Without a capital, such a word stays a name: most are species that nobody has recorded there.
 func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enough bool)) error) error {
 	var doubts []doubt
 	for i, t := range m.taxa {
@@ -65,7 +66,7 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	for _, d := range doubts {
 		if t := *d.taxon; d.authorAt > 0 {
 			*d.taxon = t[:d.authorAt]
-		} else if d.matters {
+		} else if d.matters && slices.ContainsFunc(t[d.sure:], isCapitalised) {
 			name := strings.Join(t, " ")
 			lower := []rune(strings.ToLower(name))
 			return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
@@ -43,6 +44,7 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	names := []string{"Solea solea", "Solea solea (Quensel, 1806)", "Solea Quensel, 1806", "Solea senegalensis Kaup", "Solea senegalensis",
 		"Gadus morhua", "Gadus Morhua, 1758", "GADUS OGAC", "Molva Lesueur", "Molva molva", "Abra Alba", "Raja clavata, 1758", "Raja montagui"}
 	const refused = -1
+	asNames := map[string]int{"Gadus Artedi": 0, "Molva Lesueur": 1, "Solea Solea Artedi": 0, "Raja Clavata": 1} // with no capital to point to an author
 	for range 2 {
 		slices.Reverse(names)
 		for taxon, want := range map[string]int{
@@ -52,8 +54,8 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 		} {
 			for _, spelled := range []string{taxon, strings.ToLower(taxon), strings.ToUpper(taxon)} {
 				want := want
-				if taxon == "Solea Solea Artedi" && spelled != taxon { // only a capital tells it from a subspecies
-					want = refused
+				if inOneCase, differs := asNames[taxon]; differs && spelled != taxon {
+					want = inOneCase
 				}
 				found, err := inTaxon(t, spelled, names)
 				if want == refused && !errors.Is(err, op.ErrBadInput) || want != refused && (err != nil || len(found) != want) {
@@ -65,6 +67,14 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	if found, err := inTaxon(t, "Gadus macrocephalus", names); len(found) > 0 || err != nil {
 		t.Errorf("a species that nobody has recorded finds %q, %v", found, err)
 	}
+}
+
+func TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName(t *testing.T) {
+	knownbug.Expect(t, `solea quensel finds \[\]`, func(t *testing.T) {
+		if found, err := inTaxon(t, "solea quensel", []string{"Solea solea"}); err == nil && len(found) != 1 {
+			t.Errorf("solea quensel finds %q", found)
+		}
+	})
 }
 
 func TestAnEpithetThatIsAnAuthorsNameStays(t *testing.T) {
