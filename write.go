@@ -95,9 +95,12 @@ func (p *Peer) Merge(ctx context.Context, roots []string) (string, error) {
 	if len(roots) == 0 {
 		return "", op.BadInput("name at least one root to merge")
 	}
-	versions, err := p.versions(ctx, roots...)
-	if err != nil {
-		return "", err
+	versions := make([]history.Version, len(roots))
+	for i, root := range roots {
+		var err error
+		if versions[i], err = p.db.ResolveToMerge(ctx, root); err != nil {
+			return "", err
+		}
 	}
 	root, err := p.db.Merge(ctx, versions...)
 	if err != nil {

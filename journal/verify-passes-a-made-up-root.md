@@ -10,8 +10,12 @@
 
 **Cost.** One more round trip for a root that the peer doesn't list. Verifying another boat's merge repeats that merge. If its commits are out of reach, as at sea, `verify` exits 3.
 
+## Attempts to break it
+`merge` took the false tree as it was, and listed the result. That peer then vouched for it, so `verify` passed again. A merge now takes the commits of a settled root that no station knows, and not its tree (`ResolveToMerge`).
+A true root merges to itself as before. Test: `TestMergingAMadeUpRootGivesThatOfItsCommits`. That costs a round trip for a root that the peer doesn't list, and such a merge exits 3 if those commits are out of reach.
+
 ## Still open
-A query at that hash gives the false tree. It is exactly the snapshot that was asked for, and no head, commit or `revert` takes it up, but its log says something else.
+A query at that hash gives the false tree. It is exactly the snapshot that was asked for, and no head, merge, commit or `revert` takes it up, but its log says something else.
 Refusing it can't hold together with the first promise. A true root must stay readable while any peer that holds it is up, also if that is one boat, and no station nor the root's commits are in reach.
 To the reader that boat's answers are those of a forger. Refusing only what can be disproved would repeat a merge for each read of another boat's merged root, and a forger would add one commit that nobody has.
 `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` shows it.

@@ -109,6 +109,22 @@ func (db *DB) Trusted(ctx context.Context, v history.Version) (history.Version, 
 	return history.Union(pieces...), nil
 }
 
+// ResolveToMerge returns a version of a root's commits whose records can be believed. What
+// this peer merges it also vouches for, so a settled root that only a boat has named won't do as it is.
+func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, error) {
+	named, release, err := db.ResolveToRead(ctx, ref)
+	if release(); err != nil || !named.Version.IsSettled() {
+		return named.Version, err
+	}
+	if _, listed, err := db.names.Get(named.Hash); err != nil || listed {
+		return named.Version, err
+	}
+	if named.Hearsay && named.MadeOf != nil {
+		named.Version = *named.MadeOf
+	}
+	return db.Trusted(ctx, named.Version)
+}
+
 func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, error) {
 	if known, ok := db.trusted.Load(h); ok && db.uncollected(ctx, known.(history.Version)) == nil {
 		return known.(history.Version), nil

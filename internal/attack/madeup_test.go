@@ -41,6 +41,25 @@ func TestAnyVerifyNoticesARootThatABoatMadeUp(t *testing.T) {
 	}
 }
 
+func TestMergingAMadeUpRootGivesThatOfItsCommits(t *testing.T) {
+	f, root := forgedRoot(t)
+	station, boat := f.stations[0], f.join("boat").serve()
+	head := boat.sync(station).Root
+	for _, p := range []*peer{boat, station} {
+		if merged, err := p.Merge(patient, []string{root}); merged != head {
+			t.Errorf("it merges to %s, %v; its commits settle to %s", merged, err, head)
+		}
+		if r, err := p.Verify(patient, root, tidewater.VerifyOptions{}); err != nil || r.OK {
+			t.Errorf("once it has been merged, verify gives %+v, %v", r, err)
+		}
+	}
+	merged := must(boat.Merge(patient, []string{root, boat.put("c")}))
+	boat.holds(merged, "a", "b", "c")
+	if again, err := station.Merge(patient, []string{merged}); again != merged {
+		t.Errorf("a boat's true merge %s merges to %s, %v", merged, again, err)
+	}
+}
+
 func TestKnownBugAQueryByItsHashReadsAMadeUpRoot(t *testing.T) {
 	knownbug.Expect(t, `its commits have a and b, and the answer is \[a\]`, func(t *testing.T) {
 		f, root := forgedRoot(t)
