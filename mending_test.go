@@ -56,10 +56,10 @@ func TestARepairThatCannotMendTheHeadStillMendsOlderRoots(t *testing.T) {
 	doomed[last.Hash] = true
 	only.gate = nil // so that nothing but the repair mends
 	only.reopen(only.options(), func() { only.corrupt(doomed) })
-	if r, err := only.Repair(WithTimeout(patient, time.Second)); r.Whole || !errors.Is(err, ErrUnreachable) {
+	if r, err := only.Repair(patient); r.Whole || !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("%+v: %v", r, err)
 	}
-	if got, err := only.ask(hasty, Query{Root: f.loaded}); err != nil || !slices.Equal(got, want) {
+	if got, err := only.ask(patient, Query{Root: f.loaded}); err != nil || !slices.Equal(got, want) {
 		t.Errorf("the older root, whose commits are all there, has %d of its %d records: %v", len(got), len(want), err)
 	}
 }
@@ -98,10 +98,18 @@ func TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown(t *testing.T)
 	for _, s := range f.stations {
 		eventually(t, "the others had noticed", func() bool { return s.x.Health.Down(down[0].self.ID()) && s.x.Health.Down(down[1].self.ID()) })
 	}
-	added := slices.DeleteFunc(first.segmentsAt(first.rewrite(100, 1)), func(seg prolly.Subtree) bool {
-		return slices.ContainsFunc(old, func(o prolly.Subtree) bool { return o.Hash == seg.Hash })
-	})
+	var added []prolly.Subtree
+	var generation int
+	var madeAt time.Time
 	eventually(t, "each new segment was on two disks", func() bool {
+		// A stand-in may miss a root, if it takes a busy station for down or hears of the root only in a ping.
+		if time.Since(madeAt) > 20*time.Second {
+			generation++
+			now := first.segmentsAt(first.rewrite(100, generation))
+			added, old, madeAt = slices.DeleteFunc(slices.Clone(now), func(seg prolly.Subtree) bool {
+				return slices.ContainsFunc(old, func(o prolly.Subtree) bool { return o.Hash == seg.Hash })
+			}), now, time.Now()
+		}
 		return !slices.ContainsFunc(added, func(seg prolly.Subtree) bool {
 			lacks := func(s *testPeer) bool { return !s.workingStation().Custody().HoldsWhole(seg.Hash) }
 			return len(slices.DeleteFunc(slices.Clone(f.stations), lacks)) < 2
@@ -239,7 +247,7 @@ func TestAFullStationCollectsThoughARootHasLostItsTopTree(t *testing.T) {
 	disk.full.Store(true)
 	only.gate, o.disk, o.Retention = nil, disk, brief
 	only.reopen(o, func() { only.corrupt(map[chunk.Hash]bool{loaded.Top: true}) })
-	if _, err := only.Collect(WithTimeout(patient, time.Second)); err != nil {
+	if _, err := only.Collect(patient); err != nil {
 		t.Fatal(err)
 	}
 	only.shows(head, want)

@@ -15,4 +15,4 @@ it asks again every 20 s, and stops if the segments have turned up.
 While only one custodian of a segment is up, the first stand-in that is up now copies its new versions too (`mustCopy`). It keeps them, like any surplus, until all three custodians have theirs.
 The test is `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown`.
 
-**Cost.** The stand-in fetches each such segment whole, the first time. Only the copier does this, and no repair pass checks it, so a version that came before the stand-in knew of the outage gets no second copy.
+**Cost.** The stand-in fetches each such segment whole, the first time. Only the copier does this, and no repair pass checks it, so a version gets no second copy if it came before the stand-in knew of the outage, or without the name of its builder. If that is lost, it is replayed once a custodian is back.

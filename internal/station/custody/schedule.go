@@ -283,8 +283,9 @@ func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
 		fetching, wait := op.Wait(ctx)
 		p.gaps, p.tries, p.sawTo = nil, nil, wait.Advanced
 		err := p.repairOlder(op.WithAdvances(fetching, wait.Advanced))
-		if wait.End(); err == nil {
-			return ctx.Err() == nil
+		timedOut := fetching.Err() != nil
+		if wait.End(); err == nil || timedOut { // what was cut short is no gap to rebuild
+			return !timedOut
 		}
 		if mended, _ := p.fillGaps(ctx, p.gaps, a); mended {
 			continue
