@@ -77,6 +77,7 @@ func (w *diskWatch) check(store *chunk.Store) error {
 func (d *driver) watchFitness(ctx context.Context) {
 	var failing bool
 	var unreached []member.ID
+	var passedOver int
 	for op.Sleep(ctx, fitnessInterval) == nil {
 		if now := d.heartbeat.Unreached(); !slices.Equal(now, unreached) {
 			unreached = now
@@ -98,6 +99,11 @@ func (d *driver) watchFitness(ctx context.Context) {
 		d.mu.Lock()
 		d.passedOver.Store(new(d.machine.PassedOver()))
 		d.mu.Unlock()
+		// What such a station has just built may be out of reach, and the copies would give way to the very queries that wait for it.
+		before := passedOver
+		if passedOver = len(d.passedOverBy(d.Sequencer())); passedOver > before {
+			d.custody.Hurry()
+		}
 	}
 }
 
