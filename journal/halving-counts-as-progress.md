@@ -26,7 +26,10 @@ Covers `an-empty-epoch-counts-as-progress`.
 
 **Test.** The scenario `empty-epochs` in `sequencer`. The recorded run that first showed this has not been repeated with the fix.
 
-**Cost.** After two failures, sound epochs stay in doubt until one changes the tip, or a minute passes. Until two have failed, an empty epoch still counts.
+**Cost.** After two failures, sound epochs stay in doubt until one changes the tip, or a minute passes.
+
+**An attempt to break it** succeeded. Until two epochs had failed, an empty one still counted, so a call that was offered again and again renewed the timeouts of those that waited for a vote.
+Now it never counts. The scenario `no-progress` shows it. `empty-epochs` fails without the first fix.
 
 ## A plan that waited counted too
 **Cause.** The sequencer took a lane for moving whenever its own station was planning, listing tasks or making a root, though that step might only be waiting for data, for up to 5 s.
@@ -36,3 +39,16 @@ Covers `an-empty-epoch-counts-as-progress`.
 **Tests.** The scenario `stalled-plan` in `sequencer`, and `TestTheSequencerIsToldWhileAFlightOnlyWaits` in `flight`.
 
 **Cost.** A call whose plan waits for a slow station for longer than the call's timeout exits 3. Its commits still settle. No message changes.
+
+## The first `sync` after some stations were paused ran 5 s over
+**How it showed.** With three stations of six paused just before, and a group among them, `sync --timeout 8s` exited 3 after 12 to 12.6 s.
+
+**Cause.** The paused stations are found to be down after about 4.5 s, one by one. The first one's share of the epoch was then built elsewhere, which counted, just before the epoch failed for the group.
+Besides, news of the upload's last steps came half a second after the hand-over, and counted too.
+
+**Fix.** Once a small epoch has stood still for 2 s, its jobs' moves don't count while it waits for an owner that is silent (`standsStill`). Moves that no station has been told of
+are dropped when their epoch fails. And a boat doesn't count an upload's steps after the hand-over.
+
+**Tests.** The scenarios `silent-owner` and `no-progress`, and `TestNewsOfAnUploadIsNoProgressOnceItIsHandedOver` in `internal/attack`.
+
+**Cost.** A small epoch whose only working job pauses for 2 s renews no timeouts until a silent owner has been passed over.

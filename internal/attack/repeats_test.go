@@ -62,3 +62,23 @@ func TestAnUploadThatIsRepeatedIsNoProgressEvenOnceItIsHandedOver(t *testing.T) 
 		return attempts.Load() > 1
 	})
 }
+
+func TestNewsOfAnUploadIsNoProgressOnceItIsHandedOver(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, r := f.join("boat"), f.enlist()
+	boat.put("own")
+	check(t, f.stations[0].Close())
+	r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+		err := errors.Join(s.Send(exchange.Notice{Roster: r.Book.Roster().Encode(), Held: new(exchange.Held)}), swallow(ctx, s))
+		for steps := int64(1); err == nil; steps++ {
+			err = errors.Join(s.Send(exchange.Notice{HandedOver: true, Working: true, Steps: steps}), op.Sleep(ctx, 10*time.Millisecond))
+		}
+		return err
+	})
+	entry, _ := r.Book.Roster().Station(r.Self.ID())
+	ctx, cancel := context.WithTimeout(tidewater.WithTimeout(patient, 2*time.Second), time.Minute)
+	defer cancel()
+	if _, err := boat.Sync(ctx, tidewater.SyncOptions{Peer: entry.Addr}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
+		t.Errorf("the sync ended with: %v", err)
+	}
+}

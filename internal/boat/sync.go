@@ -403,9 +403,9 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 		// Sending the same commits again is no progress, and neither is yet another try
 		// that has not failed so far, or a call that can't settle would never end.
-		// Steps are those of the upload, even if news of them comes after the hand-over.
+		// Steps are those of the upload, so news of them that comes after the hand-over is old.
 		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
-		if n.Working && further && (settling && n.Steps == 0 || !repeated) && c.setbacks < MaxSetbacks {
+		if n.Working && further && (settling && n.Steps == 0 || !settling && !repeated) && c.setbacks < MaxSetbacks {
 			advanced()
 			c.hopeful = true
 		}

@@ -239,6 +239,19 @@ func (a *Assembler) Lacks() (why string) {
 	return why
 }
 
+// silentAfter is how long an owner's jobs may all stand still before it is more likely gone than slow.
+const silentAfter = 3 * time.Second
+
+// AwaitsSilent reports whether some job is with such an owner, and has not said that it lacks anything.
+func (a *Assembler) AwaitsSilent(now epoch.Time) bool {
+	for _, sh := range a.shares() {
+		if sh.open() && sh.lacks == "" && now-a.fleet.Moved(sh.owner) > silentAfter {
+			return true
+		}
+	}
+	return false
+}
+
 // Awaits reports whether a job that lacks old segments starts from one of those that a replay is making.
 func (a *Assembler) Awaits(replay *Assembler) bool {
 	remade := func(old prolly.Subtree) bool {

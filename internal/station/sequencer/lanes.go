@@ -378,8 +378,10 @@ func (s *Sequencer) moveTip(f *flight) {
 	} else if *f.root() != s.tip { // an epoch that took nothing doesn't show that the lane can get anywhere
 		s.small.setbacks = setbacks{}
 	}
+	if f.onto != nil || *f.root() != s.tip {
+		s.noteMoved(f)
+	}
 	s.tip, s.small.flights = *f.root(), s.small.flights[1:]
-	s.noteMoved(f)
 	landed := []*flight{f}
 	if f.onto != nil {
 		n := slices.Index(s.large.flights, f.onto) + 1
@@ -437,6 +439,9 @@ func noteConflicts(calls []*call, f *flight) {
 func (s *Sequencer) fail(l *lane, i int, failure epoch.Failure) {
 	f := l.flights[i]
 	l.noteFailed(s.now, f)
+	if i == 0 { // what the lane has done since the stations were last told has come to nothing
+		s.lanes.Small, s.lanes.Large = s.lanes.Small && l.large, s.lanes.Large && !l.large
+	}
 	s.out.Do(epoch.Warn{Text: "an epoch failed", Calls: len(f.calls), Why: failure.Why})
 	if len(f.calls) == 1 {
 		s.giveBack(f.calls[0], failure)

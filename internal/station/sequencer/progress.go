@@ -160,6 +160,12 @@ func (s *Sequencer) noteConveying(id member.ID) {
 	s.send(id, epoch.Down{Moved: &epoch.Lanes{Small: true}})
 }
 
+// standsStill reports whether a small epoch has come to a halt, and still waits for a silent station. As stations are
+// found to be down one by one, each one's share is built elsewhere in a moment, which brings the epoch no nearer to its end.
+func (s *Sequencer) standsStill(f *flight) bool {
+	return slices.Contains(s.small.flights, f) && s.now-max(f.cut, f.moved) > 2*time.Second && f.assembler.AwaitsSilent(s.now)
+}
+
 // Stalled notes whether the sequencer's own step for a flight is computing, or only waiting.
 func (s *Sequencer) Stalled(e epoch.Stalled) {
 	if f := s.flight(e.Flight); f != nil {

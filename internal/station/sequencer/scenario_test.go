@@ -30,6 +30,7 @@ import (
 //	documents E1       finishes that stage, "indexes E1" the other, and "build E1" both
 //	ending E1          builds its indexes, but leaves their top tree until "indexes E1"
 //	slow-plan          makes the next plan last for ever; "stalls" says that it waits for data, and "computes" that it doesn't
+//	two-shares         gives later stages a second job, whose owner says nothing
 //	moves E1           says that its job has moved
 //	lacks E1           says that its job has not found an old segment yet
 //	block E1 for=d     says that its job lacks data that only d has
@@ -63,21 +64,22 @@ type world struct {
 	out       epoch.Outbox
 	sequencer *sequencer.Sequencer
 
-	offered  map[rune]scenario.Command // that brought each commit
-	heads    []history.Root
-	needs    map[epoch.Name]string
-	labels   map[epoch.Name]string
-	orders   map[string]epoch.SendDown // the latest, by epoch and stage
-	hellos   map[member.ID]*epoch.Hello
-	ending   string                     // the epoch whose indexes have just been built by that command
-	endings  map[string]epoch.Assembled // that are held back
-	lost     bool                       // as the last request for a replay said
-	pending  *epoch.Flight              // the replay whose plan is slow
-	planning *epoch.Flight              // the epoch whose plan is
-	ballot   epoch.Vote
-	slow     bool // the next comparison
-	compare  epoch.Compared
-	moves    map[string]bool // since they were last shown
+	offered   map[rune]scenario.Command // that brought each commit
+	heads     []history.Root
+	needs     map[epoch.Name]string
+	labels    map[epoch.Name]string
+	orders    map[string]epoch.SendDown // the latest, by epoch and stage
+	hellos    map[member.ID]*epoch.Hello
+	ending    string                     // the epoch whose indexes have just been built by that command
+	endings   map[string]epoch.Assembled // that are held back
+	lost      bool                       // as the last request for a replay said
+	pending   *epoch.Flight              // the replay whose plan is slow
+	planning  *epoch.Flight              // the epoch whose plan is
+	ballot    epoch.Vote
+	twoShares bool
+	slow      bool // the next comparison
+	compare   epoch.Compared
+	moves     map[string]bool // since they were last shown
 }
 
 func newWorld(s *scenario.Script) *world {
@@ -118,6 +120,8 @@ func (w *world) Do(c scenario.Command) bool {
 			w.pending = new(epoch.Flight)
 		}
 		s.Got(w.Now, c.Station(1), epoch.Up{Replay: &epoch.Replay{Base: scenario.Root(strings.Trim(c[2], "-")), Root: scenario.Root(c[3])}})
+	case "two-shares":
+		w.twoShares = true
 	case "slow-plan":
 		w.planning = new(epoch.Flight)
 	case "stalls", "computes":
@@ -283,7 +287,11 @@ func (w *world) carryOut() {
 					task.Old, touches[i] = []prolly.Subtree{{Anchor: []byte(group)}}, epoch.Bits{1}
 				}
 			}
-			w.sequencer.Divided(w.Now, epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches})
+			e := epoch.Divided{Flight: a.Flight, Stage: a.Stage, Tasks: []prolly.Task{task}, Weights: []int{1e7}, Touches: touches}
+			if w.twoShares {
+				e.Tasks, e.Weights = append(e.Tasks, prolly.Task{Span: prolly.Span{Lo: fmt.Appendf(nil, "ed%d", a.Stage)}}), append(e.Weights, 1e7)
+			}
+			w.sequencer.Divided(w.Now, e)
 		case epoch.Assemble:
 			root := history.Root{Hash: a.Log, Log: a.Log}
 			if a.Check == nil {

@@ -193,7 +193,7 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 			if f.assembler == nil || f.assembler.Name != m.Report.Epoch {
 				continue
 			}
-			if m.Report.Moved && m.Report.Failure == nil {
+			if m.Report.Moved && m.Report.Failure == nil && !s.standsStill(f) {
 				s.noteMoved(f)
 			}
 			f.assembler.Report(now, from, *m.Report)
