@@ -35,7 +35,7 @@ type ConflictQuery struct {
 // Conflicts implements DB. Its answer is the same on every peer that has the same names.
 func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
+	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), root)
 	authors, hasNames := atlas.NewAuthors(p.db), p.directory.HasNames()
 	return p.conflicts(ctx, ConflictQuery{Root: root}, false, w, func(d record.Dot) (a Author) {
 		if hasNames {

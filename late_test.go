@@ -114,3 +114,24 @@ func TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestAReadOfACollectedRootEndsOnceTheBoatsHaveSentWhatTheyHave(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(200)
+	station, reader := f.stations[0], f.join("reader") // which takes the root for retained
+	boat := f.join("boat").serve(ServeOptions{ManualSync: true})
+	boat.sync()
+	must(boat.Keep(patient, west))
+	station.rewrite(200, 1)
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
+	ctx, cancel := context.WithTimeout(WithTimeout(patient, time.Hour), time.Minute)
+	defer cancel()
+	scan, planned := Query{Root: f.loaded, Scan: true}, Query{Root: f.loaded, Filter: Filter{BBox: east.BBox, From: "1960"}}
+	for p, q := range map[*testPeer]Query{station: scan, reader: scan, f.join("reader"): planned} {
+		if _, err := p.ask(ctx, q); !errors.Is(err, ErrCollected) || ctx.Err() != nil {
+			t.Fatalf("the read by a %s ended with: %v", p.self.Role(), err)
+		}
+	}
+}

@@ -34,7 +34,7 @@ const creditTimeout = 3 * time.Second
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = op.Begin(ctx)
-	ctx = fetch.ForReading(ctx)
+	ctx = fetch.ForTrees(ctx)
 	query := atlas.Query{Filter: index.Filter(q.Filter)}
 	if _, err := index.Compile(query.Filter); err != nil {
 		return QueryResult{}, err
@@ -108,7 +108,7 @@ func (p *Peer) credits(ctx context.Context, t credit.Tally) (*Credits, error) {
 	if !p.online() {
 		ctx = op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout))
 	}
-	return finder.Find(ctx, t)
+	return finder.Find(fetch.OnALastChance(ctx, nil), t) // commits are never collected
 }
 
 // explain says so if a read failed because the stations have collected its root, or because a boat is at sea.
@@ -132,7 +132,7 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 // Get implements DB.
 func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	ctx = op.Begin(ctx)
-	ctx = fetch.ForReading(ctx)
+	ctx = fetch.ForTrees(ctx)
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
@@ -167,7 +167,7 @@ func dotTime(d record.Dot) time.Time {
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), b)
+	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), b)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
 		return p.explainIfOffline(ctx, err)

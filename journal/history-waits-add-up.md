@@ -26,3 +26,4 @@ A station's `repair` keeps [its own count](repair-outlives-its-timeout.md): its 
 The same goes for one that has waited nearly its whole timeout for the folder. Commands without `--timeout` are as they were.
 
 **What still counts.** A lookup that sits out a silent custodian for 1.5 s and then finds its commits has got somewhere. So a `history` may take many of those, and then a timeout.
+But if no station answered, and then a boat nearby knows a root, the wait for the station stays owed (`TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot`).

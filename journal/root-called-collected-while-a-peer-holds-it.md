@@ -21,4 +21,16 @@ A boat or reader counts if the root is or was its head and it has not collected 
 **Tests.** `TestARootThatTheStationsHaveCollectedIsReadFromABoatThatHoldsIt`, `…FromAReadersCache` and `TestARootIsNotCalledCollectedWhileAStationMayRetainIt`.
 Tests that had one station collect, and expected a read to say "collected", now have all stations collect.
 
-**Cost.** A read of a collected root asks the whole fleet, which takes up to a second if a station is silent. If a boat retains the root but has only part of it, the read waits for its timeout before it says "collected".
+**Cost.** A read of a collected root asks the whole fleet, which takes up to a second if a station is silent.
+
+## A read of a part waited for its whole timeout
+**How it showed.** If a boat retained the root but had only part of it, `query`, `get`, `diff` and `conflicts` waited for their timeout before they said "collected". So did a boat or reader that itself took the root for retained.
+
+**Cause.** A fetch tries until its timeout, as a custodian may come back or a segment be made again. Neither happens for a collected root.
+
+**Fix.** Such a read is a last chance (`internal/fetch/lastchance.go`). It ends after a pass that brought nothing, and in which no station or boat that is connected was still to answer.
+A boat or reader that had no reason to doubt the root asks about it once a request has stalled, which is after 6 s, or 15 s for a plan.
+
+**Tests.** `TestAReadOfACollectedRootEndsOnceTheBoatsHaveSentWhatTheyHave`, and `TestALastChanceIsNotGivenUpWhileABoatIsStillToAnswer` in `internal/exchange`.
+
+**Cost.** Protocol 4 has `LastChance` in `walk` and `estimate`. With an older station, or while any attending boat is silent, the read waits as before. It no longer waits for a boat that is between two stations, and uses no parcels.

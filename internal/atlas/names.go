@@ -221,9 +221,11 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return found[0], db.uncollected(ctx, found[0].Version)
 	case found[0].Collected:
 		for _, h := range found[0].Version.Bases {
-			if err := db.askVerdict(ctx, h).refusal(h); err != nil {
+			said := db.askVerdict(ctx, h)
+			if err := said.refusal(h); err != nil {
 				return found[0], err
 			}
+			said.noteForRead(ctx, h)
 		}
 	}
 	return found[0], nil
@@ -298,6 +300,9 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 			err = claimErr
 		} else if h == claim.Hash {
 			found = append(found, claim)
+			if claim.Version.IsSettled() { // only of such a root is the stations' word counted
+				verdict{}.with(h, claims).noteForRead(ctx, h)
+			}
 		}
 	}
 	if len(found) > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 )
@@ -36,11 +37,15 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		if err != nil {
 			return err
 		} else if !named.Collected {
+			fetch.Doubt(ctx, h, func(ctx context.Context) {
+				db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h).noteForRead(ctx, h)
+			})
 			continue
 		}
 		var said verdict
 		if named.MadeOf == nil {
 			said = db.askVerdict(ctx, h)
+			said.noteForRead(ctx, h)
 		} else { // it was merged here, so no station need know it
 			said = db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h)
 			said.collected = true
@@ -76,6 +81,10 @@ func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
 	}
 	said.aboard = !db.cfg.Ashore && !db.isCollected(root) && history.HasTop(ctx, db.store, root)
 	claims, _ := db.cfg.Network.Locate(ctx, root.String())
+	return said.with(root, claims)
+}
+
+func (said verdict) with(root chunk.Hash, claims []history.Named) verdict {
 	for _, claim := range claims {
 		switch {
 		case claim.Hash != root:
@@ -88,6 +97,13 @@ func (db *DB) askVerdict(ctx context.Context, root chunk.Hash) (said verdict) {
 		}
 	}
 	return said
+}
+
+// noteForRead lets a read of a root that only boats and readers may have end as soon as they have sent what they have.
+func (said verdict) noteForRead(ctx context.Context, root chunk.Hash) {
+	if said.collected && !said.retained {
+		fetch.NoteLastChance(ctx, collectedError(root))
+	}
 }
 
 // refusal returns why a root that some peer has collected is not worth reading, or nil.

@@ -33,6 +33,7 @@ type estimateRequest struct {
 	Top        chunk.Hash
 	Selections []index.Selection
 	Patience   time.Duration `cbor:",omitempty"` // for the custodians' counts, if it is less than countPatience
+	LastChance bool          `cbor:",omitempty"` // as in a walk
 }
 
 // Estimate implements fetch.Remote.
@@ -51,8 +52,13 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 			if !x.isCurrent(to.ID) {
 				req.Patience = 0
 			}
+			req.LastChance = x.lastChanceFor(ctx, to.ID)
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
-			if err == nil && len(extents) != len(sels) {
+			if _, said := errors.AsType[*link.RemoteError](err); said && req.LastChance && errors.Is(err, op.ErrUnreachable) {
+				return true, fetch.LastChance(ctx)
+			} else if said {
+				fetch.SettleDoubts(ctx)
+			} else if err == nil && len(extents) != len(sels) {
 				err = errors.New("its estimate is cut short")
 			}
 			return err == nil, err
@@ -66,6 +72,9 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 func (x *Exchange) serveEstimate(ctx context.Context, _ member.Member, req estimateRequest) ([]fetch.Extent, error) {
 	if len(req.Selections) > maxSelections {
 		return nil, op.BadInput("too many selections to estimate")
+	}
+	if req.LastChance {
+		ctx = fetch.OnALastChance(ctx, errDenied)
 	}
 	return x.estimates.do(ctx, chunk.Sum(history.Marshal(req)), func() ([]fetch.Extent, error) {
 		extents, errs := make([]fetch.Extent, len(req.Selections)), make([]error, len(req.Selections))

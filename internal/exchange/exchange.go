@@ -47,6 +47,7 @@ type Exchange struct {
 	traffic   traffic
 	estimates shared[[]fetch.Extent]
 	gathers   shared[struct{}]
+	slowBoats slowBoats
 
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
@@ -54,7 +55,8 @@ type Exchange struct {
 
 // New returns an exchange that can ask, but answers nothing until Serve.
 func New(self *member.Identity, book *member.Book, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
-	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers()}
+	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers(),
+		slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
 }
 
 // Slack is how much longer than usual a station of this fleet waits for another. See [member.Slack].
@@ -93,6 +95,11 @@ func (x *Exchange) Alone() bool {
 
 // isCurrent reports whether a peer that has been in touch knows the fields that protocol 3 added to the requests.
 func (x *Exchange) isCurrent(id member.ID) bool { return x.Node.Versions()[id].Protocol >= 3 }
+
+// lastChanceFor reports whether a request is to pass fetch.LastChance on to a peer.
+func (x *Exchange) lastChanceFor(ctx context.Context, id member.ID) bool {
+	return fetch.LastChance(ctx) != nil && x.Node.Versions()[id].Protocol >= 4
+}
 
 // others lists the other stations, retired ones too, as they may hold a last copy.
 func (x *Exchange) others() (ids []member.ID) {

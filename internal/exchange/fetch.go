@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -42,6 +43,7 @@ type job struct {
 	glancing bool // only the likely holders are asked, once
 	requests *requests
 	unsought []link.Target // stations that are connected, but did not answer this pass's seek
+	unheard  bool          // some boat or station that is connected may have more than it has sent in this pass
 
 	mu    sync.Mutex
 	cause error // why a source last failed in this pass
@@ -72,11 +74,15 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		j.stall = beforeBoats(ctx, j.stall)
 	}
 	todo, first := w.From, true
+	var moved atomic.Bool // in this pass
 	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
 		if first {
-			j.advanced, first = advanced, false
+			j.advanced, first = func() { moved.Store(true); advanced() }, false
 		}
-		j.cause, j.unsought = nil, nil
+		j.cause, j.unsought, j.unheard = nil, nil, false
+		lastChance := fetch.LastChance(ctx)
+		j.plain = j.plain || lastChance != nil // only a walk passes that on
+		moved.Store(false)
 		if todo = j.stillLacking(ctx, todo); len(todo) == 0 {
 			return true, nil
 		}
@@ -96,8 +102,13 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		switch {
 		case j.fatal != nil || len(todo) == 0:
 			return true, j.fatal
+		case lastChance != nil && j.denied(moved.Load()) && ctx.Err() == nil:
+			return true, lastChance
 		case err == nil, errors.Is(err, errStalled):
 			err = j.lacks(ctx, todo[0])
+		}
+		if !x.isStation() && !done {
+			fetch.SettleDoubts(ctx)
 		}
 		return done || glancing, err
 	})
@@ -105,6 +116,15 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		return cmp.Or(j.requests.gaveUp, err)
 	}
 	return err
+}
+
+// denied reports whether everyone in reach has said in this pass that they have no more. A boat goes by its station's word.
+func (j *job) denied(moved bool) (denied bool) {
+	if !j.x.isStation() {
+		j.requests.locked(func() { denied = j.requests.gaveUp != nil })
+		return denied
+	}
+	return !moved && !j.unheard && j.cause == nil && len(j.requests.awaited()) == 0
 }
 
 // lacks tells a chunk that every source denied having from one whose holder may be slow, failing or down.
@@ -176,7 +196,7 @@ func (j *job) fromCustodians(ctx context.Context, todo []prolly.Subtree) []proll
 			top.want.Depth = fetch.Top
 			left := top.fromCustodians(ctx, tops)
 			if len(left) > 0 {
-				j.fatal, j.cause, j.unsought = top.fatal, top.cause, top.unsought
+				j.fatal, j.cause, j.unsought, j.unheard = top.fatal, top.cause, top.unsought, top.unheard
 			}
 			below, err := fetch.Missing(ctx, j.x.Store, tops, j.sel, j.want.Depth)
 			if err != nil {
@@ -341,7 +361,8 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, patience tim
 	defer cancel()
 	var holders []member.ID
 	trusted := 0
-	askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), patience, func(boat link.Target, holds bool) bool {
+	began := time.Now()
+	late := askAll(asking, j.x, targets(j.x.Node.Attending()), seekMethod, j.seekRequest(todo), patience, func(boat link.Target, holds bool) bool {
 		if holds {
 			holders = append(holders, boat.ID)
 		}
@@ -355,6 +376,14 @@ func (j *job) fromBoats(ctx context.Context, todo []prolly.Subtree, patience tim
 	if slices.EqualFunc(left, todo, func(a, b prolly.Subtree) bool { return a.Hash == b.Hash }) {
 		for _, id := range holders {
 			j.x.Health.Failed(id)
+		}
+	}
+	if len(left) > 0 && ctx.Err() != nil { // they were cut off
+		late = append(late, targets(holders)...)
+	}
+	if j.unheard = j.unheard || len(late) > 0; len(left) > 0 && time.Since(began) >= slowBoat {
+		for _, boat := range late {
+			j.fromSlowBoat(boat, left)
 		}
 	}
 	return left
@@ -376,13 +405,15 @@ const seekGrace = 300 * time.Millisecond
 func (j *job) seek(ctx context.Context, todo []prolly.Subtree) (holders []member.ID) {
 	ctx, cancel := j.whileLacking(ctx, todo)
 	defer cancel()
-	j.unsought = askAll(ctx, j.x, targets(j.x.others()), seekMethod, j.seekRequest(todo), max(askAllTimeout, j.stall), func(station link.Target, holds bool) bool {
-		if holds {
+	unheard := j.x.others()
+	j.unsought = askAll(ctx, j.x, targets(unheard), seekMethod, j.seekRequest(todo), max(askAllTimeout, j.stall), func(station link.Target, holds bool) bool {
+		if unheard = slices.DeleteFunc(unheard, func(id member.ID) bool { return id == station.ID }); holds {
 			holders = append(holders, station.ID)
 			time.AfterFunc(seekGrace, cancel)
 		}
 		return false
 	})
+	j.unheard = j.unheard || slices.ContainsFunc(unheard, j.x.Node.Connected)
 	return holders
 }
 
@@ -410,6 +441,9 @@ func (x *Exchange) serveSeek(ctx context.Context, _ member.Member, req walkReque
 		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 		defer cancel()
 		j.fromBoats(ctx, missing, relayTimeout/2) // a silent boat must leave time to fetch from the others
+	}
+	if j.unheard && !holdsAny() {
+		return false, op.Unreachable("a boat that attends this station %w", ErrLate)
 	}
 	return holdsAny(), err
 }

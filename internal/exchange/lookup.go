@@ -178,7 +178,7 @@ func (x *Exchange) findRuns(ctx context.Context, want []history.Stretch, r reach
 		if len(part) == 0 {
 			return nil
 		}
-		return askAll(ctx, x, targets(to), runsMethod, runsRequest{Want: part, Reach: r}, limit, func(from link.Target, described []history.Info) bool {
+		return askAllAndSlowBoats(ctx, x, targets(to), runsMethod, runsRequest{Want: part, Reach: r}, limit, func(from link.Target, described []history.Info) bool {
 			_, station := x.Book.Roster().Station(from.ID)
 			mu.Lock()
 			defer mu.Unlock()
@@ -269,6 +269,12 @@ type locateRequest struct {
 // Locate implements atlas.Network. It goes on asking until somebody knows such a
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
+	began, lost := time.Now(), time.Duration(0)
+	defer func() {
+		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
+			op.Charge(ctx, lost)
+		}
+	}()
 	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
 		if x.isStation() {
 			var own []history.Named
@@ -282,6 +288,9 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
 			var err error
+			if lost = 0; !station {
+				lost = time.Since(began)
+			}
 			req := locateRequest{Prefix: prefix, Reach: everyone}
 			if station && x.isCurrent(to.ID) {
 				req.Timeout = op.Timeout(ctx)
@@ -406,7 +415,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	if take(x.Self.ID(), own) {
 		return found
 	}
-	askAll(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, askAllTimeout, func(from link.Target, named []history.Named) bool {
+	askAllAndSlowBoats(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, askAllTimeout, func(from link.Target, named []history.Named) bool {
 		_, station := x.Book.Roster().Station(from.ID)
 		markHearsay(named, station)
 		return take(from.ID, named)

@@ -52,6 +52,8 @@ type walkRequest struct {
 	Batched bool `cbor:"6,keyasint,omitempty"`
 	// BoatsWord passes on fetch.OnABoatsWord to a station that gathers.
 	BoatsWord bool `cbor:"7,keyasint,omitempty"`
+	// LastChance passes on fetch.LastChance likewise.
+	LastChance bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A chunkList is chunks with the same custodians.
@@ -167,7 +169,10 @@ const (
 	maxGather = 2 * time.Minute
 )
 
-var errStalled = op.Unreachable("it stopped sending")
+var (
+	errStalled = op.Unreachable("it stopped sending")
+	errDenied  = op.Unreachable("no peer in reach has the rest")
+)
 
 // walk makes one request, keeps what it brings, and returns what it did not. It signals
 // when the source has sent nothing for the time stall, and gives up at a node that is overtaken.
@@ -180,6 +185,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		timeout := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)
 		req.Gather = timeout - min(timeout/8, time.Second)
 		req.BoatsWord = fetch.IsOnABoatsWord(ctx) && j.x.isCurrent(to.ID)
+		req.LastChance = j.x.lastChanceFor(ctx, to.ID)
 	}
 	stalled := time.AfterFunc(stall, sync.OnceFunc(func() { close(signal) }))
 	defer stalled.Stop()
@@ -304,6 +310,9 @@ func (x *Exchange) serveWalk(ctx context.Context, s *link.Stream) error {
 	}
 	if req.BoatsWord {
 		ctx = fetch.OnABoatsWord(ctx)
+	}
+	if req.LastChance {
+		ctx = fetch.OnALastChance(ctx, errDenied)
 	}
 	var failure error
 	for piece := range req.pieces() {

@@ -139,6 +139,9 @@ func (n *Node) spawn(f func()) bool {
 	return true
 }
 
+// Go runs f in the background, unless the node is closed. Close ends f's context, and waits for it.
+func (n *Node) Go(f func(context.Context)) { n.spawn(func() { f(n.ctx) }) }
+
 // followRoster closes the connections of members as they are revoked.
 func (n *Node) followRoster() {
 	for {

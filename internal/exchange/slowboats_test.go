@@ -1,0 +1,85 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/prolly"
+)
+
+// besideASlowBoat returns a station, and a boat that attends another and takes 3 s over every answer. Only it has the subtree.
+func besideASlowBoat(t *testing.T) (asker *Exchange, run history.Info, only prolly.Subtree) {
+	sh := newShore(t, 2, 1, 1, 1)
+	asker, host, boat := sh.stations[0], sh.stations[1], sh.join(member.Boat)
+	run = history.Info{First: 1, Parent: history.Settled(chunk.Hash{2})}
+	run.Append(history.Commit{}, chunk.Hash{3})
+	asker.library, host.library, boat.library = noRuns{}, noRuns{}, oneRun{roots{{Hash: chunk.Hash{1}}}, run}
+	change := prolly.Change{Key: []byte("d1"), Value: []byte("aboard")}
+	only = must(prolly.BuildSegment(patient, boat.Store, boat.Store, prolly.Span{Lo: []byte("d"), Hi: []byte("e")}, nil, prolly.Changes([]prolly.Change{change})))
+	answerSlowly(boat, locateMethod, boat.serveLocate)
+	answerSlowly(boat, runsMethod, boat.serveRuns)
+	answerSlowly(boat, seekMethod, boat.serveSeek)
+	boat.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+		return errors.Join(op.Sleep(ctx, 3*time.Second), boat.serveWalk(ctx, s))
+	})
+	go boat.Node.Attend(t.Context(), host.Self.ID())
+	eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
+	return asker, run, only
+}
+
+func answerSlowly[Req, Resp any](x *Exchange, m link.Method, serve func(context.Context, member.Member, Req) (Resp, error)) {
+	link.HandleCall(x.Node, m, func(ctx context.Context, from member.Member, req Req) (Resp, error) {
+		_ = op.Sleep(ctx, 3*time.Second)
+		return serve(ctx, from, req)
+	})
+}
+
+type noRuns struct{ roots }
+
+func (noRuns) HeldRuns([]history.Stretch) ([]history.Info, error) { return nil, nil }
+
+func TestTheLastCopyIsFoundOnABoatThatIsSlowToAnswer(t *testing.T) {
+	asker, run, only := besideASlowBoat(t)
+	var wg sync.WaitGroup
+	var errs [3]error
+	wg.Go(func() { _, errs[0] = asker.Locate(patient, chunk.Hash{1}.String()) })
+	wg.Go(func() { _, errs[1] = asker.Runs(patient, []history.Stretch{{Writer: run.Writer, From: 1, To: 1}}) })
+	wg.Go(func() {
+		errs[2] = asker.Fetch(patient, fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil)
+	})
+	if wg.Wait(); errors.Join(errs[:]...) != nil {
+		t.Error(errs)
+	}
+}
+
+func TestALastChanceIsNotGivenUpWhileABoatIsStillToAnswer(t *testing.T) {
+	asker, _, only := besideASlowBoat(t)
+	if err := asker.Fetch(fetch.OnALastChance(patient, errors.New("gone")), fetch.Want{From: []prolly.Subtree{only}, Select: documents}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot(t *testing.T) {
+	sh := newShore(t, 1, 1, 1, 1)
+	link.HandleCall(sh.stations[0].Node, locateMethod, func(ctx context.Context, _ member.Member, _ locateRequest) ([]history.Named, error) {
+		return nil, op.Sleep(ctx, 1500*time.Millisecond)
+	})
+	boat, other, l := sh.join(member.Boat), sh.join(member.Boat), must(net.Listen("tcp", "127.0.0.1:0"))
+	other.library = roots{{Hash: chunk.Hash{1}}}
+	go other.Node.Serve(l)
+	boat.Meet(link.Target{ID: other.Self.ID(), Addr: l.Addr().String()})
+	ctx := op.Begin(patient)
+	if _, err := boat.Locate(ctx, chunk.Hash{1}.String()); err != nil || op.Timeout(ctx) > op.Timeout(patient)-time.Second {
+		t.Errorf("%v are left after %v", op.Timeout(ctx), err)
+	}
+}

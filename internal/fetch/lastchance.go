@@ -1,0 +1,64 @@
+package fetch
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/chunk"
+)
+
+// Once the stations have collected a root, nobody makes its trees again. Boats may still have any part of them. So a read
+// of it is a last chance: its fetches don't wait for the timeout, but fail once all in reach have denied having the rest.
+
+type lastChanceKey struct{}
+
+type lastChance struct {
+	why    atomic.Pointer[error]
+	doubts sync.Map // by root, a func that finds out whether it is collected, once
+}
+
+func lastChanceOf(ctx context.Context) *lastChance {
+	c, _ := ctx.Value(lastChanceKey{}).(*lastChance)
+	return c
+}
+
+// ForTrees is ForReading for a read of records at the roots that its caller names. That may turn out to be a last chance.
+func ForTrees(ctx context.Context) context.Context { return OnALastChance(ForReading(ctx), nil) }
+
+// OnALastChance marks a read that is to fail with why, unless that is nil.
+func OnALastChance(ctx context.Context, why error) context.Context {
+	ctx = context.WithValue(ctx, lastChanceKey{}, new(lastChance))
+	NoteLastChance(ctx, why)
+	return ctx
+}
+
+// NoteLastChance does that for a read that is under way, if it is ForTrees.
+func NoteLastChance(ctx context.Context, why error) {
+	if c := lastChanceOf(ctx); c != nil {
+		c.why.Store(&why)
+	}
+}
+
+// LastChance returns the error that those two were given, or nil.
+func LastChance(ctx context.Context) error {
+	if c := lastChanceOf(ctx); c != nil {
+		return *c.why.Load()
+	}
+	return nil
+}
+
+// Doubt gives a read that is ForTrees the way to find out whether one of its roots is collected.
+func Doubt(ctx context.Context, root chunk.Hash, findOut func(context.Context)) {
+	if c := lastChanceOf(ctx); c != nil {
+		var once sync.Once
+		c.doubts.LoadOrStore(root, func(ctx context.Context) { once.Do(func() { findOut(ctx) }) })
+	}
+}
+
+// SettleDoubts is called when a request has failed or stalled.
+func SettleDoubts(ctx context.Context) {
+	if c := lastChanceOf(ctx); c != nil && LastChance(ctx) == nil {
+		c.doubts.Range(func(_, findOut any) bool { findOut.(func(context.Context))(ctx); return true })
+	}
+}
