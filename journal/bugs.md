@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One flipped bit lost a pending commit, and stranded the others](one-bit-strands-all-pending-commits.md)
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
+- [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
@@ -62,7 +63,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Equal values of a crowded record were listed as conflicts](equal-values-are-conflicts-in-a-crowded-record.md)
 - [Readers believed the tree of a commit's parent](history-and-revert-believe-a-false-parent.md)
 - [History listed a replaced edit as the newest](history-order-follows-the-clock.md)
-- [An import was refused with advice that could not be followed](import-refused-for-a-deleted-record.md)
+- [An import was refused for the row of a deleted record](import-refused-for-a-deleted-record.md)
 
 ## Files
 - [Shifted, split and cut rows were imported](csv-shifted-rows.md)
@@ -70,8 +71,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Cells of a workbook were misread](xlsx-wrong-cells.md)
 - [A damaged archive was imported](damaged-archive-imports.md)
 - [A small Parquet file killed the peer](parquet-kills-the-peer.md)
+- [Some types of Parquet were imported as noise](parquet-from-other-writers.md)
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
+- [Importing an export lost its licences](importing-an-export-loses-credits.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -79,16 +82,27 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A query with two filters failed at a root that the boat had merged](merged-root-cannot-be-queried.md)
 - [A peer's own tag hid a shared tag of the same name](own-tag-hides-shared-tag.md)
 - [`--taxon` depended on case and authorship](taxon-depends-on-case-and-authorship.md)
+- [A mistyped field matched nothing](mistyped-field-matches-nothing.md)
 - [`--wkt` left out records on some edges](wkt-edges-left-out.md)
 - [Years disagreed with filters](years-disagree-with-filters.md)
-- [A sync names a conflict that its root doesn't have](sync-names-a-conflict-that-is-gone.md)
-- [`keep` is silent about credits that it lacks](a-kept-area-cannot-be-exported.md)
+- [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
+- [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
+- [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
+- [A full disk can't collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
+- [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
+- [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
+- [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
+- [A station whose disk failed reads, or hung, stopped calls](a-station-whose-disk-fails-reads.md)
+- [`repair` left older roots alone if it could not mend the head](repair-stops-at-the-head.md)
+- [A rebuild waited 15 minutes for a station that was down](a-rebuild-waits-for-a-station-that-is-down.md)
+- [A full station could not collect](a-full-station-cannot-collect.md)
+- [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
@@ -109,10 +123,15 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 ## Hostile peers, and memory
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
+- [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
+- [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
+- [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
 - [A reader's compressed leaves took gigabytes](huge-leaves-exhaust-memory.md)
 - [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
+- [A member's flood takes a peer past 700 MiB](a-flood-exhausts-memory.md)
+- [`verify` passed a root that a boat had made up](verify-passes-a-made-up-root.md)
 - [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 
