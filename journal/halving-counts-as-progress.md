@@ -52,3 +52,6 @@ are dropped when their epoch fails. And a boat doesn't count an upload's steps a
 **Tests.** The scenarios `silent-owner` and `no-progress`, and `TestNewsOfAnUploadIsNoProgressOnceItIsHandedOver` in `internal/attack`.
 
 **Cost.** A small epoch whose only working job pauses for 2 s renews no timeouts until a silent owner has been passed over.
+
+**What still counts.** If both other custodians of a call's commits are among the paused, the hand-over goes to a stand-in after about 4.5 s, and the timeout runs from there.
+That is real progress: the commits are then safe ashore, and the error says so.

@@ -51,6 +51,7 @@ type Exchange struct {
 
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
+	adrift     time.Time     // when a search for a station last outlasted dialPatience
 }
 
 // New returns an exchange that can ask, but answers nothing until Serve.
@@ -209,6 +210,29 @@ func Retry(ctx context.Context, what string, attempt func(ctx context.Context, a
 // dialPatience is how long a boat tries for a station before it also looks for boats.
 const dialPatience = 2 * time.Second
 
+// For adriftMemory after such a search, a request waits only adriftPatience for a station, which is enough
+// to find one that is connected. Otherwise a read from another boat would wait for one at each level of each tree.
+const (
+	adriftMemory   = 10 * time.Second
+	adriftPatience = 50 * time.Millisecond
+)
+
+// neighboursIfAdrift returns the boats met lately, if a search for a station has just been in vain.
+func (x *Exchange) neighboursIfAdrift() []link.Target {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if time.Since(x.adrift) > adriftMemory {
+		return nil
+	}
+	return x.neighbours
+}
+
+func (x *Exchange) noteAdrift(since time.Time) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.adrift = since
+}
+
 // viaStation runs a boat's request on the nearest station. While there is none,
 // or if that fails, it runs it on the boats nearby. ask reports whether it is done.
 func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, station bool) (bool, error)) (bool, error) {
@@ -223,25 +247,35 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		id, err := x.Nearest(dialCtx)
 		nearest <- found{id, err}
 	}()
-	askBoats := func() bool {
-		for _, boat := range x.Neighbours(ctx) {
-			if done, err := ask(boat, false); done && err == nil {
-				return true
-			}
-		}
-		return false
+	askBoats := func(boats []link.Target) bool {
+		return slices.ContainsFunc(boats, func(boat link.Target) bool {
+			done, err := ask(boat, false)
+			return done && err == nil
+		})
 	}
 	var station found
-	select {
-	case station = <-nearest:
-	case <-time.After(dialPatience):
-		if askBoats() {
-			return true, nil
+	soon, late := time.After(adriftPatience), time.After(dialPatience)
+	for waiting := true; waiting; {
+		select {
+		case station = <-nearest:
+			waiting = false
+		case <-soon:
+			if askBoats(x.neighboursIfAdrift()) {
+				return true, nil
+			}
+		case <-late:
+			if len(nearest) > 0 { // it was found while a boat was being asked
+				continue
+			}
+			boats := x.Neighbours(ctx)
+			if x.noteAdrift(time.Now()); askBoats(boats) {
+				return true, nil
+			}
 		}
-		station = <-nearest
 	}
 	err := station.err
 	if err == nil {
+		x.noteAdrift(time.Time{})
 		var done bool
 		if done, err = ask(link.Target{ID: station.id}, true); done {
 			return true, err
@@ -251,7 +285,7 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 	if IsRefusal(err) {
 		return true, err
 	}
-	if askBoats() {
+	if askBoats(x.Neighbours(ctx)) {
 		return true, nil
 	}
 	return false, err

@@ -83,3 +83,26 @@ func TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot(t *testing.T) {
 		t.Errorf("%v are left after %v", op.Timeout(ctx), err)
 	}
 }
+
+func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
+	sh := newShore(t, 1, 1, 1, 1)
+	silent := must(net.Listen("tcp", "127.0.0.1:0")) // which never accepts
+	defer silent.Close()
+	sh.stations[0].Node.Close()
+	must(sh.book.Merge(must(sh.book.Roster().WithStation(sh.stations[0].Self, silent.Addr().String(), "", time.Now().Add(time.Minute)))))
+	boat, other := sh.join(member.Boat), link.Target{ID: sh.join(member.Boat).Self.ID()}
+	boat.Meet(other)
+	request := func(ctx context.Context) (answered bool) {
+		_, _ = boat.viaStation(ctx, func(to link.Target, _ bool) (bool, error) {
+			answered = to == other && ctx.Err() == nil
+			return true, nil
+		})
+		return answered
+	}
+	soonEnough(t, "the second request waited for a station too", func() bool {
+		request(t.Context())
+		briefly, cancel := context.WithTimeout(t.Context(), dialPatience-100*time.Millisecond)
+		defer cancel()
+		return request(briefly)
+	})
+}
