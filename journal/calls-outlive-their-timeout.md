@@ -28,7 +28,8 @@ which gave each witness 5 s whatever the timeout. They now give no more than the
 That also covers `station-commands-outlive-their-timeout`. The cost is that with a short `--timeout` they go without a slow station's report, or exit 3.
 
 **A collection's second try at slow witnesses** was attacked by working through its times, and broke in both directions. With `--timeout 9s` it gave up after 5 s, as there was no time for a whole try.
-And after a first try that ended early, the second ran up to 2.5 s over. The last try now has just what is left. Test: `TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore` in `internal/station/custody`.
+And after a first try that ended early, the second ran up to 2.5 s over. A later try that failed at once also ended it, as the test did once on a busy machine.
+Now it tries until the timeout, and the last try has just what is left. Test: `TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore` in `internal/station/custody`.
 
 **The rule of the longest gap.** `TestASilenceIsJudgedByTheGapsBeforeIt` fails without it. The attack on it follows.
 

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-const tenSeconds = 10 * time.Second
+const whole = 10 * time.Second
 
 // waitFor makes a wait that is answered after d, and reports whether that was in time.
 func waitFor(ctx context.Context, d time.Duration) bool {
@@ -37,11 +37,11 @@ func TestVainWaitsShareTheTimeoutOfTheirCommand(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			began, ctx := time.Now(), Begin(WithTimeout(t.Context(), tenSeconds))
+			began, ctx := time.Now(), Begin(WithTimeout(t.Context(), whole))
 			for range 20 {
 				step(Begin(ctx))
 			}
-			if took := time.Since(began); took < tenSeconds || took > tenSeconds+1400*time.Millisecond {
+			if took := time.Since(began); took < whole || took > whole+1400*time.Millisecond {
 				t.Errorf("%s took %v", name, took)
 			}
 			time.Sleep(time.Minute)
@@ -56,12 +56,12 @@ func TestProgressMakesTheTimeoutOfACommandWholeAgain(t *testing.T) {
 		"a step":       Moved,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx := Begin(WithTimeout(t.Context(), tenSeconds))
+			ctx := Begin(WithTimeout(t.Context(), whole))
 			for range 5 {
 				waitFor(WithTimeout(ctx, 8*time.Second), time.Hour)
 				move(ctx)
 				time.Sleep(time.Hour) // local work
-				if !waitFor(ctx, tenSeconds-time.Millisecond) {
+				if !waitFor(ctx, whole-time.Millisecond) {
 					t.Fatalf("a wait after %s was cut off", name)
 				}
 			}
@@ -71,14 +71,14 @@ func TestProgressMakesTheTimeoutOfACommandWholeAgain(t *testing.T) {
 
 func TestWaitsSideBySideCountOnceAndOnlySinceTheLastProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared := WithTimeout(t.Context(), tenSeconds)
+		shared := WithTimeout(t.Context(), whole)
 		ctx := Begin(shared)
 		var wg sync.WaitGroup
 		for range 5 {
 			wg.Go(func() { waitFor(WithTimeout(ctx, 6*time.Second), time.Hour) })
 		}
 		waitFor(ctx, 2*time.Second)
-		if wg.Wait(); Timeout(ctx) != 6*time.Second+grace || Timeout(Begin(shared)) != tenSeconds {
+		if wg.Wait(); Timeout(ctx) != 6*time.Second+grace || Timeout(Begin(shared)) != whole {
 			t.Errorf("%v are left, and %v to the next command", Timeout(ctx), Timeout(Begin(shared)))
 		}
 	})

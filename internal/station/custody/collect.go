@@ -329,11 +329,12 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 	return segments
 }
 
-// whileSlow runs try again while it fails because witnesses are slow. The last try has what is left of patience.
+// whileSlow runs try again while witnesses don't answer, unless they refuse the first try at once. The last try has what is left of patience.
 func whileSlow(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
-	for end := time.Now().Add(patience); ; ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(time.Until(end), 1))) {
-		began := time.Now()
-		if err := try(ctx); !errors.Is(err, op.ErrUnreachable) || time.Since(began) < inventoryTimeout/2 || time.Until(end) <= 0 || ctx.Err() != nil {
+	for began := time.Now(); ; ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(patience-time.Since(began), 1))) {
+		err := try(ctx)
+		if spent := time.Since(began); !errors.Is(err, op.ErrUnreachable) || spent < inventoryTimeout/2 || spent >= patience ||
+			op.Sleep(ctx, min(patience-spent, inventoryTimeout/10)) != nil {
 			return err
 		}
 	}

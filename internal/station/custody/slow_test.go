@@ -10,17 +10,18 @@ import (
 )
 
 func TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore(t *testing.T) {
-	for _, first := range []time.Duration{inventoryTimeout, 3 * time.Second} { // a link may die before the try's time is up
+	// A link may die before a try's time is up, and the next may join a dial that is about to fail.
+	for _, tries := range [][2]time.Duration{{inventoryTimeout, inventoryTimeout}, {3 * time.Second, inventoryTimeout}, {inventoryTimeout, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			const patience = 6500 * time.Millisecond
-			began, limit := time.Now(), first
+			began, limit := time.Now(), tries[0]
 			_ = whileSlow(op.WithTimeout(t.Context(), inventoryTimeout), patience, func(ctx context.Context) error {
 				time.Sleep(op.AtMost(ctx, limit))
-				limit = inventoryTimeout
+				limit = tries[1]
 				return op.ErrUnreachable
 			})
-			if took := time.Since(began); took != patience {
-				t.Errorf("after a first try of %v it gave up at %v", first, took)
+			if took := time.Since(began); (took - patience).Abs() > time.Millisecond {
+				t.Errorf("with tries of %v it gave up at %v", tries, took)
 			}
 		})
 	}
