@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A station that says nothing held a call for its whole timeout](a-silent-station-holds-a-call.md)
 - [The last copy was not found on a boat that was slow to answer](the-last-copy-on-a-slow-boat.md)
 - [At sea, every request to a neighbour first waited for a station](neighbours-wait-for-a-station-each-time.md)
+- [A boat's read of lost data took two timeouts](held-up-nodes-earn-a-second-timeout.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
 - [One station that couldn't write failed a boat's `tag --share`](a-failing-station-fails-a-boats-tag.md)

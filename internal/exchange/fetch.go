@@ -75,9 +75,13 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 	}
 	todo, first := w.From, true
 	var moved atomic.Bool // in this pass
+	outer := ctx
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	j.requests.holdUp = newHoldUp(outer, abort)
 	err = Retry(ctx, "fetch the data", func(ctx context.Context, advanced func()) (done bool, err error) {
 		if first {
-			j.advanced, first = func() { moved.Store(true); advanced() }, false
+			j.advanced, first = func() { moved.Store(true); j.requests.holdUp.noteNode(); advanced() }, false
 		}
 		j.cause, j.unsought, j.unheard = nil, nil, false
 		lastChance := fetch.LastChance(ctx)
@@ -112,7 +116,8 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 		}
 		return done || glancing, err
 	})
-	if j.requests.running.Wait(); errors.Is(err, op.ErrUnreachable) && ctx.Err() == nil {
+	if j.requests.running.Wait(); errors.Is(err, op.ErrUnreachable) && outer.Err() == nil {
+		j.requests.holdUp.charge(outer)
 		return cmp.Or(j.requests.gaveUp, err)
 	}
 	return err

@@ -30,6 +30,7 @@ type requests struct {
 	came       map[chunk.Hash]bool // since then
 	ended      chan struct{}       // closed and replaced when any request ends
 	gaveUp     error               // why a station that gathers for this boat last did so
+	holdUp     *holdUp             // nil outside a Fetch, which alone has stations gather
 }
 
 type requestID struct {
@@ -107,6 +108,7 @@ func (j *job) request(outer context.Context, to link.Target, todo []prolly.Subtr
 			}
 			if _, said := errors.AsType[*link.RemoteError](err); said && gather && errors.Is(err, op.ErrUnreachable) {
 				r.gaveUp = err
+				r.holdUp.noteGaveUp(err)
 			}
 			if r.unanswered[id.source] == 0 {
 				delete(r.unanswered, id.source)
