@@ -37,7 +37,7 @@ const keptCreditsTimeout = 10 * time.Second
 // Query implements DB.
 func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, error) {
 	ctx = op.Begin(ctx)
-	ctx = fetch.ForReading(ctx)
+	ctx = fetch.ForTrees(ctx)
 	query := atlas.Query{Filter: index.Filter(q.Filter)}
 	if _, err := index.Compile(query.Filter); err != nil {
 		return QueryResult{}, err
@@ -112,6 +112,7 @@ func (p *Peer) creditFinder(ctx context.Context, v history.Version) (context.Con
 	if !p.online() {
 		ctx = op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout))
 	}
+	ctx = fetch.OnALastChance(ctx, nil) // commits are never collected
 	reader := p.db.Shop().Reader
 	return ctx, credit.Finder{Reader: reader, FindRuns: p.db.FindRuns, Past: history.NewPast(ctx, reader, v)}
 }
@@ -137,7 +138,7 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 // Get implements DB.
 func (p *Peer) Get(ctx context.Context, id, root string) (Record, error) {
 	ctx = op.Begin(ctx)
-	ctx = fetch.ForReading(ctx)
+	ctx = fetch.ForTrees(ctx)
 	if err := checkID(id); err != nil {
 		return Record{}, err
 	}
@@ -172,7 +173,7 @@ func dotTime(d record.Dot) time.Time {
 // Diff implements DB.
 func (p *Peer) Diff(ctx context.Context, a, b string, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), b)
+	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), b)
 	versions, err := p.versions(ctx, a, b)
 	if err != nil {
 		return p.explainIfOffline(ctx, err)
