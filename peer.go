@@ -244,6 +244,11 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 		return nil, err
 	}
 	p.boat = boat.Boat{DB: p.db, X: p.x}
+	if !p.isStation() {
+		p.node.Guard(func(_ context.Context, _ string, caller member.Member, _ []byte) error {
+			return p.x.CheckHolder(caller)
+		})
+	}
 	p.x.Serve(p.db)
 	p.boat.Serve()
 	return p, p.boat.Recall()

@@ -46,9 +46,15 @@ a station in reach has noted, and tells others to try later. `join` ends only on
 **Cost.** Nobody joins while most witnesses are away, which in a fleet of two is one. A member that joined while a station was away is not served there, nor are its commits taken there
 from another boat, until that station has met one that knows.
 
+## Boats at sea
+They served any member of any token. Beside each call, a boat or reader now fetches the list of the members that tokens have made, if that has changed (`exchange/holders.go`).
+It answers no other member of those tokens, and swaps with none (`TestABoatAtSeaServesNoSecondMemberOfAToken`).
+
+**Cost.** A method, `holders`, in protocol 4, and a note of that name. One more small request beside a call, and 16 bytes for each member after anybody has joined.
+
 ## Still open
 Whoever doesn't know a token's first member can't tell a second from it.
-- Boats at sea serve it (`TestKnownBugABoatAtSeaServesASecondMemberOfAToken`). They could ask for a station's signed word on the member, but boats of protocols 2 and 3 have none and must be served,
-  so a thief would claim to be one. A list of all members on every boat would stop it for tokens that were used before the boat sailed. That was not built.
+- A boat of an older build, or one that has not called since the token was used, serves it (`TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember`), and may pass its commits on.
+  It could ask for a station's signed word on the member, but boats of protocols 2 and 3 have none and must be served, so a thief would claim to be one.
 - A station that has never heard of a station's token lists its thief, until it meets the witnesses. It can't wait for them here, as new stations may be all that is left of its fleet.
 - Likewise a boat that is pointed with `--peer` at the thief of a station's token believes it, unless it lists the true station.

@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/testnet"
 )
 
 func (f *fleet) joinWith(token string) *peer {
@@ -129,14 +131,42 @@ func TestACutOffStationServesNoSecondMemberOfAToken(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatAtSeaServesASecondMemberOfAToken(t *testing.T) {
+func TestABoatAtSeaServesNoSecondMemberOfAToken(t *testing.T) {
+	f := newFleet(t, 1)
+	station := f.stations[0]
+	boat, token := f.join("boat").serve(), must(station.Invite(patient, "boat"))
+	first, second := f.joinWith(token).serve(), f.unjoined(token)
+	eventually(t, "a call had told the boat whose token it is", func() bool {
+		boat.sync(station)
+		return errors.Is(second.ShareRoster(patient, boat.target()), link.ErrDenied)
+	})
+	check(t, station.Close())
+	boat.reopen().serve()
+	if err := second.ShareRoster(patient, boat.target()); !errors.Is(err, link.ErrDenied) {
+		t.Errorf("the second member is served: %v", err)
+	}
+	l := testnet.Listen()
+	second.Node.Handle(link.Method{Name: "swap", Least: member.Boat}, func(_ context.Context, s *link.Stream) error {
+		if s.Recv(new(any)) == nil {
+			t.Error("the boat has begun a swap with the second member")
+		}
+		return nil
+	})
+	go second.Node.Serve(l)
+	if _, err := boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()}); !errors.Is(err, link.ErrDenied) {
+		t.Errorf("a swap with the second member: %v", err)
+	}
+	must(boat.Sync(patient, tidewater.SyncOptions{Peer: first.addr}))
+}
+
+func TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember(t *testing.T) {
 	knownbug.Expect(t, "the second member is served", func(t *testing.T) {
-		f := newFleet(t, 1)
-		token := must(f.stations[0].Invite(patient, "boat"))
+		f := startFleet(t, 1)
+		boat, token := f.join("boat"), must(f.stations[0].Invite(patient, "boat"))
+		check(t, boat.Close())
 		f.joinWith(token)
-		boat := f.join("boat").serve()
 		check(t, f.stations[0].Close())
-		if f.unjoined(token).ShareRoster(patient, boat.target()) == nil {
+		if f.unjoined(token).ShareRoster(patient, boat.reopen().serve().target()) == nil {
 			t.Error("the second member is served")
 		}
 	})

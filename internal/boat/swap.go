@@ -68,6 +68,9 @@ func (b Boat) swap(ctx context.Context, stream *link.Stream, given *Given) error
 	if b.X.Self.Role() != member.Boat || stream.Peer().Role != member.Boat {
 		return fmt.Errorf("only two boats can swap commits: %w", link.ErrDenied)
 	}
+	if err := b.X.CheckHolder(stream.Peer()); err != nil {
+		return err
+	}
 	var missed []record.Writer
 	for range 2 {
 		theirs, err := b.greet(stream, b.DB.Holdings().Without(missed))

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
@@ -243,6 +244,14 @@ func (s *Station) serveRedeem(_ context.Context, _ member.Member, r custody.Rede
 		a.First, err = s.custody.Redeem(r)
 	}
 	return a, err
+}
+
+// serveHolders leaves a boat with the list that it has, while this station's may be old.
+func (s *Station) serveHolders(_ context.Context, _ member.Member, known chunk.Hash) (exchange.Holders, error) {
+	if !readWitness(s, (*quorum.Witness).Intact) {
+		return nil, nil
+	}
+	return s.custody.Holders(known)
 }
 
 func (s *Station) noteRefused(m member.Member, credential []byte) {

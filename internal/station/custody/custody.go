@@ -46,6 +46,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -116,6 +117,7 @@ type Custodian struct {
 	arrivals  arrivals
 	auditors  chan struct{} // bounds the segments being verified
 	records   recordsLock
+	holders   atomic.Pointer[listedHolders]
 	summary   summary
 	counted   counted
 	metrics   metrics

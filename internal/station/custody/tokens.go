@@ -2,6 +2,7 @@ package custody
 
 import (
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 )
@@ -69,6 +70,31 @@ func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 		return nil
 	})
 	return all, err
+}
+
+// listedHolders is the last answer to Holders, and the count of changes that it was read under.
+type listedHolders struct {
+	changes int64
+	list    exchange.Holders
+	sum     chunk.Hash
+}
+
+// Holders lists the members that tokens have made, unless the caller has that list.
+func (cu *Custodian) Holders(known chunk.Hash) (exchange.Holders, error) {
+	h, changes := cu.holders.Load(), cu.records.changes.Load()
+	if h == nil || h.changes != changes {
+		members, err := Joined(cu.store)
+		if err != nil {
+			return nil, err
+		}
+		list := exchange.ListHolders(members)
+		h = &listedHolders{changes, list, chunk.Sum(list)}
+		cu.holders.Store(h)
+	}
+	if h.sum == known {
+		return nil, nil
+	}
+	return h.list, nil
 }
 
 // Joined lists the members that a station's store knows to have redeemed a token.
