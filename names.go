@@ -113,7 +113,7 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 // directoryInterval is how often an automatic sync also asks for new names and shared tags.
 const directoryInterval = 5 * time.Minute
 
-// refreshDirectory fetches names, shared tags and the holders of tokens beside a call at a station, to have them at sea. After a call that
+// refreshDirectory fetches names, shared tags and the lists of members and stations beside a call at a station, to have them at sea. After a call that
 // succeeded, finish also finds out whose the head's new writers are. That takes two round trips, so it is
 // done only if members have names, and a serving peer doesn't wait for it.
 func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish func()) {
@@ -124,12 +124,18 @@ func (p *Peer) refreshDirectory(ctx context.Context, automatic bool) (finish fun
 		defer close(done)
 		var wg sync.WaitGroup
 		defer wg.Wait()
-		if due && !p.isStation() {
+		beside := func(refresh func(context.Context) error) {
 			wg.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, op.FirstContactTimeout)
 				defer cancel()
-				_ = p.x.RefreshHolders(ctx) // the next call tries again
+				_ = refresh(ctx) // the next call tries again
 			})
+		}
+		if due && !p.isStation() {
+			beside(p.x.RefreshHolders)
+		}
+		if due && p.self.Role() == member.Boat {
+			beside(p.x.RefreshStationLists)
 		}
 		if due && p.directory.Refresh(ctx, op.FirstContactTimeout) == nil {
 			p.syncer.refreshed.Store(new(time.Now()))

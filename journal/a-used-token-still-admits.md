@@ -36,8 +36,8 @@ Five attacks worked, and are fixed. The tests are in `internal/attack`.
 | A station has noted the wrong member, and restarts. It then believed its note for good | It confirms each token with the witnesses once after every start | `TestAStationsWrongNoteOfATokenIsPutRightAfterARestart` |
 | A station's used token signs shared tags | See [shared tags](a-revoked-station-still-moves-shared-tags.md) | |
 
-These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent. A boat that knows only stations that are down or replaced
-needs `sync --peer`, even after a swap with a boat that knows others. At sea it doesn't believe the vouchers of a station that is new to it. A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
+These cost a round trip to the witnesses at a member's first call after a station starts, or 0.5 s if most are silent.
+A bar that only an older boat holds stays there, so each of its calls also exchanges rosters. No format changed.
 
 ## A station that is cut off
 It took a token that it had never heard of for a new one. Now only most witnesses, caught up, can say that a token is new. Without them a station serves the members that it or
@@ -51,6 +51,13 @@ They served any member of any token. Beside each call, a boat or reader now fetc
 It answers no other member of those tokens, and swaps with none (`TestABoatAtSeaServesNoSecondMemberOfAToken`).
 
 **Cost.** A method, `holders`, in protocol 4, and a note of that name. One more small request beside a call, and 16 bytes for each member after anybody has joined.
+
+## New stations in a swap
+As a boat learnt of new stations only from stations, one that knew only stations that were down or replaced needed `sync --peer`, even after a swap with a boat that knew others.
+A boat now keeps the last eight lists of the stations that a station has signed, and shows them in a swap. The other takes a new station's entry if one that it lists has named it
+(`TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists`). That is the word that it would get by calling there. It doesn't pass the lists on, and older boats neither send nor get them.
+
+**Cost.** A method, `roster.signed`, and `Stations` in a swap's greeting, in protocol 4; a note, `station-lists`; and one more small request beside a call.
 
 ## Still open
 Whoever doesn't know a token's first member can't tell a second from it.

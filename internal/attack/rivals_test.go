@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"tidewater"
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
@@ -115,6 +117,33 @@ func TestABoatLearnsOfNewStationsOnlyFromAStation(t *testing.T) {
 	check(t, forger.ShareRoster(patient, boat.target()))
 	if stations := must(member.OpenBook(boat.dir, forger.Self.Atlas())).Roster().Stations(); len(stations) != 1 {
 		t.Errorf("the boat would call at a thief: %v", stations)
+	}
+}
+
+func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
+	f := newFleet(t, 1)
+	founder := f.stations[0]
+	far, near, forger := f.join("boat").serve(), f.join("boat").serve(), f.rogue("boat")
+	added, _ := f.join("station").serve().Member()
+	stations := func() []member.Entry { return must(member.OpenBook(far.dir, forger.Self.Atlas())).Roster().Stations() }
+	eventually(t, "a boat told another of the new station", func() bool {
+		near.sync(founder)
+		must(near.Sync(patient, tidewater.SyncOptions{Peer: far.addr}))
+		return len(stations()) == 2 && stations()[1].ID.String() == added
+	})
+
+	thief := must(member.Redeem(must(founder.Invite(patient, "station"))))
+	roster := must(forger.Book.Roster().WithStation(thief, "127.0.0.1:1", "", time.Now()))
+	genuine := must(link.Call[chunk.Hash, exchange.StationList](patient, forger.Node, founder.target(), exchange.StationListMethod, chunk.Hash{}))
+	altered := genuine
+	altered.Stations = exchange.ListHolders([]member.Member{thief.Member()})
+	own := exchange.StationList{Stations: altered.Stations, Signer: thief.ID(), Signature: thief.Sign(append([]byte("stations\x00"), altered.Stations...))}
+	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
+	defer s.Close()
+	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Stations": []exchange.StationList{genuine, altered, own}}))
+	check(t, errors.Join(s.Recv(new(any)), s.Recv(new(any)))) // the second comes once it has taken in the greeting
+	if len(stations()) != 2 {
+		t.Errorf("the boat would call at a thief: %v", stations())
 	}
 }
 

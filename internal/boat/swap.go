@@ -27,6 +27,7 @@ var swapMethod = link.Method{Name: "swap", Least: member.Boat, MaxConcurrent: 2,
 type swapHello struct {
 	Holdings atlas.Holdings
 	Roster   []byte
+	Stations []exchange.StationList `cbor:",omitempty"` // from protocol 4
 }
 
 // A swapItem is a chunk, a voucher, some runs of a large parcel, or the parcel that the items before it belong to.
@@ -116,7 +117,11 @@ func (b Boat) takesInstalments(stream *link.Stream) bool {
 // greet tells the other boat what not to send, and returns what it holds.
 func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, error) {
 	var theirs swapHello
-	if err := stream.Send(swapHello{Holdings: ours, Roster: b.X.Book.Roster().Encode()}); err != nil {
+	hello := swapHello{Holdings: ours, Roster: b.X.Book.Roster().Encode()}
+	if b.X.Node.Versions()[stream.Peer().ID].Protocol >= 4 {
+		hello.Stations = b.X.StationLists()
+	}
+	if err := stream.Send(hello); err != nil {
 		return theirs.Holdings, err
 	}
 	if err := stream.Recv(&theirs); err != nil {
@@ -126,6 +131,9 @@ func (b Boat) greet(stream *link.Stream, ours atlas.Holdings) (atlas.Holdings, e
 		return theirs.Holdings, op.BadInput("the other boat's head is malformed")
 	}
 	if _, err := b.X.Book.MergeFrom(stream.Peer().ID, theirs.Roster); err != nil {
+		return theirs.Holdings, err
+	}
+	if err := b.X.LearnStations(theirs.Roster, theirs.Stations); err != nil { // after the revocations, which may be of a signer
 		return theirs.Holdings, err
 	}
 	if err := b.X.Book.Roster().Admit(stream.Peer()); err != nil {

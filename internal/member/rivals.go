@@ -97,6 +97,16 @@ func (b *Book) MergeFrom(sender ID, encoded []byte) (changed bool, err error) {
 	})
 }
 
+// MergeEntries takes from an encoded roster only the entries of stations that are vouched for.
+func (b *Book) MergeEntries(encoded []byte, vouched func(Member) bool) error {
+	r := b.Roster()
+	o, err := r.MergeEncoded(encoded)
+	if err == nil {
+		_, err = b.Merge(o.without(func(s *statement) bool { return !r.knows(s) && (s.kind != kindEntry || !vouched(s.member)) }))
+	}
+	return err
+}
+
 // isHearsay reports whether r needs a station's word to take a statement of o.
 func (b *Book) isHearsay(s *statement, r, o *Roster) bool {
 	if s.kind == kindBar {

@@ -111,6 +111,7 @@ func Start(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo 
 	x.Node.Handle(exchange.JoinMethod, s.serveJoin)
 	link.HandleCall(x.Node, redeemMethod, s.serveRedeem)
 	link.HandleCall(x.Node, exchange.HoldersMethod, s.serveHolders)
+	link.HandleCall(x.Node, exchange.StationListMethod, x.ServeStationList)
 	link.HandleCall(x.Node, welcomeMethod, s.serveWelcome)
 	link.HandleCall(x.Node, stayMethod, s.serveStay)
 	s.custody.Serve()
