@@ -13,6 +13,7 @@ import (
 
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
+	ctx = op.Begin(ctx)
 	named, release, err := p.db.ResolveToRead(ctx, root)
 	defer release()
 	if err != nil {
@@ -53,6 +54,9 @@ func (p *Peer) checks(ctx context.Context, named history.Named, o VerifyOptions)
 	}
 	if len(checks) == 0 {
 		checks = append(checks, p.db.CheckTrees)
+	}
+	if named.Version.IsSettled() && !o.Commits && o.Since == "" {
+		checks = append(checks, p.db.CheckOrigin(named))
 	}
 	return checks, nil
 }
