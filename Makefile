@@ -41,9 +41,10 @@ $(STEPS) lint: export CGO_ENABLED = 0
 $(STEPS) lint: export GOFLAGS := $(shell go env GOFLAGS) -trimpath -tags=pebblegozstd -ldflags=-w -gcflags=all=-dwarf=false \
 	$(foreach library,$(SELDOM_RUN),'-gcflags=$(library)/...=-dwarf=false -l')
 
+# Stations keep their spare rosters in CACHE_DIRECTORY.
 test:
 	@$(MAKE) --no-print-directory -j test-set-up test-compile
-	@$(MAKE) --no-print-directory -j test-race test-fleets test-rest
+	@export CACHE_DIRECTORY=$$(mktemp -d) && trap 'rm -rf "$$CACHE_DIRECTORY"' EXIT && $(MAKE) --no-print-directory -j test-race test-fleets test-rest
 
 test-set-up: test-tools
 	@web/fetch-libraries

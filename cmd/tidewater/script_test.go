@@ -27,6 +27,7 @@ func runScripts(t *testing.T, dir string, served bool) {
 		Dir: dir,
 		Setup: func(env *testscript.Env) error {
 			env.Values[serverKey{}] = new(*server)
+			env.Setenv("CACHE_DIRECTORY", t.TempDir())
 			return nil
 		},
 		Condition: func(name string) (bool, error) {

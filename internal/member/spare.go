@@ -23,10 +23,9 @@ type spare struct {
 func SparePath(station ID) string {
 	dir := os.Getenv("CACHE_DIRECTORY") // from systemd, under which /var/tmp may not last
 	if !filepath.IsAbs(dir) {
-		if info, err := os.Stat("/var/tmp"); err != nil || !info.IsDir() {
+		if dir = fmt.Sprint("/var/tmp/tidewater-", os.Getuid()); !makePrivate(dir) {
 			return ""
 		}
-		dir = fmt.Sprint("/var/tmp/tidewater-", os.Getuid())
 	}
 	return filepath.Join(dir, "roster-"+station.Hex())
 }

@@ -173,7 +173,7 @@ func (r *rig) newMachine(role, site string) *machine {
 	}
 	m.server.Listen = m.addr.String() + ":7400"
 	// Ten peers that each assume the whole machine would spend it on idle threads.
-	m.server.Env = []string{"GOMAXPROCS=2"}
+	m.server.Env = []string{"GOMAXPROCS=2", m.server.OwnCache()}
 	if r.clocks {
 		r.must(m.setClock(0))
 		m.server.Env = append(m.server.Env, clockVariable+"="+m.clockFile())

@@ -69,6 +69,12 @@ type Command struct {
 	Stdout, Stderr io.Writer // may be nil
 }
 
+// OwnCache is the setting with which a station keeps its spare roster beside its folder, so that it goes with the run.
+func (p *Peer) OwnCache() string {
+	dir, _ := filepath.Abs(p.Dir) // without one, the station chooses
+	return "CACHE_DIRECTORY=" + dir + ".cache"
+}
+
 // Run runs a command. Its error quotes stderr, and wraps an *exec.ExitError if the command ran.
 func (p *Peer) Run(ctx context.Context, c Command) error {
 	args := append([]string{c.Args[0], "--dir", p.Dir}, c.Args[1:]...)
@@ -76,6 +82,7 @@ func (p *Peer) Run(ctx context.Context, c Command) error {
 		args = append(args, "--timeout", p.Timeout.String())
 	}
 	cmd := exec.CommandContext(ctx, p.Binary, args...)
+	cmd.Env = append(cmd.Environ(), p.OwnCache())
 	var stderr bytes.Buffer
 	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = c.Stdin, c.Stdout, &stderr, dependent()
 	if c.Stderr != nil {

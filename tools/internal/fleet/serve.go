@@ -45,7 +45,7 @@ func (p *Peer) Serve(ctx context.Context) error {
 	}
 	cmd := exec.Command(p.Binary, p.serveArgs()...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dependent()
-	cmd.Env = append(os.Environ(), p.Env...)
+	cmd.Env = append(append(os.Environ(), p.OwnCache()), p.Env...)
 	if p.Detached {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	}

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package member
+
+func makePrivate(string) bool { return false }
