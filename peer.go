@@ -110,6 +110,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 }
 
 // Join sets up dir as a new member, through the station at addr. It copies no records.
+// If it fails or is cut short, repeat it in the same folder, as the token may already be that folder's.
 func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error) {
 	self, err := member.Redeem(token)
 	if err != nil {
@@ -124,12 +125,16 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 			return nil, err
 		}
 	}
+	self, resumed := self.Resume(dir)
 	undo := undoer(dir)
 	p, err := open(dir, self, o)
 	if err != nil {
 		return nil, err
 	}
-	if err = p.boat.Join(ctx, addr); err == nil {
+	if err = self.BeginJoining(dir); err == nil {
+		err = p.boat.Join(ctx, addr)
+	}
+	if err == nil {
 		p.memo.Level(p.store)
 		p.noteVersions()
 		p.refreshDirectory(ctx, false)()
@@ -138,6 +143,10 @@ func Join(ctx context.Context, dir, token, addr string, o Options) (*Peer, error
 	}
 	if err == nil {
 		err = self.Save(dir) // last: a folder with an identity is complete
+	}
+	// Once a station has been reached, the token may be this key's.
+	if err == nil || !resumed && (len(p.node.Versions()) == 0 || errors.Is(err, ErrBadInput) || errors.Is(err, link.ErrDenied)) {
+		member.EndJoining(dir)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close(), undo())

@@ -124,6 +124,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
 - [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
+- [A join that was cut short spent its token](a-cut-join-spends-its-token.md)
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)

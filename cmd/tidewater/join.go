@@ -13,7 +13,7 @@ func (a *app) joinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "join TOKEN --peer HOST:PORT",
 		Short:   "Set up a folder as a member of an atlas",
-		Long:    "Join sets up a folder as a member, and prints the new peer's id. It copies no records.\nThe station must be in reach of most witnesses, which note the token as used.",
+		Long:    "Join sets up a folder as a member, and prints the new peer's id. It copies no records.\nThe station must be in reach of most witnesses, which note the token as used.\nIf it fails or is cut short, repeat it in the same folder.",
 		Example: `  tidewater join "$TOKEN" --peer harbour.example.org:7400`,
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {

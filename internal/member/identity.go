@@ -24,6 +24,8 @@ import (
 
 const (
 	identityFile = "identity"
+	// A join keeps its key here until it has ended, as the stations may already have noted it as the token's.
+	joiningFile = "identity.joining"
 	// The atlas key has a file of its own so that it can be taken offline.
 	atlasKeyFile = "atlas.key"
 
@@ -140,7 +142,30 @@ func (i *Identity) FolderVersion() int { return i.folder }
 // MarkFolder writes the identity with this build's folder version, which shuts out builds of earlier ones.
 func (i *Identity) MarkFolder(dir string) error {
 	mark := fmt.Appendf(nil, "%s%d\n", folderMark, version.Folder)
-	return writeFile(filepath.Join(dir, identityFile), binary.AppendVarint(slices.Concat(mark, i.atlas[:], i.key.Seed(), i.credential), i.redeemed))
+	return writeFile(filepath.Join(dir, identityFile), append(mark, i.encode()...))
+}
+
+func (i *Identity) encode() []byte {
+	return binary.AppendVarint(slices.Concat(i.atlas[:], i.key.Seed(), i.credential), i.redeemed)
+}
+
+// BeginJoining saves the key for Resume, durably.
+func (i *Identity) BeginJoining(dir string) error {
+	return writeFile(filepath.Join(dir, joiningFile), i.encode())
+}
+
+// EndJoining removes what BeginJoining saved. If that fails, it only leaves a spare copy of a key.
+func EndJoining(dir string) { _ = os.Remove(filepath.Join(dir, joiningFile)) }
+
+// Resume returns the member that an unfinished join in dir made of the same token, or else i.
+func (i *Identity) Resume(dir string) (_ *Identity, resumed bool) {
+	b, _ := readFile(filepath.Join(dir, joiningFile))
+	earlier, ok := decodeIdentity(b)
+	if !ok || earlier.member.Invite != i.member.Invite {
+		return i, false
+	}
+	earlier.folder = i.folder
+	return earlier, true
 }
 
 // cutFolderMark splits an identity file into the folder's version and the rest.
