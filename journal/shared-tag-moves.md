@@ -22,4 +22,4 @@ Two ways were found to have a root count as agreed that a later vote would miss.
 - **The witnesses change.** A station with the old roster counted the old witnesses, from which the new ones may have caught up already. An answer now names its witnesses (a new field between stations),
   and counts only if they are the asker's, from the start of a round to its end (`TestStationsThatHaveOtherWitnessesDoNotCount`). While two stations differ on that, they don't count for each other.
 - **A witness is wiped** after it took the proposal, and catches up before the others have it. The proposal is now sent twice, which costs a fifth round (`TestAProposalOutlivesAWitnessThatIsWipedDuringTheVote`).
-  It would now take a wipe within each of the two rounds.
+  It would now take a wipe within each of the two rounds. And a tag is given only once most witnesses have its entry, which they [don't take over another](a-hostile-station-moves-a-shared-tag.md).

@@ -15,8 +15,10 @@ func TestASpareRosterIsKeptOnlyWhereNobodyElseCanWrite(t *testing.T) {
 	if err := errors.Join(os.Mkdir(open, 0o700), os.Chmod(open, 0o777), os.Symlink(own, link)); err != nil {
 		t.Fatal(err)
 	}
-	if !makePrivate(own) || !makePrivate(own) {
-		t.Error("a directory of its own making is refused")
+	for range 2 { // the second time it is there
+		if !makePrivate(own) {
+			t.Error("a directory of its own making is refused")
+		}
 	}
 	if makePrivate(open) || makePrivate(link) {
 		t.Error("a link, or a directory that is open to all, is used")
