@@ -227,6 +227,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err != nil {
 		return CommitResult{}, err
 	}
+	p.db.NoteParent(named)
 	p.noteWrite()
 	p.noteShown(shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil

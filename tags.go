@@ -174,7 +174,7 @@ func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 	p.upkeep.claiming.Lock()
 	defer p.upkeep.claiming.Unlock()
 	_ = p.db.AdoptTags() // until that works, they are claimed under the ids that they came with
-	for range 2 { // a tag that a copy has withdrawn gets a new id, to be claimed at once
+	for range 2 {        // a tag that a copy has withdrawn gets a new id, to be claimed at once
 		claim, _, due := p.unclaimedFor(interval)
 		interval = renewInterval
 		local := p.workingStation() != nil

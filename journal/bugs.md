@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
+- [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)

@@ -92,6 +92,7 @@ type DB struct {
 	writeMu    op.Turn
 	journal    *chunk.Journal
 	continuity *continuity
+	headListed bool // see keepNames
 
 	mu    sync.Mutex // guards what follows; a holder of writeMu may read state and open without it
 	state state
@@ -201,6 +202,11 @@ func (db *DB) takeBothTurns(ctx context.Context) (_ context.Context, unlock func
 
 // save makes b and s durable, and s current. The caller holds writeMu.
 func (db *DB) save(b *chunk.Batch, s state) error {
+	if !s.Head.Equal(db.state.Head) {
+		if err := db.keepNames(); err != nil {
+			return err
+		}
+	}
 	b.Set(stateKey, history.Marshal(s))
 	err := db.persist(b)
 	db.mu.Lock()

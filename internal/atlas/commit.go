@@ -49,7 +49,7 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 	}
 	w, err := db.commit(ctx, edits, &parent, collected, message, nil)
 	if err == nil {
-		db.noteParent(named)
+		db.NoteParent(named)
 	}
 	return w, err
 }
@@ -110,7 +110,11 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	switch w.Edits = f.in.edits; {
 	case len(rescue.sides) > 0:
 		w.Lines, w.Edits = w.Lines+rescue.edits.Rows(), w.Edits+rescue.edits.Rows()
-		w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in)
+		if w.Root, err = rescue.commit(ctx, f.parent, message, db.cfg.Now().UnixMilli(), f.in); err == nil {
+			for _, named := range rescue.named {
+				db.NoteParent(named)
+			}
+		}
 	case r != nil && r.imports.entries.Rows() > 0:
 		if r.imports.log, err = db.importLog(); err == nil {
 			w.Root, err = db.commitLarge(ctx, f.parent, message, f.in, r.imports)

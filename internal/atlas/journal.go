@@ -170,6 +170,9 @@ func (db *DB) endsIn(ctx context.Context, v history.Version, tip history.Tip) (b
 
 // commitSmall appends a commit to the journal. The caller holds writeMu.
 func (db *DB) commitSmall(ctx context.Context, parent history.Version, message string, edits [][]byte) (chunk.Hash, error) {
+	if err := db.keepNames(); err != nil {
+		return chunk.Hash{}, err
+	}
 	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
 	if o := db.open; o == nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
 		!o.version().Equal(parent) || db.state.Head.Tip(o.info.Writer) != o.info.LastTip() || !db.continuity.claim(o.info.LastTip()) {

@@ -63,6 +63,22 @@ func (db *DB) listUnlisted() {
 	db.unlisted.Range(func(_, named any) bool { return db.store.Room() == nil && db.list(named.(history.Named)) == nil })
 }
 
+// keepNames comes before the head moves, after which a name that a read gave out on a full disk could not be worked out again.
+// The head that a process starts with may have been named so by the last. The caller holds writeMu.
+func (db *DB) keepNames() (err error) {
+	db.unlisted.Range(func(_, named any) bool { err = db.list(named.(history.Named)); return err == nil })
+	if err != nil || db.headListed {
+		return err
+	}
+	if head := db.state.Head; len(head.Bases) > 0 && !head.IsSettled() && (db.open == nil || !db.open.version().Equal(head)) {
+		if _, err := db.Name(Offline(context.Background()), head); errors.Is(err, chunk.ErrDiskFull) { // a damaged head must still move
+			return err
+		}
+	}
+	db.headListed = true
+	return nil
+}
+
 func (db *DB) hashOf(ctx context.Context, v history.Version) (chunk.Hash, error) {
 	if v.IsSettled() {
 		return v.Bases[0], nil
@@ -134,7 +150,15 @@ func (db *DB) Parent(ctx context.Context, named history.Named) (history.Version,
 // ResolveParent is Resolve and then Parent. A commit replaces what its parent's log covers, and logs
 // are never collected. So a settled root will do even if its records are gone, which collected reports.
 func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Named, parent history.Version, collected bool, err error) {
-	named, err = db.Resolve(ctx, ref)
+	noted, isNoted := db.notedParent(ctx, ref)
+	asking := ctx
+	if isNoted {
+		asking = op.WithTimeout(ctx, op.AtMost(ctx, askPatience))
+	}
+	if named, err = db.Resolve(asking, ref); isNoted && errors.Is(err, op.ErrUnreachable) {
+		parent, err = db.Parent(ctx, noted)
+		return noted, parent, noted.Collected, err
+	}
 	if collected = errors.Is(err, ErrCollected) && named.Collected && named.Version.IsSettled(); err != nil && !collected {
 		return named, parent, false, err
 	}
@@ -142,17 +166,39 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	return named, parent, collected, err
 }
 
-// noteParent lists a root that a commit has been made on, so that a boat can find it again at sea.
-// A listed root's records are believed, so it leaves out one that only another boat has vouched for.
-func (db *DB) noteParent(named history.Named) {
+// parentPrefix and a hash name the note of a root that a boat has committed on, and can't list.
+const parentPrefix = "parent/"
+
+// NoteParent lists a root that a commit has been made on, so that a boat can find it again at sea. A listed root's records are
+// believed. So one that only another boat has vouched for, or that is collected, is noted apart, and will do only as a parent.
+func (db *DB) NoteParent(named history.Named) {
 	isCommit := slices.ContainsFunc(named.Version.Tips, func(t history.Tip) bool { return t.Hash == named.Hash }) // and so on the shelf
-	if db.cfg.Ashore || isCommit || named.MergedHere() || named.Collected {
+	known, listed, err := db.names.Get(named.Hash)
+	if db.cfg.Ashore || isCommit || err != nil || listed && !known.Collected {
 		return
 	}
-	if _, listed, err := db.names.Get(named.Hash); err == nil && !listed {
+	// If this fails, the commit is saved all the same.
+	if key := parentPrefix + named.Hash.String(); !listed && !named.MergedHere() && !named.Collected {
 		named.Time = min(named.Time, time.Now().Unix())
-		_ = db.list(named) // the commit is saved all the same
+		_ = db.list(named)
+	} else if _, noted, _ := history.ReadNote[history.Named](db.store, key); !noted {
+		var b chunk.Batch
+		b.Set(key, history.Marshal(named))
+		_ = db.persistFacts(&b)
 	}
+}
+
+// notedParent returns the one root that NoteParent has noted apart which ref may stand for.
+func (db *DB) notedParent(ctx context.Context, ref string) (named history.Named, ok bool) {
+	if tagged, own, shared, _ := db.tagOf(Offline(ctx), ref); own || shared {
+		ref = tagged.Hash.String()
+	}
+	if ref = strings.ToLower(ref); !isHashPrefix(ref) {
+		return named, false
+	}
+	found := 0
+	err := history.ScanNotes(db.store, parentPrefix+ref, func(_ string, n history.Named) error { named, found = n, found+1; return nil })
+	return named, err == nil && found == 1
 }
 
 // ResolveToRead is Resolve for a root that is about to be read. If that is the head,

@@ -63,6 +63,7 @@ type rescue struct {
 	writer  *sheet.Writer
 	sides   map[side]uint32
 	parents map[string]history.Version // by root
+	named   []history.Named            // those roots
 }
 
 func newRescue(db *DB) *rescue { return &rescue{db: db, edits: db.cfg.Space.NewSet()} }
@@ -137,7 +138,9 @@ func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
 		if _, done := r.parents[s.root]; done || s.root == "" {
 			continue
 		}
-		if _, r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
+		var named history.Named
+		if named, r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
+			r.named = append(r.named, named)
 			err = r.db.prepareParent(ctx, r.parents[s.root])
 		}
 		if err != nil {
