@@ -14,12 +14,12 @@ A full boat hands its commits over, but needs room before it can move to the new
 **Cost.** Pins and runs' own chunks are no longer compressed. They are few, and small.
 
 ## Attempts to break it
-A boat on a 64 MB tmpfs was filled with its own commits, and then pushed into the reserve. It was stuck in two ways.
+A boat on a 64 MB tmpfs was filled with its own commits, and then pushed into the reserve. It was stuck in two ways, and a test found a third.
 
 - `sync` could not store the new root's log. It tried again until the timeout, exited 3, and never moved the head or began a second call.
   The root and its log now use the reserve. With a kept area that can't be refreshed, `sync` exits 1 once all has settled; after `release` it works.
   `TestAFullBoatHandsOverInSeveralCallsAndMovesOn` shows that.
 - `gc` and `release` sorted all pending edits in the scratch folder, which had no room either. On a full disk they now go through
   the edits unsorted, and may pin a few records too many. `TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits` in `internal/atlas` shows that.
-
-Not tried: a kept area so large that the list of its ids doesn't fit in memory and the reserve together.
+- They also sorted the ids of the kept areas, to find the records under pending patches. With more than fit in memory, `release` failed.
+  On a full disk, each lookup now searches those areas instead, which is slower. `TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory` in `internal/atlas` shows that.

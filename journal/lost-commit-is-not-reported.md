@@ -25,8 +25,8 @@ A loss that was noticed was only a counter in memory. And later commits name the
 **Cost.** Up to 4 KiB for each large commit, seal, keep, tag or move of the head. One small write after each fsync of metadata, and one more fsync when a pack is removed.
 Sealed small commits take twice their room on a boat until they settle. `status` reads each pending run's own chunk. Folder 2 has a new kind of record, two new files, and the notes `spare/` and `sent/`. A boat's sync may end with one more fsync. Socket 4 has `Lost` in the results of a sync and a repair.
 
-**What remains.** A large commit has one copy, so a lost sector takes it. A patch of a record that only the lost commit had put leaves a record
-with just the patched fields.
+A large commit has one copy, so a lost sector takes it, and that is reported. A patch of a record that only the lost commit had put then leaves a record
+with just the patched fields, as the others were in that commit.
 
 ## A commit that was given up turns up
 **How it showed.** Another boat had been given the lost commit, and handed it over. It was concurrent with the copies of the later ones, so a record that they had deleted came back,
@@ -71,4 +71,6 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 - **At sea it gave up another boat's commit,** though ours built on it, and it was sure to settle. A record that we had deleted would then come back. That now waits for the stations too.
   Test: `TestAnotherBoatsCommitIsNotGivenUpAtSeaIfOursBuildOnIt`.
 - **An import that was committed again kept its old writer in the import log.** A corrected row then conflicted with its own first import. The log now gets the new writer.
-  Test: `TestAnImportThatWasCommittedAgainIsStillKnownToTheLog`. The copies' own edits are not rewritten, so where one corrects an import that was copied from another writer, that is still a conflict.
+  Test: `TestAnImportThatWasCommittedAgainIsStillKnownToTheLog`.
+- **A copy that corrected another copied import conflicted with it,** as it listed only that import's old writer. It now lists the new one too. Test: `TestACorrectionThatWasCommittedAgainStillReplacesItsImport`.
+- `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.

@@ -157,24 +157,45 @@ func (db *DB) hints(ctx context.Context, base history.Root, keys prolly.Keys) (p
 	if err != nil || len(lacked) == 0 {
 		return nil, err
 	}
-	locator, release, err := db.locator(ctx, base)
+	hints, err := db.located(ctx, base, lacked)
 	if err != nil {
+		return nil, err
+	}
+	hints, _, err = db.splitHeld(ctx, base, settle.SortKeys(hints))
+	return hints, err
+}
+
+// located returns the index keys of those of the documents that are kept or pinned. If a full disk has no room for the locator, it searches for them.
+func (db *DB) located(ctx context.Context, base history.Root, keys prolly.Keys) (places prolly.Keys, err error) {
+	kept, err := db.Kept()
+	if err != nil {
+		return nil, err
+	}
+	pins, _, err := history.ReadNote[[]chunk.Hash](db.store, pinsKey)
+	if err != nil {
+		return nil, err
+	}
+	locator, release, err := db.locator(ctx, base, kept, pins)
+	if err != nil && (chunk.IsNoSpace(err) || db.store.Room() != nil) {
+		err = db.eachPlace(ctx, base, kept, pins, func(docKey, place []byte) error {
+			if _, wanted := slices.BinarySearchFunc(keys, docKey, bytes.Compare); wanted {
+				places = append(places, bytes.Clone(place))
+			}
+			return nil
+		})
+		return places, err
+	} else if err != nil {
 		return nil, err
 	}
 	defer release()
 	it := locator.Read(nil, nil)
 	defer it.Close()
-	var hints prolly.Keys
-	for _, key := range lacked {
+	for _, key := range keys {
 		for it.Seek(key, append(slices.Clip(key), 0)); it.Next(); {
-			hints = append(hints, bytes.Clone(it.Value()))
+			places = append(places, bytes.Clone(it.Value()))
 		}
 	}
-	if err := it.Err(); err != nil {
-		return nil, err
-	}
-	hints, _, err = db.splitHeld(ctx, base, settle.SortKeys(hints))
-	return hints, err
+	return places, it.Err()
 }
 
 // splitHeld separates the keys that the store alone can look up in base from the others.
@@ -194,35 +215,32 @@ func (db *DB) splitHeld(ctx context.Context, base history.Root, keys prolly.Keys
 }
 
 // locator returns rows from document key to index key, for what is kept or pinned in base.
-func (db *DB) locator(ctx context.Context, base history.Root) (*sheet.Set, func(), error) {
-	kept, err := db.Kept()
-	if err != nil {
-		return nil, nil, err
-	}
-	pins, _, err := history.ReadNote[[]chunk.Hash](db.store, pinsKey)
-	if err != nil {
-		return nil, nil, err
-	}
+func (db *DB) locator(ctx context.Context, base history.Root, kept []index.Selection, pins []chunk.Hash) (*sheet.Set, func(), error) {
 	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins, db.refreshes.Load()})), func() (*sheet.Set, error) {
 		set := db.cfg.Space.NewSet()
 		w := set.NewWriter()
-		var docKey []byte
-		add := func(key, _ []byte) error {
-			docKey = index.DocKey(docKey[:0], index.ID(key))
-			return w.Add(docKey, key)
-		}
-		err := db.eachPin(ctx, pins, func(key []byte) error { return add(key, nil) })
-		for _, k := range kept {
-			if err == nil && k.Range != index.Documents {
-				err = db.scanHeld(ctx, base, k, add)
-			}
-		}
-		if err = errors.Join(err, w.Close()); err != nil {
+		if err := errors.Join(db.eachPlace(ctx, base, kept, pins, w.Add), w.Close()); err != nil {
 			set.Close()
 			return nil, err
 		}
 		return set, nil
 	})
+}
+
+// eachPlace passes f the rows of a locator, in no order.
+func (db *DB) eachPlace(ctx context.Context, base history.Root, kept []index.Selection, pins []chunk.Hash, f func(docKey, place []byte) error) error {
+	var docKey []byte
+	add := func(key, _ []byte) error {
+		docKey = index.DocKey(docKey[:0], index.ID(key))
+		return f(docKey, key)
+	}
+	err := db.eachPin(ctx, pins, func(key []byte) error { return add(key, nil) })
+	for _, k := range kept {
+		if err == nil && k.Range != index.Documents {
+			err = db.scanHeld(ctx, base, k, add)
+		}
+	}
+	return err
 }
 
 // walkHeld walks those of the selected nodes that the store holds.

@@ -222,3 +222,32 @@ func TestAFullBoatReleasesAndCollectsWithoutSortingItsEdits(t *testing.T) {
 	boat.restart()
 	check(t, boat.fetchPriors(ctx, boat.Head()))
 }
+
+func TestAFullBoatReleasesAnAreaWhoseIDsOutgrowMemory(t *testing.T) {
+	disk, s := &tightDisk{FS: vfs.NewMem()}, newSea(t, 7)
+	station, boat := s.add(), s.unstarted(disk)
+	check(t, boat.start())
+	id := func(n int) string { return fmt.Sprintf("%0500d", n) }
+	var docs []string
+	for n := range 2000 {
+		docs = append(docs, doc(id(n), `"decimalLongitude":1,"decimalLatitude":1`))
+	}
+	must(station.Import(ctx, lines(docs...), ImportOptions{}))
+	check(t, boat.Advance(ctx, station.settle()))
+	_, _, err := boat.Keep(ctx, west)
+	check(t, err)
+	boat.offline.Store(true)
+	boat.commit(patch(id(7), `"n":1`))
+
+	roomy := boat.cfg.Space
+	boat.cfg.Space = sheet.NewSpace(filepath.Join(os.DevNull, "scratch"), 256<<10) // which takes no file
+	disk.full.Store(true)
+	boat.restart()
+	_, err = boat.Release(ctx, nil)
+	check(t, err)
+	must(boat.Collect(ctx, Policy{}))
+
+	boat.cfg.Space = roomy
+	boat.restart()
+	check(t, boat.fetchPriors(ctx, boat.Head()))
+}

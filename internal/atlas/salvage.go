@@ -543,43 +543,65 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	return info, c.db.store.PutInReserve(signed)
 }
 
-// copyEdits returns the digest of each commit of run, the copy of p. Unless that takes all edits, it gets blocks of its own.
+// copyEdits returns the digest of each commit of run, the copy of p. That gets blocks of its own if its edits differ.
 func (c *copier) copyEdits(ctx context.Context, p history.Part, run *history.Run) ([]history.EditDigest, error) {
 	writer, digests, counts := run.Writer(), make([]history.EditDigest, len(run.Commits)), make([]uint64, len(run.Commits))
-	move := slices.Concat(p.Writer[:], writer[:])
-	var blocks []chunk.Hash
+	move, differs := slices.Concat(p.Writer[:], writer[:]), false
+	_, _, err := c.db.shop.ReadRun(ctx, p.Info, func(d record.Dot, original record.Edit) error {
+		e, taken := c.edit(p, original)
+		if differs = differs || !taken || len(e.Fields) != len(original.Fields); !taken {
+			return nil
+		}
+		counts[d.Seq-p.First]++
+		if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
+			return nil
+		}
+		return c.moves.Add(e.ID, move)
+	})
+	if err != nil || !differs {
+		return digests, err
+	}
+	run.Blocks, run.Commits = nil, slices.Clone(run.Commits)
+	for i, n := range counts {
+		run.Commits[i].Edits = n
+	}
 	var block []record.Edit
 	var size int
 	flush := func() error {
 		if len(block) == 0 {
 			return nil
 		}
-		h, err := c.db.putBlock(editblock.Encode(block))
-		blocks, block, size = append(blocks, h), nil, 0
-		return err
+		encoded := chunk.New(editblock.Encode(block))
+		run.Blocks, block, size = append(run.Blocks, encoded.Hash), nil, 0
+		return c.db.store.PutInReserve(encoded)
 	}
-	_, _, err := c.db.shop.ReadRun(ctx, p.Info, func(d record.Dot, e record.Edit) (err error) {
-		if c.takes != nil {
-			if !c.takes(e) {
-				return nil
-			} else if size+e.Size() > blockBytes {
+	_, _, err = c.db.shop.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) (err error) {
+		if e, taken := c.edit(p, e); taken {
+			if size+e.Size() > blockBytes {
 				err = flush()
 			}
 			block, size = append(block, e.Clone()), size+e.Size()
 		}
-		counts[d.Seq-p.First]++
-		if digests[d.Seq-p.First].Add(e); len(digests) > 1 {
-			return err
-		}
-		return cmp.Or(err, c.moves.Add(e.ID, move))
+		return err
 	})
-	if err = cmp.Or(err, flush()); c.takes != nil {
-		run.Blocks, run.Commits = blocks, slices.Clone(run.Commits)
-		for i, n := range counts {
-			run.Commits[i].Edits = n
+	return digests, cmp.Or(err, flush())
+}
+
+// edit returns an edit of p as its copy has it, if at all. An import replaces only the values
+// of its own writer and of those that it lists, so it must list those of their copies too.
+func (c *copier) edit(p history.Part, e record.Edit) (_ record.Edit, taken bool) {
+	if taken = c.takes == nil || c.takes(e); e.Op != record.Import {
+		return e, taken
+	}
+	fields, listed := record.CutReplaced(e.Fields)
+	own := slices.Clip(listed)
+	for _, w := range listed {
+		if made := c.made[w]; len(made) > 0 && w != p.Writer {
+			own = append(own, made[0].tip.Writer)
 		}
 	}
-	return digests, err
+	e.Fields = fields
+	return e.Replacing(own[:min(len(own), record.MaxReplaced)]...), taken
 }
 
 // mendImportLog gives, as part of b, the rows that were committed again their new writers.

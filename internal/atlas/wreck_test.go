@@ -9,8 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
 )
 
@@ -191,5 +194,83 @@ func TestRepairNamesTheRecordsThatMustBePutAgainForReadsAtSea(t *testing.T) {
 	boat.commit(put(id, `"n":1`))
 	if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
 		t.Errorf("once it is put again, the kept area gives %v", err)
+	}
+}
+
+func TestACorrectionThatWasCommittedAgainStillReplacesItsImport(t *testing.T) {
+	for _, firstIsCopied := range []bool{false, true} {
+		for _, newWriter := range []bool{false, true} {
+			s := newSea(t, 4)
+			station, boat := s.add(), s.add()
+			var lost history.Info
+			if firstIsCopied {
+				lost = boat.lastRun(boat.commit(put("lost", "")))
+			}
+			must(boat.Import(ctx, lines(doc("row", `"n":1`)), ImportOptions{}))
+			if !firstIsCopied {
+				lost = boat.lastRun(boat.commit(put("lost", "")))
+			}
+			if boat.continuity.last = boat.state.Imports.Tip; newWriter {
+				boat.restart()
+			}
+			must(boat.Import(ctx, lines(doc("row", `"n":2`)), ImportOptions{}))
+			boat.loseBlocks(lost)
+			check(t, boat.Salvage(ctx, noneAshore))
+			station.settle(boat.Head())
+			if row := must(station.Get(ctx, station.Head(), "row")); row.HasConflict() || string(row.Field("n")) != "2" {
+				t.Errorf("with the first copied (%v) and a new writer (%v), the row is %+v", firstIsCopied, newWriter, row.Values())
+			}
+		}
+	}
+}
+
+func TestNoLostFileOrSectorOfAStoreGoesUnreported(t *testing.T) {
+	for _, collected := range []bool{false, true} {
+		s := newSea(t, 4)
+		station, boat, other := s.add(), s.unstarted(vfs.NewCrashableMem()), s.add()
+		check(t, boat.start())
+		station.commit(put("ashore", `"x":"`+strings.Repeat("x", 9000)+`"`))
+		check(t, boat.Advance(ctx, station.settle()))
+		_, _, err := boat.Keep(ctx, index.Filter{})
+		check(t, errors.Join(err, boat.Tag("paper", must(boat.Resolve(ctx, "")))))
+		must(boat.Import(ctx, lines(doc("imported", "")), ImportOptions{}))
+		other.commit(put("swapped", ""))
+		swap(other, boat)
+		if collected {
+			must(boat.Collect(ctx, Policy{Tight: true}))
+		}
+		boat.commit(put("small", ""))
+		boat.offline.Store(true)
+		notes := func() string {
+			shelved := 0
+			check(t, boat.shelf.Each(func(history.Info) error { shelved++; return nil }))
+			return fmt.Sprint(boat.Holdings(), shelved, must(boat.Tags()), must(boat.Kept()), must(boat.importLog()).root)
+		}
+		want, intact := notes(), boat.disk.(*vfs.MemFS)
+		boat.stop()
+		var files []string
+		for _, dir := range []string{"", "index/"} {
+			names, _ := intact.List("/peer/" + dir)
+			for _, name := range names {
+				if name != "index" && name != "LOCK" {
+					files = append(files, dir+name)
+				}
+			}
+		}
+		for _, name := range files {
+			for sector := int64(-1); 4096*sector < must(intact.Stat("/peer/"+name)).Size(); sector++ {
+				if boat.disk = intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}); sector < 0 {
+					check(t, boat.disk.Remove("/peer/"+name))
+				} else {
+					zeroSector(boat, sector, name)
+				}
+				boat.restart()
+				boat.restart()
+				if got := notes(); got != want && len(boat.store.Lost()) == 0 {
+					t.Errorf("without sector %d of %s, no loss is reported, and the notes are\n%s, not\n%s", sector, name, got, want)
+				}
+				boat.stop()
+			}
+		}
 	}
 }
