@@ -73,4 +73,5 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 - **An import that was committed again kept its old writer in the import log.** A corrected row then conflicted with its own first import. The log now gets the new writer.
   Test: `TestAnImportThatWasCommittedAgainIsStillKnownToTheLog`.
 - **A copy that corrected another copied import conflicted with it,** as it listed only that import's old writer. It now lists the new one too. Test: `TestACorrectionThatWasCommittedAgainStillReplacesItsImport`.
+- **A second repair stranded the patches that the first had left to be carried,** and its copies forgot what the first had given up. Both are now handed on. Test: `TestASecondRepairKeepsWhatTheFirstHadLeftForLater`.
 - `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.

@@ -34,8 +34,26 @@ type copied struct {
 	Checked uint64
 }
 
-func (c copied) key() string {
-	return fmt.Sprintf("%s%s/%012x", copiedPrefix, c.Copy.Writer, c.Copy.From)
+func copyPrefix(s history.Stretch) string {
+	return fmt.Sprintf("%s%s/%012x/", copiedPrefix, s.Writer, s.From)
+}
+
+func (c copied) key() string { return copyPrefix(c.Copy) + c.Original.Writer.String() }
+
+// noteCopy saves a note as part of b. If the original was itself a copy, the new one stands for that one's originals too.
+func (db *DB) noteCopy(b *chunk.Batch, c copied) error {
+	b.Set(c.key(), history.Marshal(c))
+	return history.SkipUnreadable(history.ScanNotes(db.store, copyPrefix(c.Original), func(_ string, earlier copied) error {
+		earlier.Copy, earlier.Checked = c.Copy, 0
+		b.Set(earlier.key(), history.Marshal(earlier))
+		return nil
+	}))
+}
+
+// isCopy reports whether a writer's commits are copies that this peer has made.
+func (db *DB) isCopy(w record.Writer) (is bool) {
+	_ = db.store.ScanMeta(copiedPrefix+w.String(), func(string, []byte) error { is = true; return nil })
+	return is
 }
 
 // awaited returns the commits that may bring values back when they join the head.

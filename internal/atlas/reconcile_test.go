@@ -141,3 +141,34 @@ func TestAPatchOfALostRecordLeavesTheKeptAreaReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRepairKeepsWhatTheFirstHadLeftForLater(t *testing.T) {
+	station, boats := port(t, 2)
+	boat, other := boats[0], boats[1]
+	id := boat.farOff()
+	second := boat.lastRun(boat.commit(put("second", "")))
+	first := boat.lastRun(boat.commit(put("mistake", "")))
+	swap(boat, other)
+	unsent := boat.lastRun(boat.commit(put(id, "")))
+	boat.commit(remove("mistake"), patch(id, `"n":1`))
+	check(t, boat.Seal())
+	for _, lost := range [][]history.Info{{first, unsent}, {second}} {
+		for _, info := range lost {
+			boat.loseBlocks(info)
+		}
+		check(t, boat.Salvage(ctx, noneAshore))
+		if _, err := boat.ask(boat.Head(), Query{Filter: west}); err != nil {
+			t.Fatalf("the kept area gives %v", err)
+		}
+	}
+	boat.online(func() { boat.call(station) })
+	other.online(func() { other.call(station) })
+	boat.online(func() {
+		boat.call(station)
+		must(boat.Reconcile(ctx))
+		boat.call(station)
+	})
+	if got := station.all(station.Head()); got["mistake"] != "" || !strings.Contains(got[id], `"n":1`) {
+		t.Errorf("the shore has %q and %q", got["mistake"], got[id])
+	}
+}

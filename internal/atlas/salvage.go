@@ -118,7 +118,9 @@ func (db *DB) inspect(ctx context.Context, s state, open *openRun) (*wreck, erro
 	if err != nil {
 		return nil, err
 	}
-	for _, tip := range s.Head.Tips {
+	// The commits that an earlier repair left out of the head have no other author to make them again.
+	aside := slices.DeleteFunc(slices.Clone(s.Carried), func(t history.Tip) bool { return s.Head.Seq(t.Writer) > 0 || !db.isCopy(t.Writer) })
+	for _, tip := range slices.Concat(s.Head.Tips, aside) {
 		held := history.Tip{Writer: tip.Writer}
 		for _, base := range bases {
 			if t, err := base.Tip(ctx, db.store, tip.Writer); err != nil {
@@ -143,7 +145,7 @@ func (db *DB) inspect(ctx context.Context, s state, open *openRun) (*wreck, erro
 		}
 	}
 	ledger := history.NewLedger(ctx, db.store, bases[0])
-	for _, tip := range s.Carried {
+	for _, tip := range history.WithoutTips(s.Carried, aside) {
 		parts, err := db.carriedParts(ctx, ledger, tip, open)
 		if err != nil {
 			return nil, err
@@ -175,6 +177,7 @@ func (db *DB) inspect(ctx context.Context, s state, open *openRun) (*wreck, erro
 			return true
 		})
 	}
+	w.carried = append(w.carried, w.head(history.Version{Tips: aside}).Tips...)
 	return w, nil
 }
 
@@ -539,8 +542,7 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	info := history.NewInfo(signed.Hash, &run, hashes)
 	c.made[p.Writer], note.Copy = append(c.made[p.Writer], madeFor{p.Last, info.LastTip()}), history.StretchTo(prev.Seq, info.LastTip())
 	c.db.shelf.Add(b, info)
-	b.Set(note.key(), history.Marshal(note))
-	return info, c.db.store.PutInReserve(signed)
+	return info, cmp.Or(c.db.noteCopy(b, note), c.db.store.PutInReserve(signed))
 }
 
 // copyEdits returns the digest of each commit of run, the copy of p. That gets blocks of its own if its edits differ.
