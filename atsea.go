@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/directory"
 	"tidewater/internal/fetch"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
+	"tidewater/internal/record"
 )
 
 // probeTimeout is how long a read without a timeout tries for a station before it answers from what is aboard.
@@ -41,10 +43,11 @@ func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context 
 		return atlas.Offline(ctx)
 	}
 	began := time.Now()
-	if _, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout)); err != nil {
+	station, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout))
+	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
 		return atlas.Offline(ctx)
 	}
-	return op.Charge(ctx, time.Since(began)) // a sign of life is no progress
+	return directory.Reached(ctx, station)
 }
 
 func (p *Peer) explainIfOffline(ctx context.Context, err error) error {
@@ -80,6 +83,7 @@ type PendingRecord struct {
 
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
+	ctx = op.Begin(ctx)
 	if err := p.awaitHead(ctx); err != nil {
 		return err
 	}
@@ -88,6 +92,12 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 		return err
 	}
 	ctx = fetch.ForReading(ctx)
+	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
+		return atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+	})
+	if err != nil {
+		return p.explain(ctx, err)
+	}
 	out := bufio.NewWriterSize(w, outputBytes)
 	encoder, authors, all := newEncoder(out), atlas.NewAuthors(p.db), reflect.ValueOf(f).IsZero()
 	err = atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error {

@@ -38,7 +38,8 @@ func WithProgress(ctx context.Context, f func(Progress)) context.Context {
 }
 
 // WithTimeout sets how long operations wait for peers without getting anywhere
-// before they fail with ErrUnreachable. Work that advances may take longer.
+// before they fail with ErrUnreachable. All the waits of one operation share that time, and
+// those that follow a vain one may take it over by 1.25 s in all. Work that advances may take longer.
 func WithTimeout(ctx context.Context, d time.Duration) context.Context {
 	return op.WithTimeout(ctx, d)
 }
@@ -197,7 +198,7 @@ type Resolution struct {
 	Field string          `json:"field"`
 	Value json.RawMessage `json:"value"`
 	// Root is where the conflict was read. Values that came later stay, and conflict with this one. Without it
-	// the head's values are replaced, unless one of them has come since this peer last listed the conflict. See ConflictQuery.Shared.
+	// the head's values are replaced, unless one of them has come since this peer last listed the conflict to its caller. See ConflictQuery.Shared.
 	Root string `json:"root,omitempty"`
 }
 

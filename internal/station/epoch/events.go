@@ -62,6 +62,8 @@ type (
 		From member.ID
 		Down
 	}
+	// Arriving says that a long message on such a stream is getting on.
+	Arriving struct{ From member.ID }
 	// Broke says that such a stream has ended, or could not be opened.
 	Broke struct{ To member.ID }
 	// DiskChecked answers CheckDisk, even if the disk gave an error.
@@ -116,6 +118,11 @@ type (
 		Root   history.Root
 		Err    string
 		Wrong  bool // Err is that the sums disagree
+	}
+	// Stalled says that a Plan, Divide or Assemble is waiting for other stations, or no longer is.
+	Stalled struct {
+		Flight Flight
+		Waits  bool
 	}
 	// Voted answers Vote.
 	Voted struct {
