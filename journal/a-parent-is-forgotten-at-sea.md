@@ -11,7 +11,7 @@ each commit on it proved anew that the head holds it, from settled commits that 
 The head is known to hold the parent of any of its pending commits, so that needs no proof when it is out of reach (`buildsOn`).
 
 A listed root's records are believed. So one that only another boat knew, or that the stations have collected, is not listed. It gets a note of its own, which serves
-only to find a commit's parent, and only if other peers haven't answered in two seconds. The roots of `resolve` and of a rescue's lines are listed or noted like any other.
+only to find a commit's parent, and only if other peers haven't answered within two seconds, or a quarter of the timeout. The roots of `resolve` and of a rescue's lines are listed or noted like any other.
 
 A root that the boat has only read must still be asked for. That breaks no promise: a put needs no records, but it does need to know its parent,
 and on a root from before the last sync it is refused at sea anyway, unless its records are aboard ([why](commit-on-older-root-blinds-the-boat.md)).

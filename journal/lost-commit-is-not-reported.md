@@ -60,7 +60,7 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 
 **Test.** `TestAPatchOfALostRecordLeavesTheKeptAreaReadable` in `internal/atlas`.
 
-**Cost.** Until that sync, those patches are not in the head, so `pending` doesn't list them. `status` counts them as carried, and names their records among the losses. `log` shows a split commit as two.
+**Cost.** Until that sync, those patches are not in the head, so queries don't show them, and `pending` lists them without their records. `status` counts them as carried, and names their records among the losses. `log` shows a split commit as two.
 
 ## Attempts to break it
 - 1,500 random voyages of three boats, with swaps, imports, restarts, commits on older roots and port calls, each lost one run or its blocks. All the boat's other commits

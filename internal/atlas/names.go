@@ -153,7 +153,7 @@ func (db *DB) ResolveParent(ctx context.Context, ref string) (named history.Name
 	noted, isNoted := db.notedParent(ctx, ref)
 	asking := ctx
 	if isNoted {
-		asking = op.WithTimeout(ctx, op.AtMost(ctx, askPatience))
+		asking = op.WithTimeout(ctx, op.Share(ctx, askPatience))
 	}
 	if named, err = db.Resolve(asking, ref); isNoted && errors.Is(err, op.ErrUnreachable) {
 		parent, err = db.Parent(ctx, noted)

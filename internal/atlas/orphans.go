@@ -44,6 +44,7 @@ type orphans struct {
 	edits *sheet.Set // an id, a zero and the edit's place → its dot's time, writer and number, and the edit
 	it    *sheet.Iter
 	more  bool
+	aside bool // they are only edits that a repair has left out of the head, so any pending edit of their records has replaced them
 }
 
 const (
@@ -53,6 +54,10 @@ const (
 
 func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, error) {
 	lacks, err := db.LostBase(head)
+	aside := len(lacks) == 0
+	for _, t := range db.setAside(Holdings{Head: head, Carried: db.Holdings().Carried}) {
+		lacks = append(lacks, history.StretchTo(0, t))
+	}
 	if err != nil || len(lacks) == 0 {
 		return &orphans{}, err
 	}
@@ -72,7 +77,7 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 		return nil, err
 	}
 	it := edits.Read(nil, nil)
-	o := &orphans{edits, it, it.Next()}
+	o := &orphans{edits, it, it.Next(), aside}
 	if err := it.Err(); err != nil {
 		o.close()
 		return nil, err
@@ -121,9 +126,9 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
 		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
 		r, err := o.take(isPending)
-		if err == nil && isPending {
+		if err == nil && isPending && !o.aside {
 			pending.Edits = append(r.Edits, pending.Edits...)
-		} else if err == nil {
+		} else if err == nil && !isPending {
 			err = f(r)
 		}
 		if err != nil {

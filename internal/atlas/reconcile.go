@@ -50,10 +50,14 @@ func (db *DB) noteCopy(b *chunk.Batch, c copied) error {
 	}))
 }
 
-// isCopy reports whether a writer's commits are copies that this peer has made.
-func (db *DB) isCopy(w record.Writer) (is bool) {
-	_ = db.store.ScanMeta(copiedPrefix+w.String(), func(string, []byte) error { is = true; return nil })
-	return is
+// setAside returns the carried tips that are this peer's own copies, which a repair has left out of the head.
+func (db *DB) setAside(h Holdings) []history.Tip {
+	if len(h.Carried) == 0 {
+		return nil
+	}
+	copies := map[record.Writer]bool{}
+	_ = history.ScanNotes(db.store, copiedPrefix, func(_ string, c copied) error { copies[c.Copy.Writer] = true; return nil }) // the others are still carried
+	return slices.DeleteFunc(slices.Clone(h.Carried), func(t history.Tip) bool { return !copies[t.Writer] || h.Head.Seq(t.Writer) > 0 })
 }
 
 // awaited returns the commits that may bring values back when they join the head.

@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -130,6 +131,16 @@ func TestAPatchOfALostRecordLeavesTheKeptAreaReadable(t *testing.T) {
 		if again == "delete" {
 			boat.commit(remove(id))
 			want = ""
+		}
+		var listed []string
+		check(t, EachPending(ctx, boat.DB, func(r PendingRecord) error {
+			if string(r.ID) == id {
+				listed = append(listed, r.LastOp.String())
+			}
+			return nil
+		}))
+		if len(listed) != 1 || listed[0] != cmp.Or(again, "patch") {
+			t.Errorf("after %q, the record is pending as %q", again, listed)
 		}
 		boat.online(func() {
 			boat.call(station)

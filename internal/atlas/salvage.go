@@ -118,8 +118,7 @@ func (db *DB) inspect(ctx context.Context, s state, open *openRun) (*wreck, erro
 	if err != nil {
 		return nil, err
 	}
-	// The commits that an earlier repair left out of the head have no other author to make them again.
-	aside := slices.DeleteFunc(slices.Clone(s.Carried), func(t history.Tip) bool { return s.Head.Seq(t.Writer) > 0 || !db.isCopy(t.Writer) })
+	aside := db.setAside(Holdings{Head: s.Head, Carried: s.Carried}) // they have no other author to make them again
 	for _, tip := range slices.Concat(s.Head.Tips, aside) {
 		held := history.Tip{Writer: tip.Writer}
 		for _, base := range bases {
