@@ -37,7 +37,10 @@ A kept query that can't be decoded stops `gc`, and keeps `sync` from moving the 
 Only a bug in a build can write one, as damage fails the checksum. It stopped the opening, and an empty head would have given wrong answers.
 
 The head is now made again (`atlas/rehead.go`). Its base is the latest listed root of the shore. The shelved commits beyond that join it as they would after a swap, or are carried, and the journal's come on top.
-A station takes only its own. The old note is kept as `head-unreadable`, which folder 3 adds, and `status` and `sync` report it as a loss.
+A station takes only its own. The old note is kept under `unreadable/`, which folder 3 adds, and `status` and `sync` report it as a loss.
 The new head may have other boats' commits that the old one had only read.
 
-**Tests.** `TestAHeadThatCannotBeDecodedIsMadeAgain` in `internal/atlas`. `TestNoOneUnreadableNoteStopsTheOpening` puts junk in each note of a boat and a station in turn.
+With junk in each note of a boat in turn, two more held up its commits: that of a pending run, and that of its base. `repair` now lists the base again.
+It takes such a run off the shelf, and then fetches it or gives it up like any that is lost.
+
+**Tests.** `TestRepairFreesABoatFromAnUnreadableNoteOfARunOrItsBase` and `TestAHeadThatCannotBeDecodedIsMadeAgain` in `internal/atlas`. `TestNoOneUnreadableNoteStopsTheOpening` puts junk in each note of a boat and a station in turn.

@@ -3,6 +3,7 @@ package atlas
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/chunk"
@@ -85,4 +86,28 @@ func TestAHeadThatCannotBeDecodedIsMadeAgain(t *testing.T) {
 		}
 	}
 	agrees(t, boat, station, west)
+}
+
+func TestRepairFreesABoatFromAnUnreadableNoteOfARunOrItsBase(t *testing.T) {
+	for _, prefix := range []string{"run/", "name/"} {
+		s := newSea(t, 4)
+		station, boat := s.add(), s.add()
+		first := boat.lastRun(boat.commit(put("first", "")))
+		boat.lastRun(boat.commit(put("second", "")))
+		var b chunk.Batch
+		check(t, boat.store.ScanMeta(prefix, func(key string, _ []byte) error {
+			if prefix == "name/" || strings.HasSuffix(key, first.Hash.Short()) {
+				b.Set(key, []byte("junk"))
+			}
+			return nil
+		}))
+		check(t, boat.persist(&b))
+		boat.restart()
+		check(t, boat.Salvage(ctx, noneAshore))
+		got, err := boat.ask(boat.Head(), Query{})
+		if err != nil || got["second"] == "" || got["first"] == "" && len(boat.store.Lost()) == 0 {
+			t.Fatalf("with junk in %s, the head has %v: %v", prefix, got, err)
+		}
+		boat.call(station)
+	}
 }

@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,8 +10,29 @@ import (
 	"tidewater/internal/history"
 )
 
-// unreadableHeadKey holds the last head note that could not be decoded, for a build that can.
-const unreadableHeadKey = "head-unreadable"
+// unreadablePrefix and a key hold a note that could not be decoded and was replaced, for a build that can.
+const unreadablePrefix = "unreadable/"
+
+// mendNotes replaces those of a boat's notes that hold up its commits and can't be decoded. A run without its note counts as lost.
+func (db *DB) mendNotes() error {
+	if db.cfg.Ashore {
+		return nil
+	}
+	var b chunk.Batch
+	for _, h := range db.Head().Bases {
+		if _, _, err := db.names.Get(h); errors.Is(err, history.ErrUnreadableNote) {
+			db.names.AddRoot(&b, h)
+		}
+	}
+	err := db.shelf.Unreadable(func(key string, note []byte) {
+		b.Set(unreadablePrefix+key, note)
+		b.Delete(key)
+	})
+	if err != nil {
+		return err
+	}
+	return db.ShelveChecked(&b, nil)
+}
 
 // rebuildHead takes the place of a head note that can't be decoded. The base is the latest root that is listed. Each
 // shelved commit beyond that is pending if it can be read, and is otherwise carried. Only the store is asked.
@@ -47,7 +69,7 @@ func (db *DB) rebuildHead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.Set(unreadableHeadKey, note)
+	b.Set(unreadablePrefix+stateKey, note)
 	db.store.NoteLoss(fmt.Sprintf("the note of this peer's head could not be read (found %s), so the head was made again from the roots and commits aboard; "+
 		"any that are now carried join it at the next sync", db.today()))
 	return db.save(&b, state{Head: a.head, Carried: db.outermost(a.head, history.EndsOf(lasts))})

@@ -241,6 +241,9 @@ const salvagePatience = 30 * time.Second
 // values that have been replaced since. So such a commit is given up only once noStationHas has said so.
 func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []history.Stretch) bool) error {
 	defer db.Work()()
+	if err := db.mendNotes(); err != nil {
+		return err
+	}
 	s, open := db.snapshot()
 	w, err := db.inspect(ctx, s, open)
 	if _, missing := errors.AsType[*chunk.MissingError](err); missing {

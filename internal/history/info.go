@@ -227,7 +227,7 @@ func (s Shelf) Runs(want Stretch) (runs []Info, err error) {
 	err = s.Store.ScanMetaFrom(prefix, from, func(key string, value []byte) error {
 		var info Info
 		if err := Unmarshal(value, &info); err != nil {
-			return unreadable(key, err)
+			return fmt.Errorf("%w; on a boat, run repair", unreadable(key, err))
 		}
 		if info.First <= want.To {
 			runs = append(runs, info)
@@ -235,6 +235,16 @@ func (s Shelf) Runs(want Stretch) (runs []Info, err error) {
 		return nil
 	})
 	return runs, err
+}
+
+// Unreadable calls f for each note on the shelf that can't be decoded.
+func (s Shelf) Unreadable(f func(key string, note []byte)) error {
+	return s.Store.ScanMeta(shelfPrefix, func(key string, value []byte) error {
+		if Unmarshal(value, new(Info)) != nil {
+			f(key, value)
+		}
+		return nil
+	})
 }
 
 // Each calls f for every listed run.
