@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
 	"tidewater/internal/op"
 )
 
@@ -48,7 +51,14 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	var w atlas.Reverted
 	target, err := p.db.Resolve(ctx, o.Root)
 	if err == nil && !o.Anyway {
-		err = p.db.CheckMeant(target.Hash)
+		err = p.db.CheckMeant(ctx, target, func() (own, others bool) {
+			began := time.Now()
+			briefly, cancel := forIdleRoots(ctx)
+			defer cancel()
+			idle := p.directory.AskIdle(briefly, target.Hash)
+			ctx = op.Charge(ctx, time.Since(began))
+			return idle.Asker, idle.Others
+		})
 	}
 	if err == nil {
 		w, err = atlas.Revert(askIf(ctx, o.Ask), p.db, target, o.Message, func(id string, fields []string) {
@@ -72,11 +82,33 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 		result.LeftAlone, result.Ended = append(result.LeftAlone, LeftAlone(ended)), result.Ended+1
 	}
 	if result.LeftAloneCount += w.EndedCount; w.Root.IsZero() {
-		head, err := p.db.IdleRoot(ctx)
+		head, err := p.idleRoot(ctx)
 		result.Root = head.String()
 		return result, err
 	}
 	p.noteWrite()
 	result.CommitResult = CommitResult{Root: w.Root.String(), Edits: w.Edits}
 	return result, nil
+}
+
+// idleRoot returns the head, for a command that wrote nothing. A station tells the others so at once, and a boat at its next call.
+func (p *Peer) idleRoot(ctx context.Context) (chunk.Hash, error) {
+	head, err := p.db.IdleRoot(ctx)
+	if err == nil && p.isStation() {
+		p.tellIdleRoots(ctx)
+	}
+	return head, err
+}
+
+// tellIdleRoots leaves to the next sync what it can't do soon.
+func (p *Peer) tellIdleRoots(ctx context.Context) {
+	ctx, cancel := forIdleRoots(ctx)
+	defer cancel()
+	p.db.TellIdleRoots(directory.MaxIdle, func(roots []chunk.Hash) error { return p.directory.TellIdle(ctx, roots) })
+}
+
+// forIdleRoots bounds a call about such roots, which every command can do without.
+func forIdleRoots(ctx context.Context) (context.Context, context.CancelFunc) {
+	const most = 5 * time.Second
+	return context.WithTimeout(ctx, op.AtMost(ctx, 3*most)/3)
 }

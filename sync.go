@@ -121,6 +121,7 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 		}
 		if err == nil {
 			finish()
+			p.tellIdleRoots(ctx)
 			p.noteKeptCredits(ctx, automatic)
 			if automatic {
 				p.renewClaim(ctx, automaticRenewal)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
@@ -143,16 +145,72 @@ func TestUndoingWhatWroteNothingUndoesNothing(t *testing.T) {
 	holdsValues(t, boat.Peer, "a.x=1 b.x=1")
 }
 
-func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing(t *testing.T) {
+// importsAgain has a peer edit a record that it imported, and import it again. It returns the root of the edit and of that import.
+func importsAgain(t *testing.T, p *testPeer, id string) string {
+	d, row := desk{p.Peer, t}, `{"occurrenceID":"`+id+`","x":1}`
+	d.bring("", row)
+	d.on("", `{"op":"patch","id":"`+id+`","set":{"x":7}}`)
+	return d.bring("", row)
+}
+
+func TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	station, boat, other := f.stations[0], f.join("boat"), f.join("boat")
+	refused := func(p *testPeer, root string) {
+		t.Helper()
+		if r, err := p.Revert(patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) {
+			t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+		}
+	}
+	idle := importsAgain(t, boat, "a")
+	boat.sync()
+	var forget chunk.Batch // as a restore would
+	forget.Delete("returned/" + idle)
+	check(t, boat.store.Apply(&forget))
+	for _, p := range []*testPeer{other, station, boat} {
+		p.sync()
+		refused(p, idle)
+	}
+
+	// The head of a boat that imports again may be a station's import. That station can still undo it.
+	imported := desk{station.Peer, t}.bring("", `{"occurrenceID":"b","x":1}`)
+	boat.sync()
+	if again := (desk{boat.Peer, t}).bring("", `{"occurrenceID":"a","x":1}`); again != imported {
+		t.Fatal("the import has another root")
+	}
+	boat.sync()
+	check(t, other.db.Advance(patient, must(history.LoadRoot(patient, station.store, must(chunk.ParseHash(imported))))))
+	refused(other, imported)
+	desk{station.Peer, t}.undo(imported)
+	must(station.Revert(patient, RevertOptions{Root: idle, Anyway: true}))
+	holdsValues(t, station.Peer, "a.x=1")
+}
+
+func TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 4)
+	for _, s := range f.stations {
+		s.sync()
+	}
+	desk{f.stations[1].Peer, t}.bring("", docA(`"x":1`))
+	f.stations[1].sync()
+	idle := must(chunk.ParseHash(desk{f.stations[1].Peer, t}.bring("", docA(`"x":1`))))
+	for _, s := range f.stations {
+		eventually(t, "the station was told who had returned the root", func() bool {
+			f.stations[1].tellIdleRoots(patient) // if a busy machine has made it give up
+			got := s.directory.AskIdle(patient, idle)
+			return got.Asker == (s == f.stations[1]) && got.Others != got.Asker
+		})
+	}
+}
+
+func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing(t *testing.T) {
 	knownbug.Expect(t, "made 1 edits", func(t *testing.T) {
 		f := newFleet(t, 1, 4)
-		boat, other := f.join("boat"), f.join("boat")
-		aboard := desk{boat.Peer, t}
-		aboard.bring("", docA(`"x":1`))
-		aboard.on("", setA(`"x":7`))
-		idle := aboard.bring("", docA(`"x":1`))
-		boat.sync()
-		other.sync()
+		boat, other := f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
+		idle := importsAgain(t, boat, "a")
+		boat.syncWith(other.addr())
 		if r, _ := other.Revert(patient, RevertOptions{Root: idle}); r.Edits > 0 {
 			t.Errorf("undoing an import that wrote nothing made %d edits", r.Edits)
 		}

@@ -60,7 +60,7 @@ func (p *Peer) Import(ctx context.Context, records io.Reader, o ImportOptions) (
 		result.Root = head.Hash.String()
 		return result, err
 	} else if w.Root.IsZero() {
-		head, err := p.db.IdleRoot(ctx)
+		head, err := p.idleRoot(ctx)
 		result.Root = head.String()
 		return result, err
 	}

@@ -56,6 +56,14 @@ that was in conflict with another member's deletion ended the conflict, as any e
 ## A wrong guess
 It seemed that any hash could be shared under any name. But a tag comes before a hash prefix, so one boat could have changed what a hash means to all.
 
+## Why two of the exceptions to the promises stay
+Both are what the contract asks for, and neither writes or passes off anything wrong.
+
+- **Undoing at sea exits 3** (59). A put or an import is made without reading its record, so the boat may not know what was there. That can be another member's record with the same id, outside every kept area.
+  Undoing means bringing that back, and no edit says "whatever was there before" without a change to the merge rule. A delete would hide that record in silence. So it needs data that is out of reach, which is exit 3 with nothing changed.
+- **`history` stops at collected roots** (41). The promise is to list each commit, or say that the list is cut short. It says so, and exits 3, as a part must. Nothing indexes commits by record, so the rest would take
+  reading every commit of the atlas, which is done up to 250,000 edits. An index would be a new format; without the bound one `history` could fetch billions of edits over a boat's link.
+
 ## Limits
 - At sea, undoing the adding of a record exits 3 unless its absence before can be shown from what is aboard. A delete could hide another member's record with that id.
   For the same reason a copy of a row that is dropped from a file stays [until the next sync](dropped-row-stays-at-sea.md) if the boat has imported it only at sea. What was fixed is that one such row made an import overlook the kept records too.

@@ -14,11 +14,24 @@ from the log, and so gives it. A settled root stands only for an import: the pee
 **Cost.** One flag, and a small note for each such root, which is never removed. After an import that wrote nothing, undoing the commit before it takes `--anyway`.
 The head that `status` or a dry run gives is not noted.
 
-**Still open** (`revert-of-an-idle-root-on-another-peer`). Only the folder that ran a command knows that it wrote nothing. On another peer, or after a restore, its root is just that of the commit
-before it, which is then undone (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing`). Both commands return the same hash, so no peer can tell from that which is meant.
+## On another peer
+Covers `revert-of-an-idle-root-on-another-peer`.
 
-## Attempts to break it
-**Why that has no fix.** Take two stories. In both, a boat commits a patch, which returns root R, syncs, and sails. In the second only, it then imports a file again, at sea.
+**How it showed.** Only the folder that ran a command knew that it wrote nothing. On another peer, or after a restore, its root was just that of the commit before it, which was then undone.
+
+**Fix.** The peer tells the witnesses of such a root: a station at once, and a boat at its next call. `revert` asks them, and refuses as it does aboard. A member who undoes its own commit is not
+stopped by another's import, as the root is then also what its own command printed. A revert never fails for want of an answer.
+
+**Test.** `TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing`, `TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing`.
+
+**Cost.** Two methods, `directory.idle` (protocol 4) and `directory.idle.keep`, and a note of about 200 bytes on each witness for each such root, which is never removed.
+A revert in port, and the sync after such an import, make one more call. That takes at most 5 s, or a third of `--timeout`, if the station or most witnesses are silent.
+Undoing another's commit takes `--anyway` if any member's import has returned its root, and a hostile member can say that of any root.
+
+**Still open** (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing`). The importer has not called since. Or the peer that reverts can't hear the witnesses, or made that commit.
+Or those witnesses have lost their disks or been replaced, as these notes are no part of catching up.
+
+**Why the first has no fix.** Take two stories. In both, a boat commits a patch, which returns root R, hands it over with `sync --no-wait`, and sails. In the second only, it then imports a file again, at sea.
 In each, the crew radios the root that their last command printed, and the shore runs `revert` on it. The first must undo the patch, since revert undoes a commit whoever made it. The second must not.
 
 1. The import changes nothing, so the boat has the same commits in both stories.
@@ -27,5 +40,7 @@ In each, the crew radios the root that their last command printed, and the shore
 4. The boat is at sea, so nothing else reaches the shore. The shore's state and command are the same in both stories, and so is what it does.
 
 One of these must go. An empty commit drops 1, and another name or spelling for R drops 2. Printing no root drops 3, which scripts rely on; printing the earlier import's root would have that import undone.
-Passing the note on at a sync doesn't touch 4: it would make the refusal depend on whether the boat had called since. Asking for `--anyway` of every revert would do, since any commit may be the head
-of some boat that imported. But then the flag says nothing, and whoever holds the wrong root gives it as well.
+Asking for `--anyway` of every revert would do, since any commit may be the head of some boat that imported. But then the flag says nothing, and whoever holds the wrong root gives it as well.
+
+An earlier form of this argument had the boat make a full `sync`. That was wrong: its head is then a settled root, which stands for no boat's commit, and `revert` refuses it everywhere.
+The argument also says nothing of an importer that has called since. Nor can a peer that is cut off from the witnesses do better, unless every revert waits for them.

@@ -24,7 +24,8 @@ on stderr. A record that it added stays whole if any of its fields has been.
 Open conflicts stay open. One that the commit ended can't be brought back, and is listed.
 
 An import or revert that writes nothing prints the root of the command before it. That
-root is then refused, unless you give --anyway. So is a part of a large import.
+root is then refused, unless you give --anyway: on other peers, once this one has synced.
+A part of a large import is refused too.
 
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,

@@ -229,6 +229,9 @@ func (r *reverter) checkIsLast(ctx context.Context, held uint64) error {
 // returnedPrefix lists the roots that commands have returned, where the root alone doesn't tell what the command did.
 const returnedPrefix = "returned/"
 
+// untoldPrefix lists those of commands that wrote nothing, until the stations have been told of them.
+const untoldPrefix = "untold/"
+
 type returned struct {
 	Import chunk.Hash `cbor:",omitzero"`  // the last commit of the import that returned this settled root
 	Idle   bool       `cbor:",omitempty"` // a command that wrote nothing has returned it too
@@ -249,13 +252,32 @@ func (db *DB) IdleRoot(ctx context.Context) (chunk.Hash, error) {
 		return head.Hash, err
 	}
 	note, _, err := history.ReadNote[returned](db.store, returnedPrefix+head.Hash.String())
-	if _, isCommit := tipOf(head); err != nil || note.Idle || !isCommit && !head.Version.IsSettled() {
+	if _, isCommit := tipOf(head); err != nil || !isCommit && !head.Version.IsSettled() {
 		return head.Hash, err
 	}
 	var b chunk.Batch
+	if b.Set(untoldPrefix+head.Hash.String(), history.Marshal(head.Hash)); note.Idle {
+		_ = db.store.Apply(&b) // a full disk is no reason to fail, as this peer knows already
+		return head.Hash, nil
+	}
 	note.Idle = true
 	b.Set(returnedPrefix+head.Hash.String(), history.Marshal(note))
 	return head.Hash, db.persist(&b)
+}
+
+// TellIdleRoots passes tell the roots that IdleRoot has returned, so many at a time, until it has succeeded for each.
+func (db *DB) TellIdleRoots(most int, tell func([]chunk.Hash) error) {
+	var untold []chunk.Hash
+	_ = history.ScanNotes(db.store, untoldPrefix, func(_ string, root chunk.Hash) error { untold = append(untold, root); return nil })
+	for roots := range slices.Chunk(untold, most) {
+		var b chunk.Batch
+		for _, root := range roots {
+			b.Delete(untoldPrefix + root.String())
+		}
+		if tell(roots) != nil || db.store.Apply(&b) != nil {
+			return
+		}
+	}
 }
 
 // NoteSynced notes that a sync returns a settled root, unless something is noted of that root.
@@ -267,9 +289,20 @@ func (db *DB) NoteSynced(root string) {
 	}
 }
 
-// CheckMeant refuses to take a root for its commit if a command that wrote nothing has returned it too.
-func (db *DB) CheckMeant(root chunk.Hash) error {
+// CheckMeant refuses to take a root for its commit if a command that wrote nothing has returned it too. ask says whether the
+// stations know of such a command, this member's or another's. Another's is no reason to doubt a member who undoes its own commit.
+func (db *DB) CheckMeant(ctx context.Context, named history.Named, ask func() (own, others bool)) error {
+	root := named.Hash
 	note, _, err := history.ReadNote[returned](db.store, returnedPrefix+root.String())
+	tip, isCommit := tipOf(named)
+	isOwn := func() bool {
+		return !note.Import.IsZero() || isCommit && NewAuthors(db).IsOwn(ctx, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
+	}
+	pending := func() bool { return isCommit && db.Head().Seq(tip.Writer) >= tip.Seq }
+	if err == nil && !note.Idle && !IsOffline(ctx) && !(pending() && isOwn()) {
+		own, others := ask()
+		note.Idle = own || others && !isOwn()
+	}
 	if err == nil && note.Idle {
 		err = op.BadInput("root %s is not that of one commit or import alone: a command that wrote nothing returned it, so nothing was undone; "+
 			"find the one to undo with log, or give --anyway if that returned the same root", root.Short())
