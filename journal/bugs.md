@@ -54,6 +54,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [Undoing lost licences](licences-are-lost.md)
+- [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
 - [An import brought back a field that a put had removed](removed-field-comes-back.md)
 - [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)

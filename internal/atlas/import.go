@@ -181,11 +181,16 @@ type importer struct {
 	sweeping bool // its rows are the log's spare copies
 	undoing  bool // it only brings the log's new entries to the revert of an import
 
+	unbroken bool // no other copy of the folder has gone on from its last import
+
+	inHead  *history.Past         // as far as it is aboard
 	view    func() (*view, error) // of the head
 	blind   atomic.Bool           // records are out of reach
 	large   sync.Map              // line → the error of a record that is more than one edit may write
 	authors sync.Map              // writer → func() (own bool, err error)
 	imports sync.Map              // dot → func() (isImport bool, err error)
+	rowsOf  sync.Map              // dot → func() ([]importedRow, error)
+	ended   sync.Map              // writer → the number of its last import here, or 0
 	reverts sync.Map              // dot → func() bool
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
 
@@ -201,6 +206,9 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
+	m.inHead = history.NewPast(Offline(ctx), m.db.reader, m.was.Head)
+	last := m.was.Imports.Tip
+	m.unbroken = m.db.continuity.holds(last) && m.inHead.Seq(last.Writer) == last.Seq
 	var opened *view
 	m.view = sync.OnceValues(func() (_ *view, err error) {
 		if opened, err = m.db.view(ctx, m.was.Head); err == nil {
@@ -323,12 +331,19 @@ func (m *importer) check(ctx context.Context, rows []importRow) error {
 			r.same = true
 			continue
 		}
-		if r.unchecked = !reached[0]; reached[0] {
-			if err := m.compare(ctx, r, states[0]); err != nil {
-				return err
-			}
+		state, outdated := states[0], true
+		r.unchecked, states, reached = !reached[0], states[1:], reached[1:]
+		if m.logged(*r) {
+			outdated, err = m.isOutdated(ctx, r, state)
 		}
-		states, reached = states[1:], reached[1:]
+		if !outdated {
+			r.same, r.unchecked = true, false
+		} else if !r.unchecked {
+			err = m.compare(ctx, r, state)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -342,6 +357,11 @@ func (m *importer) check(ctx context.Context, rows []importRow) error {
 
 // known reports whether the log alone says that a row is to be left out.
 func (m *importer) known(r importRow) bool {
+	return m.logged(r) && m.unbroken && r.before.writer == m.was.Imports.Tip.Writer
+}
+
+// logged reports whether a row is as the log has it, and so to be left out unless that is outdated.
+func (m *importer) logged(r importRow) bool {
 	return !m.Replace && !r.surplus && r.before.holds(r.digest)
 }
 

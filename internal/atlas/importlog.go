@@ -194,6 +194,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
+		b.Set(importsEndedPrefix+last.Writer.String(), history.Marshal(last.Seq))
+	}
 	if m.correctedUnchecked {
 		b.Set(uncheckedRowsKey, history.Marshal(true))
 	}

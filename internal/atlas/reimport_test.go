@@ -9,7 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
@@ -131,4 +133,65 @@ func TestAFieldThatAnImportAtSeaBroughtBackBecomesAConflict(t *testing.T) {
 		h.call(h.a)
 	}
 	h.shows(file, "h1.x null 1")
+}
+
+// importsOnABackup has a boat import two files and correct both, and then go back to the import log that it had before the corrections.
+// It imports the first versions again. With rebooted, the corrections have another writer.
+func importsOnABackup(h *harbour, rebooted bool) {
+	files := func(n string) [][]string {
+		return [][]string{{doc("h1", `"n":`+n), doc("h2", `"n":1`)}, {doc("h3", `"n":`+n)}}
+	}
+	bring := func(n string) {
+		for _, file := range files(n) {
+			h.a.clock.Add(1)
+			h.bring(h.a, ImportOptions{}, file...)
+		}
+	}
+	h.a.cfg.NoteDir = h.t.TempDir()
+	bring("1")
+	log, last, rows := must(h.a.importLog()), h.a.state.Imports, map[string][]byte{}
+	check(h.t, log.each(ctx, entryHeld, func(id []byte, e importEntry) error { rows[string(id)] = e.append(nil); return nil }))
+	if rebooted {
+		h.a.cfg.NoteDir = h.t.TempDir()
+	}
+	bring("2")
+	m := h.a.newImporter(ImportOptions{})
+	defer m.close()
+	entries := m.entries.NewWriter()
+	for id, entry := range rows {
+		check(h.t, entries.Add([]byte(id), entry))
+	}
+	check(h.t, entries.Close())
+	var backup chunk.Batch
+	check(h.t, m.updateLog(ctx, &backup, record.Dot{}))
+	restored := h.a.state
+	restored.Imports = last
+	check(h.t, h.a.save(&backup, restored))
+	bring("1")
+}
+
+func TestARestoredFolderImportsTheRowsThatItHasCorrectedSinceTheBackup(t *testing.T) {
+	want := []string{doc("h1", `"n":1`), doc("h2", `"n":1`), doc("h3", `"n":1`)}
+	inBothPlaces(t, func(h *harbour) {
+		importsOnABackup(h, false)
+		h.shows(want)
+	})
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	importsOnABackup(h, true)
+	h.shows(want)
+	h.correct(patch("h1", `"n":3`), patch("h2", `"n":3`))
+	h.bring(h.a, ImportOptions{}, want...)
+	h.shows([]string{doc("h1", `"n":3`), doc("h2", `"n":3`), want[2]})
+}
+
+func TestKnownBugARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected(t *testing.T) {
+	knownbug.Expect(t, "the atlas shows", func(t *testing.T) {
+		station, boats := port(t, 1)
+		h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+		importsOnABackup(h, true)
+		if got := station.all(station.Head())["h1"]; got != doc("h1", `"n":1`) {
+			t.Errorf("the atlas shows %s", got)
+		}
+	})
 }

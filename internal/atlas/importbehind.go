@@ -1,0 +1,106 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// The import log may be a backup's, and the member may have imported another version of a row since. So the log
+// alone leaves a row out only if its writer has gone on unbroken. Otherwise the row's record has the last word.
+
+// importsEndedPrefix holds, for each earlier writer of this folder's imports, the number of its last commit here.
+const importsEndedPrefix = "imports-ended/"
+
+// lastMade returns the number of the last commit that this folder made as a writer of imports, if that is known.
+func (m *importer) lastMade(w record.Writer) (seq uint64, known bool) {
+	if last := m.was.Imports.Tip; last.Writer == w {
+		return last.Seq, last.Seq > 0
+	}
+	noted, ok := m.ended.Load(w)
+	if !ok {
+		seq, _, _ = history.ReadNote[uint64](m.db.store, importsEndedPrefix+w.String())
+		noted, _ = m.ended.LoadOrStore(w, seq)
+	}
+	return noted.(uint64), noted.(uint64) > 0
+}
+
+// isOutdated reports whether a row that the log holds may since have been imported otherwise. If its
+// record shows how, it gives the row that entry. The record is nil if it was not reached.
+func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.State) (bool, error) {
+	made, known := m.lastMade(r.before.writer)
+	if r.unchecked {
+		return known && r.before.flags&entryApart != 0 && m.inHead.Seq(r.before.writer) > made, nil
+	} else if state.Live() && xxh3.Hash(state.AppendShown(nil)) == r.digest {
+		return false, nil
+	}
+	var dots []record.Dot
+	for _, values := range valuesOf(state) {
+		for _, v := range values {
+			if !v.Displaced && (v.Dot.Writer != r.before.writer || known && v.Dot.Seq > made) {
+				dots = append(dots, v.Dot)
+			}
+		}
+	}
+	slices.SortFunc(dots, record.Dot.Compare)
+	for _, d := range slices.Backward(slices.Compact(dots)) {
+		apart := d.Writer == r.before.writer && r.before.flags&entryApart != 0
+		digest, ok, err := m.importedAs(ctx, d, index.ID(r.key), apart)
+		if errors.Is(err, op.ErrUnreachable) {
+			m.blind.Store(true)
+			r.unchecked = true
+			return m.isOutdated(ctx, r, nil)
+		} else if err != nil || ok && digest == r.digest {
+			return false, err
+		} else if ok {
+			if r.before.digest, r.before.writer = digest, d.Writer; !apart {
+				r.before.flags &^= entryApart
+			}
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// An importedRow is one edit of a commit that may be an import.
+type importedRow struct {
+	id, digest uint64
+	put        bool
+}
+
+// importedAs returns the digest of the row for an id, if a dot is that of an import of this
+// member's. A put counts only if its writer is known to make nothing but imports.
+func (m *importer) importedAs(ctx context.Context, d record.Dot, id []byte, apart bool) (digest uint64, ok bool, err error) {
+	if d.Writer == m.was.Own.Tip.Writer {
+		return 0, false, nil
+	} else if own, err := m.isOwn(ctx, d); !own {
+		return 0, false, err
+	}
+	answer, _ := m.rowsOf.LoadOrStore(d, sync.OnceValues(func() (rows []importedRow, err error) {
+		if m.blind.Load() {
+			ctx = Offline(ctx)
+		}
+		err = m.db.eachEditOf(ctx, d, func(e record.Edit) {
+			if fields, _ := record.CutReplaced(e.Fields); e.Op.Whole() {
+				rows = append(rows, importedRow{xxh3.Hash(e.ID), xxh3.Hash(fields), e.Op == record.Put})
+			}
+		})
+		slices.SortFunc(rows, func(a, b importedRow) int { return cmp.Compare(a.id, b.id) })
+		return rows, err
+	}))
+	rows, err := answer.(func() ([]importedRow, error))()
+	i, ok := slices.BinarySearchFunc(rows, xxh3.Hash(id), func(r importedRow, id uint64) int { return cmp.Compare(r.id, id) })
+	if !ok || err != nil || rows[i].put && !apart {
+		return 0, false, err
+	}
+	return rows[i].digest, true, nil
+}
