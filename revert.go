@@ -40,6 +40,7 @@ const maxLeftAlone = 1000
 
 // Revert implements DB.
 func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error) {
+	ctx = op.Begin(ctx)
 	if o.Root == "" {
 		return RevertResult{}, op.BadInput("name the root of the commit or import to undo")
 	}
@@ -109,6 +110,5 @@ func (p *Peer) tellIdleRoots(ctx context.Context) {
 
 // forIdleRoots bounds a call about such roots, which every command can do without.
 func forIdleRoots(ctx context.Context) (context.Context, context.CancelFunc) {
-	const most = 5 * time.Second
-	return context.WithTimeout(ctx, op.AtMost(ctx, 3*most)/3)
+	return context.WithTimeout(ctx, op.Share(ctx, 5*time.Second))
 }

@@ -25,7 +25,7 @@ stopped by another's import, as the root is then also what its own command print
 **Test.** `TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing`, `TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing`.
 
 **Cost.** Two methods, `directory.idle` (protocol 4) and `directory.idle.keep`, and a note of about 200 bytes on each witness for each such root, which is never removed.
-A revert in port, and the sync after such an import, make one more call. That takes at most 5 s, or a third of `--timeout`, if the station or most witnesses are silent.
+A revert in port, and the sync after such an import, make one more call. That takes at most 5 s, or a quarter of `--timeout`, if the station or most witnesses are silent.
 Undoing another's commit takes `--anyway` if any member's import has returned its root, and a hostile member can say that of any root.
 
 **Still open** (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing`). The importer has not called since. Or the peer that reverts can't hear the witnesses, or made that commit.

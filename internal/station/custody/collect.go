@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -86,7 +87,12 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
 	ctx = op.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
-	inv, err := cu.awaitInventory(ctx, slices.Compact(everyone), patience)
+	everyone = slices.Compact(everyone)
+	var inv inventory
+	err = whileSlow(ctx, patience, func(ctx context.Context) (err error) {
+		inv, err = cu.takeInventory(ctx, everyone)
+		return err
+	})
 	if err != nil {
 		return stats, err
 	} else if !inv.sure {
@@ -176,6 +182,10 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	}
 	unexpired := func(h chunk.Hash) bool { return times.Of(h) >= max(oldest, 1) }
 	l, err := cu.list(ctx, roots, unexpired, pause)
+	if err != nil && cu.store.Room() != nil {
+		roots = slices.DeleteFunc(roots, func(h chunk.Hash) bool { return cu.topIsLost(ctx, h) })
+		l, err = cu.list(ctx, roots, unexpired, pause)
+	}
 	for segment, at := range l.marked {
 		// One that never had a time as a segment may have come, for another custodian, after the nodes above it got theirs.
 		if err == nil && at < cutoff && !l.listed[segment] && !unexpired(segment) && times.Of(asSegment(segment)) == 0 {
@@ -218,6 +228,18 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 		return r, err
 	}
 	return r, cu.db.Unshelve(safe.runs)
+}
+
+// topIsLost reports whether all stations deny having a root's top tree. Only a rebuild can bring that back, which needs room, and makes
+// all the segments anew. So a full station need not know which those are.
+func (cu *Custodian) topIsLost(ctx context.Context, h chunk.Hash) bool {
+	root, err := history.LoadRoot(ctx, cu.store, h)
+	if err != nil {
+		return false
+	}
+	top := fetch.Want{From: history.Tree(root.Top), Depth: fetch.Top}
+	_, missing := errors.AsType[*chunk.MissingError](fetch.Reader{Store: cu.store}.Ensure(ctx, top))
+	return missing && !cu.store.Misreads() && cu.noneHolds(ctx, peers.Others(cu.x), holdsRequest{Root: h}, 0)
 }
 
 func editsOf(runs []history.Info) (edits int64) {
@@ -307,13 +329,12 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 	return segments
 }
 
-// awaitInventory is takeInventory, tried again while it fails because witnesses are slow and patience leaves time for another try.
-func (cu *Custodian) awaitInventory(ctx context.Context, from []member.ID, patience time.Duration) (inventory, error) {
-	for end := time.Now().Add(patience); ; {
+// whileSlow runs try again while it fails because witnesses are slow. The last try has what is left of patience.
+func whileSlow(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
+	for end := time.Now().Add(patience); ; ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(time.Until(end), 1))) {
 		began := time.Now()
-		inv, err := cu.takeInventory(ctx, from)
-		if took := time.Since(began); !errors.Is(err, op.ErrUnreachable) || took < inventoryTimeout/2 || time.Until(end) < took || ctx.Err() != nil {
-			return inv, err
+		if err := try(ctx); !errors.Is(err, op.ErrUnreachable) || time.Since(began) < inventoryTimeout/2 || time.Until(end) <= 0 || ctx.Err() != nil {
+			return err
 		}
 	}
 }
