@@ -10,11 +10,14 @@ Covers `restored-importer-skips-rows`.
 of this member's that the log doesn't know, and that had another row, the row counts as a correction of that one. If the record is out of reach, and the head has commits of the row's writer that this folder didn't make,
 the row is imported unchecked, as one that the log lacks would be.
 
-**Test.** `TestARestoredFolderImportsTheRowsThatItHasCorrectedSinceTheBackup` in `internal/atlas`.
+The same went for an import that was reverted after the backup: its records stayed deleted. A revert of an import now ends that writer, and the lookup also finds a revert whose message names the row's import.
 
-**Cost.** After a reboot, and always on a system without `/dev/shm`, importing a file again reads its records, as its first import did. At sea that waits 3 s, or `--timeout`, and then goes on as before.
+**Test.** `TestARestoredFolderImportsTheRowsThatItHasCorrectedSinceTheBackup` and `TestARestoredFolderImportsTheRowsThatItHasRevertedSinceTheBackup` in `internal/atlas`.
+
+**Cost.** After a reboot or the revert of an import, and always on a system without `/dev/shm`, importing a file again reads its records, as its first import did. At sea that waits 3 s, or `--timeout`, and then goes on as before.
 A new note for each writer of imports that has ended. At sea, a restored folder's import can make conflicts of others' corrections to rows that it had imported before.
 
 **Still open** (`TestKnownBugARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected`). The later import had a new writer, as after a reboot, and the record is out of reach. Nothing aboard then says whose that writer is,
 or what it wrote, so the folder looks like any other after a reboot. To import the rows anyway would make conflicts of everybody's corrections whenever a file is imported again at sea.
 By the code, a row is also left out if that later import had `--replace` and a new writer, as it then looks like an edit of the member's, which stays; or if it was made by a copy of the folder on another machine, while this one has not rebooted.
+And so is one whose import was reverted after the backup, if its record is out of reach, or the revert had its own message or was given a settled root. `--replace` imports it.

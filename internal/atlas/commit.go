@@ -175,7 +175,9 @@ func (db *DB) commitChain(ctx context.Context, parent history.Version, messagesF
 	}
 	last := db.state.Own
 	if m != nil {
-		last = m.lastCommit()
+		if last = m.lastCommit(); m.undoing {
+			db.continuity.claim(db.state.Imports.Tip) // or a backup's log would pass for current
+		}
 	}
 	run, err := db.startRunAfter(ctx, parent, last)
 	if err != nil {

@@ -189,6 +189,7 @@ type importer struct {
 	large   sync.Map              // line → the error of a record that is more than one edit may write
 	authors sync.Map              // writer → func() (own bool, err error)
 	imports sync.Map              // dot → func() (isImport bool, err error)
+	undone  sync.Map              // the dot of a revert, and a writer → func() ([]history.Info, error), the import that it undid
 	rowsOf  sync.Map              // dot → func() ([]importedRow, error)
 	ended   sync.Map              // writer → the number of its last import here, or 0
 	reverts sync.Map              // dot → func() bool

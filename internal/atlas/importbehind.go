@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -55,6 +56,12 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	for _, d := range slices.Backward(slices.Compact(dots)) {
 		apart := d.Writer == r.before.writer && r.before.flags&entryApart != 0
 		digest, ok, err := m.importedAs(ctx, d, index.ID(r.key), apart)
+		if !ok && err == nil {
+			if ok, err = m.undid(ctx, d, r, state); ok {
+				r.before.flags &^= entryHeld
+				return true, nil
+			}
+		}
 		if errors.Is(err, op.ErrUnreachable) {
 			m.blind.Store(true)
 			r.unchecked = true
@@ -69,6 +76,52 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 		}
 	}
 	return false, nil
+}
+
+// undid reports whether a dot is that of this member's revert of the import that last wrote a row. Only its message tells.
+func (m *importer) undid(ctx context.Context, d record.Dot, r *importRow, state record.State) (bool, error) {
+	w := r.before.writer
+	if own, err := m.isOwn(ctx, d); !own || w == (record.Writer{}) {
+		return false, err
+	} else if open := m.open; open != nil && d.Writer == open.info.Writer && d.Seq >= open.info.First {
+		return false, nil // it is in the journal, and so was made here
+	}
+	answer, _ := m.undone.LoadOrStore([2]record.Dot{d, {Writer: w}}, sync.OnceValues(func() ([]history.Info, error) {
+		if m.blind.Load() {
+			ctx = Offline(ctx)
+		}
+		run, _, err := runOf(ctx, m.db, d)
+		if err != nil {
+			return nil, err
+		}
+		var target string
+		if _, err := fmt.Sscanf(run.Commits[d.Seq-run.First].Message, "Revert %12s", &target); err != nil || m.inHead.Seq(w) == 0 {
+			return nil, nil
+		}
+		runs, err := m.db.FindRuns(ctx, []history.Stretch{{Writer: w, From: 1, To: m.inHead.Seq(w)}})
+		i := slices.IndexFunc(runs, func(run history.Info) bool { return run.Tip.String()[:12] == target })
+		if i < 0 {
+			return nil, err
+		}
+		last := runs[i] // the commits of one import have one time
+		return slices.DeleteFunc(runs, func(run history.Info) bool { return run.Time != last.Time || run.Last > last.Last }), nil
+	}))
+	runs, err := answer.(func() ([]history.Info, error))()
+	var latest uint64 // of that writer's commits with values in the record
+	state.Dots(func(d record.Dot) {
+		if d.Writer == w {
+			latest = max(latest, d.Seq)
+		}
+	})
+	for _, run := range runs {
+		if run.Last < latest {
+			continue
+		}
+		if digest, ok, err := m.importedAs(ctx, record.Dot{Time: run.Time, Writer: w, Seq: run.Last}, index.ID(r.key), true); ok || err != nil {
+			return ok && digest == r.digest, err
+		}
+	}
+	return false, err
 }
 
 // An importedRow is one edit of a commit that may be an import.

@@ -149,25 +149,55 @@ func importsOnABackup(h *harbour, rebooted bool) {
 	}
 	h.a.cfg.NoteDir = h.t.TempDir()
 	bring("1")
-	log, last, rows := must(h.a.importLog()), h.a.state.Imports, map[string][]byte{}
-	check(h.t, log.each(ctx, entryHeld, func(id []byte, e importEntry) error { rows[string(id)] = e.append(nil); return nil }))
+	restore := backUpImportLog(h)
 	if rebooted {
 		h.a.cfg.NoteDir = h.t.TempDir()
 	}
 	bring("2")
-	m := h.a.newImporter(ImportOptions{})
-	defer m.close()
-	entries := m.entries.NewWriter()
-	for id, entry := range rows {
-		check(h.t, entries.Add([]byte(id), entry))
-	}
-	check(h.t, entries.Close())
-	var backup chunk.Batch
-	check(h.t, m.updateLog(ctx, &backup, record.Dot{}))
-	restored := h.a.state
-	restored.Imports = last
-	check(h.t, h.a.save(&backup, restored))
+	restore()
 	bring("1")
+}
+
+func backUpImportLog(h *harbour) (restore func()) {
+	log, last, rows := must(h.a.importLog()), h.a.state.Imports, map[string][]byte{}
+	check(h.t, log.each(ctx, entryHeld, func(id []byte, e importEntry) error { rows[string(id)] = e.append(nil); return nil }))
+	return func() {
+		m := h.a.newImporter(ImportOptions{})
+		defer m.close()
+		entries := m.entries.NewWriter()
+		for id, entry := range rows {
+			check(h.t, entries.Add([]byte(id), entry))
+		}
+		check(h.t, entries.Close())
+		var backup chunk.Batch
+		check(h.t, m.updateLog(ctx, &backup, record.Dot{}))
+		restored := h.a.state
+		restored.Imports = last
+		check(h.t, h.a.save(&backup, restored))
+	}
+}
+
+func TestARestoredFolderImportsTheRowsThatItHasRevertedSinceTheBackup(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	h.a.cfg.NoteDir = t.TempDir()
+	file := []string{doc("h1", `"n":1`), doc("h2", `"n":1`)}
+	imported := h.bring(h.a, ImportOptions{}, file...).Root
+	restore := backUpImportLog(h)
+	h.a.online(func() { must(Revert(ctx, h.a.DB, must(h.a.Resolve(ctx, imported.String())), "", nil)) })
+	restore()
+	h.a.clock.Add(1)
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file)
+
+	// No other revert makes a row count again.
+	h.a.online(func() {
+		h.a.commit(remove("h1"))
+		must(Revert(ctx, h.a.DB, must(h.a.Resolve(ctx, h.a.commit(put("h1", `"n":2`)).String())), "", nil))
+	})
+	h.a.cfg.NoteDir = t.TempDir()
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file[1:])
 }
 
 func TestARestoredFolderImportsTheRowsThatItHasCorrectedSinceTheBackup(t *testing.T) {
