@@ -122,7 +122,9 @@ type season struct {
 	values  int
 	written facts
 	retired facts // replaced by a command that had seen them, and meant to
-	story   []string
+	// rejected is what a resolution was shown and didn't choose. A concurrent list may still have such a row.
+	rejected facts
+	story    []string
 }
 
 func (v *season) fail(format string, args ...any) {
@@ -361,6 +363,7 @@ func (v *season) resolve(c *crew) {
 	r, may := Resolution{ID: conflict.ID, Field: conflict.Field, Value: oneOf(v.rng, conflict.Values).Value}, c.seen.facts.of(conflict.ID, conflict.Field)
 	if conflict.Combined != nil { // keeping both edits drops only rows that one of them dropped
 		r.Value, may = conflict.Combined, maps.Clone(v.retired)
+		maps.Copy(may, v.rejected)
 	} else if string(r.Value) == "true" {
 		may = v.withDeleted(r.ID, c.seen.facts.of(r.ID))
 	}
@@ -379,6 +382,12 @@ func (v *season) resolve(c *crew) {
 	check(v.t, err)
 	if v.did(c, result.Root, may) {
 		c.deeds[len(c.deeds)-1].gained.add(r.ID, r.Field, r.Value)
+		shown, chosen := facts{}, facts{}
+		for _, value := range conflict.Values {
+			shown.add(r.ID, r.Field, value.Value)
+		}
+		chosen.add(r.ID, r.Field, r.Value)
+		maps.Copy(v.rejected, shown.minus(chosen))
 	}
 }
 
@@ -421,7 +430,7 @@ func TestNoCommandMakesAValueVanish(t *testing.T) {
 	for seed := range max(seasons, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			v := &season{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fleet: newFleet(t, 1, 4), written: facts{}, retired: facts{}}
+			v := &season{t: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), fleet: newFleet(t, 1, 4), written: facts{}, retired: facts{}, rejected: facts{}}
 			for range 3 {
 				v.crews = append(v.crews, v.recruit())
 			}

@@ -41,3 +41,7 @@ first list counts. A user who has not listed a conflict may replace only the val
 
 **Cost.** A field in the socket's arguments, and notes for the last 32 users. An older note counts as one more user's. Once another user has ended a conflict, a new one of that field must be listed before it is resolved, or over HTTP be given its root.
 Whoever takes over a terminal takes over what it has shown, and scripts without one that share an account are one user, so they must give `--root`.
+
+## A false alarm of the model
+Season 1052 said that keeping both edits dropped a row. One side was a resolution that had been shown that row, and had chosen `null`, so the row was meant to go. The model counted a row as
+dropped only if it left the resolver's view, and a concurrent list still had it. It now also knows what a resolution has rejected, and lets only a combination drop that.
