@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
+- [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
@@ -55,6 +56,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [Undoing lost licences](licences-are-lost.md)
+- [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
 - [An import brought back a field that a put had removed](removed-field-comes-back.md)
 - [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)
@@ -115,6 +117,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The waits of a command added up](history-waits-add-up.md)
 - [A refresh spent its whole timeout on recipes](recipes-take-the-whole-timeout.md)
 - [A station that says nothing held a call for its whole timeout](a-silent-station-holds-a-call.md)
+- [The last copy was not found on a boat that was slow to answer](the-last-copy-on-a-slow-boat.md)
+- [At sea, every request to a neighbour first waited for a station](neighbours-wait-for-a-station-each-time.md)
+- [A boat's read of lost data took two timeouts](held-up-nodes-earn-a-second-timeout.md)
 - [A silent sequencer got the lead back with each greeting](a-greeting-ends-a-term.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
@@ -124,6 +129,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A revoked boat wrote through a station that had missed it](revoked-boat-writes-through-old-disk.md)
 - [A revoked station could move any shared tag](a-revoked-station-still-moves-shared-tags.md)
 - [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
+- [A join that was cut short spent its token](a-cut-join-spends-its-token.md)
 - [A used token admitted again](a-used-token-still-admits.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
@@ -132,6 +138,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One `runs` request took gigabytes](one-runs-request-exhausts-memory.md)
 - [A member's flood takes a peer past 700 MiB](a-flood-exhausts-memory.md)
 - [`verify` passed a root that a boat had made up](verify-passes-a-made-up-root.md)
+- [Chunks that nobody asked for, and false rows](what-a-hostile-station-can-send.md)
 - [A nested WKT filter held a core](nested-wkt-holds-a-core-for-hours.md)
 - [Small patches of large records took gigabytes](patching-large-records-takes-gigabytes.md)
 
