@@ -10,4 +10,4 @@ None loses a commit or gives a wrong answer. No fix was tried, as each would be 
 | A builder is lost | No epoch fails | A small one does in 3 losses of 240, and its calls are offered again | It needs a segment that is on one disk so far, and doesn't wait for a replay |
 | The roster changes | An epoch is let go of only when its segments are on two disks | Sooner in 19 seeds of 600. If that builder is then lost, the commits are replayed | A station doesn't say by which roster it has its share |
 
-At 48 moments in place of six, four of the nine cases of `TestWhatALostSequencerCosts` also pass their own limits for small calls, by up to 2.1 s.
+At 48 moments in place of six, four of the nine cases of `TestWhatALostSequencerCosts` also exceed their own limits for small calls, by up to 2.1 s.

@@ -2,6 +2,7 @@
 
 At d609c87 the documents excused some failures, some tests asked for less than they once had, and some failures had never been explained. This is each of them now.
 **Open** names a test that is expected to fail, by what follows `TestKnownBug`. Numbers are those of [the promises](../docs/promises.md).
+A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed doesn't fix the timing.
 
 | What | Verdict | By what, or why | Test |
 |---|---|---|---|
@@ -34,10 +35,10 @@ At d609c87 the documents excused some failures, some tests asked for less than t
 | Two tests skipped by chance; `FuzzDecodeEdit` failed | Fixed | [They fail instead](tests-fail-on-a-busy-machine.md), and [it was wrong](fuzz-decode-edit-fails.md). Those that need root, a LAN or QGIS still skip without, and `make test` still doesn't fuzz | |
 | A mutant's run waits 90 s for each lost root | No bug | It is caught, though slowly | |
 | **Failures that were not explained** | | | |
-| Seed 31022 lost seven commits | Fixed | Its history was read again, and fits [the inference](all-copies.md): of 11 disks only station 1's had made just seven commits, and it was rolled back during its only sync, which exited 1. The seed passes | `TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled` |
-| Seed 67018 and its like, 51021, 41006, 41008 | Fixed | As 14 and 17 above; each cause now has a test. SEEDS_A | `TestAFetchOfATopTreeThatIsPartlyLostEnds` |
-| Seeds 51027 and 62013: `gc` did not end | Fixed, by inference | It no longer gives way while an operator waits. SEEDS_B | `TestACollectionGivesWayToCallsUnlessItIsWaitedFor` |
-| Seed 52017: a hostile station held up calls | Fixed, by inference | [Three](a-passed-over-station-holds-up-calls.md) [such](a-silent-station-holds-a-call.md) [ways](one-faulty-station-stops-large-calls.md) have been closed since. SEEDS_C | Scenario `shirking` |
+| Seed 31022 lost seven commits | Fixed | Its history was read again, and fits [the inference](all-copies.md): of 11 disks only station 1's had made just seven commits, and it was rolled back during its only sync, which exited 1. The seed passed | `TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled` |
+| Seed 67018 and its like, 51021, 41006, 41008 | Those causes are fixed | As 14 and 17 above. The first and 51021 passed. But another run of 67018, on a later build at a load of 120, **failed anew**: a `history` after the total loss took 92 s. That was not traced | `TestAFetchOfATopTreeThatIsPartlyLostEnds` |
+| Seeds 51027 and 62013: `gc` did not end | Fixed, by inference | It no longer gives way while an operator waits. Both seeds passed | `TestACollectionGivesWayToCallsUnlessItIsWaitedFor` |
+| Seed 52017: a hostile station held up calls | Fixed, by inference | [Three](a-passed-over-station-holds-up-calls.md) [such](a-silent-station-holds-a-call.md) [ways](one-faulty-station-stops-large-calls.md) have been closed since. The seed passed | Scenario `shirking` |
 | 250 stations: a chunk that nobody had, the collapse, a stall of 175 s | **Not explained** | The logs are gone, and that size was not run again. The suspected causes have tests on small fleets | `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch`, `TestRunsAreShelvedSideBySideHoweverFewTheCores` |
 | Seeds 218, 7056, 8039, 8040, 4104 and 20 | Fixed, by inference | None lost data. The rounds of the first two are gone, and [the others' causes](bugs-found-by-faults.md) have tests | `TestRunsStayShelvedWhileOthersAreFetched` |
 | Seed 31027 | No bug | Both lines were bad, and the judge now says exactly which must be named | |
