@@ -30,7 +30,7 @@ A put that the boat had not received when it imported is concurrent with the imp
 **Cause.** An import leaves no trace of a put that had no field, and the root that had it is gone.
 
 **Fix.** Any root will do that holds the import's parent and not the import, and the station's head at the start of the call is one. The boat now notes that head, and checks there. That costs the same in an atlas of any size.
-If the import was ashore already, the boat reads the commits of its parent for such puts, as `history` does, up to 250,000 edits.
+If the import was ashore already, or that root is collected before it is read, the boat reads the commits of its parent for such puts, as `history` does, up to 250,000 edits.
 
 **Test.** `TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence`; `TestRemovedFieldsAreFoundAtTheStationsRootHoweverLargeTheAtlas` and `TestRemovedFieldsAreFoundInTheCommitsIfNoRootIsLeft` in `internal/atlas`.
 

@@ -155,10 +155,19 @@ func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []
 	for _, s := range suspects {
 		keys = append(keys, s.key)
 	}
-	before, err := c.db.wholeStates(ctx, parent, keys)
-	var after []record.State
-	if err == nil {
-		after, err = c.db.wholeStates(ctx, parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), keys)
+	var before, after []record.State
+	read := func(ctx context.Context) (err error) {
+		if before, err = c.db.wholeStates(ctx, parent, keys); err == nil {
+			after, err = c.db.wholeStates(ctx, parent.With(history.Tip{Writer: dot.Writer, Seq: run.Last(), Hash: run.Tip}), keys)
+		}
+		return err
+	}
+	// The root may be collected just now, so it asks again before it waits for the whole timeout.
+	if err = read(op.WithTimeout(ctx, op.AtMost(ctx, askPatience))); errors.Is(err, op.ErrUnreachable) {
+		if errors.Is(c.db.Explain(ctx, err, parent), ErrCollected) {
+			return c.checkByCommits(ctx, run, suspects)
+		}
+		err = read(ctx)
 	}
 	if err = c.db.Explain(ctx, err, parent); errors.Is(err, ErrCollected) {
 		return c.checkByCommits(ctx, run, suspects)
