@@ -12,3 +12,16 @@ All the rest of a repair's time then goes on roots that it restores. In the repr
 **Test.** `TestReplaysThatFailUseUpTheTimeoutOfARepair` in `internal/station/custody`.
 
 **Cost.** A station can't tell a slow replay from a stuck one. So a `--timeout` that is shorter than a replay makes `repair` rebuild from all commits. Without the flag it waits for each replay.
+
+## On a station that was cut off
+Covers `repair-waits-outside-its-timeout`.
+
+**How it showed.** Just after an epoch, `repair --timeout 2s` on a station that heard nobody exited 3 after 21.6 s, and behind another repair after 5.7 s.
+
+**Cause.** A station's repair sits out one wait after another, as that is how it finds what is lost. And its questions to all stations have limits of their own, which a queue took for local work.
+
+**Fix.** Those questions, and all dials, now show as waits (`op.Waiting`). A repair ends once it has only waited for its timeout, while most witnesses were silent (`op.EndIfStuck`). It could not have succeeded without them.
+
+**Test.** `TestWorkThatOnlyWaitsEndsByItsTimeoutIfThatIsHopeless` in `internal/op`.
+
+**Cost.** Such a repair may end before it has mended what it could have alone. A longer timeout, or the station's own upkeep, does that.

@@ -79,6 +79,7 @@ func (n *Node) dialPatience() time.Duration { return n.patience(member.Station) 
 func (n *Node) awaitFlight(ctx context.Context, key flightKey) (r dialResult) {
 	f := n.joinFlight(key)
 	defer n.leaveFlight(f)
+	defer op.Waiting(ctx)()
 	select {
 	case <-f.done:
 		r = f.result

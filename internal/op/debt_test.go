@@ -83,3 +83,21 @@ func TestWaitsSideBySideCountOnceAndOnlySinceTheLastProgress(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkThatOnlyWaitsEndsByItsTimeoutIfThatIsHopeless(t *testing.T) {
+	for name, c := range map[string]struct{ waits, hopeless, ends bool }{
+		"waits while cut off": {true, true, true}, "waits among others": {true, false, false}, "local work": {false, true, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := EndIfStuck(WithTimeout(t.Context(), whole), func(time.Time) bool { return c.hopeless }, ErrUnreachable)
+			defer stop()
+			if c.waits {
+				defer Waiting(ctx)()
+			}
+			early := Sleep(ctx, whole)
+			if late := Sleep(ctx, time.Second); early != nil || (late == ErrUnreachable) != c.ends {
+				t.Errorf("%s: %v by the timeout, and %v a second later", name, early, late)
+			}
+		})
+	}
+}

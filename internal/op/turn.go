@@ -140,3 +140,33 @@ func Watch(ctx context.Context) (_ context.Context, stalled func() bool) {
 		return h.waits.Load() > 0 && last == before
 	}
 }
+
+// Waiting shows a wait that has a limit of its own to those who Watch, or queue behind it, until done is called.
+func Waiting(ctx context.Context) (done func()) {
+	first, _ := ctx.Value(holderKey{}).(*holder)
+	add := func(n int64) {
+		for h := first; h != nil; h = h.outer {
+			h.waits.Add(n)
+		}
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// EndIfStuck returns a context that ends with why once its work has only waited for the timeout, while hopeless reports true
+// of that time. It is for work whose waits can't share a debt, as it may have to sit out many before it gets anywhere.
+func EndIfStuck(ctx context.Context, hopeless func(since time.Time) bool, why error) (context.Context, context.CancelFunc) {
+	timeout := Timeout(ctx)
+	ctx, stalled := Watch(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for lost := time.Duration(0); timeout > 0 && Sleep(ctx, turnTick) == nil; {
+			if !stalled() {
+				lost = max(lost-turnTick, 0)
+			} else if lost = min(lost+turnTick, timeout+grace); lost == timeout+grace && hopeless(time.Now().Add(-timeout)) {
+				cancel(why)
+			}
+		}
+	}()
+	return ctx, func() { cancel(context.Canceled) }
+}

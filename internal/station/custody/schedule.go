@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/peers"
 )
@@ -226,7 +227,15 @@ func (cu *Custodian) Repair(ctx context.Context) error {
 	cu.state.repairs.Add(1)
 	defer cu.state.repairs.Add(-1)
 	cu.Damaged()
-	return cu.repair(ctx, true)
+	cutOff := func(since time.Time) bool {
+		return !peers.IsMajority(cu.x, func(id member.ID) bool { return id == cu.self || cu.x.Node.HeardSince(id, since) })
+	}
+	ctx, stop := op.EndIfStuck(ctx, cutOff, op.Unreachable("most witnesses don't answer, and the repair has got nowhere in time"))
+	defer stop()
+	if err := cu.repair(ctx, true); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // queueUnlisted queues the retained roots that the last collection did not allow for.

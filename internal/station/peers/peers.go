@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/station/quorum"
 )
 
@@ -77,6 +78,7 @@ func AskEach[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []memb
 
 // AskEachFor is AskEach with a request of its own for each station.
 func AskEachFor[Req, Resp any](ctx context.Context, x *exchange.Exchange, to []member.ID, m link.Method, req func(member.ID) Req) map[member.ID]Resp {
+	defer op.Waiting(ctx)()
 	answers := map[member.ID]Resp{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
