@@ -20,7 +20,7 @@ Covers `repair-waits-outside-its-timeout`.
 
 **Cause.** A station's repair sits out one wait after another, as that is how it finds what is lost. And its questions to all stations have limits of their own, which a queue took for local work.
 
-**Fix.** Those questions, and all dials, now show as waits (`op.Waiting`). A repair ends once it has only waited for its timeout, while most witnesses were silent (`op.EndIfStuck`). It could not have succeeded without them.
+**Fix.** Those questions, all dials, and a wait for the copier while no station is heard now show as waits (`op.Waiting`). A repair ends once it has only waited for its timeout, while most witnesses were silent (`op.EndIfStuck`). It could not have succeeded without them.
 
 **Test.** `TestWorkThatOnlyWaitsEndsByItsTimeoutIfThatIsHopeless` in `internal/op`.
 

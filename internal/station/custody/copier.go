@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -87,8 +88,14 @@ func (c *copier) has(root chunk.Hash) bool {
 }
 
 // await returns once a root is not in the queue.
-func (c *copier) await(ctx context.Context, root chunk.Hash) {
-	for c.has(root) && op.Sleep(ctx, 2*giveWayStep) == nil {
+func (c *copier) await(ctx context.Context, x *exchange.Exchange, root chunk.Hash) {
+	for c.has(root) && ctx.Err() == nil {
+		done, since := func() {}, time.Now().Add(-time.Second)
+		if !slices.ContainsFunc(peers.Others(x), func(id member.ID) bool { return x.Node.HeardSince(id, since) }) {
+			done = op.Waiting(ctx) // the copier can't be getting anywhere
+		}
+		_ = op.Sleep(ctx, 2*giveWayStep)
+		done()
 	}
 }
 

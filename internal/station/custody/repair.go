@@ -285,7 +285,7 @@ func (l shortfall) noteWhole(seen *hashSet, lacking []prolly.Subtree) {
 // fetchShare makes the store hold this station's share of a root.
 func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	if !p.urgent {
-		p.copier.await(ctx, h) // fetching here costs both ends several times as much
+		p.copier.await(ctx, p.x, h) // fetching here costs both ends several times as much
 	}
 	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {
