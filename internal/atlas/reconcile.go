@@ -34,8 +34,30 @@ type copied struct {
 	Checked uint64
 }
 
-func (c copied) key() string {
-	return fmt.Sprintf("%s%s/%012x", copiedPrefix, c.Copy.Writer, c.Copy.From)
+func copyPrefix(s history.Stretch) string {
+	return fmt.Sprintf("%s%s/%012x/", copiedPrefix, s.Writer, s.From)
+}
+
+func (c copied) key() string { return copyPrefix(c.Copy) + c.Original.Writer.String() }
+
+// noteCopy saves a note as part of b. If the original was itself a copy, the new one stands for that one's originals too.
+func (db *DB) noteCopy(b *chunk.Batch, c copied) error {
+	b.Set(c.key(), history.Marshal(c))
+	return history.SkipUnreadable(history.ScanNotes(db.store, copyPrefix(c.Original), func(_ string, earlier copied) error {
+		earlier.Copy, earlier.Checked = c.Copy, 0
+		b.Set(earlier.key(), history.Marshal(earlier))
+		return nil
+	}))
+}
+
+// setAside returns the carried tips that are this peer's own copies, which a repair has left out of the head.
+func (db *DB) setAside(h Holdings) []history.Tip {
+	if len(h.Carried) == 0 {
+		return nil
+	}
+	copies := map[record.Writer]bool{}
+	_ = history.ScanNotes(db.store, copiedPrefix, func(_ string, c copied) error { copies[c.Copy.Writer] = true; return nil }) // the others are still carried
+	return slices.DeleteFunc(slices.Clone(h.Carried), func(t history.Tip) bool { return !copies[t.Writer] || h.Head.Seq(t.Writer) > 0 })
 }
 
 // awaited returns the commits that may bring values back when they join the head.

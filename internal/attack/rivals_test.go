@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -9,12 +10,15 @@ import (
 	"time"
 
 	"tidewater"
+	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/testnet"
 )
 
 func (f *fleet) joinWith(token string) *peer {
@@ -116,6 +120,33 @@ func TestABoatLearnsOfNewStationsOnlyFromAStation(t *testing.T) {
 	}
 }
 
+func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
+	f := newFleet(t, 1)
+	founder := f.stations[0]
+	far, near, forger := f.join("boat").serve(), f.join("boat").serve(), f.rogue("boat")
+	added, _ := f.join("station").serve().Member()
+	stations := func() []member.Entry { return must(member.OpenBook(far.dir, forger.Self.Atlas())).Roster().Stations() }
+	eventually(t, "a boat told another of the new station", func() bool {
+		near.sync(founder)
+		must(near.Sync(patient, tidewater.SyncOptions{Peer: far.addr}))
+		return len(stations()) == 2 && stations()[1].ID.String() == added
+	})
+
+	thief := must(member.Redeem(must(founder.Invite(patient, "station"))))
+	roster := must(forger.Book.Roster().WithStation(thief, "127.0.0.1:1", "", time.Now()))
+	genuine := must(link.Call[chunk.Hash, exchange.StationList](patient, forger.Node, founder.target(), exchange.StationListMethod, chunk.Hash{}))
+	altered := genuine
+	altered.Stations = exchange.ListHolders([]member.Member{thief.Member()})
+	own := exchange.StationList{Stations: altered.Stations, Signer: thief.ID(), Signature: thief.Sign(append([]byte("stations\x00"), altered.Stations...))}
+	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
+	defer s.Close()
+	check(t, s.Send(map[string]any{"Holdings": atlas.Holdings{Head: forger.empty}, "Roster": roster.Encode(), "Stations": []exchange.StationList{genuine, altered, own}}))
+	check(t, errors.Join(s.Recv(new(any)), s.Recv(new(any)))) // the second comes once it has taken in the greeting
+	if len(stations()) != 2 {
+		t.Errorf("the boat would call at a thief: %v", stations())
+	}
+}
+
 func TestACutOffStationServesNoSecondMemberOfAToken(t *testing.T) {
 	f := startFleet(t, 3)
 	cutOff := f.stations[2]
@@ -129,14 +160,42 @@ func TestACutOffStationServesNoSecondMemberOfAToken(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatAtSeaServesASecondMemberOfAToken(t *testing.T) {
+func TestABoatAtSeaServesNoSecondMemberOfAToken(t *testing.T) {
+	f := newFleet(t, 1)
+	station := f.stations[0]
+	boat, token := f.join("boat").serve(), must(station.Invite(patient, "boat"))
+	first, second := f.joinWith(token).serve(), f.unjoined(token)
+	eventually(t, "a call had told the boat whose token it is", func() bool {
+		boat.sync(station)
+		return errors.Is(second.ShareRoster(patient, boat.target()), link.ErrDenied)
+	})
+	check(t, station.Close())
+	boat.reopen().serve()
+	if err := second.ShareRoster(patient, boat.target()); !errors.Is(err, link.ErrDenied) {
+		t.Errorf("the second member is served: %v", err)
+	}
+	l := testnet.Listen()
+	second.Node.Handle(link.Method{Name: "swap", Least: member.Boat}, func(_ context.Context, s *link.Stream) error {
+		if s.Recv(new(any)) == nil {
+			t.Error("the boat has begun a swap with the second member")
+		}
+		return nil
+	})
+	go second.Node.Serve(l)
+	if _, err := boat.Sync(patient, tidewater.SyncOptions{Peer: l.Addr().String()}); !errors.Is(err, link.ErrDenied) {
+		t.Errorf("a swap with the second member: %v", err)
+	}
+	must(boat.Sync(patient, tidewater.SyncOptions{Peer: first.addr}))
+}
+
+func TestKnownBugABoatThatSailedBeforeATokenWasUsedServesItsSecondMember(t *testing.T) {
 	knownbug.Expect(t, "the second member is served", func(t *testing.T) {
-		f := newFleet(t, 1)
-		token := must(f.stations[0].Invite(patient, "boat"))
+		f := startFleet(t, 1)
+		boat, token := f.join("boat"), must(f.stations[0].Invite(patient, "boat"))
+		check(t, boat.Close())
 		f.joinWith(token)
-		boat := f.join("boat").serve()
 		check(t, f.stations[0].Close())
-		if f.unjoined(token).ShareRoster(patient, boat.target()) == nil {
+		if f.unjoined(token).ShareRoster(patient, boat.reopen().serve().target()) == nil {
 			t.Error("the second member is served")
 		}
 	})
