@@ -55,3 +55,9 @@ are dropped when their epoch fails. And a boat doesn't count an upload's steps a
 
 **What still counts.** If both other custodians of a call's commits are among the paused, the hand-over goes to a stand-in after about 4.5 s, and the timeout runs from there.
 That is real progress: the commits are then safe ashore, and the error says so.
+
+## The recorded runs, again
+Seeds 203 and 206 of the runs that lose data had had 25 and 20 late calls. Each was run three times while these fixes were made, with every wait traced. That found [one more cause](held-up-nodes-earn-a-second-timeout.md).
+In the last run of 203 no call was judged late. In that of 206 one `query` was, but by the trace of another operation: its own shows new nodes 2 s before it ended, on a timeout of 2 s.
+About five to ten calls in a run still end over 1.5 s after their timeout, counted from their start. Those that were traced had had a hand-over, a job of their lane or new nodes within a timeout of their end.
+One `revert` in the second run of 203 was judged late, as its boat had no station. It had had nodes from a neighbour after 3 s.

@@ -27,3 +27,6 @@ The same goes for one that has waited nearly its whole timeout for the folder. C
 
 **What still counts.** A lookup that sits out a silent custodian for 1.5 s and then finds its commits has got somewhere. So a `history` may take many of those, and then a timeout.
 But if no station answered, and then a boat nearby knows a root, the wait for the station stays owed (`TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot`).
+
+**Not traced.** On a busy machine, the checker's seed 67018 once failed for a `history --timeout 2s` of a much edited record, after a total loss. It took 75 to 92 s on three peers, and 5 s on a fourth.
+Those that ended did so at the same chunk, so they were probably moving along the same trail. That build gave a parent a second try after a whole timeout, which it no longer does.

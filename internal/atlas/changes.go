@@ -173,11 +173,14 @@ func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, i
 	// A question follows a wait, which may have been for the whole timeout.
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
+		timeout := op.Timeout(ctx)
 		state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
 		} else if db.partlyCollected(aside, version) {
 			return state, ErrCollected
+		} else if timeout > 0 && timeout <= askPatience { // that was all of it, and a second try could overrun it at every parent
+			return state, err
 		}
 	}
 	state, err := db.Get(ctx, version, id)
