@@ -263,8 +263,13 @@ func (cu *Custodian) hearsNobody(ctx context.Context) bool {
 	var asking sync.WaitGroup
 	for _, id := range peers.RecordKeepers(cu.x) {
 		asking.Go(func() {
-			if len(peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, []member.ID{id}, holdsMethod, holdsRequest{})) > 0 {
-				cancel()
+			// A link or a dial may give up on silence before the caller does. One that fails at once was refused.
+			for silent := true; silent && ctx.Err() == nil; {
+				began := time.Now()
+				if len(peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, []member.ID{id}, holdsMethod, holdsRequest{})) > 0 {
+					cancel()
+				}
+				silent = time.Since(began) > spentTimeout
 			}
 		})
 	}
