@@ -12,14 +12,3 @@ All the rest of a repair's time then goes on roots that it restores. In the repr
 **Test.** `TestReplaysThatFailUseUpTheTimeoutOfARepair` in `internal/station/custody`.
 
 **Cost.** A station can't tell a slow replay from a stuck one. So a `--timeout` that is shorter than a replay makes `repair` rebuild from all commits. Without the flag it waits for each replay.
-
-## On a station that heard nobody
-**How it showed.** Just after a station was cut off, `repair --timeout 2s` took 22 s to exit 3.
-
-**Cause.** A station's repair makes a dozen waits, as those are how it finds what to rebuild, and each had the whole timeout. It also queued behind the station's own pass, whose questions to others looked like local work.
-
-**Fix.** It first asks the record keepers for any answer. If its whole timeout passes without one, each later wait gets 50 ms, and so does the queue. It can still rebuild from the commits on its own disk. A survey for lost segments now shows as a wait. That case takes 2.1 s.
-
-**Test.** `TestARepairOnAStationThatIsCutOffDoesNotQueueBehindAPass` in `internal/station/custody` shows the queue. The shorter waits were checked only with real processes.
-
-**Cost.** One round trip. The waits still add up on a station that hears some others, and lacks what none of them has.

@@ -40,22 +40,3 @@ func TestTheHeadsAreSeenToThroughoutALongAudit(t *testing.T) {
 		}
 	})
 }
-
-func TestARepairOnAStationThatIsCutOffDoesNotQueueBehindAPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var c repairState
-		ctx, release, err := c.takeTurn(t.Context(), true)
-		if time.Sleep(time.Minute); err != nil || ctx.Err() != nil {
-			t.Fatalf("a repair that had its turn was stopped: %v", err)
-		}
-		time.AfterFunc(20*time.Second, release) // it seems to be doing local work
-		if _, release, err = c.takeTurn(t.Context(), true); err == nil {
-			release()
-			t.Error("the repair waited for the pass")
-		}
-		if _, release, err = c.takeTurn(t.Context(), false); err != nil {
-			t.Fatal(err)
-		}
-		release()
-	})
-}

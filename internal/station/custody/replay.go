@@ -71,11 +71,8 @@ func (cu *Custodian) survey(ctx context.Context, segments []prolly.Subtree, ask 
 			places[id] = append(places[id], i)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, op.AtMost(ctx, surveyTimeout+cu.x.Slack()))
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout+cu.x.Slack())
 	defer cancel()
-	_, shown := op.Wait(ctx) // to a repair that queues behind this one, which would take the survey for local work
-	defer shown.End()
-	defer shown.GiveUp()
 	unasked := slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] != nil })
 	ask = slices.DeleteFunc(slices.Clone(ask), func(id member.ID) bool { return places[id] == nil })
 	answers := peers.AskEachFor[holdsRequest, holdsAnswer](ctx, cu.x, ask, holdsMethod, func(id member.ID) (req holdsRequest) {

@@ -12,7 +12,6 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/station/peers"
 )
@@ -214,7 +213,7 @@ func (cu *Custodian) repairUntil(ctx context.Context, rosterChanged <-chan struc
 		case <-ctx.Done():
 		}
 	}()
-	err := cu.repair(ctx, false, false)
+	err := cu.repair(ctx, false)
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -226,55 +225,8 @@ func (cu *Custodian) repairUntil(ctx context.Context, rosterChanged <-chan struc
 func (cu *Custodian) Repair(ctx context.Context) error {
 	cu.state.repairs.Add(1)
 	defer cu.state.repairs.Add(-1)
-	cutOff := cu.hearsNobody(ctx)
-	if cu.Damaged(); cutOff {
-		ctx = op.WithTimeout(ctx, spentTimeout)
-	}
-	return cu.repair(ctx, true, cutOff)
-}
-
-// takeTurn waits for any pass that is running, and returns the context to work under. If the station is
-// cut off it hardly waits, as that pass hears nobody either, whatever it seems to be doing.
-func (c *repairState) takeTurn(ctx context.Context, cutOff bool) (_ context.Context, release func(), err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if cutOff {
-		defer time.AfterFunc(spentTimeout, func() { cancel(errCutOff) }).Stop()
-	}
-	if ctx, err = c.running.Take(ctx); err != nil {
-		cancel(nil)
-		return nil, nil, err
-	}
-	return ctx, func() { c.running.Unlock(); cancel(nil) }, nil
-}
-
-var errCutOff = op.Unreachable("no other station answers, and this one's own upkeep is waiting for them; try again later")
-
-// spentTimeout is what each of a repair's dozen waits has once its timeout is spent. It can still rebuild from the commits on this disk.
-const spentTimeout = 50 * time.Millisecond
-
-// hearsNobody reports whether the caller's whole timeout has passed with no answer from any record keeper.
-func (cu *Custodian) hearsNobody(ctx context.Context) bool {
-	timeout := op.Timeout(ctx)
-	if timeout == 0 {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var asking sync.WaitGroup
-	for _, id := range peers.RecordKeepers(cu.x) {
-		asking.Go(func() {
-			// A link or a dial may give up on silence before the caller does. One that fails at once was refused.
-			for silent := true; silent && ctx.Err() == nil; {
-				began := time.Now()
-				if len(peers.AskEach[holdsRequest, holdsAnswer](ctx, cu.x, []member.ID{id}, holdsMethod, holdsRequest{})) > 0 {
-					cancel()
-				}
-				silent = time.Since(began) > spentTimeout
-			}
-		})
-	}
-	asking.Wait()
-	return ctx.Err() == context.DeadlineExceeded
+	cu.Damaged()
+	return cu.repair(ctx, true)
 }
 
 // queueUnlisted queues the retained roots that the last collection did not allow for.
@@ -299,14 +251,14 @@ func (cu *Custodian) queueUnlisted() {
 }
 
 // repair makes a pass over this station's share, and again whenever it has replayed, rebuilt or given up a root.
-func (cu *Custodian) repair(ctx context.Context, urgent, cutOff bool) error {
+func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	timeout := op.AtMost(ctx, peers.FetchTimeout(cu.x))
 	a := &attempts{tried: map[chunk.Hash]bool{}, failed: map[chunk.Hash]bool{}, urgent: urgent, timeout: op.Timeout(ctx)}
-	ctx, release, err := cu.state.takeTurn(ctx, cutOff)
+	ctx, err := cu.state.running.Take(ctx)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer cu.state.running.Unlock()
 	ctx = op.WithTimeout(ctx, timeout)
 	for {
 		cu.queueUnlisted()
