@@ -46,7 +46,7 @@ So the copies can't be such commits, or they never settle if the other boat does
 - Leaving the later commits' originals ashore, to settle with the lost one, was tried. They are concurrent with all that was done since `repair`, so other records came back instead.
 - Not giving up a commit that was sent was tried. If the other boat never calls, no later commit ever settles, which loses more.
 
-The commit that mends it is an ordinary one, so it is concurrent with what other boats write to those records meanwhile. It passes over crowded records.
+The commit that mends it is an ordinary one, so it is concurrent with what other boats write to those records meanwhile. It has the time of the earliest value that it writes again, which `log` shows. It passes over crowded records.
 What was written after `repair` has not seen the lost commit, and rightly conflicts with it.
 
 ## A patch of a record that the lost commit had put
@@ -74,4 +74,11 @@ Nor can a query pass over the record: the base may have a tombstone with a place
   Test: `TestAnImportThatWasCommittedAgainIsStillKnownToTheLog`.
 - **A copy that corrected another copied import conflicted with it,** as it listed only that import's old writer. It now lists the new one too. Test: `TestACorrectionThatWasCommittedAgainStillReplacesItsImport`.
 - **A second repair stranded the patches that the first had left to be carried,** and its copies forgot what the first had given up. Both are now handed on. Test: `TestASecondRepairKeepsWhatTheFirstHadLeftForLater`.
+- **The commit that mends went by numbers alone.** A clone of the boat's writer gives those to other commits. If one of them settled, a field that nobody had replaced was unset, and the clone's
+  own values went without a conflict. An awaited commit now counts only if its hash, or a later one's, is proved to be in the head, and it lies before any fork. If only part of a run turns up, its values stay as conflicts until the rest does.
+  Tests: `TestACloneOfAWriterDoesNotPassForTheCommitsThatWereGivenUp` and `TestTheFirstOfTwoLostRunsBringsNothingBack`.
+- **That commit hid a correction.** It had the time of the sync, so a value that it wrote again was shown in place of one that a boat at sea had written over it. It now has that value's own time, or an earlier one.
+  The two are still listed as a conflict. Test: `TestAValueThatIsWrittenAgainDoesNotHideItsCorrection`.
+- 9,000 random voyages of three boats had puts, patches, deletes, imports, swaps, port calls, restarts, several losses and repairs on any boat, patches left to be carried, and crashes between that commit and its notes.
+  Every edit that was not lost settled, and no value went that no edit had both seen and replaced. A boat counts as having seen its own edits that were committed again. `TestNoRepairDestroysAValueThatNobodyHasReplaced` runs a part of them.
 - `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.

@@ -94,8 +94,11 @@ func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 	if err != nil {
 		return root, err
 	}
-	r := reconciler{rescue: newRescue(db), held: history.NewPast(ctx, db.reader, head)}
+	r := reconciler{rescue: newRescue(db), held: history.NewPast(ctx, db.reader, head), time: db.cfg.Now().UnixMilli()}
 	defer r.close()
+	if err := r.prove(ctx, head, notes); err != nil {
+		return root, err
+	}
 	if err := cmp.Or(r.plan(ctx, head, notes), r.held.Err(), r.prepare(ctx, nil)); err != nil {
 		return root, err
 	}
@@ -107,7 +110,7 @@ func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 	}
 	defer unlock()
 	if len(r.sides) > 0 {
-		if root, err = r.commit(ctx, head, "Replace again the values that came back with commits that repair had given up", db.cfg.Now().UnixMilli(), f.in); err != nil {
+		if root, err = r.commit(ctx, head, "Replace again the values that came back with commits that repair had given up", r.time, f.in); err != nil {
 			return chunk.Hash{}, err
 		}
 	}
@@ -147,8 +150,52 @@ func (db *DB) dueCopies(ctx context.Context, head history.Version) (notes []copi
 // A reconciler gathers the edits of Reconcile.
 type reconciler struct {
 	*rescue
-	held *history.Past // of the head
-	runs []copied      // those that are looked at. One that is no copy has no Original
+	held   *history.Past            // of the head
+	proven map[record.Writer]uint64 // each writer's last awaited commit that the head holds
+	runs   []copied                 // those that are looked at. One that is no copy has no Original
+	// time is that of the earliest value that is written again, so that none hides a correction which is still at sea.
+	time int64
+}
+
+// prove goes by hashes, as a clone of a writer may have given the awaited numbers to other commits.
+func (r *reconciler) prove(ctx context.Context, head history.Version, notes []copied) error {
+	var ends []history.Tip
+	for _, c := range notes {
+		for _, s := range c.awaited() {
+			if r.held.Seq(s.Writer) >= s.To {
+				ends = append(ends, history.Tip{Writer: s.Writer, Seq: s.To, Hash: s.End})
+			}
+		}
+	}
+	strangers, err := r.db.kin.VersionLacks(ctx, head, ends)
+	if err != nil {
+		return err
+	}
+	r.proven = map[record.Writer]uint64{}
+	for _, t := range history.WithoutTips(ends, strangers) {
+		r.proven[t.Writer] = max(r.proven[t.Writer], t.Seq)
+	}
+	base, err := r.db.base(ctx, head)
+	if err != nil {
+		return err
+	}
+	ledger := history.NewLedger(ctx, r.db.reader, base)
+	for w, seq := range r.proven {
+		if chain, err := ledger.Chain(w); err != nil {
+			return err
+		} else if chain.Forked() { // a number then stands for several commits
+			r.proven[w] = min(seq, chain.Trunk.Seq)
+		}
+	}
+	return nil
+}
+
+// write adds an edit that restates some values.
+func (r *reconciler) write(e record.Edit, values []record.Value) error {
+	for _, v := range values {
+		r.time = min(r.time, v.Dot.Time)
+	}
+	return r.add(side{}, e)
 }
 
 // plan looks at each record that the notes' runs edit.
@@ -243,9 +290,9 @@ func (r *reconciler) check(id []byte, state record.State, rows *sheet.Iter) erro
 	if rows.Err() != nil || len(marks) == 0 || differ(marks) {
 		return rows.Err()
 	} else if string(marks[0].JSON) == "true" {
-		return r.add(side{}, record.Edit{Op: record.Delete, ID: id})
+		return r.write(record.Edit{Op: record.Delete, ID: id}, marks)
 	}
-	e := record.Edit{Op: record.Patch, ID: id}
+	e, restated := record.Edit{Op: record.Patch, ID: id}, slices.Clip(marks)
 	for _, field := range all[1:] {
 		left, want := kept[field.Field], record.Value{JSON: []byte("null")}
 		if len(left) > 0 {
@@ -253,12 +300,13 @@ func (r *reconciler) check(id []byte, state record.State, rows *sheet.Iter) erro
 		}
 		if !differ(left) && !want.Displaced && differ(append(field.Values, want)) {
 			e.Fields = record.AppendField(e.Fields, record.NameOf(field.Field), textOf(want.JSON))
+			restated = append(restated, left...)
 		}
 	}
 	if len(e.Fields) == 0 && !differ(all[0].Values) || e.Validate() != nil {
 		return nil
 	}
-	return r.add(side{}, e)
+	return r.write(e, restated)
 }
 
 // strike takes out of kept the values that would be gone if commit seq of a copy, which made e, were its original. all is what the record has.
@@ -266,7 +314,7 @@ func (r *reconciler) strike(kept map[string][]record.Value, all []record.Conflic
 	ours := history.Stretch{Writer: c.Copy.Writer, From: seq, To: seq}
 	at := c.Original.From + seq - c.Copy.From
 	theirs, before := history.Stretch{Writer: c.Original.Writer, From: at, To: at}, history.Stretch{Writer: c.Original.Writer, From: c.Original.From, To: at - 1}
-	twice := c.Original.To > 0 && r.held.Seq(theirs.Writer) >= at
+	twice := c.Original.To > 0 && r.proven[theirs.Writer] >= at
 	fields, own := record.CutReplaced(e.Fields)
 	written := map[string]bool{record.DeletedField: true}
 	for it := record.Iterate(fields); it.Next(); {
@@ -281,7 +329,7 @@ func (r *reconciler) strike(kept map[string][]record.Value, all []record.Conflic
 				return twice && has(ours) != has(theirs)
 			}
 			seen := holdsDot(before, v.Dot) || slices.ContainsFunc(c.Lacks, func(s history.Stretch) bool { return holdsDot(s, v.Dot) })
-			if e.Op == record.Import {
+			if seen = seen && v.Dot.Seq <= r.proven[v.Dot.Writer]; e.Op == record.Import {
 				isLiveMark := field.Field == record.DeletedField && string(v.JSON) == "false"
 				return seen && (isLiveMark || v.Dot.Writer == theirs.Writer || slices.Contains(own, v.Dot.Writer))
 			}

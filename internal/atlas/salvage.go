@@ -494,6 +494,7 @@ type copier struct {
 	takes  func(record.Edit) bool      // nil for all edits
 	made   map[record.Writer][]madeFor // by the stranded runs' writer
 	nonces map[record.Writer]history.Nonce
+	noted  map[history.Tip]bool // the ends of lost runs
 }
 
 type madeFor struct {
@@ -502,7 +503,7 @@ type madeFor struct {
 }
 
 func newCopier(db *DB, w *wreck, moves *sheet.Writer) *copier {
-	return &copier{db: db, wreck: w, moves: moves, made: map[record.Writer][]madeFor{}, nonces: map[record.Writer]history.Nonce{}}
+	return &copier{db: db, wreck: w, moves: moves, made: map[record.Writer][]madeFor{}, nonces: map[record.Writer]history.Nonce{}, noted: map[history.Tip]bool{}}
 }
 
 // copy stores a copy of p's run, and shelves and notes it as part of b.
@@ -517,6 +518,11 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	for _, t := range past.Tips {
 		if held := sound.Seq(t.Writer); held < t.Seq {
 			note.Lacks = append(note.Lacks, history.StretchTo(held, t))
+			for _, lost := range c.wreck.broken { // any may be the last that turns up, and is then known by its hash
+				if end := lost.EndTip(); end.Writer == t.Writer && end.Seq < t.Seq && !c.noted[end] {
+					note.Lacks, c.noted[end] = append(note.Lacks, history.StretchTo(held, end)), true
+				}
+			}
 		}
 		for _, m := range c.made[t.Writer] {
 			if m.last <= t.Seq {
