@@ -22,10 +22,14 @@
 //	                        who is passed over. Asking what a station keeps and whether it stays, and telling of a new one. Plans by reference.
 //	                        Gossip names its witnesses. Stations say whom they can't dial, and that a long message is still arriving.
 //	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
-//	2027-01-05  folder 3    To be described.
-//	2027-01-05  protocol 4  To be described.
-//	2027-01-05  shore 4     To be described.
-//	2027-01-05  socket 5    To be described.
+//	2027-01-05  folder 3    Notes of commits that repair has copied, of parents, of conflicts shown to each user, of roots of commands that wrote
+//	                        nothing, of ended imports, of the store's place, and of tokens' holders and stations. A tag names the folder that made it.
+//	                        A join that has not ended keeps its key.
+//	2027-01-05  protocol 4  Asking for the holders of tokens and a signed list of stations, which swaps pass on. Telling of and asking about the roots
+//	                        of commands that wrote nothing. A read of a collected root says that it is a last chance.
+//	2027-01-05  shore 4     A witness says that it knows its disk to be old, and a custodian that its disk fails. A relay names its caller.
+//	                        Witnesses keep the roots of commands that wrote nothing. Only most witnesses give a shared tag another root.
+//	2027-01-05  socket 5    A call names its user.
 package version
 
 import (
