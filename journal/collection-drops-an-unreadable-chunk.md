@@ -10,3 +10,10 @@ If it was of a pending commit, no other peer had it.
 **Test.** `TestACollectionKeepsAPackWhileALiveChunkInItCannotBeRead` in `internal/chunk`.
 
 **Cost.** That pack, of up to 64 MiB, stays until the chunk is read, fetched again or no longer wanted. Each rewrite of it goes through the whole index.
+
+## Attempts to break it
+- **The sector already failed when the store was opened.** A boat's latest commits are often after the last checkpoint, so the replay passed over that chunk, and the index never referred to it.
+  `gc` then removed the pack, and even without that the chunk was never looked for again. A replay now notes such places in a file beside the pack (`chunk/hidden.go`), and the pack stays.
+  Each collection and scrub tries them again, so `repair` does before it gives up a commit. Test: `TestAChunkThatABadSectorHidFromTheOpeningIsFoundOnceItCanBeRead`.
+  **Cost:** nobody knows what such a place holds, so if the sector never comes back, its pack stays until that file is deleted. The log says so. Folder 3 has that file. If a full disk can't take it, the note lasts only as long as the process.
+- With a sector that never came back, twelve collections and scrubs in a row each ended, freed the other packs, and left the store at the same size. Each wrote all the metadata again.

@@ -23,6 +23,10 @@ func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, loca
 	if moved, err = s.evacuate(ctx, p, sc, dropped, pause); err != nil {
 		return 0, err
 	}
+	if len(p.hidden()) > 0 {
+		s.log.Warn("keeping a pack, as a part of it has never been read; check the disk, or stop the peer and delete this file to give that part up", "file", p.path+hiddenSuffix)
+		return moved, nil
+	}
 	if sc.unread { // it may yet be read, and no other peer has a pending commit
 		if left, err := s.hasChunksIn(ctx, p); err != nil {
 			return 0, err

@@ -161,3 +161,45 @@ func TestACollectionKeepsAPackWhileALiveChunkInItCannotBeRead(t *testing.T) {
 		mustGet(t, s, other)
 	}
 }
+
+func TestAChunkThatABadSectorHidFromTheOpeningIsFoundOnceItCanBeRead(t *testing.T) {
+	for _, by := range []string{"a scrub", "a collection"} {
+		var failing atomic.Bool
+		mem := vfs.NewCrashableMem()
+		s := mustOpen(t, mem, roomy)
+		only := New(noise(seeded(7), 3*sectorSize))
+		check(t, s.Put(only, Chunk{}))
+		other := putUpTo(t, s, 4)[0]
+		pack := s.shelf.get(1).path
+		check(t, s.Sync())
+		disk := unreadableFS{snapshot(mem), func(path string, from, to int64) bool {
+			return failing.Load() && path == pack && from < 2*sectorSize && sectorSize < to
+		}}
+		collect := func() {
+			_, err := s.Collect(t.Context(), 0, keepOnly(only, other))
+			check(t, err)
+		}
+		failing.Store(true)
+		for range 2 {
+			check(t, s.Close())
+			s = mustOpen(t, disk, roomy)
+			collect()
+			check(t, s.Scrub(t.Context(), func(Hash) {}))
+		}
+		if failing.Store(false); by == "a scrub" {
+			check(t, s.Scrub(t.Context(), func(Hash) {}))
+		} else {
+			collect()
+		}
+		if _, err := GetOne(t.Context(), s, only.Hash); err != nil {
+			t.Fatalf("after %s: %v", by, err)
+		}
+		if collect(); s.shelf.get(1) != nil {
+			t.Errorf("after %s, the pack still stays", by)
+		}
+		check(t, s.Close())
+		s = mustOpen(t, disk, roomy)
+		mustGet(t, s, only)
+		mustGet(t, s, other)
+	}
+}

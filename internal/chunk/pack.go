@@ -20,6 +20,8 @@ type pack struct {
 	disk     vfs.FS
 	size     atomic.Int64 // bytes handed to the file system
 
+	unread atomic.Pointer[[]span] // see hidden
+
 	opening sync.Mutex
 	reader  atomic.Pointer[vfs.File] // opened by the first read
 }
@@ -71,6 +73,7 @@ func openShelf(disk vfs.FS, dir string) (*shelf, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.Sort(names)
 	sh, packs := &shelf{disk: disk, dir: dir}, map[uint32]*pack{}
 	for _, name := range names {
 		var id, salt uint32
@@ -86,6 +89,9 @@ func openShelf(disk vfs.FS, dir string) (*shelf, error) {
 			return nil, err
 		}
 		p.size.Store(info.Size())
+		if _, noted := slices.BinarySearch(names, name+hiddenSuffix); noted {
+			p.loadHidden()
+		}
 		packs[id] = p
 		sh.newest.Store(max(id, sh.newest.Load()))
 	}

@@ -23,6 +23,9 @@ func (r *replay) run() error {
 		if sv.rec == nil {
 			r.store.reportDamage(r.pack.path, sv.offset)
 			if holes = append(holes, sv.offset); !sv.takeMended() {
+				if part := (span{sv.offset, sv.offset + sv.size}); sv.unread && !slices.Contains(r.pack.hidden(), part) {
+					r.store.setHidden(r.pack, append(slices.Clip(r.pack.hidden()), part))
+				}
 				continue
 			}
 		}

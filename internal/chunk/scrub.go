@@ -26,6 +26,9 @@ func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged
 	defer s.maintenance.Unlock()
 	if len(from) == 0 {
 		s.wrong.Clear()
+		if err := s.findHidden(); err != nil {
+			return nil, err
+		}
 	}
 	rows := make([]row, min(len(from), 1))
 	if len(from) > 0 {
