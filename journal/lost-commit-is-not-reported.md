@@ -79,6 +79,8 @@ Nor can a query pass over the record: the base may have a tombstone with a place
   Tests: `TestACloneOfAWriterDoesNotPassForTheCommitsThatWereGivenUp` and `TestTheFirstOfTwoLostRunsBringsNothingBack`.
 - **That commit hid a correction.** It had the time of the sync, so a value that it wrote again was shown in place of one that a boat at sea had written over it. It now has that value's own time, or an earlier one.
   The two are still listed as a conflict. Test: `TestAValueThatIsWrittenAgainDoesNotHideItsCorrection`.
+- **`pending` left out a patch that was being carried,** once a swap had brought another boat's put of its record. Only this member's own later edit now does that. Test: `TestAnotherBoatsEditDoesNotHideAPatchThatIsLeftToBeCarried`.
+  With two stations and real sockets, such a patch outlived a restart and `gc`, was counted by `status`, and settled after `sync --no-wait` without another call.
 - 9,000 random voyages of three boats had puts, patches, deletes, imports, swaps, port calls, restarts, several losses and repairs on any boat, patches left to be carried, and crashes between that commit and its notes.
   Every edit that was not lost settled, and no value went that no edit had both seen and replaced. A boat counts as having seen its own edits that were committed again. `TestNoRepairDestroysAValueThatNobodyHasReplaced` runs a part of them.
 - `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.

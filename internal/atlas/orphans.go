@@ -44,7 +44,8 @@ type orphans struct {
 	edits *sheet.Set // an id, a zero and the edit's place → its dot's time, writer and number, and the edit
 	it    *sheet.Iter
 	more  bool
-	aside bool // they are only edits that a repair has left out of the head, so any pending edit of their records has replaced them
+	// replaces reports whether a pending edit has replaced them. This member's has, if they are only edits that a repair has left out of the head.
+	replaces func(record.Dot) bool
 }
 
 const (
@@ -77,7 +78,8 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 		return nil, err
 	}
 	it := edits.Read(nil, nil)
-	o := &orphans{edits, it, it.Next(), aside}
+	authors := NewAuthors(db)
+	o := &orphans{edits, it, it.Next(), func(d record.Dot) bool { return aside && authors.IsOwn(ctx, d) }}
 	if err := it.Err(); err != nil {
 		o.close()
 		return nil, err
@@ -126,7 +128,7 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
 		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
 		r, err := o.take(isPending)
-		if err == nil && isPending && !o.aside {
+		if err == nil && isPending && !o.replaces(pending.Last) {
 			pending.Edits = append(r.Edits, pending.Edits...)
 		} else if err == nil && !isPending {
 			err = f(r)

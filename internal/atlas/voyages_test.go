@@ -313,3 +313,26 @@ func TestAValueThatIsWrittenAgainDoesNotHideItsCorrection(t *testing.T) {
 		t.Errorf("the shore shows %s", got)
 	}
 }
+
+func TestAnotherBoatsEditDoesNotHideAPatchThatIsLeftToBeCarried(t *testing.T) {
+	_, boats := port(t, 2)
+	boat, other := boats[0], boats[1]
+	id := boat.farOff()
+	lost := boat.lastRun(boat.commit(put(id, ""), put("unheard of", "")))
+	boat.commit(patch(id, `"n":1`), patch("unheard of", `"n":1`))
+	check(t, boat.Seal())
+	boat.loseBlocks(lost)
+	check(t, boat.Salvage(ctx, noAnswer))
+	other.commit(put(id, `"m":1`))
+	swap(other, boat)
+	listed := ""
+	check(t, EachPending(ctx, boat.DB, func(r PendingRecord) error {
+		if string(r.ID) == id {
+			listed = fmt.Sprintf("%s", r.Edits)
+		}
+		return nil
+	}))
+	if !strings.Contains(listed, `"n":1`) || !strings.Contains(listed, `"m":1`) {
+		t.Errorf("the pending edits are %s", listed)
+	}
+}
