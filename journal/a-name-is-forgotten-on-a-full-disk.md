@@ -11,3 +11,6 @@ At its first move in a process, its own name is listed too, as the last process 
 **Test.** `TestARootThatAFullDiskCouldNotListIsKnownAfterAStop` in `internal/atlas`.
 
 **Cost.** Once in a process, the head's name is worked out before a write, unless it is the journal's last commit. If that name is new, it takes one more fsync.
+
+## Attempts to break it
+A boat with 300 pending writers was restarted with only its reserve left. `keepNames` listed its head there, and `release` worked.

@@ -25,3 +25,13 @@ No test that was raced at d609c87 had left it: all that were added to `TOO_LARGE
 | `…AnyAmountOfCarriedCommits…` | Passed, in 200 s | Not raced. `TestCommitsGoAshoreInAsManyCallsAsItTakes` races instalments, of calls and of swaps |
 | The two `…WithVeryManyTips…` | One passed. In the other `gc`, its last step, ran out of time | Not raced. Only their size is special, and other attack tests take the same paths |
 | `…ASmallCallCostsEachStation…`, and three `…InALargeFleet…` | Ran out of time while setting up | Not raced, so **no raced test has over 25 real stations** |
+
+## The tests that were made strict again, checked apart
+| Change | Verdict |
+|---|---|
+| `hostile-station` takes up to six turns | Stricter, by reading. The first turn draws the same dice, each is judged, and a run that never has a copy asked for now fails |
+| `judge.go` | Stricter, by reading. Its one excuse is a part of the old one |
+| The simulator's calm | Stricter than at d609c87, by reading: it gives up in one more case, and in none fewer |
+| `TestACutPullResumesAtItsLastKey` | Stricter than the old one, as it uses real streams. It failed when a pull went on just after its last key |
+| `cutOffSite` | The same seeds, calls and limits |
+| The known bugs of a patch of a lost record, an undecodable head and a copy's tag, now ordinary tests | Each has its old checks, and more |

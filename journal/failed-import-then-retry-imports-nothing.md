@@ -34,3 +34,7 @@ and the next opening drops that entry. The error says that a change could not be
 A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
 Counting only the entries that the journal's mirror has too, which gets them after the fsync, was tried. That test then passed, but `TestEveryReturnedRootSurvivesEveryFault` lost confirmed commits.
 A large commit has no such note. Another user, who can't see the note, could open the folder and build on that commit, and taking it back after that would strand saved ones.
+
+### Attempts to break it
+By reading only, no way was found for the note or the zeros to take a commit that had returned its root. A commit that fails has used up its writer's claim, so no later one, in this folder or a copy, gets its hash.
+The note drops only a journal's last entry, and the zeros cover only the bytes of the failed write.

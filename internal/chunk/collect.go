@@ -49,7 +49,7 @@ type Sweep struct {
 
 // Sweep is the general form of Collect.
 func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
-	c := &collection{store: s, unexpired: cmp.Or(sweep.Unexpired, new(Expiries)), spent: map[key]bool{}, used: map[uint32]int64{}}
+	c := &collection{store: s, unexpired: cmp.Or(sweep.Unexpired, new(Expiries)), spent: map[key]bool{}, used: map[uint32]int64{}, overlong: map[uint32]bool{}}
 	c.cutoff, c.spentCutoff = s.micros(sweep.Since), s.micros(sweep.SpentSince)
 	for _, h := range sweep.Spent {
 		c.spent[keyOf(h)] = true
@@ -103,6 +103,7 @@ type collection struct {
 	rebuilds    int      // of the index, before this began
 	marks       marks
 	used        map[uint32]int64 // bytes of the chunks that stay, by pack
+	overlong    map[uint32]bool  // the packs that were written on a larger disk
 	stats       CollectStats
 	pause       func()
 }
@@ -261,6 +262,9 @@ func (c *collection) count(e entry) {
 	c.stats.Kept++
 	if !e.damaged {
 		c.used[e.pack] += int64(e.size)
+		if fit := c.store.out.packSize; fit < c.store.limits.packSize && int64(e.offset) > 2*fit {
+			c.overlong[e.pack] = true
+		}
 	}
 }
 
@@ -274,23 +278,28 @@ func (c *collection) dropped(k key, at location) bool {
 }
 
 // compact rewrites the sparse packs, emptiest first: that needs the least room.
+// While there is room it also splits the overlong ones, which a full disk could not rewrite.
 func (c *collection) compact(ctx context.Context, tight bool) error {
 	s, parts := c.store, int64(3)
 	if tight {
 		parts = 7
 	}
-	sparse := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool {
+	isDense := func(p *pack) bool {
 		size := p.size.Load()
 		if p.id == c.start.pack {
 			size = c.start.offset
 		}
 		return p.id > c.start.pack || parts*c.used[p.id] >= (parts-1)*size
-	})
+	}
+	sparse := slices.DeleteFunc(s.shelf.all(), isDense)
+	overlong := slices.DeleteFunc(s.shelf.all(), func(p *pack) bool { return !isDense(p) || !c.overlong[p.id] })
 	slices.SortStableFunc(sparse, func(a, b *pack) int { return cmp.Compare(c.used[a.id], c.used[b.id]) })
-	for _, p := range sparse {
+	for i, p := range slices.Concat(sparse, overlong) {
 		// A rewrite that ran out of room would free nothing, and leave none for the next collection to begin.
 		// The added quarter is for the index and the pack's metadata.
-		if need, free := c.used[p.id]+c.used[p.id]/4, s.Free(); need > free {
+		if need, free := c.used[p.id]+c.used[p.id]/4, s.Free(); need > free && i >= len(sparse) {
+			continue
+		} else if need > free {
 			return fmt.Errorf("%w: rewriting %s needs %d KiB, and %d KiB are left; free some space and try again",
 				ErrDiskFull, p.path, need>>10, free>>10)
 		}

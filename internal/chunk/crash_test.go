@@ -433,3 +433,36 @@ func TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect(t *testing.T) {
 		disk.size.Store(1 << 30)
 	})
 }
+
+func TestAPackFromALargerDiskIsSplitWhileThereIsRoom(t *testing.T) {
+	disk := newSmallFS(1 << 30)
+	s := mustOpen(t, disk, roomy)
+	var all []Chunk
+	for n := range 64 {
+		all = append(all, New(noise(seeded(uint64(n)+2), 64<<10)))
+	}
+	all = append(all, New(noise(seeded(99), 2<<20))) // which no pack of the small disk has room for
+	for _, c := range all {
+		check(t, s.Put(c, Chunk{}))
+	}
+	check(t, s.Close())
+	disk.size.Store(16 << 20)
+	s = mustOpen(t, disk, roomy)
+	for again := range 2 {
+		st, err := s.Collect(t.Context(), 0, keepOnly(all...))
+		if check(t, err); again > 0 && st.PacksRewritten > 0 {
+			t.Errorf("the second collection rewrote %d packs", st.PacksRewritten)
+		}
+	}
+	kept := []Chunk{all[len(all)-1]}
+	for n := 0; n < 64; n += 4 {
+		kept = append(kept, all[n])
+	}
+	disk.size.Store(disk.used() + 1<<20) // it is full but for its reserve
+	if st, _ := s.Collect(t.Context(), 0, keepOnly(kept...)); st.BytesFreed < 2<<20 {
+		t.Errorf("the full disk has freed %d bytes", st.BytesFreed)
+	}
+	for _, c := range kept {
+		mustGet(t, s, c)
+	}
+}
