@@ -26,7 +26,7 @@ RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # The root package's tests with the most stations or records. The race detector makes them many times
 # as costly, and smaller tests take the same code through it. `go test -race -timeout 1h .` races them too.
 TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
-	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|RequestsThatWaitFill
+	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 30m
 # Compiles packages and their tests, and seldom stops to collect garbage.

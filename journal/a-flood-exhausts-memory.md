@@ -11,8 +11,20 @@ unreachable, and callers try such requests again. It doesn't wait, as it would t
 
 **Cost.** A boat's or reader's message of over 4 KiB is scanned once more, where only those of over 256 KiB were. Several very large requests of one member may have to be sent again.
 
+## Bytes that no handler has read
+**How it showed.** One reader filled the windows of seven connections with requests that waited their turn, and a station held over 800 MiB.
+
+**Cause.** net/http's windows are fixed, at 128 MiB a connection, and it doesn't say how full they are. Smaller ones would let a few stalled streams stop an honest boat's others.
+
+**Fix.** The frames say it: data that has come, less the window that was given back (`link/backlog.go`). Once that is over 192 MiB for all boats and readers together, one that has over 48 MiB of it
+loses the connection on which more comes. Four uploads and an attendance fill only 40.
+
+**Test.** `TestOneMembersRequestsThatWaitDoNotFillAStationsMemory` in `internal/attack`, and `TestWhatIsReadOrDroppedLeavesNoBacklog` in `internal/link`.
+
+**Cost.** The headers of a boat's frames are read twice, under one lock for all boats.
+
 ## Still open
-- Bytes that no handler has read yet: 128 MiB on each of a member's 8 connections. net/http's windows are fixed, and it doesn't say how full they are. Smaller ones would let a few
-  stalled streams stop an honest boat's others. `TestKnownBugRequestsThatWaitFillAStationsMemory` in `internal/attack` shows it.
-- What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; several members together; and stations, which are trusted with more. Beside one that answered with endless noise,
+- A dozen or more members together, each within its 48 MiB. They can't be told from a hundred honest boats that upload to a slow disk, and closing those connections would only have them send it all again.
+  `TestKnownBugManyMembersRequestsThatWaitFillAStationsMemory` in `internal/attack` shows it. By its source, net/http also gives a window back twice if a handler reads on after a reset, which would lower the count. That was not tried.
+- What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; and stations, which are trusted with more. Beside one that answered with endless noise,
   a station of the checker's seed 70301 reached 697 MiB. That was not looked into further.

@@ -26,6 +26,8 @@ type conn struct {
 	end   context.CancelCauseFunc
 	out   frameWriter
 	watch watch
+
+	backlog *backlog
 }
 
 func (n *Node) newConn(over net.Conn, l *line, p peer, rtt time.Duration) *conn {
@@ -51,13 +53,19 @@ func (n *Node) patience(r member.Role) time.Duration {
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if err == nil {
+		err = c.backlog.received(p[:n])
+	}
 	if err != nil {
 		c.broke(err)
 	}
 	return n, err
 }
 
-func (c *conn) Write(p []byte) (int, error) { return c.out.Write(p) }
+func (c *conn) Write(p []byte) (int, error) {
+	c.backlog.sent(p)
+	return c.out.Write(p)
+}
 
 func (c *conn) Close() error {
 	c.fail(errHungUp)

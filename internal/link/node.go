@@ -61,6 +61,7 @@ type Node struct {
 
 	admission  admission
 	allowances allowances
+	backlogs   backlogs
 	gate       atomic.Pointer[Gate]
 	onRefusal  atomic.Pointer[func(member.Member, []byte)]
 	handlers   sync.Map   // method name to *handler
@@ -92,6 +93,7 @@ func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
 		buffers:    sync.Pool{New: func() any { return new([]byte) }},
 		transport:  newTransport(),
 		allowances: allowances{held: make(map[member.ID]uint64)},
+		backlogs:   backlogs{of: make(map[member.ID]int)},
 		conns:      make(map[member.ID][]*conn),
 		routes:     make(map[route]*conn),
 		flights:    make(map[flightKey]*flight),

@@ -96,6 +96,8 @@ func (n *Node) startServer(c *conn) {
 	if c.peer.Role == member.Station {
 		n.forStations.serve(c)
 	} else {
+		c.backlog = n.backlogs.open(c.peer.ID)
+		context.AfterFunc(c.ctx, c.backlog.end)
 		n.forOthers.serve(c)
 	}
 }
