@@ -10,3 +10,6 @@ Its successor had that half second to gather a majority and become firm, which i
 **Test.** The last two cases of `internal/station/intake/testdata/silence`.
 
 **Cost.** A station of higher rank that comes back takes the lead from one that is not firm after about 1 s, and not after 0.5 s.
+
+## Attempts to break it
+The scenario fails without the fix. By the code, a hostile station that sends two heartbeats on each stream still counts as back, and leaves its successor about a second. That was not run. It costs only time, which the first in line can take in other ways too.

@@ -12,3 +12,11 @@ and takes the first receipt from either.
 **Test.** `TestACallGoesOnElsewhereIfAStationTakesItAndSaysNothing` and `TestAHandOverGoesToAStandInIfTheCustodiansTakeItAndSayNothing`, in `internal/attack`. Without the fix they wait 45 and 60 s, and fail.
 
 **Cost.** A call to a station that is that slow is made twice. If all custodians are that slow to sync, two more stations get the runs every 5 s, up to eight.
+
+## Attempts to break it
+**A slow link was taken for silence.** A station says nothing until it has the whole list of runs. At 9.6 kbit/s that of 200 runs takes 14 s, so the boat gave up again and again, and exited 3 where `3d70ca8` had synced.
+The boat now allows half a second more for each run, and doesn't count time in which more than pings arrives, as the answer may be in that or behind it.
+Tests: `TestAStationIsGivenTimeToHearALongListOfRuns` and `TestAStationIsNotLeftWhileItsFirstNoticeArrives`. A boat with many runs so stays longer with a station that is silent, and one that is busy downloading stays until that ends.
+
+The hand-over held, with real processes in fleets of one, two and six. In the latter two, with all other stations paused, `sync --no-wait` exited 3. Over links of 60 kB/s that stalled now and then, 1.6 MB were handed over within a timeout of 10 s
+without progress, and settled after the station had been killed at that moment. Where the only other station took the runs and said nothing, they were never said to be handed over.

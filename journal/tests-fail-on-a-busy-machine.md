@@ -51,3 +51,7 @@ which they send only when a connection was slow to make. So a stall brought more
 |---|---|---|---|
 | Before | 169 s | 1,096 s | 1,100 s |
 | After | 118 s | 1,042 s | 287 s |
+
+## Attempts to break the detector's setting
+With and without `clear_shadow_mmap_threshold`, a planted race was reported in slices of 64 bytes, 8 MiB and 100 MiB, and none where goroutines only reused each other's freed memory.
+The setting is read by the detector alone, and changes no test. It costs memory: a large allocation takes twice its size in shadow at once, even if it is never touched.

@@ -2,14 +2,19 @@ package attack
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 // neverAnswer takes a method's requests and says nothing, while the connection stays alive. It counts them.
@@ -55,5 +60,43 @@ func TestAHandOverGoesToAStandInIfTheCustodiansTakeItAndSayNothing(t *testing.T)
 		_, err := boat.upload(f.stations[0], boat.empty, run)(func(n exchange.Notice) bool { return n.HandedOver })
 		check(t, err)
 		return asked.Load() >= 2
+	})
+}
+
+// wantPatience checks that a boat stays with a station that takes seven seconds to begin its call, and meanwhile calls tick.
+func wantPatience(f *fleet, commits int, tick func(*link.Stream, int)) {
+	r := f.enlist()
+	var waited atomic.Bool
+	r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+		for i := 0; i < 140 && op.Sleep(ctx, 50*time.Millisecond) == nil; i++ {
+			tick(s, i)
+		}
+		waited.Store(ctx.Err() == nil)
+		return op.BadInput("the test is over")
+	})
+	listed, _ := r.Book.Roster().Station(r.Self.ID())
+	boat := f.join("boat")
+	base := must(boat.Status(patient)).Root
+	for i := range commits {
+		must(boat.Commit(patient, strings.NewReader(putLine(fmt.Sprint(i))), tidewater.CommitOptions{Parent: base}))
+	}
+	if _, err := boat.Sync(patient, tidewater.SyncOptions{Peer: listed.Addr}); !waited.Load() {
+		f.t.Errorf("the boat left the station, and its call ended with %v", err)
+	}
+}
+
+// On a link of 9.6 kbit/s, a list of 100 runs takes that long to arrive.
+func TestAStationIsGivenTimeToHearALongListOfRuns(t *testing.T) {
+	wantPatience(newFleet(t, 2), 30, func(*link.Stream, int) {})
+}
+
+func TestAStationIsNotLeftWhileItsFirstNoticeArrives(t *testing.T) {
+	wantPatience(newFleet(t, 2), 1, func(s *link.Stream, i int) {
+		piece := make([]byte, 200)
+		if i == 0 {
+			binary.BigEndian.PutUint32(piece, 30_000)
+		}
+		_, _ = s.Write(piece)
+		_ = s.Flush()
 	})
 }

@@ -219,8 +219,14 @@ func (c *call) awaitDesertion(ctx context.Context, station member.ID) error {
 	return nil
 }
 
-// ignoredAfter is how long a station that answers pings may leave a call unanswered, the first time.
-const ignoredAfter = 5 * time.Second
+const (
+	// ignoredAfter is how long a station that answers pings may leave a call unanswered, the first time.
+	ignoredAfter = 5 * time.Second
+	// It can't answer before it has the whole list of runs. The slowest links take timePerRun for each.
+	timePerRun = 500 * time.Millisecond
+	// pingBytes is more than pings bring between two looks. The answer may be among anything more, or behind it.
+	pingBytes = 128
+)
 
 var errIgnored = errors.New("the station took the call, and does not answer it")
 
@@ -228,7 +234,8 @@ var errIgnored = errors.New("the station took the call, and does not answer it")
 // has, or ctx ends. Each time is twice as patient as the last, in case the station is only slow.
 func (c *call) awaitNeglect(ctx context.Context, station member.ID, begun <-chan struct{}, heard *atomic.Bool) error {
 	node := c.X.Node
-	for quiet := time.Duration(0); quiet < (ignoredAfter+4*node.RTT(station))<<c.ignored; quiet += suspectAfter / 4 {
+	listing, received := time.Duration(len(c.parts))*timePerRun, node.ReceivedFrom(station)
+	for quiet := time.Duration(0); quiet < listing+(ignoredAfter+4*node.RTT(station))<<c.ignored; quiet += suspectAfter / 4 {
 		select {
 		case <-begun:
 			return nil
@@ -236,7 +243,8 @@ func (c *call) awaitNeglect(ctx context.Context, station member.ID, begun <-chan
 			return nil
 		case <-time.After(suspectAfter / 4):
 		}
-		if heard.Swap(false) || node.Silence(station) > suspectAfter+2*node.RTT(station) {
+		before := received
+		if received = node.ReceivedFrom(station); heard.Swap(false) || received-before > pingBytes || node.Silence(station) > suspectAfter+2*node.RTT(station) {
 			quiet = 0
 		}
 	}

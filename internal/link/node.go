@@ -202,6 +202,14 @@ func (n *Node) Silence(id member.ID) time.Duration {
 	return 0
 }
 
+// ReceivedFrom is how many bytes have come on the connection to id.
+func (n *Node) ReceivedFrom(id member.ID) int64 {
+	if c := n.pooled(Target{ID: id}, false); c != nil {
+		return c.line.received.Load()
+	}
+	return 0
+}
+
 // HeardSince reports whether anything has come on the connection to id since then.
 func (n *Node) HeardSince(id member.ID, then time.Time) bool {
 	c := n.pooled(Target{ID: id}, false)
