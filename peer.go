@@ -244,7 +244,8 @@ func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	cfg := atlas.Config{
 		Store: p.store, Space: space, Bits: self.SegmentBits(),
 		Network: p.x, Shared: p.directory, Ashore: p.isStation(), NoteDir: atlas.VolatileDir(), AwaitHead: p.awaitHead,
-		Authorize: func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
+		HasVoucher: func(h chunk.Hash) bool { return boat.HasVoucher(p.x, h) },
+		Authorize:  func(run *history.Run) error { _, err := exchange.Author(self.Atlas(), run); return err },
 	}
 	if cfg.Place, err = station.PlaceOf(dir); err != nil && o.disk == nil {
 		return nil, err

@@ -77,6 +77,9 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if p.self.Role() < member.Boat {
 		return "", op.BadInput("this peer is a reader, and can't share a tag")
 	}
+	if err := p.db.CheckKnown(ctx, named); err != nil {
+		return "", err
+	}
 	if err := p.share(ctx, name, named.Hash); err != nil {
 		return "", err
 	}

@@ -14,6 +14,14 @@
 `merge` took the false tree as it was, and listed the result. That peer then vouched for it, so `verify` passed again. A merge now takes the commits of a settled root that no station knows, and not its tree (`ResolveToMerge`).
 A true root merges to itself as before. Test: `TestMergingAMadeUpRootGivesThatOfItsCommits`. That costs a round trip for a root that the peer doesn't list, and such a merge exits 3 if those commits are out of reach.
 
+That went too far in two cases, and not far enough in one. The tests are in `internal/attack`.
+- At sea, `merge` and `verify` of a settled root that a neighbour had got at a later call exited 3, as no boat has its commits. A station's voucher for that root now counts as its word, and a swap carries the voucher of each boat's head too
+  (`TestANeighboursNewerRootIsMergedAndVerifiedAtSea`). That is one more item of a kind that every protocol has. A neighbour of an earlier build sends it only with commits on that root; without it they still exit 3.
+- A boat's true merge of both branches of a fork could not be merged by another peer. It is now settled again, and taken if that gives the same root (`TestABoatsMergeOfBothBranchesOfAForkIsMerged`).
+- `tag --share` gave a made-up root a name that can't be moved. It now exits 3 unless a station knows the root (`TestAMadeUpRootIsGivenNoSharedTag`).
+
+A boat's merge whose base the station had collected was merged and verified as before. A tag of the peer's own on a made-up root didn't make `verify` or `merge` believe it.
+
 ## Still open
 A query at that hash gives the false tree. It is exactly the snapshot that was asked for, and no head, merge, commit or `revert` takes it up, but its log says something else.
 Refusing it can't hold together with the first promise. A true root must stay readable while any peer that holds it is up, also if that is one boat, and no station nor the root's commits are in reach.

@@ -52,6 +52,8 @@ type Config struct {
 	NoteDir string
 	// Place differs between a folder and a copy of it, as far as that can be told.
 	Place string
+	// HasVoucher, unless it is nil, reports whether this peer holds a station's signed word on a settled root.
+	HasVoucher func(chunk.Hash) bool
 	// Shared has the tags that all members know, or is nil.
 	Shared SharedTags
 	// AwaitHead, unless it is nil, returns once the head may be read. It is called with no lock held.

@@ -116,13 +116,45 @@ func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, 
 	if release(); err != nil || !named.Version.IsSettled() {
 		return named.Version, err
 	}
-	if _, listed, err := db.names.Get(named.Hash); err != nil || listed {
+	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasVoucher(named.Hash) {
 		return named.Version, err
 	}
 	if named.Hearsay && named.MadeOf != nil {
 		named.Version = *named.MadeOf
+	} else if sound, err := db.isSoundFork(ctx, named); sound || err != nil {
+		return named.Version, err
+	}
+	if !slices.ContainsFunc(named.Version.Bases, func(h chunk.Hash) bool { return !db.hasVoucher(h) }) {
+		return named.Version, nil
 	}
 	return db.Trusted(ctx, named.Version)
+}
+
+func (db *DB) hasVoucher(h chunk.Hash) bool { return db.cfg.HasVoucher != nil && db.cfg.HasVoucher(h) }
+
+// isSoundFork reports whether a root that a boat has named joins two branches of a writer, and is what its commits settle to. No other version can stand in for such a root.
+func (db *DB) isSoundFork(ctx context.Context, named history.Named) (bool, error) {
+	if !named.Hearsay {
+		return false, nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+	if err != nil {
+		return false, err
+	}
+	if forked, err := root.Forked(ctx, db.reader); err != nil || !forked {
+		return false, err
+	}
+	var report Report
+	err = db.CheckOrigin(named)(ctx, root, &report)
+	return err == nil && len(report.Problems) == 0, err
+}
+
+// CheckKnown fails if nobody but a boat has named a settled root.
+func (db *DB) CheckKnown(ctx context.Context, named history.Named) error {
+	if !named.Hearsay {
+		return nil
+	}
+	return db.vouch(ctx, named.Hash)
 }
 
 func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, error) {

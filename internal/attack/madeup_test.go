@@ -68,3 +68,53 @@ func TestKnownBugAQueryByItsHashReadsAMadeUpRoot(t *testing.T) {
 		}
 	})
 }
+
+func TestANeighboursNewerRootIsMergedAndVerifiedAtSea(t *testing.T) {
+	f := newFleet(t, 1)
+	station, early, late := f.stations[0], f.join("boat"), f.join("boat")
+	station.put("a")
+	station.sync(station)
+	early.sync(station)
+	station.put("b")
+	station.sync(station)
+	newer := late.sync(station).Root
+	for _, boat := range []*peer{early, late} {
+		must(boat.Keep(patient, tidewater.Filter{}))
+	}
+	station.reopen()
+	mine := early.put("c")
+	must(early.Sync(patient, tidewater.SyncOptions{Peer: late.serve().addr}))
+	if r, err := early.Verify(patient, newer, tidewater.VerifyOptions{}); err != nil || !r.OK {
+		t.Errorf("verify gives %+v, %v", r, err)
+	}
+	merged, err := early.Merge(patient, []string{newer, mine})
+	check(t, err)
+	early.holds(merged, "a", "b", "c")
+}
+
+func TestABoatsMergeOfBothBranchesOfAForkIsMerged(t *testing.T) {
+	f := newFleet(t, 1)
+	station, boat, r := f.stations[0], f.join("boat").serve(), f.rogue("boat").attend()
+	boat.sync(station)
+	one := r.start(r.empty, "a")
+	other := r.twin(one, "b")
+	var tips []string
+	for _, run := range []signed{one, other} {
+		r.claim(history.Named{Hash: run.Tip, Version: r.empty.With(run.LastTip())})
+		boat.holds(run.Tip.String(), string(run.edits[0].ID))
+		tips = append(tips, run.Tip.String())
+	}
+	forked := must(boat.Merge(patient, tips))
+	merged, err := station.Merge(patient, []string{forked, station.put("c")})
+	check(t, err)
+	station.holds(merged, "a", "b", "c")
+}
+
+func TestAMadeUpRootIsGivenNoSharedTag(t *testing.T) {
+	f, root := forgedRoot(t)
+	for _, p := range []*peer{f.join("boat"), f.stations[0]} {
+		if _, err := p.ShareTag(patient, "paper", root); err == nil {
+			t.Error("it was shared")
+		}
+	}
+}

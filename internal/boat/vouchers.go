@@ -22,20 +22,19 @@ func (b Boat) keepVoucher(v *exchange.Voucher) error {
 	return b.X.Store.Apply(&batch)
 }
 
-// vouchersUnder returns those that this boat has for the roots that the runs build on.
+// HasVoucher reports whether a station that is still believed has signed its word on a root.
+func HasVoucher(x *exchange.Exchange, root chunk.Hash) bool {
+	v, ok, _ := history.ReadNote[exchange.Voucher](x.Store, voucherPrefix+root.String())
+	return ok && x.Believes(v)
+}
+
+// vouchersUnder returns those that this boat has for the roots that its head and the runs build on.
 func (b Boat) vouchersUnder(runs []history.Info) (vouchers []exchange.Voucher, err error) {
-	seen := map[chunk.Hash]bool{}
-	for _, r := range runs {
-		for _, h := range r.Parent.Bases {
-			if seen[h] {
-				continue
-			}
-			seen[h] = true
-			if v, ok, err := history.ReadNote[exchange.Voucher](b.X.Store, voucherPrefix+h.String()); err != nil {
-				return nil, err
-			} else if ok {
-				vouchers = append(vouchers, v)
-			}
+	for _, h := range history.BasesOf(runs, b.DB.Head().Bases...) {
+		if v, ok, err := history.ReadNote[exchange.Voucher](b.X.Store, voucherPrefix+h.String()); history.SkipUnreadable(err) != nil {
+			return nil, err
+		} else if ok && err == nil {
+			vouchers = append(vouchers, v)
 		}
 	}
 	return vouchers, nil
