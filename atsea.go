@@ -81,6 +81,17 @@ type PendingRecord struct {
 	Edits []json.RawMessage `json:"edits"`         // in order, in the form that Commit takes
 }
 
+// showAboard passes see the records that a filter selects in any taxon, until it has had enough or the next is not aboard.
+func (p *Peer) showAboard(ctx context.Context, f Filter, see func([]byte, record.State) bool) {
+	f.Taxon = nil
+	_, _ = p.db.Query(atlas.Offline(ctx), p.db.Head(), atlas.Query{Filter: index.Filter(f)}, func(key []byte, s record.State) error {
+		if see(index.ID(key), s) {
+			return atlas.Stop
+		}
+		return nil
+	})
+}
+
 // Pending implements DB.
 func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	ctx = op.Begin(ctx)
@@ -93,7 +104,9 @@ func (p *Peer) Pending(ctx context.Context, f Filter, w io.Writer) error {
 	}
 	ctx = fetch.ForReading(ctx)
 	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
-		return atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+		err := atlas.EachPending(ctx, p.db, func(r atlas.PendingRecord) error { see(r.ID, r.State); return nil })
+		p.showAboard(ctx, f, see)
+		return err
 	})
 	if err != nil {
 		return p.explain(ctx, err)

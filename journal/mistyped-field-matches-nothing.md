@@ -13,3 +13,7 @@
 ## What is no bug
 - Any other field that no selected record has. A record that lacks a filtered field doesn't match, so the empty answer is the right one, and refusing it would fail a script whenever an area happens to lack a column.
 - `--from T --to T`. It is the empty interval that the filters' definition makes it. The command line says so on stderr.
+
+## Attempts to break it
+No column of the real samples was refused, nor any of some thirty further terms of Darwin Core, GBIF and OBIS. `scientific_name` and `event_date` were, although an import keeps such columns as they are.
+A name with `_`, `-`, `.` or a space is no longer taken for a slip (the same test).

@@ -30,3 +30,8 @@ Test: `TestAnEpithetThatIsAnAuthorsNameStays`. The list has not been held agains
 The page lost its advice for a misspelt species, as its try of that name as a group was now refused; `web/test/season.test.js` showed that. It passes over such a try, and a zoomed map that is refused keeps the coarser cells.
 
 `Zostera marina` missed all 3,659 records of the Hakai sample, which has `Zostera subg. Zostera marina`. A subgenus is now left out in that form too (`TestABotanistsSubgenusIsLeftOut`).
+
+`Raja Clavata` was refused beside a record of `Raja Clavata (Linnaeus, 1758)`. A word that a bracketed or well-known author follows is now an epithet (`TestACapitalisedWordBeforeAnAuthorIsAnEpithet`).
+
+`pending` went by the pending records alone, and so left out or refused what `query` listed. It now goes by the settled ones too, as far as they are aboard (`authors.txtar`). `--scan`, `checklist` and `keep` agreed with `query`,
+and a kept taxon that had become doubtful stopped neither `sync`, `status` nor `release`.

@@ -92,11 +92,20 @@ func (d *doubt) see(s record.State) {
 		whole := t.begins(text)
 		near, within = true, within || whole
 		switch n := len(name); {
-		case whole && n >= len(t) && !slices.ContainsFunc(name[d.sure:len(t)], isCapitalised):
+		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || beginsWithAuthor(nameWords(string(text))[n:])):
 			d.isName = true
 		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):
 			d.authorAt = max(d.authorAt, n)
 		}
 	}
 	d.matters = d.matters || near && !within
+}
+
+// beginsWithAuthor reports whether the words after a name surely start an authorship, and are not the rest of one such as "Milne Edwards, 1834".
+func beginsWithAuthor(words []string) bool {
+	if len(words) == 0 {
+		return false
+	}
+	word, bracketed := strings.CutPrefix(strings.TrimSuffix(words[0], ","), "(")
+	return bracketed && isCapitalised(word) || word == "L." || isWellKnownAuthor(word, false)
 }

@@ -157,7 +157,7 @@ func TestAMistypedStandardFieldIsRefused(t *testing.T) {
 		}
 		compile(t, having(`"`+field+`"=1`))
 	}
-	for _, field := range []string{"eventDate2", "individualCounts", "sea", "count", "minimumDepthInMeters", "verbatimSRS"} {
+	for _, field := range []string{"eventDate2", "individualCounts", "sea", "count", "minimumDepthInMeters", "verbatimSRS", "scientific_name", "event_date", "water body"} {
 		compile(t, having(field+"=1"))
 	}
 }

@@ -91,3 +91,14 @@ func TestABotanistsSubgenusIsLeftOut(t *testing.T) {
 		t.Errorf("found %q, %v", found, err)
 	}
 }
+
+func TestACapitalisedWordBeforeAnAuthorIsAnEpithet(t *testing.T) {
+	for _, name := range []string{"Raja Clavata (Linnaeus, 1758)", "Raja Clavata Linnaeus, 1758", "Raja Clavata L."} {
+		if found, err := inTaxon(t, "Raja Clavata", []string{name, "Raja montagui"}); err != nil || len(found) != 1 {
+			t.Errorf("beside %s, it finds %q, %v", name, found, err)
+		}
+	}
+	if found, err := inTaxon(t, "Maja Milne Edwards", []string{"Maja Milne Edwards, 1834", "Maja squinado"}); err == nil && len(found) != 2 {
+		t.Errorf("an author of two words finds %q", found)
+	}
+}

@@ -95,9 +95,9 @@ func TermLike(name string) string {
 }
 
 // TermMistyped returns the common term that name is but for one wrong, missing, extra or swapped letter, or else "".
-// It leaves out short terms, and a letter at the end, as "years" and "locality2" may well be fields.
+// It leaves out short terms, and a letter at the end, as "years" and "locality2" may well be fields. So may "event_date".
 func TermMistyped(name string) string {
-	if IsTerm(name) {
+	if IsTerm(name) || strings.ContainsAny(name, "_-. ") {
 		return ""
 	}
 	for _, term := range terms {
