@@ -19,3 +19,6 @@ unsigned integers, timestamps of every unit, zones and INT96 were right too. pya
 **Test.** `TestParquetFromOtherWritersIsReadAsMeantOrRefused` in `internal/dwc`.
 
 **Cost.** Such rows count as corrected once, when they are next imported. Made ids go by the earlier reading, so nothing is doubled; an `occurrenceID` that was itself in Windows-1252 is now another id.
+
+## Attempts to break it
+The sample files that `3d70ca8` imported, and that aren't refused now, got the same ids from both builds. With `--id-columns`, the time 24:00 changed its id, and no longer does (`TestAnIDThatWasMadeOfTheTime24StaysTheSame`).

@@ -79,6 +79,13 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
 		return err
 	}
+	if format == dwc.NDJSON && len(answer.Credits.Lines()) == 0 { // an import would take those of an earlier export for these records'
+		if info, err := os.Stat(path + dwc.CreditsSuffix); err == nil && info.Mode().IsRegular() {
+			if err := os.Remove(path + dwc.CreditsSuffix); err != nil {
+				return err
+			}
+		}
+	}
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
 	a.noteCredits(answer.Credits)

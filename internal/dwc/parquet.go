@@ -319,9 +319,6 @@ func logicalScalar(v parquet.Value, logical format.LogicalTypeValue) string {
 	case *format.DateType:
 		return quoted(time.Unix(integer(v)*86400, 0).UTC().Format(time.DateOnly))
 	case *format.TimeType:
-		if instant(integer(v), t.Unit).Equal(time.Unix(86400, 0)) {
-			return `"24:00:00"`
-		}
 		return quoted(instant(integer(v), t.Unit).Format("15:04:05.999999999"))
 	case *format.TimestampType:
 		if t.IsAdjustedToUTC {

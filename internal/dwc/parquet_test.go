@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,5 +109,13 @@ func TestParquetFromOtherWritersIsReadAsMeantOrRefused(t *testing.T) {
 			must(t, err)
 			refused(t, "a.parquet", string(content), o, c.refusal)
 		})
+	}
+}
+
+func TestAnIDThatWasMadeOfTheTime24StaysTheSame(t *testing.T) {
+	var out strings.Builder
+	_, err := Convert(t.Context(), "testdata/parquet/duckdb.parquet", Options{IDColumns: []string{"eventTime"}}, &out)
+	if err != nil || !strings.Contains(out.String(), `"duckdb:00:00:00"`) {
+		t.Errorf("it gives %s, %v", &out, err)
 	}
 }

@@ -3,6 +3,7 @@ package dwc
 import (
 	"encoding/binary"
 	"math"
+	"time"
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
@@ -86,6 +87,11 @@ func special(v parquet.Value, c *parquet.Column, e element) string {
 			return `"-Infinity"`
 		}
 		return `"Infinity"`
+	}
+	if logical := c.Type().LogicalType(); logical != nil && (v.Kind() == parquet.Int32 || v.Kind() == parquet.Int64) {
+		if t, ok := logical.Value.(*format.TimeType); ok && instant(integer(v), t.Unit).Equal(time.Unix(86400, 0)) {
+			return `"24:00:00"`
+		}
 	}
 	var f float64
 	switch v.Kind() {
