@@ -11,6 +11,9 @@ unreachable, and callers try such requests again. It doesn't wait, as it would t
 
 **Cost.** A boat's or reader's message of over 4 KiB is scanned once more, where only those of over 256 KiB were. Several very large requests of one member may have to be sent again.
 
+## Attempts to break it
+One boat made 20 queries at once, each with an area of 3.6 MB. All were answered.
+
 ## Bytes that no handler has read
 **How it showed.** One reader filled the windows of seven connections with requests that waited their turn, and a station held over 800 MiB.
 

@@ -19,3 +19,9 @@ A station that offers a run serves its sorted edits too, and owners don't compar
 [threat model](../docs/threat-model.md) trusts stations instead.
 
 The same rows were also put into a false uncopied epoch, and the true commit was then settled, by a call or by an offer. In six runs the later epoch had the true record. That doesn't rule it out, but it would give a station nothing that an offer doesn't.
+
+## Why no check between the stations is enough
+A station needs no epoch for this. It can answer a boat's call with the newest log over an older tree, and the boat moves its head there: `TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers`.
+So the boat would have to notice, and it has two ways. It can settle all the commits since its last call itself, but then a call costs what the whole fleet did, against promise 32. Or it can want the word of a second station
+that has done so, but then no call ends in an atlas of one station, or with two of three down, against promise 15. Short of a cryptographic proof of each epoch, 15, 32 and 90 can't all hold against a station.
+Where more stations are up, the second way would work, with every job done twice and signed roots. That is another design, and was not tried.

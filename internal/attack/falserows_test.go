@@ -3,10 +3,14 @@ package attack
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"tidewater"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/record"
@@ -43,6 +47,32 @@ func TestKnownBugAStationsFalseRowsMakeAWrongRoot(t *testing.T) {
 			if doc := must(f.stations[0].Get(patient, "cod", down.Answer.Root.Hash.String())).Doc; strings.Contains(string(doc), "planted") {
 				t.Errorf("the settled record is %s", doc)
 			}
+		}
+	})
+}
+
+// This takes no epoch, so no check between the stations could notice it.
+func TestKnownBugABoatBelievesTheRootThatAHostileStationAnswers(t *testing.T) {
+	knownbug.Expect(t, `its commits have a and b, and the answer is \[a\]`, func(t *testing.T) {
+		f := newFleet(t, 2)
+		station, boat, reader := f.stations[0], f.join("boat"), f.rogue("reader")
+		station.put("a")
+		station.sync(station)
+		older := must(reader.call(station, reader.empty)).Root
+		station.put("b")
+		station.sync(station)
+		forged := history.NewRoot(segmentBits, older.Top, must(reader.call(station, reader.empty)).Root.Log)
+		r := f.enlist()
+		r.keep(forged)
+		r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+			err := errors.Join(s.Recv(new(exchange.Hello)), s.Send(exchange.Notice{Result: &exchange.Result{Root: forged}}))
+			<-ctx.Done()
+			return err
+		})
+		listed, _ := r.Book.Roster().Station(r.Self.ID())
+		must(boat.Sync(patient, tidewater.SyncOptions{Peer: listed.Addr}))
+		if ids, err := boat.ids(patient, ""); err == nil && len(ids) != 2 {
+			t.Errorf("its commits have a and b, and the answer is %v", ids)
 		}
 	})
 }
