@@ -13,3 +13,6 @@
 ## What is left
 A stranger who forges the true boat's source address, or thousands of others, can still crowd it out. That is the power to jam the LAN, which no signature would take away. It costs time, and no answer is wrong.
 100,000 damaged queries, and 300 of 10,000 questions each, crashed nothing, and took a boat from 56 to 89 MB.
+
+## Attempts to break it
+Three boats on one network without a station, of this build, `3d70ca8` and `d609c87`, each had all three commits after 40 s.

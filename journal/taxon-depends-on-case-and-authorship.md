@@ -35,3 +35,5 @@ The page lost its advice for a misspelt species, as its try of that name as a gr
 
 `pending` went by the pending records alone, and so left out or refused what `query` listed. It now goes by the settled ones too, as far as they are aboard (`authors.txtar`). `--scan`, `checklist` and `keep` agreed with `query`,
 and a kept taxon that had become doubtful stopped neither `sync`, `status` nor `release`.
+
+The warning for `solea solea quensel` had gone, although that case is still open. It is back where nothing matches (`TestAThirdWordInOneCaseIsExplainedIfNothingMatches`).

@@ -80,6 +80,11 @@ func Doubts(f Filter) (doubts []string) {
 			doubts = append(doubts, fmt.Sprintf("%q is not a standard field, so it may be misspelt", c.field))
 		}
 	}
+	for _, t := range m.taxa {
+		if len(t) > 2 && t.sureWords() < len(t) {
+			doubts = append(doubts, fmt.Sprintf("%q may have been read as part of the name; if it is the author, leave it out or add the year", t[len(t)-1]))
+		}
+	}
 	return doubts
 }
 

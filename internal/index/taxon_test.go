@@ -102,3 +102,12 @@ func TestACapitalisedWordBeforeAnAuthorIsAnEpithet(t *testing.T) {
 		t.Errorf("an author of two words finds %q", found)
 	}
 }
+
+// The records may not have told, and such a name is then not refused.
+func TestAThirdWordInOneCaseIsExplainedIfNothingMatches(t *testing.T) {
+	for name, want := range map[string]int{"solea solea quensel": 1, "Solea solea Quensel": 0, "gadus morhua": 0, "Gadus morhua callarias": 0} {
+		if doubts := Doubts(Filter{Taxon: []string{name}}); len(doubts) != want {
+			t.Errorf("%s raises the doubts %q", name, doubts)
+		}
+	}
+}
