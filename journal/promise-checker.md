@@ -760,3 +760,65 @@ A boat made four calls of 40 to 20,000 edits. A sound reader then ran `verify --
 | Drops index entries after the sums are taken | **The sums agreed, and wrong roots were published.** A later edit of those records was refused. `recompute` moved all stations and the boat to a right root | The same |
 
 The last is outside the promise, and among [what the sums don't show](sums.md#what-they-dont-show). A run in which the faulty station got no such job was made again, as it tested nothing.
+
+## New seeds, and more kinds of fault (2027-01-05)
+
+Run independently of the product's authors, three at a time on a shared machine of 32 cores. No rule of a judge was loosened, and no run had a time limit.
+**No query gave wrong records and no saved commit was lost. Promises 14, 27, 33, 59 and 82 broke.** Only one run is at the newest of these commits.
+
+| Commit | Seed | Campaign and drills | Load | Faults | Commits merged | Verdict |
+|---|---|---|---|---|---|---|
+| 3d70ca8 | 70300, 70301 | A first try, run by others | | | | Cut off by a time limit |
+| 3d70ca8 | 70300 | Run by others | | 71 | 1,985 | Passed |
+| 3d70ca8 | 70301 | Run by others | | | | **[Failed](a-silent-station-holds-a-call.md)** |
+| 3d70ca8 | 70302, 70303 | Run by others | | | | Passed |
+| 213e696 | 70301 | Once, after that fix | 25-48 | 39 | 2,444 | Passed. A seed doesn't fix the timing, so that says little |
+| 213e696 | 70400 | From `3d70ca8` | 29-61 | 62 | 1,303 | Passed |
+| 213e696 | 70401 | From `d609c87` | 46-130 | 49 | 5,177 | Passed |
+| e925d14 | 70410 | The large profile | 46-187 | 22 | 2,258 | Passed, with 20.7 million records checked and at most 574 MiB |
+| b67b2f9 | 70402 | | 67-116 | 43 | 3,137 | Passed |
+| b67b2f9 | 70403 | From `3d70ca8` | 67-115 | 36 | 2,560 | Passed |
+| 5d068db | 70404 | From `d609c87` | 25-81 | 52 | 2,873 | Passed |
+| 213e696 | 300 | All 26 drills | 25-70 | | | Passed |
+| b67b2f9 | 301 | All 26 drills | 51-124 | | | Passed |
+| b67b2f9 | | One look at 24, 32, 47, 56, 86 and 87 | 129-154 | | | Held |
+
+The recorder's *odd* profiles are new. A boat swaps, is restored and swaps again; stations collect during a restore; tags are shared during a retirement; a lost station is retired; one moves;
+folders are used at rest, and copied while paused; commands are killed. *Builds* has boats of `d609c87` and `3d70ca8`, which are upgraded late. In a *voyage* all boats are away together, and caches are 100 kB.
+
+| Commit | Seed | Recorder | Load | Calls | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| 213e696 | 300 | churn | 25-48 | 4,468 | 65 | A |
+| 213e696 | 310 | odd, churn, retention | 28-61 | 5,139 | 35 | Passed |
+| 213e696 | 311 | odd, builds | 44-61 | 4,400 | 51 | P, and most likely O |
+| 213e696 | 312 | odd, churn | 65-112 | 5,568 | 49 | A |
+| 213e696 | 313 | odd, voyage, retention | 46-101 | 3,530 | 81 | Q, and most likely P (2) |
+| e925d14 | 301 | churn, retention | 100-114 | 3,703 | 47 | Passed |
+| e925d14 | 302 | loss | 48-132 | 2,855 | 21 | A (2), T (2), and a query (below) |
+| e925d14 | 303 | mixed | 89-170 | 3,687 | 38 | A |
+| e925d14 | 314 | odd, voyage | 100-132 | 4,143 | 95 | Passed |
+| e925d14 | 315 | odd, builds | 46-161 | 4,889 | 39 | Q, and three calls (below) |
+| e925d14 | 316 | odd, voyage, retention | 112-170 | 3,469 | 101 | Passed |
+| b67b2f9 | 304 | retention | 123-181 | 3,092 | 28 | A (2) |
+| b67b2f9 | 317 | odd, churn, retention | 124-181 | 4,031 | 47 | Passed |
+| b67b2f9 | 318 | odd, churn | 93-129 | 5,636 | 47 | A |
+| 5d068db | 305 | large | 39-85 | 1,939 | 23 | Passed |
+| 5d068db | 306 | churn | 38-55 | 5,142 | 39 | Passed |
+| 5d068db | 319 | odd, builds | 19-43 | 4,731 | 58 | Passed |
+| db808b8 | 320 | odd, churn, retention | 15-61 | 5,463 | 42 | Failed for a commit (below) |
+
+Five calls were failed for what the promises allow. In seeds 302 and 320 a boat with no station exited 3 after 8 s, on a timeout of 5: its trace shows progress at 3 s, with other boats in reach.
+In seed 315 a query had been killed, a put went to a paused peer, and a `members` that exited 0 with a part was `d609c87`'s.
+
+Thirty-one scripted stories were also played, each on a new fleet, at 213e696, e925d14 or b67b2f9, and sixteen again at 5d068db. They replace every station, retire several at once, bring retired ones back, share one name across a split, and copy and restore boats that import or tag.
+They showed A, P, Q, R and S. Two first failed by mistakes in their scripts, and one asked for a root whose name only a stopped boat knew; that check was dropped.
+
+| Find | Promise | What broke | Last seen as |
+|---|---|---|---|
+| A | 59 | As before: another peer reverts the root of an import that wrote nothing | [Partly fixed](revert-undoes-another-commit.md) in 5d068db. No recording has met it since, but a story does if the importer has only swapped |
+| O | 82 | As before | [Fixed](sync-names-a-conflict-that-is-gone.md) in e925d14, and not seen since |
+| P | 14 | At sea, each request to a neighbour first waited 2 s for a station. With `--timeout 5s`, `diff` exited 3 after 49 s | [Fixed](neighbours-wait-for-a-station-each-time.md): 8.8 s at 5d068db. The story allows 7 s whatever the progress, and so still fails |
+| Q | 14 | On a station that heard nobody, `repair --timeout 2s` took 21.6 s | [Fixed](repair-outlives-its-timeout.md): 2.6 s at db808b8 |
+| R | 33 | A restored folder's import exited 0 and wrote nothing, although its rows had been corrected or reverted after the backup | [Fixed](restored-importer-skips-rows.md); both stories pass at 5d068db |
+| S | 27 | A `join` that was cut short spent its token on a key that it threw away | [Fixed](a-cut-join-spends-its-token.md); both stories pass at 5d068db |
+| T | 14 | With data lost for good, two syncs exited 3 after 14.9 s for `5s`, and 22.6 s for `10s`, each one timeout after its last sign of work | Not traced further, so that work may have been real. No `loss` run was made here after [the later fixes](halving-counts-as-progress.md) |
