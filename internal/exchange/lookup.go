@@ -331,6 +331,7 @@ func (x *Exchange) known(ctx context.Context, prefix string) ([]history.Named, e
 	caughtUp := x.CaughtUp.Load()
 	doubted := caughtUp != nil && !(*caughtUp)()
 	found, err := x.library.Known(ctx, prefix)
+	found = slices.Clone(found) // the list is the library's
 	for i, n := range found {
 		found[i].Hearsay = n.Hearsay || n.Collected && doubted
 	}

@@ -144,7 +144,7 @@ func discard(dir string, f fleet.Fleet) error {
 	}
 	var errs []error
 	for _, p := range f {
-		errs = append(errs, os.RemoveAll(p.Dir), os.RemoveAll(p.LogPath()))
+		errs = append(errs, os.RemoveAll(p.Dir), os.RemoveAll(p.LogPath()), os.RemoveAll(p.CacheDir()))
 	}
 	errs = append(errs, os.RemoveAll(binaryDir(dir)), os.RemoveAll(manifestPath(dir)))
 	os.Remove(dir) // only if it is empty
