@@ -258,6 +258,40 @@ func TestAFullStationCollectsThoughARootHasLostItsTopTree(t *testing.T) {
 	}
 }
 
+// No rebuild could make these segments again, and a boat at sea may have the tree.
+func TestAFullStationKeepsTheSegmentsOfARootThatHasLostItsTopTreeAndItsCommits(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	only, boat := f.stations[0], f.join("boat")
+	boat.commit(puts(0, 20)...)
+	run := boat.lastRun()
+	paper := boat.sync().Root
+	stop(boat)
+	want := only.all(paper)
+	only.rewrite(20, 1)
+	top := must(chunk.GetOne(patient, only.store, must(history.LoadRoot(patient, only.store, must(chunk.ParseHash(paper)))).Top))
+	must(only.Tag(patient, "paper", paper))
+	only.sync()
+	f.awaitAllCopies()
+	check(t, only.db.Unshelve([]history.Info{run}))
+	disk, o := &brimmingDisk{FS: vfs.Default}, only.options()
+	disk.full.Store(true)
+	only.gate, o.disk, o.Retention = nil, disk, brief
+	only.reopen(o, func() { only.corrupt(map[chunk.Hash]bool{top.Hash: true, run.Hash: true}) })
+	collect := func() {
+		if _, err := only.Collect(patient); err != nil && !errors.Is(err, ErrUnreachable) {
+			t.Fatal(err)
+		}
+	}
+	collect()
+	collect() // the first may spare what it has only just unmarked
+	disk.full.Store(false)
+	check(t, only.store.Put(top, chunk.Chunk{}))
+	if got, err := only.ask(patient, Query{Root: paper}); err != nil || !slices.Equal(got, want) {
+		t.Errorf("with its top tree back, the root has %d of its %d records: %v", len(got), len(want), err)
+	}
+}
+
 func TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute(t *testing.T) {
 	knownbug.Expect(t, "the edit does not settle", func(t *testing.T) {
 		f, _ := newWrongFleet(t, 2)

@@ -3,10 +3,16 @@
 There were two cases, and **the second is open.**
 
 **No station has the top tree of a retained root.** A collection lists each root's segments, so it failed. Only a rebuild brings the tree back, and that needs room.
-A full station now leaves such a root out of the list, once every other station has denied having the tree. Segments that only that root lists then go, and the rebuild makes them anew.
+A full station now leaves such a root out of the list, once every other station has denied having the tree, and stations hold all its commits. Segments that only that root lists then go, and the rebuild makes them anew.
 A head is never left out. The test is `TestAFullStationCollectsThoughARootHasLostItsTopTree`.
 
 **The reserve is used up,** as by another program on the same disk. A collection must copy what is live out of a pack, and save that it has, before it removes the pack. With no room it fails, and says so.
 Nothing is lost, and the other stations settle without this one. Free 128 MiB, or a sixteenth of a small disk, and collect again.
 A file that holds the reserve would do it, unless the other program takes that room too once it is freed. That was not built.
 The test is `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` in `internal/chunk`.
+
+## Attempts to break it
+**It lost data.** A tagged root lost its top tree and a run of its commits. The full station dropped its segments, which no rebuild could make. When the tree came back, as a boat may bring it, the root could not be read.
+Now a root is left out only if stations say that they hold all its commits (`lessThoseToRebuild`). The test is `TestAFullStationKeepsTheSegmentsOfARootThatHasLostItsTopTreeAndItsCommits`.
+
+**Cost.** A full station that retains such a root collects nothing, and says why. It needs room from elsewhere, or the tree or the commits back. The commits are looked up and not read, so damage to all their copies that no audit has found yet goes unseen.

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
@@ -120,6 +121,15 @@ func (db *DB) allParts(ctx context.Context, version history.Version) (parts []hi
 		parts = append(parts, history.Tail(byWriter[t.Writer], 0, t)...)
 	}
 	return parts, err
+}
+
+// FindCommitsAshore fails unless stations say that they hold all the commits of a settled root.
+func (db *DB) FindCommitsAshore(ctx context.Context, root chunk.Hash) error {
+	parts, err := db.allParts(ctx, history.Settled(root))
+	if at := slices.IndexFunc(parts, func(p history.Part) bool { return p.Hearsay }); err == nil && at >= 0 {
+		return op.Unreachable("only a boat has commit %d of writer %s", parts[at].From, parts[at].Writer)
+	}
+	return err
 }
 
 // logFetches is how many runs a log fetches at once.

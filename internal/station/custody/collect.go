@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -183,8 +184,9 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	unexpired := func(h chunk.Hash) bool { return times.Of(h) >= max(oldest, 1) }
 	l, err := cu.list(ctx, roots, unexpired, pause)
 	if err != nil && cu.store.Room() != nil {
-		roots = slices.DeleteFunc(roots, func(h chunk.Hash) bool { return cu.topIsLost(ctx, h) })
-		l, err = cu.list(ctx, roots, unexpired, pause)
+		if roots, err = cu.lessThoseToRebuild(ctx, roots); err == nil {
+			l, err = cu.list(ctx, roots, unexpired, pause)
+		}
 	}
 	for segment, at := range l.marked {
 		// One that never had a time as a segment may have come, for another custodian, after the nodes above it got theirs.
@@ -230,8 +232,20 @@ func (cu *Custodian) release(ctx context.Context, inv inventory, grace time.Dura
 	return r, cu.db.Unshelve(safe.runs)
 }
 
-// topIsLost reports whether all stations deny having a root's top tree. Only a rebuild can bring that back, which needs room, and makes
-// all the segments anew. So a full station need not know which those are.
+// lessThoseToRebuild leaves out the roots whose top trees are lost. A rebuild needs room, and makes all the segments anew, so a full station
+// need not know which those are. It fails if a root's commits are not ashore: its segments can't be replaced then, and a boat may yet bring the tree.
+func (cu *Custodian) lessThoseToRebuild(ctx context.Context, roots []chunk.Hash) (rest []chunk.Hash, _ error) {
+	for _, h := range roots {
+		if !cu.topIsLost(ctx, h) {
+			rest = append(rest, h)
+		} else if err := cu.db.FindCommitsAshore(fetch.ForReading(ctx), h); err != nil {
+			return nil, fmt.Errorf("root %s has lost its top tree and can't be rebuilt, so nothing is collected while it is retained; make room another way: %w", h.Short(), err)
+		}
+	}
+	return rest, nil
+}
+
+// topIsLost reports whether all stations deny having a root's top tree.
 func (cu *Custodian) topIsLost(ctx context.Context, h chunk.Hash) bool {
 	root, err := history.LoadRoot(ctx, cu.store, h)
 	if err != nil {
