@@ -153,3 +153,69 @@ func TestRevokeFailsWhileTwoStationsCouldTakeTheMembersCommits(t *testing.T) {
 	start(s[2])
 	check(t, s[0].Revoke(patient, stolen))
 }
+
+// growACopy copies a stopped founder's folder, gives the copy a second station, revokes a member there, and deletes the copy.
+func growACopy(founder *testPeer, revoked member.ID) {
+	t := founder.t
+	experiment := &testPeer{t: t, dir: filepath.Join(t.TempDir(), "copy")}
+	check(t, os.CopyFS(experiment.dir, os.DirFS(founder.dir)))
+	experiment.openAtRest()
+	f := &fleet{t: t, stations: []*testPeer{experiment.serve(ServeOptions{ManualSync: true})}}
+	f.stations = append(f.stations, f.join("station").serve(ServeOptions{ManualSync: true}))
+	f.awaitCopies()
+	check(t, experiment.Revoke(patient, revoked.String()))
+	stop(f.stations...)
+	check(t, os.RemoveAll(experiment.dir))
+}
+
+func TestAnExperimentWithACopyLeavesALoneFounderAsItWas(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	boat := f.join("boat")
+	stop(s...)
+	growACopy(s[0], boat.self.ID())
+	start(s...)
+	if roster := s[0].book.Roster(); len(roster.Stations()) != 1 || roster.Revoked(boat.self.Member()) {
+		t.Fatalf("the original has the copy's roster, with %d stations", len(roster.Stations()))
+	}
+	if _, err := os.Stat(member.SparePath(s[0].self.ID())); err == nil {
+		t.Error("the copy's spare roster is left to mislead the original once that is moved")
+	}
+	boat.settleFresh(1)
+}
+
+// A later copy can't be told from a backup that was restored to another path, so it waits for the stations. That can be undone.
+func TestASpareRosterFromAnotherFolderRevokesNobody(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 1)
+	boat := f.join("boat")
+	stop(s...)
+	growACopy(s[0], boat.self.ID())
+	later := &testPeer{t: t, dir: filepath.Join(t.TempDir(), "later")}
+	check(t, os.CopyFS(later.dir, os.DirFS(s[0].dir)))
+	later.openAtRest()
+	if roster := later.book.Roster(); len(roster.Stations()) != 2 || roster.Revoked(boat.self.Member()) {
+		t.Fatalf("it lists %d stations, and the boat is revoked: %v", len(roster.Stations()), roster.Revoked(boat.self.Member()))
+	}
+}
+
+func TestARevokedBoatCannotWriteThroughARetiredStationAndOneThatMissedIt(t *testing.T) {
+	t.Parallel()
+	f, s := witnesses(t, 4)
+	s[0].memoPath()
+	stolen, honest := f.join("boat"), f.join("boat")
+	check(t, s[3].Retire(patient, ""))
+	awaitCaughtUp(s...)
+	honest.commit(put(2))
+	if result := must(honest.Sync(patient, SyncOptions{Peer: s[3].addr()})); !result.Settled {
+		t.Fatal("a call at a retired station did not settle")
+	}
+	stop(s[2:]...)
+	check(t, s[0].Revoke(patient, stolen.self.ID().String()))
+	stop(s[:2]...)
+	start(s[2:]...)
+	stolen.commit(put(1))
+	if result, _ := stolen.Sync(aWhile, SyncOptions{Peer: s[3].addr(), NoWait: true}); result.HandedOver {
+		t.Fatal("a revoked boat has handed over a commit")
+	}
+}

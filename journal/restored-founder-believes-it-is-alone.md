@@ -40,6 +40,18 @@ It merges the spare at another path too, unless the station is still in the old 
 
 **Cost.** A file outside the folder, and two fsyncs on one station at each change of the roster. Whoever goes back to a lone founder on purpose must retire the stations that it once had.
 
+### Attempts to break it
+
+A lone founder's folder was copied for an experiment. The copy got a second station, revoked a boat, and was deleted. At its next start **the original** merged the copy's spare:
+it waited for a station that it never had, and the boat was revoked for good.
+
+- The spare now says when its folder's store was made. A store that is older, and has not been copied, is the original: it takes nothing from the spare of another folder that is gone, and deletes it (`TestAnExperimentWithACopyLeavesALoneFounderAsItWas`).
+- A later copy can't be told from a backup that is restored to another path. From another folder's spare it takes only the stations, which tell it the rest or can be retired (`TestASpareRosterFromAnotherFolderRevokesNobody`).
+
+So if a founder is moved by copying, grows, and is lost, the folder that it left behind takes itself for alone, like one on another machine.
+
+The spare had also made the checker's drill `restored-founder` easier, as the founder no longer took itself for alone. The drill now removes it, and passes.
+
 ## Still open
 
 On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.

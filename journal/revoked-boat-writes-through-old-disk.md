@@ -23,6 +23,14 @@ a station with a current disk that was down during the revocation. Two stations 
 
 **Cost.** With two stations down, `revoke` waits for its timeout and exits 3, although it holds at all the others. Honest boats can't read from a restored station either, until it has caught up. `relay` has a new field.
 
+### Attempts to break it
+
+`revoke` doesn't count retired stations. One that was started again took the revoked boat's commit, with its second copy at the one station that had missed the revocation, and the commit settled.
+A retired station now takes the rosters of two others, or of the only one, before it takes a boat's commits (`TestARevokedBoatCannotWriteThroughARetiredStationAndOneThatMissedIt`).
+That costs such a call a round trip, and it must go to another station if those are out of reach.
+
+With real processes, `revoke` exited 0 with one of five stations paused, and 3 with two away. Beside a restored station that could not catch up, boats' queries went to the others, some 3 s late.
+
 ## Still open
 
 A station that was away during the revocation, and can reach nobody who knows of it, lets the boat read (`TestKnownBugAStationThatMissedARevocationLetsThatBoatRead`). Its disk is not old,

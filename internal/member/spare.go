@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,10 +14,11 @@ import (
 // for nobody. So once it has company, it keeps a spare roster outside its folder, in a place that outlasts a reboot.
 // Without the spare it only knows less, so failures to read or write it are not reported.
 type spare struct {
-	path, folder string
-	self         ID
-	wasAlone     bool   // when the book was opened
-	text         []byte // that the file has, if it is this folder's
+	path     string
+	home     Home
+	self     ID
+	wasAlone bool   // when the book was opened
+	text     []byte // that the file has, if it is this folder's
 }
 
 // SparePath returns the file of a station's spare roster, or "" if the system has no place for it.
@@ -30,28 +32,59 @@ func SparePath(station ID) string {
 	return filepath.Join(dir, "roster-"+station.Hex())
 }
 
+// A Home is the folder in which a station is open.
+type Home struct {
+	Path   string // without links
+	Made   int64  // when its store was made, in Unix ns, or 0 if that is not known
+	Copied bool   // its store was last open somewhere else
+}
+
 // KeepSpare gives a station that takes itself for alone what its spare roster knows, and keeps
-// that up to date from now on. folder is the book's, without links. Call it before the book is shared.
-func (b *Book) KeepSpare(self ID, folder string) error {
-	s := &spare{path: SparePath(self), folder: folder, self: self}
+// that up to date from now on. Call it before the book is shared.
+func (b *Book) KeepSpare(self ID, home Home) error {
+	s := &spare{path: SparePath(self), home: home, self: self}
 	if s.path == "" {
 		return nil
 	}
 	s.wasAlone = !slices.ContainsFunc(b.Roster().Stations(), func(e Entry) bool { return e.ID != self })
-	text, _ := readFile(s.path)
-	from, encoded, found := bytes.Cut(text, []byte{0})
-	// While the station is still in that other folder, this one may be an experiment, which must not be drawn into the fleet.
-	if _, err := os.Stat(filepath.Join(string(from), identityFile)); found && (string(from) == folder || err != nil) {
-		s.text = text
-		if known, err := b.Roster().MergeEncoded(encoded); err == nil && s.wasAlone {
-			if _, err := b.Merge(known); err != nil {
-				return err
-			}
-		}
+	if err := s.read(b); err != nil {
+		return err
 	}
 	b.spare = s
 	b.RenewSpare()
 	return nil
+}
+
+// read takes the spare over, unless it is another folder's. A copy of a folder may be an experiment, so
+// it is not drawn into the original's fleet, nor the original into the copy's.
+func (s *spare) read(b *Book) error {
+	text, _ := readFile(s.path)
+	path, rest, _ := bytes.Cut(text, []byte{0})
+	made, n := binary.Varint(rest)
+	if n <= 0 {
+		return nil
+	}
+	here := string(path) == s.home.Path
+	if _, err := os.Stat(filepath.Join(string(path), identityFile)); !here && err == nil {
+		return nil
+	}
+	if s.wasAlone && !here && !s.home.Copied && (s.home.Made < made || s.home.Made == 0) {
+		_ = os.Remove(s.path) // it is that of a copy, which is gone
+		return nil
+	}
+	s.text = text
+	known, err := b.Roster().MergeEncoded(rest[n:])
+	if err != nil || !s.wasAlone {
+		return nil
+	}
+	if here {
+		_, err = b.Merge(known)
+		return err
+	}
+	// That folder may still have been an experiment, and revoking is for good. If it was not, these stations will tell the rest.
+	return b.MergeEntries(rest[n:], func(m Member) bool {
+		return slices.ContainsFunc(known.Stations(), func(e Entry) bool { return e.ID == m.ID })
+	})
 }
 
 // RenewSpare keeps the spare roster from being tidied away as an old file, if it is called every few days.
@@ -71,7 +104,7 @@ func (s *spare) update(r *Roster) {
 	if stations := r.Stations(); s.text == nil && (len(stations) < 2 || !s.wasAlone && stations[0].ID != s.self) {
 		return
 	}
-	if text := slices.Concat([]byte(s.folder), []byte{0}, r.Encode()); !bytes.Equal(text, s.text) && writeFile(s.path, text) == nil {
+	if text := slices.Concat([]byte(s.home.Path), binary.AppendVarint([]byte{0}, s.home.Made), r.Encode()); !bytes.Equal(text, s.text) && writeFile(s.path, text) == nil {
 		s.text = text
 	}
 }

@@ -66,10 +66,11 @@ func (m *Memo) Open(dir string, self member.ID, store *chunk.Store, changes uint
 			return err
 		}
 	}
-	if err := book.KeepSpare(self, folder); err != nil {
+	copied, err := m.checkPlace(store, folder, behind)
+	if err != nil {
 		return err
 	}
-	return m.checkPlace(store, folder, behind)
+	return book.KeepSpare(self, member.Home{Path: folder, Made: m.place.Born, Copied: copied})
 }
 
 // read reports whether the memo shows the store to have lost changes.

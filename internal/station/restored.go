@@ -23,11 +23,12 @@ type place struct {
 }
 
 // checkPlace finds out whether the store has been restored. behind says that the memo has shown it.
-func (m *Memo) checkPlace(store *chunk.Store, folder string, behind bool) error {
+// It reports whether the store was last open in another directory.
+func (m *Memo) checkPlace(store *chunk.Store, folder string, behind bool) (copied bool, err error) {
 	dir := filepath.Join(folder, "store")
 	info, err := os.Stat(dir)
 	if err != nil {
-		return err
+		return false, err
 	}
 	m.place = place{inode(info), birthTime(dir)}
 	noted, found, _ := history.ReadNote[place](store, placeKey)
@@ -39,7 +40,7 @@ func (m *Memo) checkPlace(store *chunk.Store, folder string, behind bool) error 
 	if !found || noted != now {
 		_ = notePlace(store, now) // a full disk must open
 	}
-	return nil
+	return noted != place{} && noted != m.place, nil
 }
 
 // isBlank tells an emptied store from one of an earlier version, which has no note of its place either.

@@ -325,13 +325,14 @@ func (x *exercise) cut(m *machine) (heal func()) {
 	return func() { m.port.Cut(false) }
 }
 
-// rewind gives a stopped peer an old folder or, without one, an empty store. Its machine has been rebooted.
+// rewind gives a stopped peer an old folder or, without one, an empty store. Its machine has been
+// rebooted, and has lost its spare roster, so a founder that goes back to when it was alone takes itself for that.
 func (x *exercise) rewind(m *machine, snapshot string) {
 	if x.note("%s loses its disk", m.name); snapshot != "" {
 		x.must(errors.Join(m.disk.restore(snapshot), os.RemoveAll(snapshot)))
 	} else {
 		x.must(os.RemoveAll(m.disk.store()))
 	}
-	x.must(errors.Join(m.disk.flush(), forgetVotes(m.id)))
+	x.must(errors.Join(os.RemoveAll(m.server.Cache()), m.disk.flush(), forgetVotes(m.id)))
 	m.losses++
 }

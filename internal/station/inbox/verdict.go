@@ -7,10 +7,12 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 	"tidewater/internal/station/custody"
+	"tidewater/internal/station/peers"
 )
 
 // A boat brings whatever other boats gave it at sea, and may have written on top
@@ -36,6 +38,9 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 	}
 	if described > maxDescribed {
 		return v, op.BadInput("the call has too many commits")
+	}
+	if err := u.hearOfRevocations(ctx); err != nil {
+		return v, err
 	}
 	if err := u.refuse(ctx, head, &v); err != nil || len(v.Accepted) == 0 {
 		return v, err
@@ -65,6 +70,38 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 		return v, v.Stranded
 	}
 	return v, nil
+}
+
+// hearOfRevocations has a retired station take the rosters of two others before it takes a boat's runs.
+// revoke may leave out one station that is not retired, and this one would make a pair with that.
+func (u *Upload) hearOfRevocations(ctx context.Context) error {
+	x, caller := u.ib.x, u.stream.Peer()
+	if len(u.runs) == 0 || caller.Role == member.Station || !u.ib.custody.Retired() {
+		return nil
+	}
+	others := x.Health.UpFirst(peers.Others(x))
+	needed := min(2, len(others))
+	ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout+x.Slack())
+	defer cancel()
+	others = others[:min(len(others), member.MaxWitnesses)]
+	results := make(chan error, len(others))
+	for _, id := range others {
+		go func() { results <- x.ShareRosterNews(ctx, link.Target{ID: id}) }()
+	}
+	for range others {
+		if <-results == nil {
+			if needed--; needed == 0 {
+				cancel()
+			}
+		}
+	}
+	if needed > 0 {
+		return op.Unreachable("this station has retired, and too few others are in reach; call at another")
+	}
+	if err := u.ib.roster().Admit(caller); err != nil {
+		return op.Unreachable("%w", err)
+	}
+	return nil
 }
 
 // refuse turns away the runs of those who are no members, unless another member's commit builds on them.

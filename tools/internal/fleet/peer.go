@@ -70,9 +70,12 @@ type Command struct {
 }
 
 // OwnCache is the setting with which a station keeps its spare roster beside its folder, so that it goes with the run.
-func (p *Peer) OwnCache() string {
+func (p *Peer) OwnCache() string { return "CACHE_DIRECTORY=" + p.Cache() }
+
+// Cache is the directory that OwnCache names.
+func (p *Peer) Cache() string {
 	dir, _ := filepath.Abs(p.Dir) // without one, the station chooses
-	return "CACHE_DIRECTORY=" + dir + ".cache"
+	return dir + ".cache"
 }
 
 // Run runs a command. Its error quotes stderr, and wraps an *exec.ExitError if the command ran.
