@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/station/custody"
 )
 
@@ -39,5 +40,27 @@ func TestAJoinThatLostItsAnswerCanBeRepeated(t *testing.T) {
 		if _, err := os.Stat(left); err == nil {
 			t.Errorf("%s is left", left)
 		}
+	}
+}
+
+func TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 2)
+	token := must(s[0].Invite(patient, "boat"))
+	rival := custody.Redemption{Member: must(member.Redeem(token)).Member()}
+	// The first witness notes the rival just after it has told the other that the token is new.
+	link.HandleCall(s[0].node, link.Method{Name: "redeem"}, func(context.Context, member.Member, custody.Redemption) (any, error) {
+		cu := s[0].workingStation().Custody()
+		before, _, err := cu.Redeemed(rival.Member.Invite)
+		if err == nil {
+			_, err = cu.Redeem(rival)
+		}
+		return map[string]any{"First": before, "CaughtUp": true}, err
+	})
+	if _, err := Join(patient, t.TempDir(), token, s[1].addr(), Options{}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("the later join: %v", err)
+	}
+	if noted, _, _ := s[1].workingStation().Custody().Redeemed(rival.Member.Invite); noted.Member != rival.Member {
+		t.Error("the witnesses have noted two members for one token, so neither can join")
 	}
 }

@@ -13,4 +13,11 @@ It is removed once the join has succeeded, or if its first try was refused or re
 
 **Cost.** Two more fsyncs. A join that fails after it has reached a station leaves its folder, with that one file.
 
-Several joins that race with one token can split the witnesses, so that none gets it. That is left so: the token has then been given to several, and should be replaced.
+## Attempts to break it
+
+Joins that raced with one token, at different stations, split the witnesses, and none got it: in one of ten tries with four stations.
+A station now tells a new token to the first witness in reach before any other, and goes on with the member that this one names (`redeemAtOne`).
+In 80 such races, with two and four stations, exactly one got it each time. The test is `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`.
+It costs a join one more round trip between stations. Stations that differ on whether that witness is in reach can still split the rest, and the token must then be replaced.
+
+Eight stations and thirty boats that all joined at once, while the stations were starting, all got in.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
@@ -157,7 +156,10 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 		if known {
 			first = ours
 		} else if !heardOf && !s.mostAnswer(answers) {
-			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up", r.Member.ID)
+			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up; "+
+				"start them, or retire any that is lost for good", r.Member.ID)
+		} else if !heardOf {
+			first = s.redeemAtOne(ctx, patience, answers, r)
 		}
 		delete(answers, s.self)
 		if answers, err = s.askRedeem(ctx, patience, slices.Collect(maps.Keys(answers)), first); err == nil {
@@ -181,6 +183,23 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 		s.holders.LoadOrStore(invite, h)
 	}
 	return h, nil
+}
+
+// redeemAtOne tells a new token to the first witness that has answered, before any other, and returns the member that it names.
+// Joins that race then agree on one of them, where they could split the witnesses for good.
+func (s *Station) redeemAtOne(ctx context.Context, patience time.Duration, answers map[member.ID]redeemAnswer, r custody.Redemption) custody.Redemption {
+	witnesses := s.roster().Witnesses()
+	i := slices.IndexFunc(witnesses, func(id member.ID) bool { return answers[id].CaughtUp })
+	if i < 0 || witnesses[i] == s.self {
+		return r
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	a, err := link.Call[custody.Redemption, redeemAnswer](ctx, s.x.Node, link.Target{ID: witnesses[i]}, redeemMethod, r)
+	if err != nil || a.First.Member.Invite != r.Member.Invite || a.First.Member.ID.IsZero() {
+		return r
+	}
+	return a.First
 }
 
 // askRedeem returns this station's answer with those that come in time. A question ends once most witnesses agree.
@@ -247,9 +266,9 @@ func (s *Station) serveRedeem(_ context.Context, _ member.Member, r custody.Rede
 }
 
 // serveHolders leaves a boat with the list that it has, while this station's may be old.
-func (s *Station) serveHolders(_ context.Context, _ member.Member, known chunk.Hash) (exchange.Holders, error) {
+func (s *Station) serveHolders(_ context.Context, _ member.Member, known exchange.HolderRequest) (exchange.HolderPage, error) {
 	if !readWitness(s, (*quorum.Witness).Intact) {
-		return nil, nil
+		return exchange.HolderPage{}, nil
 	}
 	return s.custody.Holders(known)
 }

@@ -75,26 +75,23 @@ func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 // listedHolders is the last answer to Holders, and the count of changes that it was read under.
 type listedHolders struct {
 	changes int64
-	list    exchange.Holders
-	sum     chunk.Hash
+	list    *exchange.HolderList
+	sums    exchange.HolderSums
 }
 
-// Holders lists the members that tokens have made, unless the caller has that list.
-func (cu *Custodian) Holders(known chunk.Hash) (exchange.Holders, error) {
+// Holders lists the members that tokens have made, as far as the caller's list differs.
+func (cu *Custodian) Holders(known exchange.HolderRequest) (exchange.HolderPage, error) {
 	h, changes := cu.holders.Load(), cu.records.changes.Load()
 	if h == nil || h.changes != changes {
 		members, err := Joined(cu.store)
 		if err != nil {
-			return nil, err
+			return exchange.HolderPage{}, err
 		}
 		list := exchange.ListHolders(members)
-		h = &listedHolders{changes, list, chunk.Sum(list)}
+		h = &listedHolders{changes, list, list.Sums()}
 		cu.holders.Store(h)
 	}
-	if h.sum == known {
-		return nil, nil
-	}
-	return h.list, nil
+	return h.list.Page(h.sums, known), nil
 }
 
 // Joined lists the members that a station's store knows to have redeemed a token.
