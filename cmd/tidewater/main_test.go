@@ -13,13 +13,15 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"tidewater/internal/testnet"
 )
 
 // TestMain puts this binary on the PATH as tidewater, so tests run real processes.
 func TestMain(m *testing.M) {
 	// Or every process would linger for a second under the race detector.
 	os.Setenv("GORACE", strings.TrimSpace(os.Getenv("GORACE")+" atexit_sleep_ms=0"))
-	testscript.Main(m, map[string]func(){"tidewater": main})
+	testscript.Main(testnet.OwnCache{M: m}, map[string]func(){"tidewater": main})
 }
 
 // A folder is one peer, driven through the command line.
