@@ -54,12 +54,30 @@ func TestAMemoFromBeforeAJumpOfTheClockProvesNothing(t *testing.T) {
 		thaw := p.freezeMemo()
 		return func() {
 			thaw()
-			var text map[string]cbor.RawMessage
-			var booted int64
-			check(t, cbor.Unmarshal(must(os.ReadFile(p.memoPath())), &text))
-			check(t, cbor.Unmarshal(text["Booted"], &booted))
-			text["Booted"] = must(cbor.Marshal(booted - int64(time.Hour)))
-			check(t, os.WriteFile(p.memoPath(), must(cbor.Marshal(text)), 0o600)) // which keeps its inode
+			p.putClockForward()
+		}
+	})
+}
+
+// putClockForward makes a stopped station's memo say that its machine's clock has since jumped by an hour.
+func (p *testPeer) putClockForward() {
+	var text map[string]cbor.RawMessage
+	var booted int64
+	check(p.t, cbor.Unmarshal(must(os.ReadFile(p.memoPath())), &text))
+	check(p.t, cbor.Unmarshal(text["Booted"], &booted))
+	text["Booted"] = must(cbor.Marshal(booted - int64(time.Hour)))
+	check(p.t, os.WriteFile(p.memoPath(), must(cbor.Marshal(text)), 0o600)) // which keeps its inode
+}
+
+func TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "two of three stations are up, and", func(t *testing.T) {
+		_, s := witnesses(t, 3)
+		stop(s...)
+		s[0].putClockForward()
+		start(s[:2]...)
+		if _, err := s[0].Sync(aWhile, SyncOptions{}); err != nil {
+			t.Fatalf("two of three stations are up, and %v", err)
 		}
 	})
 }

@@ -20,3 +20,8 @@ A tie goes against a revoked signer.
 A peer that has never heard of a tag believes the first station that tells it (`TestKnownBugABoatThatFirstHearsOfATagFromAHostileStationBelievesIt`). To ask the witnesses about every new tag would
 keep tags from boats that can reach only one station. If witnesses were away when the tag was shared, and a hostile witness tells them first, they may together be a majority.
 Entries that most witnesses sign would stop both, but every tag that exists has one signature, and must be believed. A false one would look like those.
+
+## Attempts to break it
+
+`arbitrate` was only read, and no way was found for one station to move a tag. If the witnesses hold two roots for a name in equal numbers, and neither signer is revoked, each keeps its own,
+and `all_copies` stays false, until another witness is added or a signer is revoked. That takes a hostile station, or a tag that was shared twice in a way that is itself a known issue.

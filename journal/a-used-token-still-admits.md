@@ -46,11 +46,23 @@ a station in reach has noted, and tells others to try later. `join` ends only on
 **Cost.** Nobody joins while most witnesses are away, which in a fleet of two is one. A member that joined while a station was away is not served there, nor are its commits taken there
 from another boat, until that station has met one that knows.
 
+That breaks promise 15 for such a member (`TestKnownBugAStationThatMissedAJoinLetsThatMemberReadNothingByItself`). The station sees the same of it as of a thief.
+A station's signed word, given at the join and shown by the member, would tell them apart, but only for members of a new protocol. That has not been built.
+
+**Attempts to break it.** With real processes, two stations or a site were killed or paused in fleets of 3, 4, 5, 6, 9 and 26. Boats of this build and of both older ones then called at a station that
+had been down when two of them joined. All were served wherever one station that had heard of them was up. Losing one of two and two of three stations for good, restoring all,
+and moving a folder went as [operations.md](../docs/operations.md) says. The error of a `join` without most witnesses now says what to do.
+
 ## Boats at sea
 They served any member of any token. Beside each call, a boat or reader now fetches the list of the members that tokens have made, if that has changed (`exchange/holders.go`).
 It answers no other member of those tokens, and swaps with none (`TestABoatAtSeaServesNoSecondMemberOfAToken`).
 
-**Cost.** A method, `holders`, in protocol 4, and a note of that name. One more small request beside a call, and 16 bytes for each member after anybody has joined.
+**Cost.** A method, `holders`, in protocol 4, and a note of that name. One more small request beside a call, and half a byte for each member of the atlas after one has joined.
+
+**Attempts to break it.** The list was fetched whole, in one message on the call's connection, whenever anybody had joined: 64 kB for 4,000 members. A link too slow to bring it before the call ended would
+have paid for it at every call, and never got it. It is now in 32 parts. Only those that differ are sent, a few kB at a time unless they come quickly, and each is saved as it comes
+(`TestABoatFetchesOnlyWhatHasChangedOfTheHoldersAndKeepsWhatHasCome`). The request has about 150 bytes in place of 32, and a sync waits for the list for at most 2 s.
+In a fleet of over 24, a station that is no witness may lack the members of the last few minutes.
 
 ## New stations in a swap
 As a boat learnt of new stations only from stations, one that knew only stations that were down or replaced needed `sync --peer`, even after a swap with a boat that knew others.

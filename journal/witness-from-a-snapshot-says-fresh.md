@@ -35,3 +35,12 @@ Restart a machine that was resumed from a snapshot before it rejoins the network
 
 The test fails without the check of the inode. The argument was gone through again, and holds for five witnesses too, with two down.
 Lives don't help there, as C hears of none in either history, and neither does anything that B tells C, as C is down throughout.
+
+With three of five stations up, six boats made 7,500 calls in 65 s, while the lives were counted up. All were fresh.
+
+## What the check of the clock costs
+
+With one of three stations down, the other two were started again with their clocks 100 s further on. Calls exited 3 until the third was retired, where promises 15 and 25 say that they go on
+(`TestKnownBugAJumpOfTheClockStopsAStationWhileAnotherIsDown`). Let A's clock be put right in the first history above, and step it in the second: A and C again have the same bytes and hear the same.
+So either a stale root is fresh in the one, or calls wait in the other. Waiting costs only time, so the check stays.
+A connection that outlives the jump proves nothing either, as C may have been paused with it open.
