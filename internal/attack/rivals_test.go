@@ -136,7 +136,7 @@ func TestABoatLearnsOfAStationInASwapOnTheWordOfOneThatItLists(t *testing.T) {
 	roster := must(forger.Book.Roster().WithStation(thief, "127.0.0.1:1", "", time.Now()))
 	genuine := must(link.Call[chunk.Hash, exchange.StationList](patient, forger.Node, founder.target(), exchange.StationListMethod, chunk.Hash{}))
 	altered := genuine
-	altered.Stations = exchange.ListHolders([]member.Member{thief.Member()})
+	altered.Stations = slices.Concat(exchange.ListHolders([]member.Member{thief.Member()})[:]...)
 	own := exchange.StationList{Stations: altered.Stations, Signer: thief.ID(), Signature: thief.Sign(append([]byte("stations\x00"), altered.Stations...))}
 	s := must(forger.Node.Open(patient, far.target(), link.Method{Name: "swap"}))
 	defer s.Close()
