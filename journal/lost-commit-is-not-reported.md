@@ -75,7 +75,7 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 - **A copy that corrected another copied import conflicted with it,** as it listed only that import's old writer. It now lists the new one too. Test: `TestACorrectionThatWasCommittedAgainStillReplacesItsImport`.
 - **A second repair stranded the patches that the first had left to be carried,** and its copies forgot what the first had given up. Both are now handed on. Test: `TestASecondRepairKeepsWhatTheFirstHadLeftForLater`.
 - **The commit that mends went by numbers alone.** A clone of the boat's writer gives those to other commits. If one of them settled, a field that nobody had replaced was unset, and the clone's
-  own values went without a conflict. An awaited commit now counts only if its hash, or a later one's, is proved to be in the head, and it lies before any fork. If only part of a run turns up, its values stay as conflicts until the rest does.
+  own values went without a conflict. An awaited commit now counts only if its hash, or a later one's, is proved to be in the head, and it lies before any fork. If only part of a run turns up, or of another member's commits, or of runs that the shelf had lost, its values stay as conflicts until the rest does.
   Tests: `TestACloneOfAWriterDoesNotPassForTheCommitsThatWereGivenUp` and `TestTheFirstOfTwoLostRunsBringsNothingBack`.
 - **That commit hid a correction.** It had the time of the sync, so a value that it wrote again was shown in place of one that a boat at sea had written over it. It now has that value's own time, or an earlier one.
   The two are still listed as a conflict. Test: `TestAValueThatIsWrittenAgainDoesNotHideItsCorrection`.
