@@ -91,3 +91,23 @@ func TestABotanistsSubgenusIsLeftOut(t *testing.T) {
 		t.Errorf("found %q, %v", found, err)
 	}
 }
+
+func TestACapitalisedWordBeforeAnAuthorIsAnEpithet(t *testing.T) {
+	for _, name := range []string{"Raja Clavata (Linnaeus, 1758)", "Raja Clavata Linnaeus, 1758", "Raja Clavata L."} {
+		if found, err := inTaxon(t, "Raja Clavata", []string{name, "Raja montagui"}); err != nil || len(found) != 1 {
+			t.Errorf("beside %s, it finds %q, %v", name, found, err)
+		}
+	}
+	if found, err := inTaxon(t, "Maja Milne Edwards", []string{"Maja Milne Edwards, 1834", "Maja squinado"}); err == nil && len(found) != 2 {
+		t.Errorf("an author of two words finds %q", found)
+	}
+}
+
+// The records may not have told, and such a name is then not refused.
+func TestAThirdWordInOneCaseIsExplainedIfNothingMatches(t *testing.T) {
+	for name, want := range map[string]int{"solea solea quensel": 1, "Solea solea Quensel": 0, "gadus morhua": 0, "Gadus morhua callarias": 0} {
+		if doubts := Doubts(Filter{Taxon: []string{name}}); len(doubts) != want {
+			t.Errorf("%s raises the doubts %q", name, doubts)
+		}
+	}
+}

@@ -333,6 +333,6 @@ func (x *exercise) rewind(m *machine, snapshot string) {
 	} else {
 		x.must(os.RemoveAll(m.disk.store()))
 	}
-	x.must(errors.Join(os.RemoveAll(m.server.CacheDir()), m.disk.flush(), forgetVotes(m.id)))
+	x.must(errors.Join(os.RemoveAll(m.server.Cache()), m.disk.flush(), forgetVotes(m.id)))
 	m.losses++
 }

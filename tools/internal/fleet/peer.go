@@ -70,10 +70,10 @@ type Command struct {
 }
 
 // OwnCache is the setting with which a station keeps its spare roster beside its folder, so that it goes with the run.
-func (p *Peer) OwnCache() string { return "CACHE_DIRECTORY=" + p.CacheDir() }
+func (p *Peer) OwnCache() string { return "CACHE_DIRECTORY=" + p.Cache() }
 
-// CacheDir is where that is.
-func (p *Peer) CacheDir() string {
+// Cache is the directory that OwnCache names.
+func (p *Peer) Cache() string {
 	dir, _ := filepath.Abs(p.Dir) // without one, the station chooses
 	return dir + ".cache"
 }
