@@ -191,9 +191,12 @@ type importer struct {
 	imports sync.Map              // dot → func() (isImport bool, err error)
 	undone  sync.Map              // the dot of a revert, and a writer → func() ([]history.Info, error), the import that it undid
 	rowsOf  sync.Map              // dot → func() ([]importedRow, error)
-	ended   sync.Map              // writer → the number of its last import here, or 0
+	made    sync.Map              // writer → the number of its last commit here, or 0
 	reverts sync.Map              // dot → func() bool
 	credits sync.Map              // dot → func() bool, which says whether its commit has the import's credit
+
+	runsMu sync.Mutex
+	runs   map[record.Writer][]history.Info // of this member's, as far as they were needed
 
 	mu                           sync.Mutex // guards what follows, and the input's size
 	amends, removals, newEntries *sheet.Writer
@@ -208,6 +211,7 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
 	m.inHead = history.NewPast(Offline(ctx), m.db.reader, m.was.Head)
+	m.runs = map[record.Writer][]history.Info{}
 	last := m.was.Imports.Tip
 	m.unbroken = m.db.continuity.holds(last) && m.inHead.Seq(last.Writer) == last.Seq
 	var opened *view

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -19,35 +20,41 @@ import (
 // The import log may be a backup's, and the member may have imported another version of a row since. So the log
 // alone leaves a row out only if its writer has gone on unbroken. Otherwise the row's record has the last word.
 
-// importsEndedPrefix holds, for each earlier writer of this folder's imports, the number of its last commit here.
-const importsEndedPrefix = "imports-ended/"
+// madePrefix holds, for each of this folder's writers, the number of its last commit here. The log knows of all those.
+const madePrefix = "made/"
 
-// lastMade returns the number of the last commit that this folder made as a writer of imports, if that is known.
-func (m *importer) lastMade(w record.Writer) (seq uint64, known bool) {
-	if last := m.was.Imports.Tip; last.Writer == w {
-		return last.Seq, last.Seq > 0
+func noteMade(b *chunk.Batch, w record.Writer, seq uint64) {
+	b.Set(madePrefix+w.String(), history.Marshal(seq))
+}
+
+// lastMade returns the number of the last commit that this folder made as a writer, or 0 if that is not known.
+func (m *importer) lastMade(w record.Writer) uint64 {
+	for _, last := range []history.Tip{m.was.Imports.Tip, m.was.Own.Tip} {
+		if last.Writer == w {
+			return last.Seq
+		}
 	}
-	noted, ok := m.ended.Load(w)
+	noted, ok := m.made.Load(w)
 	if !ok {
-		seq, _, _ = history.ReadNote[uint64](m.db.store, importsEndedPrefix+w.String())
-		noted, _ = m.ended.LoadOrStore(w, seq)
+		seq, _, _ := history.ReadNote[uint64](m.db.store, madePrefix+w.String())
+		noted, _ = m.made.LoadOrStore(w, seq)
 	}
-	return noted.(uint64), noted.(uint64) > 0
+	return noted.(uint64)
 }
 
 // isOutdated reports whether a row that the log holds may since have been imported otherwise. If its
 // record shows how, it gives the row that entry. The record is nil if it was not reached.
 func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.State) (bool, error) {
-	made, known := m.lastMade(r.before.writer)
 	if r.unchecked {
-		return known && r.before.flags&entryApart != 0 && m.inHead.Seq(r.before.writer) > made, nil
+		made := m.lastMade(r.before.writer)
+		return made > 0 && r.before.flags&entryApart != 0 && m.inHead.Seq(r.before.writer) > made, nil
 	} else if state.Live() && xxh3.Hash(state.AppendShown(nil)) == r.digest {
 		return false, nil
 	}
 	var dots []record.Dot
 	for _, values := range valuesOf(state) {
 		for _, v := range values {
-			if !v.Displaced && (v.Dot.Writer != r.before.writer || known && v.Dot.Seq > made) {
+			if made := m.lastMade(v.Dot.Writer); !v.Displaced && v.Dot.Seq > made && (made > 0 || v.Dot.Writer != r.before.writer) {
 				dots = append(dots, v.Dot)
 			}
 		}
@@ -55,11 +62,14 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	slices.SortFunc(dots, record.Dot.Compare)
 	for _, d := range slices.Backward(slices.Compact(dots)) {
 		apart := d.Writer == r.before.writer && r.before.flags&entryApart != 0
-		digest, ok, err := m.importedAs(ctx, d, index.ID(r.key), apart)
-		if !ok && err == nil {
-			if ok, err = m.undid(ctx, d, r, state); ok {
-				r.before.flags &^= entryHeld
-				return true, nil
+		var digest uint64
+		ok, err := m.isOwnRun(ctx, d)
+		if ok {
+			if digest, ok, err = m.importedAs(ctx, d, index.ID(r.key), apart); !ok && err == nil {
+				if ok, err = m.undid(ctx, d, r, state); ok {
+					r.before.flags &^= entryHeld
+					return true, nil
+				}
 			}
 		}
 		if errors.Is(err, op.ErrUnreachable) {
@@ -78,13 +88,35 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	return false, nil
 }
 
-// undid reports whether a dot is that of this member's revert of the import that last wrote a row. Only its message tells.
+// isOwnRun reports whether a dot's commit is this member's, and a run by itself, as an import and its revert are.
+// It asks once for all the commits of a journal, which may be thousands.
+func (m *importer) isOwnRun(ctx context.Context, d record.Dot) (bool, error) {
+	if own, err := m.isOwn(ctx, d); !own {
+		return false, err
+	}
+	has := func(run history.Info) bool { return run.Writer == d.Writer && run.First <= d.Seq && d.Seq <= run.Last }
+	m.runsMu.Lock()
+	defer m.runsMu.Unlock()
+	if !slices.ContainsFunc(m.runs[d.Writer], has) {
+		if m.blind.Load() {
+			ctx = Offline(ctx)
+		}
+		runs, err := m.db.FindRuns(ctx, []history.Stretch{{Writer: d.Writer, From: d.Seq, To: d.Seq}})
+		if err != nil || !slices.ContainsFunc(runs, has) {
+			m.blind.Store(true) // or each of those that wait for the lock would wait again
+			return false, cmp.Or(err, op.ErrUnreachable)
+		}
+		m.runs[d.Writer] = append(m.runs[d.Writer], runs...)
+	}
+	run := m.runs[d.Writer][slices.IndexFunc(m.runs[d.Writer], has)]
+	return run.First == run.Last, nil
+}
+
+// undid reports whether a dot of this member's is that of a revert of the import that last wrote a row. Only its message tells.
 func (m *importer) undid(ctx context.Context, d record.Dot, r *importRow, state record.State) (bool, error) {
 	w := r.before.writer
-	if own, err := m.isOwn(ctx, d); !own || w == (record.Writer{}) {
-		return false, err
-	} else if open := m.open; open != nil && d.Writer == open.info.Writer && d.Seq >= open.info.First {
-		return false, nil // it is in the journal, and so was made here
+	if w == (record.Writer{}) || r.before.undoer != (record.Writer{}) { // the log knows of a revert, and of its undoing
+		return false, nil
 	}
 	answer, _ := m.undone.LoadOrStore([2]record.Dot{d, {Writer: w}}, sync.OnceValues(func() ([]history.Info, error) {
 		if m.blind.Load() {

@@ -195,7 +195,7 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
 	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
-		b.Set(importsEndedPrefix+last.Writer.String(), history.Marshal(last.Seq))
+		noteMade(b, last.Writer, last.Seq) // an older build did not
 	}
 	if m.correctedUnchecked {
 		b.Set(uncheckedRowsKey, history.Marshal(true))

@@ -286,5 +286,6 @@ func (db *DB) putBlock(encoded []byte) (chunk.Hash, error) {
 func (db *DB) putRun(b *chunk.Batch, run *history.Run, commits []chunk.Hash) error {
 	c := run.Sign(db.cfg.Signer)
 	db.shelf.Add(b, history.NewInfo(c.Hash, run, commits))
+	noteMade(b, run.Writer(), run.Last())
 	return db.store.PutInReserve(c)
 }

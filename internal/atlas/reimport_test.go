@@ -3,6 +3,7 @@ package atlas
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,6 +162,8 @@ func importsOnABackup(h *harbour, rebooted bool) {
 func backUpImportLog(h *harbour) (restore func()) {
 	log, last, rows := must(h.a.importLog()), h.a.state.Imports, map[string][]byte{}
 	check(h.t, log.each(ctx, entryHeld, func(id []byte, e importEntry) error { rows[string(id)] = e.append(nil); return nil }))
+	made := map[string][]byte{}
+	check(h.t, h.a.store.ScanMeta(madePrefix, func(key string, value []byte) error { made[key] = slices.Clone(value); return nil }))
 	return func() {
 		m := h.a.newImporter(ImportOptions{})
 		defer m.close()
@@ -171,6 +174,12 @@ func backUpImportLog(h *harbour) (restore func()) {
 		check(h.t, entries.Close())
 		var backup chunk.Batch
 		check(h.t, m.updateLog(ctx, &backup, record.Dot{}))
+		check(h.t, h.a.store.ScanMeta(madePrefix, func(key string, _ []byte) error {
+			if backup.Delete(key); made[key] != nil {
+				backup.Set(key, made[key])
+			}
+			return nil
+		}))
 		restored := h.a.state
 		restored.Imports = last
 		check(h.t, h.a.save(&backup, restored))

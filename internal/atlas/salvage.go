@@ -544,6 +544,7 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	info := history.NewInfo(signed.Hash, &run, hashes)
 	c.made[p.Writer], note.Copy = append(c.made[p.Writer], madeFor{p.Last, info.LastTip()}), history.StretchTo(prev.Seq, info.LastTip())
 	c.db.shelf.Add(b, info)
+	noteMade(b, info.Writer, info.Last)
 	return info, cmp.Or(c.db.noteCopy(b, note), c.db.store.PutInReserve(signed))
 }
 
