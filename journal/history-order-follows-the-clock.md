@@ -21,3 +21,7 @@ Covers `history-order-follows-the-clock`.
 
 **Cost.** One whole log, and then its differences from one listed commit's parent to the next's. Placing the commit of a boat that was long away reads a part of one log for each writer that has committed since it sailed,
 which may be more than 128. For most commits it is fewer.
+
+## Attempts to break the log of many writers
+With 2,000 writers, each on a root up to 1,000 epochs old, `log` of 50 fetched 4,116 chunks in place of 1,562, and took 0.38 s in place of 0.17. For 500 commits that was 2.4 s in place of 0.9.
+That is the price of the right order, and it stays.

@@ -40,6 +40,7 @@ func (db *DB) ConflictsOf(ctx context.Context, root chunk.Hash, parts []history.
 		return 0, nil, err
 	}
 	var first, last []byte // of the edited ids
+	var keys prolly.Keys   // of them all, unless they are too many
 	since := map[record.Writer]uint64{}
 	for _, p := range parts {
 		if from, ok := since[p.Writer]; !ok || p.From < from {
@@ -52,18 +53,32 @@ func (db *DB) ConflictsOf(ctx context.Context, root chunk.Hash, parts []history.
 			if bytes.Compare(e.ID, last) > 0 {
 				last = append(last[:0], e.ID...)
 			}
+			if len(keys) <= lookupKeys {
+				keys = append(keys, conflictKey(e.ID))
+			}
 			return nil
 		})
 		if err != nil {
 			return 0, nil, err
 		}
 	}
+	if len(keys) == 0 {
+		return 0, nil, nil
+	}
 	isParty := func(c record.Conflict) bool {
 		return slices.ContainsFunc(c.Values, func(v record.Value) bool { return since[v.Dot.Writer] > 0 })
 	}
 	span := prolly.Span{Lo: conflictKey(first), Hi: append(conflictKey(last), 0)}
-	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: index.Selection{Spans: prolly.Spans{span}}}, func(key, value []byte) error {
-		if !span.Contains(key) {
+	wanted, selection := span.Contains, index.Selection{Spans: prolly.Spans{span}}
+	if len(keys) <= lookupKeys { // other members' conflicts between these ids may be all the atlas's
+		selection = index.Selection{Keys: settle.SortKeys(keys)}
+		wanted = func(key []byte) bool {
+			_, found := slices.BinarySearchFunc(selection.Keys, key, bytes.Compare)
+			return found
+		}
+	}
+	err = db.reader.Scan(ctx, fetch.Want{From: history.Tree(base.Top), Select: selection}, func(key, value []byte) error {
+		if !wanted(key) {
 			return nil
 		}
 		state := record.State(value)
