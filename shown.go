@@ -26,6 +26,8 @@ const (
 	// usersKey lists the named users who have such notes, the one who last listed conflicts first.
 	usersKey = "shown-users"
 	maxUsers = 32
+	// earlierUsers stands for all who have dropped off that list.
+	earlierUsers = "earlier users"
 )
 
 // noteOf returns the key of one user's note.
@@ -36,19 +38,40 @@ func noteOf(key, user string) string {
 	return key + "/" + user
 }
 
-// noteUser puts a user first in their list, and forgets the last if there are too many. It reports whether that changes anything.
+// noteUser puts a user first in their list, and drops the last if there are too many. It reports whether that changes anything.
 func (p *Peer) noteUser(b *chunk.Batch, user string) bool {
 	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
 	if user == "" || slices.Index(users, user) == 0 {
 		return false
 	}
 	users = slices.Insert(slices.DeleteFunc(users, func(u string) bool { return u == user }), 0, user)
-	for ; len(users) > maxUsers; users = users[:len(users)-1] {
-		b.Delete(noteOf(shownKey, users[len(users)-1]))
-		b.Delete(noteOf(longListKey, users[len(users)-1]))
+	if last := len(users) - 1; last >= maxUsers {
+		p.dropUser(b, users[last])
+		users = users[:last]
 	}
 	b.Set(usersKey, history.Marshal(users))
 	return true
+}
+
+// dropUser adds a user's notes to those of the earlier users, which have the values that all of them were shown.
+func (p *Peer) dropUser(b *chunk.Batch, user string) {
+	theirs, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
+	earlier, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, earlierUsers))
+	all := slices.DeleteFunc(theirs, func(c shownConflict) bool { return len(c.Values) == 0 })
+	at := map[uint64]int{}
+	for i, c := range all {
+		at[c.Field] = i
+	}
+	for _, c := range earlier {
+		if i, both := at[c.Field]; both {
+			all[i].Values = slices.DeleteFunc(c.Values, func(v uint64) bool { return !slices.Contains(all[i].Values, v) })
+		} else if len(all) < maxShown {
+			all = append(all, c)
+		}
+	}
+	b.Set(noteOf(shownKey, earlierUsers), history.Marshal(all))
+	b.Delete(noteOf(shownKey, user))
+	b.Delete(noteOf(longListKey, user))
 }
 
 // A shownConflict is the hashes of a record's field and of its values. Without values, the conflict has been resolved.
@@ -125,7 +148,7 @@ func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64
 		return values, true
 	}
 	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
-	for _, user := range append(users, "") {
+	for _, user := range append(users, "", earlierUsers) {
 		if theirs, ok := p.lastShownTo(ctx, user, id, field); ok && listed {
 			values = slices.DeleteFunc(values, func(v uint64) bool { return !slices.Contains(theirs, v) })
 		} else if ok {

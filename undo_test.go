@@ -554,6 +554,24 @@ func TestUsersOfOneFolderDoNotShareWhatTheyHaveListed(t *testing.T) {
 	check(t, resolve("first"))
 }
 
+func TestManyOtherUsersListsShowNothingToTheFirst(t *testing.T) {
+	d := newDesk(t)
+	first, resolution := op.WithUser(patient, "first"), Resolution{ID: "a", Field: "x", Value: json.RawMessage("2")}
+	base := d.on("", putA(`"x":0`))
+	d.on(base, setA(`"x":1`))
+	d.on(base, setA(`"x":2`))
+	check(t, d.Conflicts(first, "", io.Discard))
+	d.on(base, setA(`"x":3`))
+	for user := range maxUsers + 2 {
+		check(t, d.Conflicts(op.WithUser(patient, fmt.Sprint(user)), "", io.Discard))
+	}
+	if _, err := d.Resolve(first, resolution); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("resolving gives %v", err)
+	}
+	check(t, d.Conflicts(first, "", io.Discard))
+	must(d.Resolve(first, resolution))
+}
+
 func TestARescueOnCollectedRootsKeepsConflicts(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"boat", "station"} {

@@ -45,3 +45,14 @@ Whoever takes over a terminal takes over what it has shown, and scripts without 
 ## A false alarm of the model
 Season 1052 said that keeping both edits dropped a row. One side was a resolution that had been shown that row, and had chosen `null`, so the row was meant to go. The model counted a row as
 dropped only if it left the resolver's view, and a concurrent list still had it. It now also knows what a resolution has rejected, and lets only a combination drop that.
+
+## Attempts to break the users' notes
+Tried with real terminals, pipes, `setsid` and HTTP. `sudo` and `ssh -t` were stood in for by a new terminal for each command, which is what they give.
+
+**Broken, and fixed.** After 32 other sessions had listed conflicts, a user's note was gone, and its `resolve` replaced a value that only those had seen. One `ssh -t` in a loop is enough for that.
+A note that is dropped now goes into one for all earlier users, which has the values that they all saw (`TestManyOtherUsersListsShowNothingToTheFirst`). That has at most 4,096 conflicts, and not those past the start of a longer list.
+
+**Cost.** Whoever has a new terminal for each command never has a list of their own. Once a field's conflict has got another value, or has been resolved and come again, they must give `--root`, as the refusal says.
+`3d70ca8` let them list it again.
+
+**The model's allowance** for season 1052 was checked. It holds only what a resolution that wrote was shown and left out, and only a combination may use it. No other command may drop more than before.
