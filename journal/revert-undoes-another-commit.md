@@ -44,3 +44,11 @@ Asking for `--anyway` of every revert would do, since any commit may be the head
 
 An earlier form of this argument had the boat make a full `sync`. That was wrong: its head is then a settled root, which stands for no boat's commit, and `revert` refuses it everywhere.
 The argument also says nothing of an importer that has called since. Nor can a peer that is cut off from the witnesses do better, unless every revert waits for them.
+
+## Attempts to break the witnesses' notes
+**Broken, and fixed.** Notes may use a disk's reserve, which commits may not. So a boat that told of made-up roots without end could leave the witnesses no room to collect.
+A station that is down to its reserve now notes no more (`TestIdleRootsTakeNoneOfAStationsReserve` in `internal/directory`). **Cost:** a root that is told to a full station waits for a later sync.
+Up to the reserve there is no bound, as there is none for a boat's commits, which fill a disk faster.
+
+**Held,** with three stations as processes. Reverting another boat's patch took under 0.1 s, also with one station paused. At sea it failed as soon as with `3d70ca8`, with and without `--timeout`.
+The sync after an import that wrote nothing sent 0.4 kB more.

@@ -93,6 +93,10 @@ func (d *Directory) keepIdle(_ context.Context, _ member.Member, q idleQuestion)
 		})
 		return idle, history.SkipUnreadable(err)
 	}
+	// Any boat may tell of any roots, and notes may use the reserve that a collection needs.
+	if err := d.x.Store.Room(); err != nil {
+		return idle, err
+	}
 	var b chunk.Batch
 	for _, root := range q.Tell {
 		b.Set(idlePrefix+root.String()+"/"+q.By.Hex(), history.Marshal(q.By))
