@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
@@ -111,56 +113,123 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 		return nil, false, err
 	}
 	ledger := history.NewLedger(ctx, db.reader, base)
-	for todo := []history.Version{version}; len(todo) > 0; todo = todo[1:] {
-		if len(changes) > 0 { // it is a commit's parent
-			if todo[0], err = db.Trusted(ctx, todo[0]); errors.Is(err, op.ErrUnreachable) {
-				whole = false
-				continue
-			} else if err != nil {
-				return nil, false, err
-			}
+	for todo := []stop{{version: version}}; len(todo) > 0; {
+		atOnce, parents, askFirst := 1, len(changes) > 0, !whole
+		if len(changes) >= longTrail {
+			atOnce = trailFetches
 		}
-		state, err := db.getUnlessCollected(ctx, todo[0], id, len(changes) > 0, !whole)
-		if (errors.Is(err, ErrCollected) || errors.Is(err, errPastMissing) || notAboard(ctx, err)) && len(changes) > 0 {
-			whole = false
-			continue
-		} else if err != nil {
-			return nil, false, err
-		}
-		dots, err := db.dots(ctx, todo[0], id, state)
+		stops := slices.Clone(todo[:min(len(todo), atOnce)])
+		todo = todo[len(stops):]
+		err := eachAtOnce(ctx, stops, atOnce, func(ctx context.Context, s *stop) error { return db.visit(ctx, s, id, parents, askFirst) })
 		if err != nil {
 			return nil, false, err
 		}
-		for _, dot := range dots {
-			// Roots from before a fork was known may mean different commits by one dot.
-			chain, err := ledger.Chain(dot.Writer)
-			on := dotOn{dot: dot}
-			if chain.Forked() {
-				on.branch, err = db.branchOf(ctx, todo[0], dot)
+		var leads []lead
+		places := map[dotOn]int{}
+		for _, s := range stops {
+			whole = whole && !s.missed
+			for _, dot := range s.dots {
+				// Roots from before a fork was known may mean different commits by one dot.
+				chain, err := ledger.Chain(dot.Writer)
+				on := dotOn{dot: dot}
+				if chain.Forked() {
+					on.branch, err = db.branchOf(ctx, s.version, dot)
+				}
+				if err != nil {
+					return nil, false, err
+				} else if seen[on] {
+					continue
+				}
+				if _, ok := places[on]; !ok {
+					places[on], leads = len(leads), append(leads, lead{on: on, forked: chain.Forked(), version: s.version})
+				}
+				leads[places[on]].states = append(leads[places[on]].states, s.state)
 			}
-			if err != nil {
-				return nil, false, err
-			} else if seen[on] {
-				continue
-			}
-			change, err := db.change(ctx, on, []byte(id))
-			if errors.Is(err, errOtherBranch) && !chain.Forked() {
-				change, err = db.changeOnBranch(ctx, todo[0], dot, []byte(id))
-			}
-			if notAboard(ctx, err) {
-				whole, changes = false, withRemains(changes, state, id, dot)
-				continue
-			} else if err != nil {
-				return nil, false, err
-			}
-			if seen[on] = true; !listed[change.Hash] {
-				listed[change.Hash], changes, todo = true, append(changes, change), append(todo, change.parent)
-				op.Moved(ctx)
+		}
+		if err := eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error { return db.follow(ctx, l, id) }); err != nil {
+			return nil, false, err
+		}
+		for _, l := range leads {
+			if l.missed {
+				for _, state := range l.states {
+					whole, changes = false, withRemains(changes, state, id, l.on.dot)
+				}
+			} else if seen[l.on] = true; !listed[l.change.Hash] {
+				listed[l.change.Hash], changes, todo = true, append(changes, l.change), append(todo, stop{version: l.change.parent})
 			}
 		}
 	}
 	changes, err = db.orderChanges(ctx, changes)
 	return changes, whole, err
+}
+
+// Each edit on a trail costs several round trips. So once it has longTrail edits, its branches are followed trailFetches at a time.
+// A short one has a slow link to itself.
+const longTrail, trailFetches = 32, 8
+
+// eachAtOnce passes f the items, so many at a time, until it fails.
+func eachAtOnce[T any](ctx context.Context, items []T, atOnce int, f func(context.Context, *T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range items {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return f(ctx, &items[i])
+		})
+	}
+	return group.Wait()
+}
+
+// A stop is a version on a record's trail, and the record's state there.
+type stop struct {
+	version history.Version
+	state   record.State
+	dots    []record.Dot
+	missed  bool // it is a commit's parent, and can't be read
+}
+
+func (db *DB) visit(ctx context.Context, s *stop, id string, parent, askFirst bool) (err error) {
+	if parent {
+		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
+			s.missed = true
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	s.state, err = db.getUnlessCollected(ctx, s.version, id, parent, askFirst)
+	if s.missed = parent && (errors.Is(err, ErrCollected) || errors.Is(err, errPastMissing) || notAboard(ctx, err)); s.missed {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.dots, err = db.dots(ctx, s.version, id, s.state)
+	return err
+}
+
+// A lead is a dot that some states on a trail have, and the edit that it stands for.
+type lead struct {
+	on      dotOn
+	forked  bool
+	version history.Version // of the first of those states
+	states  []record.State
+	change  Change
+	missed  bool // its commit is not aboard
+}
+
+func (db *DB) follow(ctx context.Context, l *lead, id string) (err error) {
+	l.change, err = db.change(ctx, l.on, []byte(id))
+	if errors.Is(err, errOtherBranch) && !l.forked {
+		l.change, err = db.changeOnBranch(ctx, l.version, l.on.dot, []byte(id))
+	}
+	if l.missed = notAboard(ctx, err); l.missed {
+		return nil
+	} else if err == nil {
+		op.Moved(ctx)
+	}
+	return err
 }
 
 // getUnlessCollected is Get for a root that may well have been collected ashore, which it finds out without
