@@ -64,6 +64,56 @@ func TestARepairThatCannotMendTheHeadStillMendsOlderRoots(t *testing.T) {
 	}
 }
 
+// slowRebuilds is a log that counts the roots that are rebuilt, and makes each take a while.
+type slowRebuilds struct {
+	each  time.Duration
+	count atomic.Int32
+}
+
+func (l *slowRebuilds) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "msg=rebuilt") {
+		l.count.Add(1)
+		time.Sleep(l.each)
+	}
+	return len(line), nil
+}
+
+func TestARepairThatHasFailedSpendsOnlyItsTimeoutOnOlderRoots(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	f := newFleet(t, 1, 5)
+	only, boat := f.stations[0], f.join("boat")
+	f.load(20)
+	roots := []string{f.loaded, only.rewrite(20, 1), only.rewrite(20, 2), only.rewrite(20, 3)}
+	boat.sync()
+	boat.commit(puts(20, 60)...)
+	last := boat.lastRun()
+	head := boat.sync().Root
+	stop(boat)
+	f.awaitAllCopies()
+	check(t, only.db.Unshelve([]history.Info{last}))
+	doomed := only.leavesAt(append(roots, head)...)
+	doomed[last.Hash] = true
+	log, o := &slowRebuilds{each: timeout}, only.options()
+	only.gate, o.Log = nil, slog.New(slog.NewTextHandler(log, nil))
+	only.reopen(o, func() { only.corrupt(doomed) })
+	if r, err := only.Repair(WithTimeout(patient, timeout)); r.Whole || !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("%+v: %v", r, err)
+	}
+	if n := log.count.Load(); n > 1 {
+		t.Errorf("it rebuilt %d roots, though each took the whole timeout", n)
+	}
+	log.each = 0
+	if _, err := only.Repair(patient); !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+	for _, root := range roots {
+		if n := len(only.all(root)); n != 20 {
+			t.Errorf("after a repair with more time, an older root has %d records", n)
+		}
+	}
+}
+
 func TestWhatIsLostIsMadeAgainWhileAStationIsDown(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 3, 6)

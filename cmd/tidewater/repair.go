@@ -14,7 +14,9 @@ func (a *app) repairCommand() *cobra.Command {
 		Use:   "repair",
 		Short: "Find damage on disk, and fetch what is missing",
 		Long: `Repair checks every stored chunk, and fetches whatever this peer should hold and
-lacks. It exits 3 if something is still missing afterwards.
+lacks. It exits 3 if something is still missing afterwards. A station that has met
+a root that it can't mend spends only --timeout on the others; without that flag
+it mends all that it can.
 
 A pending commit that is damaged beyond mending, and that no peer in reach has,
 is given up, so that the others can be read and handed over. If another peer may

@@ -182,7 +182,11 @@ type attempts struct {
 	// An operator who waits has a root rebuilt as soon as its replay fails. Replays that fail use up that caller's timeout, if there is one.
 	urgent        bool
 	timeout, vain time.Duration
+	// Once the repair is sure to fail, and has a timeout, it begins no root after this.
+	until time.Time
 }
+
+func (a *attempts) overdue() bool { return !a.until.IsZero() && time.Now().After(a.until) }
 
 // replayInTime is replay within what is left of the caller's timeout.
 func (cu *Custodian) replayInTime(ctx context.Context, base, root history.Root, a *attempts) (err error) {
@@ -236,7 +240,7 @@ func (cu *Custodian) replayGaps(ctx context.Context, gaps []gap, a *attempts, wo
 				break
 			}
 			base, short := cu.baseFor(ctx, root, named, made)
-			if !short && !worthLong(g) {
+			if !short && !worthLong(g) || replayed && a.overdue() {
 				break
 			}
 			if err := cu.remake(ctx, base, root, g, a); err != nil && a.urgent {

@@ -284,10 +284,11 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 }
 
 // mendTheRest does what it can for the other roots, once a repair has met one that it can't mend. The caller is waiting to be told of
-// that, so nothing more is searched for, and it stops when failures have used up the timeout. It reports whether all are whole after all.
+// that, so nothing more is searched for, and making roots again has one timeout in all: there may be thousands, each made from all its commits.
+// It reports whether all are whole after all.
 func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
 	p.vain.Store(maxVainSearches)
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !a.overdue() {
 		began, failures := time.Now(), len(a.failed)
 		fetching, wait := op.Wait(ctx)
 		p.gaps, p.tries, p.sawTo = nil, nil, wait.Advanced
@@ -295,6 +296,9 @@ func (p *pass) mendTheRest(ctx context.Context, a *attempts) bool {
 		timedOut := fetching.Err() != nil
 		if wait.End(); err == nil || timedOut { // what was cut short is no gap to rebuild
 			return !timedOut
+		}
+		if a.timeout > 0 && a.until.IsZero() {
+			a.until = time.Now().Add(a.timeout)
 		}
 		if mended, _ := p.fillGaps(ctx, p.gaps, a); mended {
 			continue
