@@ -135,3 +135,23 @@ func TestAReadOfACollectedRootEndsOnceTheBoatsHaveSentWhatTheyHave(t *testing.T)
 		}
 	}
 }
+
+func TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	link.HandleCall(f.stations[0].node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
+		return exchange.ClaimAnswer{}, op.Sleep(ctx, 50*time.Millisecond)
+	})
+	check(t, boat.db.Tag("paper", must(boat.db.Resolve(patient, ""))))
+	spent := patient
+	for op.Timeout(spent) > time.Millisecond {
+		spent = op.Charge(spent, time.Hour)
+	}
+	eventually(t, "the tag was claimed", func() bool {
+		boat.renewClaim(spent, 0)
+		_, differ, _ := boat.unclaimed()
+		return !differ
+	})
+}

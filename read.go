@@ -110,7 +110,7 @@ func (p *Peer) Query(ctx context.Context, q Query, w io.Writer) (QueryResult, er
 // creditFinder returns what finds the credits of a version's records, and the context to do that under.
 func (p *Peer) creditFinder(ctx context.Context, v history.Version) (context.Context, credit.Finder) {
 	if !p.online() {
-		ctx = op.WithTimeout(ctx, op.AtMost(ctx, creditTimeout))
+		ctx = op.Within(ctx, creditTimeout)
 	}
 	ctx = fetch.OnALastChance(ctx, nil) // commits are never collected
 	reader := p.db.Shop().Reader
@@ -323,7 +323,7 @@ func (p *Peer) noteKeptCredits(ctx context.Context, automatic bool) {
 	for _, k := range kept {
 		_, _ = p.db.Query(atlas.Offline(ctx), head.Version, atlas.Query{Filter: k.Filter}, func(_ []byte, s record.State) error { tally.Add(s); return nil })
 	}
-	ctx, finder := p.creditFinder(op.WithTimeout(ctx, op.AtMost(ctx, keptCreditsTimeout)), head.Version)
+	ctx, finder := p.creditFinder(op.Within(ctx, keptCreditsTimeout), head.Version)
 	if err := finder.Note(ctx, tally); err == nil {
 		p.syncer.credited.Store(&head.Version.Bases)
 	} else if !automatic {

@@ -177,6 +177,8 @@ func (p *Peer) claimTags(ctx context.Context) { p.renewClaim(ctx, renewInterval)
 func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
 	p.upkeep.claiming.Lock()
 	defer p.upkeep.claiming.Unlock()
+	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
+	ctx = op.Afresh(ctx)
 	_ = p.db.AdoptTags() // until that works, they are claimed under the ids that they came with
 	for range 2 {        // a tag that a copy has withdrawn gets a new id, to be claimed at once
 		claim, _, due := p.unclaimedFor(interval)

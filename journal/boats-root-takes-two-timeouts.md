@@ -21,6 +21,10 @@ once half the stations have answered and a root is found. Test: `TestASearchByPr
 The cost is that with a timeout under 20 s, a second root with that prefix is missed sooner if only a slow station's boats know it. That was so already for one that is
 slower than 5 s, for a boat at sea, and whenever the peer knows one such root itself. The answer names the root that was read.
 
+**An attempt to break that** succeeded. Given four digits, a search took one of two roots with exit 0, where it had heard a station that was a few seconds slow, and called the prefix ambiguous.
+Now only 8 digits or more end a search early (`TestASearchByAShortPrefixHearsASlowStation`). A shorter prefix waits 5 s for a silent station, as it did, so a shorter timeout may end in exit 3.
+The first test had also been given eight tries, and a station that was silent for only 3.5 s. It now has one try, and a station that never answers.
+
 The reproduction also pauses the boat's own station in most runs. The boat is then out of reach, and that call rightly exits 3, at its timeout.
 
 ## Attempts to break it

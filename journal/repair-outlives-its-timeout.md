@@ -25,3 +25,6 @@ Covers `repair-waits-outside-its-timeout`.
 **Test.** `TestWorkThatOnlyWaitsEndsByItsTimeoutIfThatIsHopeless` in `internal/op`.
 
 **Cost.** Such a repair may end before it has mended what it could have alone. A longer timeout, or the station's own upkeep, does that.
+
+**An attempt to break it** succeeded. An advance took only 50 ms off the time lost, so with most witnesses silent, a repair that was fetching slowly from the rest was cut off.
+An advance now clears that time. Test: `TestWorkThatIsSlowButMovingIsNotStuck`.

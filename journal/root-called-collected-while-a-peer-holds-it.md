@@ -34,3 +34,7 @@ A boat or reader that had no reason to doubt the root asks about it once a reque
 **Tests.** `TestAReadOfACollectedRootEndsOnceTheBoatsHaveSentWhatTheyHave`, and `TestALastChanceIsNotGivenUpWhileABoatIsStillToAnswer` in `internal/exchange`.
 
 **Cost.** Protocol 4 has `LastChance` in `walk` and `estimate`. With an older station, or while any attending boat is silent, the read waits as before. It no longer waits for a boat that is between two stations, and uses no parcels.
+
+**An attempt to break it** succeeded. A boat took any failure of its station's search for a denial, even one that said that a holder had not answered yet. So a read that had been moving
+ended as "collected" when a boat with the rest paused for 14 s, where it had had two minutes. Now only the station's word that nobody has the rest ends it early.
+Test: `TestALastChanceOutlastsAStationThatOnlyRanOutOfTime`. A read that has spent its whole timeout still says "collected" if most witnesses do, and no station retains the root.

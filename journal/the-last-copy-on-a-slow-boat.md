@@ -15,3 +15,6 @@ What it says is still hearsay, and is checked as before.
 **Cost.** Up to four more requests may be open at a silent boat, and their answers are kept for up to 30 s. Each step of such a read takes about twice the boat's delay and 5 s more, and the timeout must allow for that.
 
 **Limits.** A question whether a collected root is still aboard somewhere ends a second after most witnesses have answered. A slow boat's answer is then heard only by a second try, within 30 s.
+
+## Attempts to break it
+A boat that was slow on purpose could have its station keep four answers of any size that a message allows. One of over 1 MiB is no longer kept (`TestALargeAnswerOfASlowBoatIsNotKept`).

@@ -24,7 +24,11 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 	if len(c.Values) > maxTraced || slices.ContainsFunc(c.Values, func(v record.Value) bool { return v.Displaced }) {
 		return nil
 	}
-	ctx = op.WithTimeout(ctx, op.AtMost(ctx, importTimeout))
+	if spare := op.Spare(ctx, importTimeout); spare > 0 {
+		ctx = op.WithTimeout(ctx, spare)
+	} else {
+		ctx = Offline(ctx)
+	}
 	t := fieldTracer{db: db, key: index.DocKey(nil, []byte(id)), field: c.Field}
 	pasts := make([]*history.Past, len(c.Values))
 	for i, v := range c.Values {

@@ -40,7 +40,7 @@ func (a *Authors) Of(ctx context.Context, d record.Dot) member.Member {
 			if a.blind.Load() {
 				ctx = Offline(ctx)
 			}
-			credential, err := a.credential(op.WithTimeout(ctx, op.AtMost(ctx, importTimeout)), d)
+			credential, err := a.credential(op.Within(ctx, importTimeout), d)
 			if err != nil {
 				a.blind.Store(true)
 			}
@@ -128,7 +128,7 @@ func askFirst(ctx context.Context, db *DB, parent history.Version, in *input) er
 	if ctx.Value(askKey{}) == nil || in.edits < manyRecords {
 		return nil
 	}
-	ctx = op.WithTimeout(ctx, op.AtMost(ctx, importTimeout))
+	ctx = op.Within(ctx, importTimeout)
 	v, err := db.view(ctx, parent)
 	if err != nil {
 		return err

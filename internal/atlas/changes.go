@@ -174,10 +174,11 @@ func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, i
 	aside := op.WithTimeout(ctx, askAfterWaiting)
 	if dispensable {
 		timeout := op.Timeout(ctx)
-		state, err := db.Get(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), version, id)
+		state, err := db.Get(op.Within(ctx, askPatience), version, id)
 		if !errors.Is(err, op.ErrUnreachable) {
 			return state, err
-		} else if db.partlyCollected(aside, version) {
+		} else if db.partlyCollected(ctx, version) { // on a long link that takes more than an aside
+			op.Moved(ctx) // the search of the commits can begin
 			return state, ErrCollected
 		} else if timeout > 0 && timeout <= askPatience { // that was all of it, and a second try could overrun it at every parent
 			return state, err

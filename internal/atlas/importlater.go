@@ -43,7 +43,10 @@ func (db *DB) contestRemovedFields(ctx context.Context, mostEdits uint64) (root 
 	if _, some, err := db.store.Meta(uncheckedRowsKey); err != nil || !some {
 		return root, err
 	}
-	if ctx, err = db.importMu.Take(op.WithTimeout(ctx, cmp.Or(op.Timeout(ctx), importTimeout))); err != nil {
+	if op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, importTimeout)
+	}
+	if ctx, err = db.importMu.Take(ctx); err != nil {
 		return root, err
 	}
 	defer db.importMu.Unlock()
@@ -163,7 +166,7 @@ func (c *contester) checkImport(ctx context.Context, dot record.Dot, suspects []
 		return err
 	}
 	// The root may be collected just now, so it asks again before it waits for the whole timeout.
-	if err = read(op.WithTimeout(ctx, op.AtMost(ctx, askPatience))); errors.Is(err, op.ErrUnreachable) {
+	if err = read(op.Within(ctx, askPatience)); errors.Is(err, op.ErrUnreachable) {
 		if errors.Is(c.db.Explain(ctx, err, parent), ErrCollected) {
 			return c.checkByCommits(ctx, run, suspects)
 		}

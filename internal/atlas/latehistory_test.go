@@ -68,3 +68,73 @@ func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
 	}
 }
+
+// A longLink waits in vain for what nobody has, and answers other requests only if they allow for its round trip.
+// It counts that time, and doesn't let it pass.
+type longLink struct{ link }
+
+const longRoundTrip = 900 * time.Millisecond
+
+func (l longLink) inTime(ctx context.Context) bool {
+	return op.AtMost(ctx, longRoundTrip) == longRoundTrip
+}
+
+func (l longLink) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if l.inTime(ctx) && l.link.Fetch(ctx, w, got) == nil {
+		op.Moved(ctx)
+		return nil
+	}
+	op.Charge(ctx, op.Timeout(ctx))
+	return op.ErrUnreachable
+}
+
+func (l longLink) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
+	defer op.Charge(ctx, longRoundTrip)
+	return l.inTime(ctx) && l.link.AnyHasCollected(ctx, root)
+}
+
+// afterACollection returns a reader on a long link, and a root at which record a has a conflict. All earlier roots are collected.
+func afterACollection(t *testing.T) (*peer, history.Version) {
+	sea := newSea(t, 4)
+	station, boat, reader := sea.add(), sea.add(), sea.add()
+	station.commit(put("a", `"n":1`))
+	first := station.settle()
+	check(t, boat.Advance(ctx, first))
+	boat.commit(patch("a", `"n":2`))
+	station.commit(patch("a", `"n":3`))
+	root := station.settle(boat.Head())
+	sea.peers = []*peer{station, reader}
+	boat.stop()
+	must(station.Expire(ctx, -time.Hour, nil))
+	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	if station.store.Has(first.Top) {
+		t.Fatal("the old root is still there")
+	}
+	reader.cfg.Network = longLink{link{reader}}
+	reader.restart()
+	return reader, history.Settled(root.Hash)
+}
+
+func TestAHistoryPassesACollectedRootOnALongLink(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 3 * time.Second, time.Minute} {
+		reader, root := afterACollection(t)
+		if changes, whole, err := reader.History(op.WithTimeout(ctx, timeout), root, "a"); err != nil || !whole || len(changes) != 3 {
+			t.Errorf("with a timeout of %v, history has %d of 3 edits: %v", timeout, len(changes), err)
+		}
+	}
+}
+
+func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
+	const timeout = 10 * time.Second
+	reader, root := afterACollection(t)
+	conflict := must(reader.Get(ctx, root, "a")).Conflicts()[0]
+	listing := op.Begin(op.WithTimeout(ctx, timeout))
+	for range 20 {
+		if before := ValueBefore(listing, reader.DB, "a", conflict); before != nil {
+			t.Fatalf("it found %s", before)
+		}
+	}
+	if left := op.Timeout(listing); left < timeout/2 {
+		t.Errorf("%v are left for the next conflict", left)
+	}
+}

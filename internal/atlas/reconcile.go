@@ -79,7 +79,10 @@ func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 	if notes, _, err := db.dueCopies(ctx, db.Head()); err != nil || len(notes) == 0 {
 		return root, err
 	}
-	if ctx, err = db.importMu.Take(op.WithTimeout(ctx, cmp.Or(op.Timeout(ctx), importTimeout))); err != nil {
+	if op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, importTimeout)
+	}
+	if ctx, err = db.importMu.Take(ctx); err != nil {
 		return root, err
 	}
 	defer db.importMu.Unlock()

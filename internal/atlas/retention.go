@@ -38,7 +38,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 			return err
 		} else if !named.Collected {
 			fetch.Doubt(ctx, h, func(ctx context.Context) {
-				db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h).noteForRead(ctx, h)
+				db.askVerdict(op.Within(ctx, askPatience), h).noteForRead(ctx, h)
 			})
 			continue
 		}
@@ -47,7 +47,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 			said = db.askVerdict(ctx, h)
 			said.noteForRead(ctx, h)
 		} else { // it was merged here, so no station need know it
-			said = db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h)
+			said = db.askVerdict(op.Within(ctx, askPatience), h)
 			said.collected = true
 		}
 		if err := said.refusal(h); err != nil {
@@ -125,7 +125,7 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	}
 	for _, v := range versions {
 		for _, h := range v.Bases {
-			if said := db.askVerdict(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h); said.collected && !said.retained {
+			if said := db.askVerdict(op.Within(ctx, askPatience), h); said.collected && !said.retained {
 				return collectedError(h)
 			}
 		}

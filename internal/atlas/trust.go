@@ -81,7 +81,7 @@ func (db *DB) vouchBase(ctx context.Context, root history.Root) error {
 		return nil
 	}
 	if !db.reader.Alone() {
-		claims, _ := db.cfg.Network.Locate(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), root.Hash.String())
+		claims, _ := db.cfg.Network.Locate(op.Within(ctx, askPatience), root.Hash.String())
 		if slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root.Hash && !c.MergedHere() }) {
 			return nil
 		}
@@ -130,10 +130,10 @@ func (db *DB) trustedBase(ctx context.Context, h chunk.Hash) (history.Version, e
 		return known.(history.Version), nil
 	}
 	v := history.Settled(h)
-	err := db.vouch(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h)
+	err := db.vouch(op.Within(ctx, askPatience), h)
 	if errors.Is(err, op.ErrUnreachable) {
 		if v, err = db.standIn(ctx, h); errors.Is(err, errTooFar) {
-			v, err = history.Settled(h), db.vouch(op.WithTimeout(ctx, op.AtMost(ctx, vouchPatience)), h)
+			v, err = history.Settled(h), db.vouch(op.Within(ctx, vouchPatience), h)
 		}
 	}
 	if _, listed, _ := db.names.Get(h); err == nil && !listed {

@@ -56,7 +56,7 @@ type vainKey struct{}
 
 // briefly returns a context under which other peers are waited for only as long as at sea, and after one wait in vain not at all.
 func briefly(ctx context.Context) context.Context {
-	return context.WithValue(op.WithTimeout(ctx, op.AtMost(ctx, atSea)), vainKey{}, new(atomic.Bool))
+	return context.WithValue(op.Within(ctx, atSea), vainKey{}, new(atomic.Bool))
 }
 
 // askPeers makes a request of other peers, unless ctx forbids that.

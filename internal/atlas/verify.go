@@ -133,7 +133,7 @@ func (db *DB) CheckCommits(trusted chunk.Hash) Check {
 func (db *DB) CheckOrigin(named history.Named) Check {
 	return func(ctx context.Context, base history.Root, report *Report) error {
 		vouched := func(h chunk.Hash) bool {
-			return slices.Contains(db.Head().Bases, h) || db.vouch(op.WithTimeout(ctx, op.AtMost(ctx, askPatience)), h) == nil
+			return slices.Contains(db.Head().Bases, h) || db.vouch(op.Within(ctx, askPatience), h) == nil
 		}
 		if len(report.Problems) > 0 || vouched(base.Hash) {
 			return nil

@@ -22,7 +22,7 @@ func (b Boat) Recount(ctx context.Context, r *Report) {
 	if r.Conflicts == 0 {
 		return
 	}
-	ctx = op.WithTimeout(ctx, op.AtMost(ctx, recountTimeout))
+	ctx = op.Within(ctx, recountTimeout)
 	var count int64
 	var ids []string
 	var err error

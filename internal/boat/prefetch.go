@@ -72,7 +72,7 @@ func (c *call) prefetch(ctx context.Context, root history.Root) {
 
 // briefly also keeps a prefetch's progress from being taken for the call's.
 func briefly(ctx context.Context) context.Context {
-	return op.WithProgress(op.WithTimeout(ctx, op.AtMost(ctx, prefetchTimeout)), func(op.Progress) {})
+	return op.WithProgress(op.Within(ctx, prefetchTimeout), func(op.Progress) {})
 }
 
 // offer has root fetched next, in place of any that is waiting. The zero root ends the work.

@@ -54,7 +54,7 @@ func (x *Exchange) Estimate(ctx context.Context, top chunk.Hash, sels []index.Se
 			}
 			req.LastChance = x.lastChanceFor(ctx, to.ID)
 			extents, err = link.Call[estimateRequest, []fetch.Extent](ctx, x.Node, to, estimateMethod, req)
-			if _, said := errors.AsType[*link.RemoteError](err); said && req.LastChance && errors.Is(err, op.ErrUnreachable) {
+			if _, said := errors.AsType[*link.RemoteError](err); req.LastChance && isDenial(err) {
 				return true, fetch.LastChance(ctx)
 			} else if said {
 				fetch.SettleDoubts(ctx)

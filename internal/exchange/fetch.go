@@ -126,7 +126,7 @@ func (x *Exchange) fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk
 // denied reports whether everyone in reach has said in this pass that they have no more. A boat goes by its station's word.
 func (j *job) denied(moved bool) (denied bool) {
 	if !j.x.isStation() {
-		j.requests.locked(func() { denied = j.requests.gaveUp != nil })
+		j.requests.locked(func() { denied = isDenial(j.requests.gaveUp) })
 		return denied
 	}
 	return !moved && !j.unheard && j.cause == nil && len(j.requests.awaited()) == 0

@@ -369,6 +369,9 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found), nil
 }
 
+// distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
+const distinctPrefix = 8
+
 // retainerTimeout bounds the search for a peer that retains a root, once most witnesses have said that they collected it.
 const retainerTimeout = time.Second
 
@@ -377,21 +380,23 @@ const retainerTimeout = time.Second
 func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named) (found []history.Named) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	limit := time.AfterFunc(askAllTimeout, cancel)
+	limit := time.AfterFunc(x.locateLimit, cancel)
 	defer limit.Stop()
 	whole, witnesses := len(prefix) == 2*len(chunk.Hash{}), x.Book.Roster().Witnesses()
 	collected := map[chunk.Hash]int{} // by how many witnesses
 	// A pending root is checked against its commits, so once half the stations have answered, a boat's word will do.
-	// Nor does a prefix wait for the rest: every station hears of a settled root, so all that a silent one could add is a root of its boats'.
-	willDo := func(n history.Named) bool { return isPending(n) || !whole && !n.Hearsay && !n.Collected }
+	// Nor does a prefix wait for the rest, unless it is so short that one of their boats may well have another such root.
+	willDo := func(n history.Named) bool {
+		return len(prefix) >= distinctPrefix && (isPending(n) || !whole && !n.Hearsay && !n.Collected)
+	}
 	began, unheard := time.Now(), len(x.others())+1
-	half, share := unheard/2, op.Share(ctx, askAllTimeout)
+	half, share := unheard/2, op.Share(ctx, x.locateLimit)
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
 		}
-		if r == everyone && share < askAllTimeout && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
+		if r == everyone && share < x.locateLimit && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
 			limit.Reset(share - time.Since(began))
 		}
 		for _, n := range named {
@@ -415,7 +420,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	if take(x.Self.ID(), own) {
 		return found
 	}
-	askAllAndSlowBoats(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, askAllTimeout, func(from link.Target, named []history.Named) bool {
+	askAllAndSlowBoats(ctx, x, targets(to), locateMethod, locateRequest{Prefix: prefix, Reach: itsBoats}, x.locateLimit, func(from link.Target, named []history.Named) bool {
 		_, station := x.Book.Roster().Station(from.ID)
 		markHearsay(named, station)
 		return take(from.ID, named)

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -104,25 +105,45 @@ func TestASilentStationLeavesTimeToAskABoatForItsRoot(t *testing.T) {
 	}
 }
 
-func TestASearchByPrefixPassesOverASilentStation(t *testing.T) {
-	sh := newShore(t, 3, 1, 1, 1)
+// prefixShore returns a station that would wait an hour for the others, and whose boat knows the root. last is one of those others.
+func prefixShore(t *testing.T, root chunk.Hash) (sh *shore, host, last *Exchange) {
+	sh = newShore(t, 3, 1, 1, 1)
 	for _, x := range sh.stations {
-		x.library = roots{}
+		x.library, x.locateLimit = roots{}, time.Hour
 	}
-	var waited atomic.Bool
-	failLate(sh.stations[2], locateMethod, 3500*time.Millisecond, &waited)
-	boat, host, root := sh.join(member.Boat), sh.stations[1], chunk.Hash{1}
+	boat, host := sh.join(member.Boat), sh.stations[1]
 	boat.library = roots{{Hash: root, Version: history.Version{Bases: []chunk.Hash{{2}}, Tips: []history.Tip{{Seq: 1}}}}}
 	go boat.Node.Attend(t.Context(), host.Self.ID())
 	eventually(t, "the boat attended", func() bool { return len(host.Node.Attending()) == 1 })
-	reader := sh.boatAt(host)
-	soonEnough(t, "the reader was not told of the boat's root", func() bool {
-		_, err := reader.Locate(op.WithTimeout(t.Context(), 2*time.Second), root.Short())
-		return err == nil
+	return sh, host, sh.stations[2]
+}
+
+func TestASearchByPrefixPassesOverASilentStation(t *testing.T) {
+	const timeout = 16 * time.Second
+	root := chunk.Hash{1}
+	sh, host, last := prefixShore(t, root)
+	failLate(last, locateMethod, time.Hour, new(atomic.Bool))
+	var wg sync.WaitGroup
+	for name, asker := range map[string]*Exchange{"a reader": sh.boatAt(host), "a station": host} {
+		wg.Go(func() {
+			began := time.Now()
+			found, err := asker.Locate(op.WithTimeout(t.Context(), timeout), root.Short())
+			if took := time.Since(began); err != nil || len(found) != 1 || took >= timeout {
+				t.Errorf("%s found %d roots in %v: %v", name, len(found), took, err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+func TestASearchByAShortPrefixHearsASlowStation(t *testing.T) {
+	const timeout = 16 * time.Second
+	root := chunk.Hash{1}
+	_, host, last := prefixShore(t, root)
+	link.HandleCall(last.Node, locateMethod, func(ctx context.Context, _ member.Member, _ locateRequest) ([]history.Named, error) {
+		return []history.Named{{Hash: chunk.Hash{1, 0, 1}, Version: history.Settled(chunk.Hash{2})}}, op.Sleep(ctx, timeout/4+time.Second/2)
 	})
-	soonEnough(t, "a station waited for the silent one", func() bool {
-		waited.Store(false)
-		found, _ := sh.stations[0].Locate(op.WithTimeout(t.Context(), 4*time.Second), root.Short())
-		return len(found) == 1 && !waited.Load()
-	})
+	if found, err := host.Locate(op.WithTimeout(t.Context(), timeout), root.String()[:4]); len(found) != 2 {
+		t.Errorf("it found %d of the two roots: %v", len(found), err)
+	}
 }

@@ -25,6 +25,8 @@ const (
 	slowBoatPatience = 30 * time.Second
 	// maxSlowQuestions bounds the questions that are open at one boat.
 	maxSlowQuestions = 4
+	// maxSlowAnswer bounds the bytes that are kept of an answer to one.
+	maxSlowAnswer = 1 << 20
 )
 
 type slowQuestion struct {
@@ -81,8 +83,12 @@ func askAllAndSlowBoats[Req, Resp any](ctx context.Context, x *Exchange, to []li
 			continue
 		}
 		x.askSlowly(q, func(ctx context.Context) {
-			if answer, err := link.Call[Req, Resp](ctx, x.Node, boat, m, req); err == nil && reflect.ValueOf(answer).Len() > 0 {
-				answers.Store(q, history.Marshal(answer))
+			answer, err := link.Call[Req, Resp](ctx, x.Node, boat, m, req)
+			if err != nil || reflect.ValueOf(answer).Len() == 0 {
+				return
+			}
+			if encoded := history.Marshal(answer); len(encoded) <= maxSlowAnswer {
+				answers.Store(q, encoded)
 				_ = op.Sleep(ctx, slowBoatPatience) // the question stays open meanwhile, which bounds the answers too
 				answers.Delete(q)
 			}

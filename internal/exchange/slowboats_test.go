@@ -3,14 +3,17 @@ package exchange
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/index"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -105,4 +108,55 @@ func TestABoatAtSeaDoesNotWaitForAStationInEveryRequest(t *testing.T) {
 		defer cancel()
 		return request(briefly)
 	})
+}
+
+func TestALastChanceOutlastsAStationThatOnlyRanOutOfTime(t *testing.T) {
+	sh := newShore(t, 1, 1, 1, 1)
+	station, late := sh.stations[0], notAnswered("it", []string{"a boat"})
+	var walked, counted atomic.Bool
+	station.Node.Handle(walkMethod, func(ctx context.Context, s *link.Stream) error {
+		if !walked.Swap(true) {
+			return late
+		}
+		return station.serveWalk(ctx, s)
+	})
+	link.HandleCall(station.Node, estimateMethod, func(ctx context.Context, from member.Member, req estimateRequest) ([]fetch.Extent, error) {
+		if !counted.Swap(true) {
+			return nil, late
+		}
+		return station.serveEstimate(ctx, from, req)
+	})
+	ctx, boat := fetch.OnALastChance(patient, errors.New("gone")), sh.boatAt(station)
+	if _, err := boat.Estimate(ctx, sh.top, []index.Selection{documents}); err != nil {
+		t.Error("its plan:", err)
+	}
+	if err := boat.Fetch(ctx, fetch.Want{From: history.Tree(sh.top), Select: documents}, nil); err != nil || !walked.Load() {
+		t.Error("its fetch:", err)
+	}
+}
+
+func TestALargeAnswerOfASlowBoatIsNotKept(t *testing.T) {
+	sh := newShore(t, 1, 1, 1, 1)
+	station, boat := sh.stations[0], sh.join(member.Boat)
+	link.HandleCall(boat.Node, locateMethod, func(ctx context.Context, _ member.Member, req locateRequest) ([]byte, error) {
+		if len(openQuestions(station)) == 0 {
+			<-ctx.Done()
+		}
+		return make([]byte, 2*maxSlowAnswer), nil
+	})
+	go boat.Node.Attend(t.Context(), station.Self.ID())
+	eventually(t, "the boat attended", func() bool { return len(station.Node.Attending()) == 1 })
+	askAllAndSlowBoats(patient, station, targets(station.Node.Attending()), locateMethod, locateRequest{}, slowBoat, func(link.Target, []byte) bool { return false })
+	eventually(t, "the question was closed", func() bool {
+		for range station.slowBoats.answers.Range {
+			t.Fatal("the answer is kept")
+		}
+		return len(openQuestions(station)) == 0
+	})
+}
+
+func openQuestions(x *Exchange) map[link.Target][]chunk.Hash {
+	x.slowBoats.mu.Lock()
+	defer x.slowBoats.mu.Unlock()
+	return maps.Clone(x.slowBoats.open)
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -173,6 +174,12 @@ var (
 	errStalled = op.Unreachable("it stopped sending")
 	errDenied  = op.Unreachable("no peer in reach has the rest")
 )
+
+// isDenial reports whether a station has failed a last chance because nobody has the rest, and not because a holder is late.
+func isDenial(err error) bool {
+	said, ok := errors.AsType[*link.RemoteError](err)
+	return ok && strings.Contains(said.Message, errDenied.Error())
+}
 
 // walk makes one request, keeps what it brings, and returns what it did not. It signals
 // when the source has sent nothing for the time stall, and gives up at a node that is overtaken.

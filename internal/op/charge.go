@@ -47,6 +47,23 @@ func Share(ctx context.Context, d time.Duration) time.Duration {
 	return d
 }
 
+// Spare returns how much of d a step that the command can do without may wait, if half of the timeout is to be left for the rest.
+func Spare(ctx context.Context, d time.Duration) time.Duration {
+	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	if t.full <= 0 {
+		return d
+	}
+	_, lost := t.next()
+	return max(min(d, t.left()/2-lost), 0)
+}
+
+// Afresh returns a context with the whole timeout and a debt of its own, for a short step that must not be left out.
+func Afresh(ctx context.Context) context.Context {
+	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	t.owed = nil
+	return Begin(context.WithValue(ctx, timeoutKey{}, t))
+}
+
 // Charge adds to a command's debt some time that it has lost outside a Wait. It begins the command if need be.
 func Charge(ctx context.Context, lost time.Duration) context.Context {
 	ctx = Begin(ctx)

@@ -101,3 +101,32 @@ func TestWorkThatOnlyWaitsEndsByItsTimeoutIfThatIsHopeless(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkThatIsSlowButMovingIsNotStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := EndIfStuck(WithTimeout(t.Context(), whole), func(time.Time) bool { return true }, ErrUnreachable)
+		defer stop()
+		ctx, p := Wait(ctx)
+		defer p.End()
+		for range 10 {
+			if err := Sleep(ctx, whole/2); err != nil {
+				t.Fatal("it was cut off")
+			}
+			p.Advanced()
+		}
+	})
+}
+
+func TestAStepHasItsWholeLimitAgainOnceItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := Begin(WithTimeout(t.Context(), whole))
+		waitFor(ctx, time.Hour)
+		step := Within(ctx, whole/2)
+		if Timeout(step) != lastWord {
+			t.Errorf("its first wait has %v", Timeout(step))
+		}
+		if Moved(step); Timeout(step) != whole/2 || Timeout(Within(ctx, time.Hour)) != whole {
+			t.Errorf("its next has %v, and that of a longer step %v", Timeout(step), Timeout(Within(ctx, time.Hour)))
+		}
+	})
+}

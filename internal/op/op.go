@@ -90,6 +90,15 @@ func AtMost(ctx context.Context, d time.Duration) time.Duration {
 	return d
 }
 
+// Within gives a step a timeout of d, or the operation's if that is shorter. What the command
+// has lost so far shortens the step's waits only until it gets somewhere.
+func Within(ctx context.Context, d time.Duration) context.Context {
+	if t, _ := ctx.Value(timeoutKey{}).(timeout); t.full > 0 {
+		d = min(d, t.left())
+	}
+	return WithTimeout(ctx, d)
+}
+
 // Patience watches one wait for peers, and ends it when it stops advancing.
 type Patience struct {
 	timer    *time.Timer

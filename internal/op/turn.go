@@ -157,11 +157,14 @@ func Waiting(ctx context.Context) (done func()) {
 // of that time. It is for work whose waits can't share a debt, as it may have to sit out many before it gets anywhere.
 func EndIfStuck(ctx context.Context, hopeless func(since time.Time) bool, why error) (context.Context, context.CancelFunc) {
 	timeout := Timeout(ctx)
-	ctx, stalled := Watch(ctx)
+	ctx, waiting := Waits(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
+	h, _ := ctx.Value(holderKey{}).(*holder)
 	go func() {
 		for lost := time.Duration(0); timeout > 0 && Sleep(ctx, turnTick) == nil; {
-			if !stalled() {
+			if h.advances.Swap(0) > 0 {
+				lost = 0
+			} else if !waiting() {
 				lost = max(lost-turnTick, 0)
 			} else if lost = min(lost+turnTick, timeout+grace); lost == timeout+grace && hopeless(time.Now().Add(-timeout)) {
 				cancel(why)

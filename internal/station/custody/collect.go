@@ -85,7 +85,7 @@ func (cu *Custodian) Collect(ctx context.Context, retention time.Duration, cache
 	}
 	defer cu.collector.running.Unlock()
 	patience := cmp.Or(op.Timeout(ctx), peers.FetchTimeout(cu.x)) // for what it can't go on without
-	ctx = op.WithTimeout(ctx, op.AtMost(ctx, peers.FetchTimeout(cu.x)))
+	ctx = op.Within(ctx, peers.FetchTimeout(cu.x))
 	everyone := slices.SortedFunc(slices.Values(append(peers.Others(cu.x), peers.RecordKeepers(cu.x)...)), member.ID.Compare)
 	everyone = slices.Compact(everyone)
 	var inv inventory
