@@ -42,3 +42,6 @@ A rescue that a member made of its own import with an older build can still be t
 | At sea, the import still pending | 2.6 s | 580 MB |
 | At sea, the records not aboard | 4.4 s | 554 MB |
 | In port, where it fetches 27 MB into the cache | 1.8 s | 552 MB |
+
+**Held.** 700 more seasons had repairs of lost commits. In 900 others a boat was backed up, restored and rebooted at random, in port, and no row that differed from its last import was left out.
+A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../docs/formats.md) say.
