@@ -225,6 +225,36 @@ func TestInALargeFleetAllCopiesWaitsUntilAStationThatWasNotToldOfARootIs(t *test
 	f.allKnow(root)
 }
 
+// A full station may be left to get a root from the witnesses only once they have it.
+func TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, member.SmallFleet+3, 5)
+	disk := &brimmingDisk{FS: vfs.Default}
+	var witnesses, others []*testPeer
+	for _, s := range f.stations {
+		if o := s.options(); slices.Contains(s.book.Roster().Witnesses(), s.self.ID()) {
+			o.disk, witnesses = disk, append(witnesses, s)
+			s.reopen(o)
+		} else {
+			others = append(others, s)
+		}
+	}
+	f.awaitAllCopies()
+	disk.full.Store(true)
+	root := others[0].nameOldRoot()
+	for _, s := range witnesses {
+		eventually(t, "a witness failed to catch up", func() bool {
+			return errors.Is(s.workingStation().Custody().Pull(patient, others[0].self.ID()), chunk.ErrDiskFull)
+		})
+	}
+	for _, s := range others {
+		eventually(t, "those with room were told", func() bool { return len(must(s.db.Known(patient, root))) > 0 })
+	}
+	disk.full.Store(false)
+	f.awaitAllCopies()
+	f.allKnow(root)
+}
+
 func (f *fleet) allKnow(root string) {
 	f.t.Helper()
 	for i, s := range f.stations {
@@ -234,19 +264,25 @@ func (f *fleet) allKnow(root string) {
 	}
 }
 
-// passOnlyToWitnesses gives a station an old root that has no segments, and has the witnesses catch up from it.
-func (f *fleet) passOnlyToWitnesses(from *testPeer) string {
-	head := from.workingStation().Head()
+// nameOldRoot gives a station an old root that has no segments.
+func (p *testPeer) nameOldRoot() string {
+	head := p.workingStation().Head()
 	log := prolly.EncodeLeaf([][]byte{[]byte("x")}, [][]byte{{0}})
 	root := history.NewRoot(head.Bits, head.Top, log.Hash)
-	check(f.t, errors.Join(from.store.Put(log, chunk.Chunk{}), from.store.Put(root.Chunk(), chunk.Chunk{})))
-	from.lastHeadAt(root.Hash, time.Now().Add(-time.Hour))
+	check(p.t, errors.Join(p.store.Put(log, chunk.Chunk{}), p.store.Put(root.Chunk(), chunk.Chunk{})))
+	p.lastHeadAt(root.Hash, time.Now().Add(-time.Hour))
+	return root.Hash.String()
+}
+
+// passOnlyToWitnesses gives a station such a root, and has the witnesses catch up from it.
+func (f *fleet) passOnlyToWitnesses(from *testPeer) string {
+	root := from.nameOldRoot()
 	for _, s := range f.stations {
 		if slices.Contains(from.book.Roster().Witnesses(), s.self.ID()) {
 			eventually(f.t, "a witness caught up", func() bool { return s.workingStation().Custody().Pull(patient, from.self.ID()) == nil })
 		}
 	}
-	return root.Hash.String()
+	return root
 }
 
 func TestWorkGoesOnBesideAStationWhoseDiskFailsReads(t *testing.T) {

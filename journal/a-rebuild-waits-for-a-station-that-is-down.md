@@ -16,3 +16,9 @@ While only one custodian of a segment is up, the first stand-in that is up now c
 The test is `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown`.
 
 **Cost.** The stand-in fetches each such segment whole, the first time. Only the copier does this, and no repair pass checks it, so a version gets no second copy if it came before the stand-in knew of the outage, or without the name of its builder. If that is lost, it is replayed once a custodian is back.
+
+## Attempts to break it
+Of seven stations with 60 roots, two custodians of one segment were stopped and the third emptied, while a boat made small calls for a minute with a timeout of 5 s. There was one rebuild, and 6 of 15 calls failed.
+With the old wait there was none, and 8 of 13 failed. The stores grew alike. A large fleet or a long history was not tried.
+
+With two of seven down, the others collected twice at the shortest retention. Every new segment was on two disks or more, before and after.

@@ -22,3 +22,6 @@ When a call has not moved for 2 s, the station now syncs its disk. If that takes
 The test is `TestABoatLeavesAStationWhoseDiskHangsDuringItsCall`.
 
 **Cost.** One more sync every 2 s on a station whose calls are waiting. The boat loses about 11 s, so a shorter `--timeout` ends first. A disk that hangs only on reads is not noticed.
+
+## Attempts to break it
+In fleets of one, two and three, every station had a read fail at the same moment, so all said that they could not write. Calls of 20 and 6,000 records then settled within 0.2 s each. The test fails if failed reads are ignored.

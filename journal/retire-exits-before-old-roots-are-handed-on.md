@@ -59,3 +59,8 @@ The checker's mutant `skip-copies` is still caught.
 In a fleet of 28, one station that was no witness had a full disk, and so had not taken in the newest root. Another retired at once. But if a witness had first caught up from that other one, its `retire` exited 3,
 saying that one copy of its roots was lacking, without naming the full station. A station whose disk fails a `keeps` call now says so, in a new field, and counts as told. It asks the witnesses for all their roots until it has stored them, and `all_copies` waits for that.
 `TestInALargeFleetAFullStationHoldsUpNoRetirementAndGetsTheRootsLater`. `retire` still waits for a full station that is a witness, or a custodian of something that it hands on, as a copy would be lost.
+
+**That made `all_copies` true too soon if the witnesses were full as well.** They counted as told, asked each other, and heard of nothing. With all other stations full, and then freed, `all_copies` was true while one station of 27 knew a root.
+`retire` did hand it on. Now a station whose disk fails counts as told only once most witnesses have been. That can take one more inventory, 10 s or so. `TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake`.
+
+`TestInALargeFleetAFullStationHoldsUpNoRetirement…` still passes if the full station does not forget whom it has asked, so nothing pins that step.

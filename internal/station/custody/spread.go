@@ -69,8 +69,12 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 	if !owed {
 		return true
 	}
-	up := peers.Up(cu.x, left)
-	told := cu.tellRoots(ctx, slices.Clone(up))
+	// One that can't store the roots will ask the witnesses for them at once, which is of no use until those have them.
+	ask, up := cu.askKeeps, peers.Up(cu.x, left)
+	if cu.mostWitnesses(func(id member.ID) bool { return !slices.Contains(left, id) }) {
+		ask = cu.askAnyKeeps
+	}
+	told := cu.tellRoots(ctx, slices.Clone(up), ask)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -90,9 +94,8 @@ func (cu *Custodian) spreadRoots(ctx context.Context) (done bool) {
 	return len(told) == len(up)
 }
 
-// tellRoots gives stations the retained roots that they have not heard of, and returns those that now have them all,
-// or can't store them and will ask the witnesses for them.
-func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID {
+// tellRoots gives stations the retained roots that they have not heard of, and returns those that answered each time.
+func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID, ask func(context.Context, []member.ID, keepsRequest) map[member.ID]keepsAnswer) []member.ID {
 	var roots []chunk.Hash
 	if len(ids) == 0 || cu.eachShoreRoot(func(named history.Named) error {
 		if !named.Collected {
@@ -103,7 +106,7 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID
 		return nil
 	}
 	for batch := range slices.Chunk(roots, holdsBatch) {
-		answers := cu.askAnyKeeps(ctx, ids, keepsRequest{Roots: batch})
+		answers := ask(ctx, ids, keepsRequest{Roots: batch})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, answered := answers[id]; return !answered })
 		lacking := slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return len(answers[id].Unknown) == 0 })
 		var take []listedRoot
@@ -115,7 +118,7 @@ func (cu *Custodian) tellRoots(ctx context.Context, ids []member.ID) []member.ID
 				take = append(take, listed)
 			}
 		}
-		took := cu.askAnyKeeps(ctx, lacking, keepsRequest{Take: take})
+		took := ask(ctx, lacking, keepsRequest{Take: take})
 		ids = slices.DeleteFunc(ids, func(id member.ID) bool { _, ok := took[id]; return !ok && slices.Contains(lacking, id) })
 	}
 	return ids
