@@ -36,7 +36,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | A mutant's run waits 90 s for each lost root | No bug | It is caught, though slowly | |
 | **Failures that were not explained** | | | |
 | Seed 31022 lost seven commits | Fixed | Its history was read again, and fits [the inference](all-copies.md): of 11 disks only station 1's had made just seven commits, and it was rolled back during its only sync, which exited 1. The seed passed | `TestAllCopiesWaitsForCommitsThatAreHandedOverButNotSettled` |
-| Seed 67018 and its like, 51021, 41006, 41008 | Those causes are fixed | As 14 and 17 above. The first and 51021 passed. But another run of 67018, on a later build at a load of 120, **failed anew**: a `history` after the total loss took 92 s. That was not traced | `TestAFetchOfATopTreeThatIsPartlyLostEnds` |
+| Seed 67018 and its like, 51021, 41006, 41008 | Those causes are fixed | As 14 and 17 above. The first and 51021 passed. But another run of 67018, on a later build at a load of 120, **failed anew**: a `history` after the total loss took 92 s. It was [following a long trail](a-long-history-goes-one-edit-at-a-time.md) | `TestAFetchOfATopTreeThatIsPartlyLostEnds` |
 | Seeds 51027 and 62013: `gc` did not end | Fixed, by inference | It no longer gives way while an operator waits. Both seeds passed | `TestACollectionGivesWayToCallsUnlessItIsWaitedFor` |
 | Seed 52017: a hostile station held up calls | Fixed, by inference | [Three](a-passed-over-station-holds-up-calls.md) [such](a-silent-station-holds-a-call.md) [ways](one-faulty-station-stops-large-calls.md) have been closed since. The seed passed | Scenario `shirking` |
 | 250 stations: a chunk that nobody had, the collapse, a stall of 175 s | **Not explained** | The logs are gone, and that size was not run again. The suspected causes have tests on small fleets | `TestSegmentsThatWereNotCopiedBeforeARestartAreFoundWithoutASearch`, `TestRunsAreShelvedSideBySideHoweverFewTheCores` |

@@ -28,20 +28,4 @@ The same goes for one that has waited nearly its whole timeout for the folder. C
 **What still counts.** A lookup that sits out a silent custodian for 1.5 s and then finds its commits has got somewhere. So a `history` may take many of those, and then a timeout.
 But if no station answered, and then a boat nearby knows a root, the wait for the station stays owed (`TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot`).
 
-**Not traced.** On a busy machine, the checker's seed 67018 once failed for a `history --timeout 2s` of a much edited record, after a total loss. It took 75 to 92 s on three peers, and 5 s on a fourth.
-Those that ended did so at the same chunk, so they were probably moving along the same trail. That build gave a parent a second try after a whole timeout, which it no longer does.
-
-## Attempts to break it
-Twenty kinds of call were run on five or six real stations, with this build and with `3d70ca8`: on links of 0.6 and 0.9 s round trip, one that lost 5% of its packets, and one of 200 kbit/s;
-with timeouts of 2 to 10 s and with none; with one station paused, and with old roots collected. Each ran once. Nothing that moved was cut off there that had not been before.
-Twice, a `sync` with a timeout of 2 or 4 s ended before a paused station had been passed over, where `3d70ca8` was carried through. Its commits were handed over.
-A `history` failed in both builds. The other three faults were found in the code, and then shown by tests.
-
-| What broke | Fix | Test |
-|---|---|---|
-| A `sync` claims its tags last. After a vain wait for credits or a recount, the claim had 0.75 s or nothing, and only `status` said that it had failed | A claim has its own 4 s (`op.Afresh`) | `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` |
-| A step with a limit of its own that began after a vain wait kept its 0.75 s, however much it moved afterwards | `op.Within` | `TestAStepHasItsWholeLimitAgainOnceItMoves` |
-| `conflicts` could spend its timeout on earlier values in collected roots, and have none left for names or further conflicts | Those get half of it in all (`op.Spare`) | `TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts` |
-| On a long link, `history` exited 3 at a collected parent, whatever its timeout, as the question whether it was collected had 0.75 s | That has 1.5 s, if the timeout allows, and a yes is progress | `TestAHistoryPassesACollectedRootOnALongLink` |
-
-**Their cost.** A command that succeeds may wait up to 4 s more for a claim that gets no answer. With a timeout under 6 s, `conflicts` leaves out `before` sooner.
+The `history` that took 92 s in the checker's seed 67018 had [another cause](a-long-history-goes-one-edit-at-a-time.md).
