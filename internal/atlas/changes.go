@@ -186,6 +186,7 @@ func (db *DB) getUnlessCollected(ctx context.Context, version history.Version, i
 	}
 	state, err := db.Get(ctx, version, id)
 	if dispensable && errors.Is(err, op.ErrUnreachable) && db.partlyCollected(aside, version) {
+		op.Moved(ctx)
 		return state, ErrCollected
 	}
 	if dispensable || IsOffline(ctx) {

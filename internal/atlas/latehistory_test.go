@@ -138,3 +138,23 @@ func TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts(t *testing.T) {
 		t.Errorf("%v are left for the next conflict", left)
 	}
 }
+
+// On a lateWord, the first question about a collection ends before the station that knows is reached. The next is quick.
+type lateWord struct {
+	longLink
+	asked *atomic.Bool
+}
+
+func (l lateWord) AnyHasCollected(ctx context.Context, root chunk.Hash) bool {
+	defer op.Charge(ctx, op.AtMost(ctx, time.Second))
+	return l.asked.Swap(true) && l.link.AnyHasCollected(ctx, root)
+}
+
+func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
+	reader, root := afterACollection(t)
+	reader.cfg.Network = lateWord{longLink{link{reader}}, new(atomic.Bool)}
+	reader.restart()
+	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
+		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
+	}
+}

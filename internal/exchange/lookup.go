@@ -312,9 +312,14 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	if len(ids) > member.SmallFleet {
 		ids = x.Book.Roster().Witnesses()
 	}
-	began := time.Now()
+	began, limit := time.Now(), custodianStall
 	defer func() { op.Charge(ctx, time.Since(began)) }()
-	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, custodianStall), func(_ link.Target, known []history.Named) bool {
+	for _, id := range ids {
+		if !x.isStation() { // it has yet to dial most of them, over the same link
+			limit = max(limit, min(custodianStall+4*x.Node.RTT(id), askAllTimeout))
+		}
+	}
+	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, limit), func(_ link.Target, known []history.Named) bool {
 		found = slices.ContainsFunc(known, isCollected)
 		return found
 	})
