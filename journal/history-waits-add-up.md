@@ -29,3 +29,7 @@ The same goes for one that has waited nearly its whole timeout for the folder. C
 But if no station answered, and then a boat nearby knows a root, the wait for the station stays owed (`TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot`).
 
 The `history` that took 92 s in the checker's seed 67018 had [another cause](a-long-history-goes-one-edit-at-a-time.md).
+A `history` failed in both builds, for the last two causes below. The other three faults were found in the code, and then shown by tests.
+| On a long link, `history` exited 3 at a collected parent, whatever its timeout, as the question whether it was collected had 0.75 s | That has 1.5 s and time to dial, if the timeout allows | `TestAHistoryPassesACollectedRootOnALongLink`; the time to dial has none |
+| If a second question, after the whole timeout, was answered with yes, the search of the commits had no time left | That answer is progress | `TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch` |
+With these, all eight such histories ended well.
