@@ -61,3 +61,14 @@ Seeds 203 and 206 of the runs that lose data had had 25 and 20 late calls. Each 
 In the last run of 203 no call was judged late. In that of 206 one `query` was, but by the trace of another operation: its own shows new nodes 2 s before it ended, on a timeout of 2 s.
 About five to ten calls in a run still end over 1.5 s after their timeout, counted from their start. Those that were traced had had a hand-over, a job of their lane or new nodes within a timeout of their end.
 One `revert` in the second run of 203 was judged late, as its boat had no station. It had had nodes from a neighbour after 3 s.
+
+## Attempts to break it
+Seeds 302 and 312 of the runs that lose data were run with every wait traced, and again with each renewal of a `sync` named. Fifteen calls in the second pair exited 3 over 1.5 s after their timeout, counted from their start.
+The latest took 9.6 s for `3s`. Each ended within its timeout of a renewal. For one that was the hand-over, after 5.4 s, which is real progress. For the others it was a station's word that the call had moved.
+
+**Not settled.** The logs were read for the latest. Its renewals came as stations were found to be down, and as three epochs were tried and failed. The last came 0.1 s after the third failure, when an epoch should be in doubt.
+The logs don't say whether an epoch had reached the tip in between, or the station had fetched something for that call. No test shows it.
+
+In the first pair, a `merge --timeout 3s` took 7 s, but had found its second root after 4.2 s. A `get --root` took 7.2 s for `5s`, and left no trace.
+
+`Stalled` and `standsStill` were only read. A plan that gets data now and then is seen to move for 200 ms each time, and the sequencer looks every 100 ms.
