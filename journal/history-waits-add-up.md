@@ -29,7 +29,21 @@ The same goes for one that has waited nearly its whole timeout for the folder. C
 But if no station answered, and then a boat nearby knows a root, the wait for the station stays owed (`TestTheWaitForAStationStaysLostIfOnlyABoatKnowsTheRoot`).
 
 The `history` that took 92 s in the checker's seed 67018 had [another cause](a-long-history-goes-one-edit-at-a-time.md).
+
+## Attempts to break it
+Twenty kinds of call were run on five or six real stations, with this build and with `3d70ca8`: on links of 0.6 and 0.9 s round trip, one that lost 5% of its packets, and one of 200 kbit/s;
+with timeouts of 2 to 10 s and with none; with one station paused, and with old roots collected. Each ran once. Nothing that moved was cut off there that had not been before.
+Twice, a `sync` with a timeout of 2 or 4 s ended before a paused station had been passed over, where `3d70ca8` was carried through. Its commits were handed over.
 A `history` failed in both builds, for the last two causes below. The other three faults were found in the code, and then shown by tests.
+
+| What broke | Fix | Test |
+|---|---|---|
+| A `sync` claims its tags last. After a vain wait for credits or a recount, the claim had 0.75 s or nothing, and only `status` said that it had failed | A claim has its own 4 s (`op.Afresh`) | `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` |
+| A step with a limit of its own that began after a vain wait kept its 0.75 s, however much it moved afterwards | `op.Within` | `TestAStepHasItsWholeLimitAgainOnceItMoves` |
+| `conflicts` could spend its timeout on earlier values in collected roots, and have none left for names or further conflicts | Those get half of it in all (`op.Spare`) | `TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts` |
 | On a long link, `history` exited 3 at a collected parent, whatever its timeout, as the question whether it was collected had 0.75 s | That has 1.5 s and time to dial, if the timeout allows | `TestAHistoryPassesACollectedRootOnALongLink`; the time to dial has none |
 | If a second question, after the whole timeout, was answered with yes, the search of the commits had no time left | That answer is progress | `TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch` |
+
 With these, all eight such histories ended well.
+
+**Their cost.** A command that succeeds may wait up to 4 s more for a claim that gets no answer. With a timeout under 6 s, `conflicts` leaves out `before` sooner.

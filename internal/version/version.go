@@ -23,8 +23,8 @@
 //	                        Gossip names its witnesses. Stations say whom they can't dial, and that a long message is still arriving.
 //	2027-01-05  socket 4    A part of an answer is an error. A peer shows that it is alive. Lost commits. Revert and resolve check what they end.
 //	2027-01-05  folder 3    Notes of commits that repair has copied, of parents, of conflicts shown to each user, of roots of commands that wrote
-//	                        nothing, of ended imports, of the store's place, and of tokens' holders and stations. A tag names the folder that made it.
-//	                        A join that has not ended keeps its key.
+//	                        nothing, of each writer's last commit, of the store's place, and of tokens' holders and stations. A tag names the folder that made it.
+//	                        A join that has not ended keeps its key, and a pack with a bad sector has a list of its unread parts.
 //	2027-01-05  protocol 4  Asking for the holders of tokens and a signed list of stations, which swaps pass on. Telling of and asking about the roots
 //	                        of commands that wrote nothing. A read of a collected root says that it is a last chance.
 //	2027-01-05  shore 4     A witness says that it knows its disk to be old, and a custodian that its disk fails. A relay names its caller.
