@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/exchange"
+	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -154,4 +155,25 @@ func TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout(t *testing.T) {
 		_, differ, _ := boat.unclaimed()
 		return !differ
 	})
+}
+
+func TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(200)
+	station, reader := f.stations[0], f.join("reader") // which takes the root for retained
+	station.rewrite(200, 1)
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	var asked atomic.Int32
+	link.HandleCall(station.node, link.Method{Name: "locate", Least: member.Reader}, func(ctx context.Context, _ member.Member, _ map[string]any) ([]history.Named, error) {
+		if asked.Add(1) == 1 {
+			return nil, op.Sleep(ctx, time.Hour)
+		}
+		return station.db.Known(ctx, f.loaded)
+	})
+	ctx, cancel := context.WithTimeout(WithTimeout(patient, time.Hour), time.Minute)
+	defer cancel()
+	if _, err := reader.ask(ctx, Query{Root: f.loaded, Scan: true}); !errors.Is(err, ErrCollected) || ctx.Err() != nil {
+		t.Fatalf("the read ended with: %v", err)
+	}
 }

@@ -25,3 +25,26 @@ Only the second row's ranges are apart. Not measured: a boat that keeps a large 
 
 ## Formats
 Folder 2, protocol 3, shore 3 and socket 4: see [the list of changes](../internal/version/version.go). Boats of protocol 1 are refused until they are upgraded. No root has changed.
+
+## The later fixes
+From `3d70ca8` to `f6bf300`, measured in the same way.
+
+| Median, and range | Before | After |
+|---|---|---|
+| The wave of calls, s | 19.9 (19.5 to 19.9) | 19.7 (19.3 to 20.0) |
+| The middle small call's `sync`, s | 1.68 (1.59 to 1.95) | 1.50 (1.32 to 1.56) |
+| The middle small boat's `keep`, s | 0.96 (0.90 to 1.21) | 1.31 (1.29 to 1.46) |
+| The stations' CPU, s | 72.2 (72.1 to 77.3) | 70.7 (68.8 to 72.7) |
+| The busiest station's CPU, s | 11.2 (10.6 to 12.2) | 13.6 (13.5 to 13.8) |
+| One small `commit`, ms | 16.6 (15.6 to 17.5) | 17.4 (16.1 to 17.7) |
+
+`keep` is slower, and the busiest station has more to do. Neither was traced. Elsewhere, `log` with 2,000 writers is about 2.5 times slower, and a sync reads about 2 kB for each record that it finds in conflict.
+
+- Nobody joins while most witnesses are away, and a station that missed a join serves that member only once it has met one that knows ([tokens](a-used-token-still-admits.md)).
+- `revoke` exits 3 while two stations or more can't be told. It holds at the others meanwhile ([revocation](revoked-boat-writes-through-old-disk.md)).
+- A station whose clock steps forward by over 30 s catches up as after a reboot ([snapshots](witness-from-a-snapshot-says-fresh.md)).
+- A command's waits share its timeout, so one that has spent it in vain has 0.75 s for its next answer ([waits](history-waits-add-up.md)).
+- `keep` exits 3 if its records' credits are out of reach. Undoing another member's commit takes `--anyway` if an import that wrote nothing has returned its root.
+- A segment whose holders are down is made again after 20 s, where that was 15 minutes, so a short outage can cost a rebuild.
+- A founder keeps a spare roster outside its folder ([restores](restored-founder-believes-it-is-alone.md)).
+- Folder 3, protocol 4, shore 4 and socket 5. Boats of protocols 2 and 3 are still served, and no root has changed.

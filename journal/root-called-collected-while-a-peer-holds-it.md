@@ -38,3 +38,8 @@ A boat or reader that had no reason to doubt the root asks about it once a reque
 **An attempt to break it** succeeded. A boat took any failure of its station's search for a denial, even one that said that a holder had not answered yet. So a read that had been moving
 ended as "collected" when a boat with the rest paused for 14 s, where it had had two minutes. Now only the station's word that nobody has the rest ends it early.
 Test: `TestALastChanceOutlastsAStationThatOnlyRanOutOfTime`. A read that has spent its whole timeout still says "collected" if most witnesses do, and no station retains the root.
+
+## A read that waited after all
+On a busy machine, the first of those tests once saw a reader wait for a minute. Two causes fit, and a new test shows both (`TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered`).
+A read asked only once whether its root was collected, for 2 s, even if nobody answered. It now asks until somebody does, which costs one lookup for each failed pass until then.
+And the only station, with no boat attending, denies a chunk in other words than one that has asked around. That is now taken as a denial too.

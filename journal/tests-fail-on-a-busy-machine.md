@@ -55,3 +55,16 @@ which they send only when a connection was slow to make. So a stall brought more
 ## Attempts to break the detector's setting
 With and without `clear_shadow_mmap_threshold`, a planted race was reported in slices of 64 bytes, 8 MiB and 100 MiB, and none where goroutines only reused each other's freed memory.
 The setting is read by the detector alone, and changes no test. It costs memory: a large allocation takes twice its size in shadow at once, even if it is never touched.
+
+With the machine otherwise quiet, a probe in that process then saw no stop of over 0.4 s. Three runs of all tests beside other work, at loads of 50 to 115 on 32 cores, still failed some:
+
+| Test | Cause |
+|---|---|
+| `TestASequencerThatSendsGarbageIsPassedOver` | The product: [a greeting ended a term](a-greeting-ends-a-term.md). Fixed |
+| `TestAStationShowsWhatItHasJustSettledForABoat` | The product: [a limit of one second](own-head-lags-a-call.md). Fixed |
+| `TestAReadOfACollectedRootEndsOnce…` | Probably the product: a read [asked only once](root-called-collected-while-a-peer-holds-it.md#a-read-that-waited-after-all) whether its root was collected. Fixed |
+| `TestOldRootsGoUnlessTaggedOnAnyPeer` | It gives a new reader 1 s to learn that a root is collected |
+| `TestANewSequencerFinishesALargeEpoch…`, `TestACollectionSparesTheCheckpoint` | Stations missed pings of 5 s, and their shares were built again. The first once had its large epoch cut anew, as a small call's segment was only on the sequencer that it closes. Waiting for that copy would spare the test a case that it meets in half its runs, so it is unchanged |
+| `TestARefillDoesNotSearchForTheLogsOfCollectedRoots` | One search was made. Not traced: 500 runs by itself, starved or paused, made none. Two stalled requests in a row would cause one |
+
+The last three rows may fail again on a busy machine.

@@ -37,8 +37,10 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		if err != nil {
 			return err
 		} else if !named.Collected {
-			fetch.Doubt(ctx, h, func(ctx context.Context) {
-				db.askVerdict(op.Within(ctx, askPatience), h).noteForRead(ctx, h)
+			fetch.Doubt(ctx, h, func(ctx context.Context) bool {
+				said := db.askVerdict(op.Within(ctx, askPatience), h)
+				said.noteForRead(ctx, h)
+				return said.collected || said.retained
 			})
 			continue
 		}

@@ -15,7 +15,7 @@ type lastChanceKey struct{}
 
 type lastChance struct {
 	why    atomic.Pointer[error]
-	doubts sync.Map // by root, a func that finds out whether it is collected, once
+	doubts sync.Map // by root, a func that finds out whether it is collected, until it has
 }
 
 func lastChanceOf(ctx context.Context) *lastChance {
@@ -48,11 +48,15 @@ func LastChance(ctx context.Context) error {
 	return nil
 }
 
-// Doubt gives a read that is ForTrees the way to find out whether one of its roots is collected.
-func Doubt(ctx context.Context, root chunk.Hash, findOut func(context.Context)) {
+// Doubt gives a read that is ForTrees the way to find out whether one of its roots is collected. That is tried until it reports an answer.
+func Doubt(ctx context.Context, root chunk.Hash, findOut func(context.Context) (answered bool)) {
 	if c := lastChanceOf(ctx); c != nil {
-		var once sync.Once
-		c.doubts.LoadOrStore(root, func(ctx context.Context) { once.Do(func() { findOut(ctx) }) })
+		var done atomic.Bool // or being tried
+		c.doubts.LoadOrStore(root, func(ctx context.Context) {
+			if done.CompareAndSwap(false, true) {
+				done.Store(findOut(ctx))
+			}
+		})
 	}
 }
 
