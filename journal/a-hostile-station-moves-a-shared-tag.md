@@ -25,3 +25,4 @@ Entries that most witnesses sign would stop both, but every tag that exists has 
 
 `arbitrate` was only read, and no way was found for one station to move a tag. If the witnesses hold two roots for a name in equal numbers, and neither signer is revoked, each keeps its own,
 and `all_copies` stays false, until another witness is added or a signer is revoked. That takes a hostile station, or a tag that was shared twice in a way that is itself a known issue.
+`TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` shows the split. No fix was tried: a rule that breaks the tie by the entries alone lets a hostile station write the one that wins, and so move the tag on the honest half too.

@@ -107,6 +107,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
+- [Without a timeout, a slow link passes for none](a-slow-link-passes-for-none.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)

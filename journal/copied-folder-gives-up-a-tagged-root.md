@@ -24,3 +24,5 @@ Copying changes nothing in the original or ashore, so all there goes as if there
 ## Attempts to break it
 By reading only. A folder that passes for a copy can still delete a tag, and withdraws the id that it drew itself. The id that it came with stays ashore, so each restore leaves one for each tag.
 So would each mount of a file system that numbers its inodes anew, such as FAT. A member may have 32,768, and its claims are refused beyond that. Nothing is collected too early.
+`TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` in `internal/atlas` has since shown that the id is never withdrawn. A moved folder can't tell itself from a copy whose original
+is away, and for that the root must stay (`TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway`).

@@ -67,7 +67,10 @@ Seeds 302 and 312 of the runs that lose data were run with every wait traced, an
 The latest took 9.6 s for `3s`. Each ended within its timeout of a renewal. For one that was the hand-over, after 5.4 s, which is real progress. For the others it was a station's word that the call had moved.
 
 **Not settled.** The logs were read for the latest. Its renewals came as stations were found to be down, and as three epochs were tried and failed. The last came 0.1 s after the third failure, when an epoch should be in doubt.
-The logs don't say whether an epoch had reached the tip in between, or the station had fetched something for that call. No test shows it.
+The logs don't say whether an epoch had reached the tip in between, or the station had fetched something for that call. No test shows that renewal, and no run was made to find it again.
+
+`TestKnownBugTwoTriesThatFailEachRenewATimeout` in `sequencer` shows the part that is understood. Two tries each move once and fail, and a call with a timeout of 5 s lasts 13.7 s.
+An earlier run of seed 302 had one that took 14.9 s. A try can't be known to be in vain until it fails, so not counting these could end sound calls that lose one station.
 
 In the first pair, a `merge --timeout 3s` took 7 s, but had found its second root after 4.2 s. A `get --root` took 7.2 s for `5s`, and left no trace.
 

@@ -33,7 +33,8 @@ A random test plays imports, with credits and `--replace`, in port and at sea, a
 It also read a whole journal once for each of the member's edits in it, which took 5 s for 1,500 patches (`TestTheSameFileDoesNotReadAJournalOnceForEachOfItsEdits`).
 
 The folder now notes the last commit of each of its writers, in `made/`, and looks only at later ones. For an older build's commits, which have no such note, it passes over journals, and over reverts if the log knows of one that was undone.
-A rescue that a member made of its own import with an older build can still be taken for a correction. Its row then makes conflicts, and no value is lost.
+A rescue that a member made of its own import with an older build can still be taken for a correction. Its row then makes conflicts, and no value is lost
+(`TestKnownBugAnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict`, which takes away the notes in `made/` to stand for that build).
 
 **What a reboot costs,** for a million rows that are all unchanged, against `3d70ca8`, which took 1.4 s and about 500 MB in each case:
 

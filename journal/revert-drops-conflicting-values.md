@@ -56,3 +56,8 @@ A note that is dropped now goes into one for all earlier users, which has the va
 `3d70ca8` let them list it again.
 
 **The model's allowance** for season 1052 was checked. It holds only what a resolution that wrote was shown and left out, and only a combination may use it. No other command may drop more than before.
+
+## Still open
+A dropped note loses the root of its long list, so a conflict past the first 4,096 is guarded only by the lists of the last 32 users. If those all had a later value, the first user's `resolve` replaces it
+(`TestKnownBugAfterManyOtherUsersListsTheEndOfALongOneGuardsNothing`). The same goes for what no longer fits in the earlier users' note. `--root` is not affected.
+No fix was tried. To keep every dropped root has no bound, and once one is collected, it would refuse everybody who has no list of their own.

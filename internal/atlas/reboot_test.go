@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -170,4 +171,41 @@ func playImports(t *testing.T, rng *rand.Rand) {
 		}
 		boat.continuity.dir = notes
 	}
+}
+
+func TestKnownBugAnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict(t *testing.T) {
+	conflictsAfterARescue := func(t *testing.T, olderBuild bool) []string {
+		sea := newSea(t, 4)
+		h := &harbour{t: t, station: sea.add(), a: sea.add()}
+		h.correct(put("other", ""))
+		h.call(h.a)
+		base, row := h.a.Head(), doc("h", `"x":1,"y":1`)
+		must(h.a.Import(ctx, lines(row), ImportOptions{}))
+		h.a.clock.Add(1)
+		h.a.commit(patch("h", `"x":2`))
+		var edits bytes.Buffer
+		check(t, EachPending(ctx, h.a.DB, func(r PendingRecord) error {
+			for _, e := range r.Edits {
+				fmt.Fprintf(&edits, "%s\n", e)
+			}
+			return nil
+		}))
+		h.a.clock.Add(1)
+		must(h.a.Commit(ctx, &edits, &base, ""))
+		h.call(h.a)
+		if h.correct(patch("h", `"x":3`)); olderBuild {
+			h.a.forgetWhatItMade()
+		}
+		h.a.clock.Add(1)
+		h.bring(h.a, ImportOptions{}, row)
+		return conflictsAt(h.station)
+	}
+	if conflicts := conflictsAfterARescue(t, false); len(conflicts) > 0 {
+		t.Fatalf("even after a rescue by this build there are the conflicts %q", conflicts)
+	}
+	knownbug.Expect(t, "the same file has made the conflicts", func(t *testing.T) {
+		if conflicts := conflictsAfterARescue(t, true); len(conflicts) > 0 {
+			t.Errorf("the same file has made the conflicts %q", conflicts)
+		}
+	})
 }

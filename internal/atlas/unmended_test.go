@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -91,4 +92,26 @@ func TestACommitThatMayComeBackSaysSo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged(t *testing.T) {
+	knownbug.Expect(t, "its first claim is never withdrawn", func(t *testing.T) {
+		p := newSea(t, 4).add()
+		p.cfg.Place = "the old disk"
+		p.restart()
+		check(t, p.Tag("paper", must(p.Resolve(ctx, ""))))
+		claimed, _, err := p.TagClaims()
+		check(t, err)
+		p.cfg.Place = "the new disk"
+		p.restart()
+		check(t, p.AdoptTags())
+		check(t, p.Untag("paper"))
+		_, withdrawn, err := p.TagClaims()
+		check(t, err)
+		for id := range claimed {
+			if !slices.Contains(withdrawn, id) {
+				t.Error("the tag is gone, but its first claim is never withdrawn")
+			}
+		}
+	})
 }

@@ -112,3 +112,20 @@ func TestKnownBugABoatThatFirstHearsOfATagFromAHostileStationBelievesIt(t *testi
 		}
 	})
 }
+
+func TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree(t *testing.T) {
+	knownbug.Expect(t, "the witnesses still differ", func(t *testing.T) {
+		stations := stationsOf(t, 4)
+		for i, root := range []string{first.String(), second.String()} {
+			e := signed(stations[2*i].x.Self, Entry{Key: tagPrefix + "cited", Value: root, Version: 1})
+			stations[2*i].plant(t, e)
+			stations[2*i+1].plant(t, e)
+		}
+		if n := len(stations[0].x.Book.Roster().Witnesses()); n != 4 {
+			t.Fatalf("there are %d witnesses", n)
+		}
+		if hearAll(t, stations, stations); stations[0].Tags()["cited"] != stations[3].Tags()["cited"] {
+			t.Error("the witnesses still differ")
+		}
+	})
+}
