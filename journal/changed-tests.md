@@ -35,3 +35,22 @@ No test that was raced at d609c87 had left it: all that were added to `TOO_LARGE
 | `TestACutPullResumesAtItsLastKey` | Stricter than the old one, as it uses real streams. It failed when a pull went on just after its last key |
 | `cutOffSite` | The same seeds, calls and limits |
 | The known bugs of a patch of a lost record, an undecodable head and a copy's tag, now ordinary tests | Each has its old checks, and more |
+
+## Later changes, checked apart
+| Change | As strict as before? |
+|---|---|
+| `TestASearchByPrefixPassesOverASilentStation` | **Not quite.** One try in place of eight, and a station that never answers, are stricter. But the station that asked had become the boat's own, and it might take all of its timeout, where it had had seven eighths. Both are put back. Without the fix, all three askers fail |
+| `backUpImportLog` | Yes. It puts the notes in `made/` back too, as a real backup would, and no check has changed. Both of its ordinary tests fail without the look at the record, and that of a revert fails without `undid` |
+| `flood_test.go` | Yes. One member sends the same 7 × 17 requests, against the same 700 MiB. A request that can't be opened is now passed over, as the fix ends connections. Without the fix the station holds 1,295 MiB. The known bug is a new case, of 24 members |
+
+Some tests try again until they pass, as a busy machine may stand still. Each of these was run once with its fix taken out, and **failed in all its tries**.
+
+| Test | What was taken out |
+|---|---|
+| `TestAPlanWaitsOnlyAShareOfTheTimeoutForCounts` | The request's `Patience` |
+| `TestASilentStationLeavesTimeToAskABoatForItsRoot` | The shorter limit in `locate`, and in another run that of `beforeBoats`. Between them, all nine checks failed |
+| `TestNodesThatComeAsAStationGivesUpEarnNoSecondTimeout` | `noteGaveUp` |
+| `TestABoatAtSeaDoesNotWaitForAStationInEveryRequest` | `neighboursIfAdrift` |
+| `TestMembersAreListedByTheStationThatWasJustFound` | `directory.Reached` |
+| `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` | The new debt in `op.Afresh` |
+| `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves` | Half the timeout for recipes, and the walk after that. With only the half taken out it passes at its first try, as a walk on loopback needs almost no time. So this test doesn't pin the half |

@@ -124,11 +124,11 @@ func TestASearchByPrefixPassesOverASilentStation(t *testing.T) {
 	sh, host, last := prefixShore(t, root)
 	failLate(last, locateMethod, time.Hour, new(atomic.Bool))
 	var wg sync.WaitGroup
-	for name, asker := range map[string]*Exchange{"a reader": sh.boatAt(host), "a station": host} {
+	for name, asker := range map[string]*Exchange{"a reader": sh.boatAt(host), "the boat's station": host, "another station": sh.stations[0]} {
 		wg.Go(func() {
 			began := time.Now()
 			found, err := asker.Locate(op.WithTimeout(t.Context(), timeout), root.Short())
-			if took := time.Since(began); err != nil || len(found) != 1 || took >= timeout {
+			if took := time.Since(began); err != nil || len(found) != 1 || took >= timeout*7/8 {
 				t.Errorf("%s found %d roots in %v: %v", name, len(found), took, err)
 			}
 		})
