@@ -822,3 +822,60 @@ They showed A, P, Q, R and S. Two first failed by mistakes in their scripts, and
 | R | 33 | A restored folder's import exited 0 and wrote nothing, although its rows had been corrected or reverted after the backup | [Fixed](restored-importer-skips-rows.md); both stories pass at 5d068db |
 | S | 27 | A `join` that was cut short spent its token on a key that it threw away | [Fixed](a-cut-join-spends-its-token.md); both stories pass at 5d068db |
 | T | 14 | With data lost for good, two syncs exited 3 after 14.9 s for `5s`, and 22.6 s for `10s`, each one timeout after its last sign of work | Not traced further, so that work may have been real. No `loss` run was made here after [the later fixes](halving-counts-as-progress.md) |
+
+## After those fixes (2027-01-05)
+
+Run independently of the product's authors, all at `f6bf300`, on a machine of 32 cores. No judge was changed, no known bug was excused, and no run was repeated or cut off. Later commits were not checked.
+**No query gave wrong records and no saved commit was lost. Promises 59 and 74 broke, and perhaps 14.** Ten of the nineteen recordings failed.
+
+| Seed | Campaign, drills and stories | Load | Faults | Commits merged | Verdict |
+|---|---|---|---|---|---|
+| 70500 | Clocks jump | 8-47 | 64 | 2,588 | Passed |
+| 70501 | From `3d70ca8` | 8-47 | 48 | 4,539 | Passed |
+| 70502 | From `d609c87` | 8-47 | 64 | 3,444 | Passed |
+| 70503 | From `3d70ca8` | 16-42 | 48 | 3,572 | Passed |
+| 70504 |  | 17-42 | 32 | 2,038 | Passed |
+| 70506 |  | 19-50 | 43 | 2,857 | Passed |
+| 70507 |  | 17-50 | 33 | 2,795 | Passed |
+| 70508 | From `d609c87` | 16-44 | 45 | 2,436 | Passed |
+| 400 | All 26 drills, in two halves | 8-47 | | | Passed |
+| | All 31 stories | 8-47 | | | 29 held. One showed A. One failed as before, with 8.6 to 8.8 s where it allows 7 whatever the progress (P) |
+| | One look at 24, 32, 47, 56, 86 and 87 | 29-33 | | | Held |
+
+| Seed | Recorder | Load | Calls | Faults | Verdict |
+|---|---|---|---|---|---|
+| 400 | mixed | 8-41 | 4,683 | 39 | Passed |
+| 401 | retention | 8-41 | 3,825 | 28 | Failed: U |
+| 402 | churn | 8-41 | 4,316 | 49 | Failed: 59, by a mistake of the judge |
+| 403 | loss | 8-47 | 3,006 | 31 | Failed: A |
+| 404 | odd, churn, retention | 29-47 | 5,160 | 48 | Passed |
+| 405 | odd, builds | 30-47 | 4,948 | 49 | Failed: A, and a late query (14) of `d609c87` itself |
+| 406 | odd, voyage, retention | 30-47 | 3,819 | 79 | Failed: 14, for a `keep` |
+| 407 | large | 16-44 | 1,878 | 32 | Passed |
+| 408 | odd, voyage | 16-31 | 3,996 | 96 | Passed |
+| 409 | churn, retention | 16-31 | 4,674 | 37 | Failed: 74, for a swap |
+| 410 | odd, churn | 16-31 | 5,536 | 66 | Failed: V, and 85 for a `status` |
+| 411 | loss | 16-44 | 3,124 | 39 | Failed: V, and 33 for an import |
+| 412 | mixed | 20-42 | 4,141 | 49 | Passed |
+| 413 | odd, builds | 22-42 | 4,700 | 59 | Passed |
+| 414 | odd, churn, retention | 20-42 | 4,999 | 29 | Failed: W |
+| 415 | retention | 17-50 | 4,346 | 30 | Passed, but see Y |
+| 416 | churn | 17-50 | 5,602 | 50 | Passed |
+| 417 | odd, voyage, retention | 17-50 | 3,736 | 89 | Passed |
+| 418 | churn, retention | 17-50 | 4,558 | 39 | Failed: X |
+
+| Find | Promise | What happened |
+|---|---|---|
+| A | 59 | The [known issue](revert-undoes-another-commit.md), also after the importer had called a station: its folder had been restored first (403), or it was a boat of `3d70ca8` (405) |
+| U | 74 | A commit exited 1 when its serving peer was paused. That is a [known exception](stopped-peer-hangs-every-command.md), and `3d70ca8` does the same |
+| V | 14? | Two reads on a station exited 3 after 5.3 s for `3s`, and 8.6 s for `5s`. Each ended within a timeout of finding its root or some commits, which the judge doesn't count. Finding the root took 2.5 s, perhaps only for silent boats |
+| W | 14? | With no other fault, `retire --timeout 5s` exited 3 after 10.7 s, one timeout after its count of leftovers last fell. Repeated, it ended at once. The cause is not known |
+| X | 14? | `gc --timeout 2s` exited 3 after 4.8 s. It had queued behind other work, whose progress counted as its own |
+| Y | | A read without a timeout waited for 120 s, the last 88 with no fault, and then said that its root was collected. Not traced |
+
+Five calls were failed for what the promises allow, and their rules are left as they are:
+- 402: a revert rightly wrote nothing, as another's revert of that import had arrived meanwhile. The judge works calls out in the order of their starts, and so had not yet seen that one.
+- 406: a `keep` with no station ended one timeout after its last progress.
+- 409: a swap exited 1, as the other boat's writes were failing. The judge allows that of its store, but not of its roster.
+- 410: a `status` was killed after it had printed.
+- 411: an import wrote a record that the same boat had deleted, and counted it as contested. Another member's concurrent values became conflicts.
