@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -62,4 +63,20 @@ func TestAPeerThatIsWorkingSendsSignsOfLife(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+// The promise asks for exit 3 here, but that would say that the commit wasn't made, which nobody knows.
+func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
+	knownbug.Expect(t, "it is not taken for unreachable", func(t *testing.T) {
+		dir := t.TempDir()
+		l, err := listen(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		client := &Client{dir: dir}
+		if _, err = client.Commit(bounded(t), strings.NewReader("{}"), tidewater.CommitOptions{}); !errors.Is(err, tidewater.ErrUnreachable) {
+			t.Errorf("it is not taken for unreachable: %v", err)
+		}
+	})
 }
