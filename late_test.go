@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -162,6 +163,8 @@ func TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered(t *testing.T) {
 	f := newFleet(t, 1, 5)
 	f.load(200)
 	station, reader := f.stations[0], f.join("reader") // which takes the root for retained
+	f.join("boat").serve(ServeOptions{ManualSync: true})
+	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
 	station.rewrite(200, 1)
 	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
 	var asked atomic.Int32
@@ -176,4 +179,43 @@ func TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered(t *testing.T) {
 	if _, err := reader.ask(ctx, Query{Root: f.loaded, Scan: true}); !errors.Is(err, ErrCollected) || ctx.Err() != nil {
 		t.Fatalf("the read ended with: %v", err)
 	}
+}
+
+// A station that has just started is alone until its boats have called again.
+func TestAReadOfACollectedRootWaitsForTheBoatsOfAStationThatIsAlone(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(200)
+	station, reader, boat := f.stations[0], f.join("reader"), f.join("boat")
+	boat.sync()
+	must(boat.Keep(patient, Filter{}))
+	station.rewrite(200, 1)
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	before, ended := station.served("walk"), make(chan error, 1)
+	go func() {
+		_, err := reader.ask(patient, Query{Root: f.loaded, Scan: true})
+		ended <- err
+	}()
+	eventually(t, "the reader asked on, or gave up", func() bool { return len(ended) > 0 || station.served("walk") >= before+4 })
+	boat.serve(ServeOptions{ManualSync: true})
+	check(t, <-ended)
+}
+
+func TestKnownBugAFilterFailsAtACollectedRootWhoseRecordsABoatKeeps(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(200)
+	station, reader := f.stations[0], f.join("reader")
+	boat := f.join("boat").serve(ServeOptions{ManualSync: true})
+	boat.sync()
+	must(boat.Keep(patient, Filter{}))
+	station.rewrite(200, 1)
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
+	knownbug.Expect(t, "the query failed", func(t *testing.T) {
+		if _, err := reader.ask(WithTimeout(patient, 3*time.Second), Query{Root: f.loaded, Filter: Filter{BBox: east.BBox}}); err != nil {
+			t.Errorf("the query failed: %v", err)
+		}
+	})
+	must(reader.ask(patient, Query{Root: f.loaded, Filter: Filter{BBox: east.BBox}, Scan: true}))
 }

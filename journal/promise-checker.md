@@ -879,3 +879,5 @@ Five calls were failed for what the promises allow, and their rules are left as 
 - 409: a swap exited 1, as the other boat's writes were failing. The judge allows that of its store, but not of its roster.
 - 410: a `status` was killed after it had printed.
 - 411: an import wrote a record that the same boat had deleted, and counted it as contested. Another member's concurrent values became conflicts.
+
+At `387140a`, campaign seeds 70600 to 70603 passed, with 204 faults and 11,001 commits merged, and so did 1,500 new seeds of the simulator, from 4000000.

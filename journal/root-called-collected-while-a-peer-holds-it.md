@@ -40,6 +40,11 @@ ended as "collected" when a boat with the rest paused for 14 s, where it had had
 Test: `TestALastChanceOutlastsAStationThatOnlyRanOutOfTime`. A read that has spent its whole timeout still says "collected" if most witnesses do, and no station retains the root.
 
 ## A read that waited after all
-On a busy machine, the first of those tests once saw a reader wait for a minute. Two causes fit, and a new test shows both (`TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered`).
+On a busy machine, the first of those tests once saw a reader wait for a minute. Two causes fit, and a new test shows the first (`TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered`).
 A read asked only once whether its root was collected, for 2 s, even if nobody answered. It now asks until somebody does, which costs one lookup for each failed pass until then.
-And the only station, with no boat attending, denies a chunk in other words than one that has asked around. That is now taken as a denial too.
+The only station, with no boat attending, denies a chunk in other words than one that has asked around. That is not taken as a denial, as a station that has just started is alone until its boats call again (`TestAReadOfACollectedRootWaitsForTheBoatsOfAStationThatIsAlone`). Such a read waits for its timeout.
+Taking it for one was tried. After a restart of that station, 5 of 7 scans then said "collected" while a boat had the whole root, so it was undone.
+
+## Still open: a query with filters
+Where a boat keeps all the records of a collected root, a scan gets them, and a query with filters fails (`TestKnownBugAFilterFailsAtACollectedRootWhoseRecordsABoatKeeps`).
+Most likely the boat lacks the index, and the plan doesn't fall back to a scan. That was not traced, and no fix has been tried.

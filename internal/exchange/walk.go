@@ -178,7 +178,7 @@ var (
 // isDenial reports whether a station has failed a last chance because nobody has the rest, and not because a holder is late.
 func isDenial(err error) bool {
 	said, ok := errors.AsType[*link.RemoteError](err)
-	return ok && (strings.Contains(said.Message, errDenied.Error()) || strings.Contains(said.Message, fetch.NobodyToAsk))
+	return ok && strings.Contains(said.Message, errDenied.Error())
 }
 
 // walk makes one request, keeps what it brings, and returns what it did not. It signals

@@ -10,11 +10,8 @@ import (
 	"tidewater/internal/prolly"
 )
 
-// NobodyToAsk is what a peer that is alone says of a chunk that it lacks.
-const NobodyToAsk = "there is no other peer to get it from"
-
 func noCopy(missing *chunk.MissingError) error {
-	return op.Unreachable("%w, and %s", missing, NobodyToAsk)
+	return op.Unreachable("%w, and there is no other peer to get it from", missing)
 }
 
 // Descend walks the selected nodes depth first, asking src for one at a time,
