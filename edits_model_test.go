@@ -363,7 +363,12 @@ func (v *season) resolve(c *crew) {
 	r, may := Resolution{ID: conflict.ID, Field: conflict.Field, Value: oneOf(v.rng, conflict.Values).Value}, c.seen.facts.of(conflict.ID, conflict.Field)
 	if conflict.Combined != nil { // keeping both edits drops only rows that one of them dropped
 		r.Value, may = conflict.Combined, maps.Clone(v.retired)
-		maps.Copy(may, v.rejected)
+		for _, side := range conflict.Values { // a rejected row must be one that was there before, and that this side has left out
+			before, kept := facts{}, facts{}
+			before.add(r.ID, r.Field, conflict.Before)
+			kept.add(r.ID, r.Field, side.Value)
+			maps.Copy(may, before.minus(kept, before.minus(v.rejected)))
+		}
 	} else if string(r.Value) == "true" {
 		may = v.withDeleted(r.ID, c.seen.facts.of(r.ID))
 	}

@@ -1,6 +1,10 @@
-# The fault tests that changed between d609c87 and 3d70ca8
+# The tests that changed between d609c87 and 56b416f
 
-They were checked apart from the work that changed them, for limits, timing, workload, seeds and judges. **Two were looser.** No test function of d609c87 is gone.
+They were checked apart from the work that changed them, for limits, timing, workload, seeds and judges. **Four were looser,** and have been made strict again: the checker's judge,
+the rogues that are welcomed, the search by prefix (twice), and the model of edits. Two test functions of d609c87 are gone, and 20 that were added by 3d70ca8.
+[Every changed file](#every-changed-file) has a verdict, and [each function that is gone](#test-functions-that-are-gone) a replacement.
+
+## Up to 3d70ca8
 
 | Change | As strict as before? |
 |---|---|
@@ -54,3 +58,83 @@ Some tests try again until they pass, as a busy machine may stand still. Each of
 | `TestMembersAreListedByTheStationThatWasJustFound` | `directory.Reached` |
 | `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` | The new debt in `op.Afresh` |
 | `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves` | Half the timeout for recipes, and the walk after that. With only the half taken out it passes at its first try, as a walk on loopback needs almost no time. So this test doesn't pin the half |
+
+## Every changed file
+Files that only gained tests, or imports, are left out. "Set-up" means that the change only gets a test to the state that it was always about, and touches no check, limit or seed.
+
+### From 3d70ca8 to 56b416f
+| File | Change | As strict as before? |
+|---|---|---|
+| `internal/exchange/share_test.go` | A search by prefix has a timeout of 16 s, where it had 2 s | **No.** With a fixed wait of 2 s put into `locate`, it still passed. `…WithinAShortTimeout` has the 2 s again, for all three askers, and fails with that wait in all its tries. The test of 3d70ca8 passes unchanged too |
+| `edits_model_test.go` | A combination may drop a row that a resolution has rejected | **No.** The alarm was false, but the excuse held for any such row, even one that every side of the conflict had, or that one side had brought back. Now the row must have been there before, and a side must have left it out. Seasons 0 to 39 and 1052 pass |
+| `late_test.go` | In `TestAReadAsksAgain…` a boat attends | Yes, for what it pins: it fails if the read asks only once. But without the boat it would fail today, as a read at a station that is alone [waits for its timeout](root-called-collected-while-a-peer-holds-it.md#a-read-that-waited-after-all). That cost is on purpose, and has its own test |
+| `internal/attack/rogue_test.go` | `rogue` tries again until it is admitted | Yes. Set-up, as `join` does the same. Only "unreachable" is tried again, so a refusal still fails the test |
+| `internal/attack/garbage_test.go` | The station of `enlist` notes tokens | Yes. Set-up: nobody could join beside it otherwise. It answers as an honest witness would, so these tests don't try a witness that lies about a token |
+| `internal/attack/rivals_test.go` | The known bug of a cut-off station is an ordinary test | Yes, line for line |
+| `oldroster_test.go` | Six restored stations lose their spare rosters too | Yes, and the fault is harsher. With the spare, they would never reach the state that these tests are about |
+| `test/sim/election_test.go` | The run is moved into `cutOffSite` | Yes. The same seeds, outage, calls and limits |
+| `test/sim/check.go`, `copies.go`, `world.go` | Calm ends sooner if jobs repeat in vain; `anyRoster` | Stricter. Neither draws a die |
+| `Makefile` | `GORACE`, a cache directory, and two lists | Yes. No test that was raced has left the detector, and ten more are raced. The wider `InALargeFleet` and `MembersRequestsThatWait` match only new tests besides, which `test-fleets` runs. The `trap` keeps the exit status |
+| `tools/checker/judge/judge.go`, `mutiny.go` | See above | Stricter |
+| `tools/checker/drill.go`, `rig.go` | Each peer has its own cache, and loses it with its disk | Yes, and harsher. So no drill restores a disk beside a spare roster; `restored_disk_test.go` does |
+| `collect_test.go` | Four stations join before any is enlisted | Yes. Set-up: a join needs most witnesses, and these are shut |
+| `repair_test.go` | 200 hopeless roots for one, and searches are counted | Yes, for the [new rule](repair-stops-at-the-head.md). It pinned a repair that left older roots broken |
+| `roles_test.go` | Three more methods are open to boats | Yes. They are new, and meant for boats. None that was closed has been opened |
+| `safe_test.go` | A tag is removed in a copy of the folder | Stricter: both ways round, and the root must go in the end |
+| `credits_test.go`, `names_test.go`, `undo_test.go`, `knownbugs_shore_test.go`; `latehistory_test.go`, `order_test.go` and `unmended_test.go` in `atlas`; `internal/index/taxon_test.go` | Known bugs have become ordinary tests, or narrower | See the next section |
+| `internal/directory/directory_test.go` | Two entries of one root, for two roots | See the next section |
+| `internal/directory/share_test.go` | A station's forged entries are planted | Yes. Set-up: `merge` now refuses them, and the station would not have been misled |
+| `cmd/tidewater/testdata/any/revert.txtar` | A mistyped field exits 2 | Stricter. The old warning is still checked, in quotes |
+| `main_test.go`, `script_test.go` and `terminal_linux_test.go` in `cmd/tidewater`; `folder_test.go`; `scenario_test.go` in `intake`, `quorum` and `sequencer` | A cache directory, a controlling terminal, a version's number, new commands | Yes. Set-up. No line of any scenario has changed or gone |
+
+### From d609c87 to 3d70ca8, where the first table doesn't say
+| File | Change | As strict as before? |
+|---|---|---|
+| `internal/attack/follow_test.go` | The rogue opens a new stream for each mangled offer, and when it gets no orders | Yes. Still 40 offers and 60 orders. On one stream it would be left out after its first spoiled sum, and the rest would test nothing |
+| `internal/attack/reads_test.go` | It picks a station that lacks a segment | Stricter. It fails where it skipped |
+| `internal/attack/uncopied_test.go` | It waits until the false epoch is live, and looks for that epoch's own rows | Stricter, as any pull used to count. A base without a top tree has no rows to pull, and must be seen to be given up. The same bases, and the same check of the root |
+| `internal/attack/garbage_test.go` | Up to 40 fleets, for 8; dials are tried again | Yes. Another fleet is started only if the rogue got no work in the last, and a wrong answer in any of them fails at once |
+| `internal/attack/forks_test.go` | A sync before a commit on a merge | Yes. That commit is now refused before the sync, and the test demands that |
+| `collect_test.go`, `names_test.go`, `repair_test.go`, `upkeep_harness_test.go`, `internal/version/upgrade_test.go` | All stations collect a root before it is called collected | Yes. One station's word was [the bug](root-called-collected-while-a-peer-holds-it.md). `awaitCollected` asks more: every station's mark, and a read at each |
+| `sums_test.go` | The call must settle without the faulty station | Yes. It pinned a wait for ever. An epoch must still fail, and the root is now checked against its commits |
+| `freshness_test.go`, `timeout_test.go`, `placement_test.go`, `internal/api/api_test.go`, `credits.txtar`, `season.txtar` | Exit 3 for a doubtful or partial answer; a put no longer waits; no skip | Stricter |
+| `crash_test.go` and `serve_test.go` in `cmd/tidewater`, `internal/chunk`, `internal/member/roster_test.go`, `upkeep_harness_test.go` | Two bits are flipped, or both copies of a journal | Yes. One is now mended, and would test nothing |
+| `import_test.go` and `offline_test.go` in `atlas`, `internal/link/attack_test.go`, `coldquery_test.go`, `feed_test.go`, `internal/record/parse_test.go`, `internal/version/scan_test.go` | Set-up, for new rules and messages | Yes. In `link` the test now bars the token itself, as a station does; `TestARevokedKeyThatShowsItselfHasItsUnusedTokenBarred` checks the station |
+| Scenarios of `quorum` and `sequencer` | A station without a vote saves a memo, and needs most witnesses; a replay of an unrelated root is no progress | Yes, for the new rules. In `lives`, that station is now rebooted, as its memo would let it skip the question. `doubted-replay` is now `useful-replays` |
+
+## Test functions that are gone
+Eighteen were tests of known bugs. Each was taken from 3d70ca8 and run against 56b416f, without its mark. **Fourteen pass as they were.**
+
+| Gone | As it was, at 56b416f | Replaced by |
+|---|---|---|
+| `TestTheEarlierOfTwoTagsStandsInEitherOrder`, of d609c87 | It pinned a shared tag that moves to whichever root claims the earlier time | `TestTheEarlierOfTwoEntriesOfATagStandsInEitherOrder` for one root. For rival roots, `TestAStationThatIsNotRevokedMovesNoTag` (with an earlier time too) and `TestATagThatAnOlderBuildDeletedDoesNotComeBack` (two witnesses against one). The old rule always ended in agreement, and the new one doesn't if the witnesses are evenly split |
+| `TestARepairThatCannotMendTheHeadSaysSoWithoutGoingThroughOlderRoots`, of d609c87 | It pinned a bug | `…WithoutSearchingForOlderRoots`, and `…StillMendsOlderRoots` |
+| `TestADoubtfulTaxonIsExplained` | The records now decide one of its five names | `TestAThirdWordInOneCaseIsExplainedIfNothingMatches` has the other four, and `TestTheRecordsShowWhetherAWordIsAnAuthor` that one |
+| `TestTheRefusalOfARowWhoseRecordWasDeletedGivesAdviceThatWorks` | That refusal is gone | `TestACorrectedRowIsInConflictWithTheDeleteOfAReplacedRecord`: the same steps, and every value is checked |
+| `TestKnownBugACutOffStationServesASecondMemberOfAToken` | Passes | `TestACutOffStationServesNoSecondMemberOfAToken` |
+| `…AFounderFromBeforeTheOthersJoinedTakesItselfForAlone` | Passes | `TestAFounderFromBeforeTheOthersJoinedDoesNotTakeItselfForAlone` |
+| `…AHeadThatCannotBeDecodedStopsTheOpening` | Passes | `TestAHeadThatCannotBeDecodedIsMadeAgain` |
+| `…ALogOfManyWritersFollowsASlowClock` | Passes | `TestALogOfManyWritersIsInOrder` |
+| `…APatchOfALostRecordStopsReadsAtSea` | Passes | `TestAPatchOfALostRecordLeavesTheKeptAreaReadable` |
+| `…ARevertOfVeryManyDataSetsLeavesTheirCreditsIncompleteForGood` | Passes | `TestARevertOfVeryManyDataSetsKeepsAllTheirCredits` |
+| `…ASearchByPrefixWaitsForASilentStation` | Passes | The two `TestASearchByPrefixPassesOverASilentStation…` |
+| `…ASyncNamesAConflictThatItsLaterCommitsEnded` | Passes | `TestASyncNamesNoConflictThatItsLaterCommitsEnded` |
+| `…ATagThatACopyRemovesLapsesWhileTheOriginalIsAway` | Passes | `TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway` |
+| `…AnImportOnACollectedRootRefillsAnEmptiedRecord` | Passes | `TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence` |
+| `…AnotherPeerUndoesTheCommitBeforeAnImportThatWroteNothing` | Passes | `TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing` |
+| `…KeepIsSilentAboutCreditsThatItLacks` | Passes | `TestKeepSaysThatCreditsAreOutOfReach` |
+| `…RetiringTheLastWitnessThatHasARootMakesAStaleOneFresh` | Passes | `TestRetiringTheLastWitnessThatHasARootMakesNoStaleOneFresh` |
+| `…TheWaitsOfAHistoryAddUp` | Passes | `TestTheWaitsOfAHistoryShareItsTimeout` |
+| `…AMemberThatJoinedInACutOffHarbourIsNotListedElsewhere` | Its join is refused | `TestNobodyJoinsInACutOffHarbour` |
+| `…ALittleKnownAuthorWithoutAYearIsTakenForAName` | **Fails,** as it has no records, which now decide | `TestTheRecordsShowWhetherAWordIsAnAuthor`, and a narrower known bug |
+| `…TwoUsersOfOneFolderShareWhatTheyHaveListed` | **Fails,** as both its lists come from one Go caller that doesn't set `Shared` | `TestUsersOfOneFolderDoNotShareWhatTheyHaveListed`, and a test with real terminals |
+| `…StationsThatMissedARevocationServeThatBoat` | **Both halves fail.** The first ignores that `revoke` exited 3, with two of three stations down | `TestRevokeFailsWhileTwoStationsCouldTakeTheMembersCommits` demands that exit. The second half stayed a known bug |
+
+## Skips added since d609c87
+| Skip | Why it hides no bug |
+|---|---|
+| `TestAPartOfAnImportIsNotReverted`, under `-short` or the detector | `make test` runs `internal/atlas` whole, without either |
+| `TestAStrangersAnnouncementsHideNoNeighbour`, without 127.0.0.2 | Linux always has that address. The skip comes before the product is asked anything |
+| `TestAStationThatHasLostARevocationWithItsDiskLetsNoBoatRead`, off Linux | It always runs on Linux. Elsewhere the product can't see that a folder was put back, so the skip stands for a real gap there: such a station is one that missed the revocation |
+| The page's test of conflicts that are not aboard, without Chromium | As for the page's other tests. `make test` installs it, and says so loudly if it can't |
+| `TestAMarkedTest` in `internal/knownbug` | It skips on purpose, to show that a known bug's test which skips counts as failed |

@@ -136,6 +136,21 @@ func TestASearchByPrefixPassesOverASilentStation(t *testing.T) {
 	wg.Wait()
 }
 
+// A fixed wait of a few seconds would fit into the timeout above, and not into this one.
+func TestASearchByPrefixPassesOverASilentStationWithinAShortTimeout(t *testing.T) {
+	const timeout = 2 * time.Second
+	root := chunk.Hash{1}
+	sh, host, last := prefixShore(t, root)
+	failLate(last, locateMethod, time.Hour, new(atomic.Bool))
+	for name, asker := range map[string]*Exchange{"a reader": sh.boatAt(host), "the boat's station": host, "another station": sh.stations[0]} {
+		soonEnough(t, name+" was not told of the boat's root in time", func() bool {
+			began := time.Now()
+			found, err := asker.Locate(op.WithTimeout(t.Context(), timeout), root.Short())
+			return err == nil && len(found) == 1 && time.Since(began) < timeout*7/8
+		})
+	}
+}
+
 func TestASearchByAShortPrefixHearsASlowStation(t *testing.T) {
 	const timeout = 16 * time.Second
 	root := chunk.Hash{1}
