@@ -135,6 +135,6 @@ Eighteen were tests of known bugs. Each was taken from 3d70ca8 and run against 5
 |---|---|
 | `TestAPartOfAnImportIsNotReverted`, under `-short` or the detector | `make test` runs `internal/atlas` whole, without either |
 | `TestAStrangersAnnouncementsHideNoNeighbour`, without 127.0.0.2 | Linux always has that address. The skip comes before the product is asked anything |
-| `TestAStationThatHasLostARevocationWithItsDiskLetsNoBoatRead`, off Linux | It always runs on Linux. Elsewhere the product can't see that a folder was put back, so the skip stands for a real gap there: such a station is one that missed the revocation |
+| `TestAStationThatHasLostARevocationWithItsDiskLetsNoBoatRead`, off Linux | It always runs on Linux. Elsewhere only a new inode shows that a folder was put back, and one may be used again. So the skip stands for a real gap, on systems that the README calls untested |
 | The page's test of conflicts that are not aboard, without Chromium | As for the page's other tests. `make test` installs it, and says so loudly if it can't |
 | `TestAMarkedTest` in `internal/knownbug` | It skips on purpose, to show that a known bug's test which skips counts as failed |

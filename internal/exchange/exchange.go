@@ -49,7 +49,8 @@ type Exchange struct {
 	gathers   shared[struct{}]
 	slowBoats slowBoats
 
-	locateLimit time.Duration // askAllTimeout, but for tests
+	locateLimit time.Duration                 // askAllTimeout, but for tests
+	rtt         func(member.ID) time.Duration // Node.RTT, but for tests
 
 	mu         sync.Mutex
 	neighbours []link.Target // boats that have answered lately
@@ -59,7 +60,7 @@ type Exchange struct {
 // New returns an exchange that can ask, but answers nothing until Serve.
 func New(self *member.Identity, book *member.Book, node *link.Node, store *chunk.Store, log *slog.Logger) *Exchange {
 	return &Exchange{Self: self, Book: book, Node: node, Store: store, Health: newHealth(), Log: log, packers: newPackers(),
-		locateLimit: askAllTimeout, slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
+		locateLimit: askAllTimeout, rtt: node.RTT, slowBoats: slowBoats{open: map[link.Target][]chunk.Hash{}}}
 }
 
 // Slack is how much longer than usual a station of this fleet waits for another. See [member.Slack].

@@ -316,7 +316,7 @@ func (x *Exchange) AnyHasCollected(ctx context.Context, root chunk.Hash) (found 
 	defer func() { op.Charge(ctx, time.Since(began)) }()
 	for _, id := range ids {
 		if !x.isStation() { // it has yet to dial most of them, over the same link
-			limit = max(limit, min(custodianStall+4*x.Node.RTT(id), askAllTimeout))
+			limit = max(limit, min(custodianStall+4*x.rtt(id), askAllTimeout))
 		}
 	}
 	askAll(ctx, x, targets(slices.DeleteFunc(ids, x.Health.Down)), locateMethod, locateRequest{Prefix: root.String(), Reach: itself}, op.AtMost(ctx, limit), func(_ link.Target, known []history.Named) bool {
