@@ -107,7 +107,11 @@ func (f *fleet) Spared(id member.ID) bool {
 		len(f.succession) >= member.LargeFleet && slices.Contains(f.succession[:member.MaxWitnesses], id)
 }
 
-func (f *fleet) Suspected(id member.ID) bool { return f.stations[id].suspect > 0 }
+// Suspected includes a station that has retired. As the last builder of some segments it would
+// otherwise get their next versions too, for as long as calls keep coming, and could never hand them all on.
+func (f *fleet) Suspected(id member.ID) bool {
+	return f.stations[id].suspect > 0 || !slices.Contains(f.succession, id)
+}
 
 func (f *fleet) Suspect(id member.ID, now epoch.Time) {
 	if st := f.stations[id]; st != nil {
