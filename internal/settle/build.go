@@ -115,7 +115,7 @@ func (o *Outcome) noteConflicts(c Conflicts) {
 func (s Shop) Documents(ctx context.Context, job Job, rule Rule, out *sheet.Set) (Outcome, error) {
 	var mu sync.Mutex
 	var sum Outcome
-	built, err := job.run(ctx, "settling documents", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
+	built, err := job.run(ctx, s, "settling documents", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
 		e := &documentEdits{Groups: groups, sums: sums, updater: rule.NewUpdater(), bits: s.Bits, sampled: job.Sampled, out: out.NewWriter()}
 		e.count = func(key []byte, rows [][]byte) (uint64, error) {
 			if rows == nil {
@@ -142,13 +142,13 @@ func (s Shop) Documents(ctx context.Context, job Job, rule Rule, out *sheet.Set)
 
 // Indexes builds the segments of the other ranges from what Documents derived.
 func (s Shop) Indexes(ctx context.Context, job Job) (Outcome, error) {
-	return job.run(ctx, "settling indexes", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
+	return job.run(ctx, s, "settling indexes", func(groups *Groups, sums *Sums) (prolly.Edits, func() error) {
 		return &indexEdits{Groups: groups, sums: sums, bits: s.Bits}, func() error { return nil }
 	})
 }
 
 // run builds every task. Each worker gets its edits from start, and calls finish at its end.
-func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (e prolly.Edits, finish func() error)) (Outcome, error) {
+func (j Job) run(ctx context.Context, s Shop, stage string, start func(*Groups, *Sums) (e prolly.Edits, finish func() error)) (Outcome, error) {
 	segments, sums := make([]prolly.Subtree, len(j.Tasks)), make([]Sums, len(j.Tasks))
 	progress := progress{Job: j, built: make([]bool, len(j.Tasks))}
 	err := each(ctx, len(j.Tasks), func(ctx context.Context, next func() (int, bool)) (err error) {
@@ -165,8 +165,12 @@ func (j Job) run(ctx context.Context, stage string, start func(*Groups, *Sums) (
 			if err := rows.seek(ctx, j.Tasks[i].Span); err != nil {
 				return err
 			}
-			segments[i], err = j.Build(ctx, j.Tasks[i], edits)
+			applied := &tally{Edits: edits}
+			segments[i], err = j.Build(ctx, j.Tasks[i], applied)
 			if err = cmp.Or(rows.groups.it.Err(), err); err != nil {
+				return err
+			}
+			if err := applied.check(ctx, s.Source(j.Tasks[i]), j.Tasks[i], segments[i]); err != nil {
 				return err
 			}
 			current.noteTask(j.Tasks[i].Span, j.Tasks[i].Old)

@@ -231,6 +231,8 @@ func failureOf(err error) *epoch.Failure {
 		return nil
 	case errors.Is(err, settle.ErrPartialBase):
 		return &epoch.Failure{Kind: epoch.Early, Why: err.Error()}
+	case errors.Is(err, settle.ErrSums):
+		return &epoch.Failure{Kind: epoch.Wrong, Why: err.Error()}
 	}
 	return &epoch.Failure{Kind: epoch.Broken, Why: err.Error()}
 }

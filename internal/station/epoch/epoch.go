@@ -268,5 +268,5 @@ const (
 	Missing                    // no station in reach has some input, so none would
 	Early                      // the job must read the indexes of a base that is partial
 	Late                       // an old segment has not been found yet, but may be on its way or being made again
-	Wrong                      // some station has made or sent something wrong, and it is not known which
+	Wrong                      // some station has made or sent something wrong, and it is not known which; in a job's report, its own has
 )

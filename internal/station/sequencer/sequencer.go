@@ -189,6 +189,9 @@ func (s *Sequencer) Got(now epoch.Time, from member.ID, m epoch.Up) {
 		if m.Report.Moved {
 			s.moved, st.moved = true, now
 		}
+		if failure := m.Report.Failure; failure != nil && failure.Kind == epoch.Wrong && len(s.leftOut) == 0 {
+			s.leaveOut([]member.ID{from}, 1)
+		}
 		for _, f := range s.atWork() {
 			if f.assembler == nil || f.assembler.Name != m.Report.Epoch {
 				continue
