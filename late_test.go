@@ -3,13 +3,13 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -201,7 +201,7 @@ func TestAReadOfACollectedRootWaitsForTheBoatsOfAStationThatIsAlone(t *testing.T
 	check(t, <-ended)
 }
 
-func TestKnownBugAFilterFailsAtACollectedRootWhoseRecordsABoatKeeps(t *testing.T) {
+func TestAFilterIsAnsweredAtACollectedRootWhoseRecordsABoatKeeps(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1, 5)
 	f.load(200)
@@ -212,10 +212,36 @@ func TestKnownBugAFilterFailsAtACollectedRootWhoseRecordsABoatKeeps(t *testing.T
 	station.rewrite(200, 1)
 	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
 	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
-	knownbug.Expect(t, "the query failed", func(t *testing.T) {
-		if _, err := reader.ask(WithTimeout(patient, 3*time.Second), Query{Root: f.loaded, Filter: Filter{BBox: east.BBox}}); err != nil {
-			t.Errorf("the query failed: %v", err)
-		}
-	})
+	if _, err := reader.ask(WithTimeout(patient, 3*time.Second), Query{Root: f.loaded, Filter: Filter{BBox: east.BBox}}); err != nil {
+		t.Errorf("the query failed: %v", err)
+	}
 	must(reader.ask(patient, Query{Root: f.loaded, Filter: Filter{BBox: east.BBox}, Scan: true}))
+}
+
+// The boat has a part of the index of places, and all of that of times.
+func TestPagesOfACollectedRootKeepTheirOrderWhicheverRangeABoatKeeps(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(200)
+	station, reader := f.stations[0], f.join("reader")
+	boat := f.join("boat").serve(ServeOptions{ManualSync: true})
+	boat.sync()
+	must(boat.Keep(patient, west))
+	must(boat.Keep(patient, Filter{From: "1900"}))
+	pages := func(p *testPeer, filter Filter) string {
+		var out strings.Builder
+		for q := (Query{Root: f.loaded, Filter: filter, Limit: 70}); ; {
+			if q.After = must(p.Query(patient, q, &out)).Next; q.After == "" {
+				return out.String()
+			}
+		}
+	}
+	filter := Filter{BBox: "0,0,20,20", From: "1900"}
+	want := pages(station, filter)
+	station.rewrite(200, 1)
+	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
+	if got := pages(reader, filter); got != want || strings.Count(want, "\n") != 200 {
+		t.Errorf("the pages have %d records, and had %d, or have another order", strings.Count(got, "\n"), strings.Count(want, "\n"))
+	}
 }

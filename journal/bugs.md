@@ -40,10 +40,12 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
 - [The last two stations could both retire](last-two-stations-can-both-retire.md)
 - [A commit that can't settle kept a station from retiring](waiting-commit-blocks-retire.md)
+- [A retired station went on building, so `retire` never ended on a busy fleet](retire-stalls-on-a-busy-fleet.md)
 - [An empty disk let a tagged root be collected](empty-disk-vouches-that-no-tag-exists.md)
 - [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
 - ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
+- [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
 - [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
 - [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)

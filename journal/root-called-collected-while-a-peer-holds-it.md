@@ -45,6 +45,14 @@ A read asked only once whether its root was collected, for 2 s, even if nobody a
 The only station, with no boat attending, denies a chunk in other words than one that has asked around. That is not taken as a denial, as a station that has just started is alone until its boats call again (`TestAReadOfACollectedRootWaitsForTheBoatsOfAStationThatIsAlone`). Such a read waits for its timeout.
 Taking it for one was tried. After a restart of that station, 5 of 7 scans then said "collected" while a boat had the whole root, so it was undone.
 
-## Still open: a query with filters
-Where a boat keeps all the records of a collected root, a scan gets them, and a query with filters fails (`TestKnownBugAFilterFailsAtACollectedRootWhoseRecordsABoatKeeps`).
-Most likely the boat lacks the index, and the plan doesn't fall back to a scan. That was not traced, and no fix has been tried.
+## A query with filters
+**How it showed.** Where a boat kept all the records of a collected root, a scan got them, and a query with filters said "collected".
+
+**Cause.** A boat keeps an area in one range, and the query read another. A reader that had no reason to doubt the root also waited 15 s for its plan before it asked.
+
+**Fix.** When nobody has the rest of its range, the query reads each other one that has all its matches, documents last (`atlas/detour.go`). It works out the missing entries from those records, so the
+order and the pages are the same as ever. On a boat or reader, a plan or read of such a query that has taken a second asks whether its root is collected, and if so begins again as a last chance.
+
+**Tests.** `TestAFilterIsAnsweredAtACollectedRootWhoseRecordsABoatKeeps`, which was the known bug's test and has the same checks, and `TestPagesOfACollectedRootKeepTheirOrderWhicheverRangeABoatKeeps`.
+
+**Cost.** One `locate` for a query with an indexed filter that takes over a second. At a collected root such a query may read all the documents that a boat has, and sorts its matches before it gives any. It says "collected" up to three passes later.

@@ -47,6 +47,10 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	if err != nil {
 		return Reading{}, err
 	}
+	var others []index.Range // that may be read in place of the one that is chosen
+	if q.Range == 0 && len(m.Ranges()) > 1 {
+		others = m.Ranges()
+	}
 	if len(q.After) > 0 {
 		if q.Range = index.Range(q.After[0]); !slices.Contains(m.Ranges(), q.Range) {
 			return Reading{}, op.BadInput("the place to go on from belongs to another query")
@@ -69,7 +73,7 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 		selection = index.Selection{Spans: prolly.Spans{prolly.RangeSpan(byte(q.Range))}}
 	}
 	err = m.SettleTaxa(func(see func([]byte, record.State) bool) error {
-		_, err := v.read(ctx, q.Range, selection, func([]byte, record.State) bool { return true }, func(key []byte, state record.State) error {
+		_, err := v.readAny(ctx, q.Range, others, selection, func([]byte, record.State) bool { return true }, func(key []byte, state record.State) error {
 			if see(index.ID(key), state) {
 				return Stop
 			}
@@ -86,7 +90,7 @@ func (db *DB) Query(ctx context.Context, version history.Version, q Query, f fun
 	if len(q.After) > 0 {
 		selection.Spans = prolly.Spans{{Lo: q.After}}
 	}
-	reading, err := v.read(ctx, q.Range, selection, func(key []byte, state record.State) bool {
+	reading, err := v.readAny(ctx, q.Range, others, selection, func(key []byte, state record.State) bool {
 		return bytes.Compare(key, q.After) > 0 && m.Match(index.ID(key), state)
 	}, f)
 	if errors.Is(err, Stop) {
@@ -219,7 +223,11 @@ func (db *DB) plan(ctx context.Context, base history.Root, filter index.Filter, 
 	case len(worthwhile) == 1 || db.reader.Alone():
 		return worthwhile[0], nil
 	}
-	if best, _, err = db.smallest(ctx, base, filter, worthwhile); fetch.MayCarryOn(ctx, err) {
+	err = db.doubting(ctx, func(ctx context.Context) (err error) {
+		best, _, err = db.smallest(ctx, base, filter, worthwhile)
+		return err
+	})
+	if fetch.MayCarryOn(ctx, err) || errors.Is(err, ErrCollected) {
 		return worthwhile[0], nil
 	}
 	return best, err

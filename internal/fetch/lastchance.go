@@ -2,10 +2,13 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/op"
 )
 
 // Once the stations have collected a root, nobody makes its trees again. Boats may still have any part of them. So a read
@@ -65,4 +68,29 @@ func SettleDoubts(ctx context.Context) {
 	if c := lastChanceOf(ctx); c != nil && LastChance(ctx) == nil {
 		c.doubts.Range(func(_, findOut any) bool { findOut.(func(context.Context))(ctx); return true })
 	}
+}
+
+var errLastChance = errors.New("the read has turned out to be a last chance")
+
+// Doubting runs a step of a read, and settles the doubts if that takes longer than patience.
+// If the read is then a last chance, the step is cut short and run again as one.
+func Doubting(ctx context.Context, patience time.Duration, step func(context.Context) error) error {
+	if lastChanceOf(ctx) == nil || LastChance(ctx) != nil {
+		return step(ctx)
+	}
+	first, cancel := context.WithCancelCause(ctx)
+	var doubting sync.WaitGroup
+	doubting.Go(func() {
+		if op.Sleep(first, patience) == nil {
+			if SettleDoubts(first); LastChance(ctx) != nil {
+				cancel(errLastChance)
+			}
+		}
+	})
+	err := step(first)
+	cancel(nil)
+	if doubting.Wait(); err != nil && context.Cause(first) == errLastChance {
+		return step(ctx)
+	}
+	return err
 }
