@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
+- [On a real full disk, a commit that had failed came back](a-full-disk-takes-part-of-a-write.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)

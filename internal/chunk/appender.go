@@ -145,7 +145,7 @@ func (a *appender) flush() (err error) {
 	if len(a.buf) == 0 {
 		return nil
 	}
-	if n, err := a.file.WriteAt(a.buf, a.pack.size.Load()); err != nil {
+	if n, err := appendAt(a.file, a.buf, a.pack.size.Load()); err != nil {
 		// What did fit must not come back after a restart. Even a full disk lets it be overwritten.
 		if n > 0 {
 			_, eraseErr := a.file.WriteAt(make([]byte, min(n, headerSize)), a.pack.size.Load())

@@ -78,6 +78,19 @@ func readFull(f io.ReaderAt, b []byte, offset int64) error {
 	}
 }
 
+// appendAt writes b at the end of what counts of a file, and returns how much of it may be there.
+// The count of a WriteAt that fails won't do: os.File reports 0 however much the disk has taken.
+func appendAt(f vfs.File, b []byte, offset int64) (int, error) {
+	n, err := f.WriteAt(b, offset)
+	if err == nil {
+		return n, nil
+	}
+	if info, statErr := f.Stat(); statErr == nil {
+		return int(min(max(info.Size()-offset, 0), int64(len(b)))), err
+	}
+	return len(b), err
+}
+
 func syncDir(disk vfs.FS, dir string) error {
 	d, err := disk.OpenDir(dir)
 	if err != nil {

@@ -169,7 +169,7 @@ func (j *Journal) Append(entry []byte) error {
 		return err
 	}
 	b := appendEntry(nil, j.size, j.count+1, entry)
-	n, err := j.file.WriteAt(b, j.size)
+	n, err := appendAt(j.file, b, j.size)
 	if err == nil {
 		err = j.file.SyncData()
 	}
