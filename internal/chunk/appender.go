@@ -30,6 +30,9 @@ type appender struct {
 	written  atomic.Int64
 	early    atomic.Bool  // an fsync that nobody asked for is under way
 	earlyAt  atomic.Int64 // written, when the last such began
+	// unindexed says that an index may have been removed since the folder was last synced. A power cut
+	// would bring it back, and it may have dropped chunks that later writes rely on.
+	unindexed atomic.Bool
 
 	syncing sync.Mutex // held across an fsync; taken before mu
 	mu      busyMutex
@@ -207,13 +210,14 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	}
 	added, size, ordinal := a.added, a.pack.size.Load(), a.ordinal
 	err := syncFile(a.file)
-	if err == nil && a.synced == 0 {
-		err = syncNames(a.shelf.disk, a.shelf.dir, a.pack.id == 1)
+	if err == nil && (a.synced == 0 || a.unindexed.Load()) {
+		err = syncNames(a.shelf.disk, a.shelf.dir, a.pack.id == 1 && a.synced == 0)
 	}
 	if a.suspect = err != nil; err != nil {
 		return writeError(a.pack.path, err)
 	}
 	a.durable, a.synced, a.holes = added, size, 0
+	a.unindexed.Store(false)
 	a.receipt.confirm(a.pack.id, ordinal)
 	if !a.torn {
 		a.buffer(appendRecord(nil, kindSynced, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(size)), a.ordinal)))

@@ -54,10 +54,13 @@ func (s *Store) hasChunksIn(ctx context.Context, p *pack) (bool, error) {
 // evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
 func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	names, holes := map[string]bool{}, false
+	lastMoved := false // the record before this one
 	for err == nil && sc.next() {
 		if sc.rec == nil && !sc.torn {
 			s.reportDamage(p.path, sc.offset)
 		}
+		afterMoved := lastMoved
+		lastMoved = false
 		switch pause(); {
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
@@ -65,10 +68,12 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 			holes = true
 		case sc.kind() == kindMeta:
 			err = addNames(names, sc.payload())
+		case sc.kind() == kindGap && afterMoved: // a spare must stay apart from what it stands in for
+			err = s.EndSector()
 		default:
 			var n int64
 			n, err = s.move(p, sc.scanner, dropped)
-			moved += n
+			moved, lastMoved = moved+n, n > 0
 		}
 	}
 	if err = cmp.Or(err, sc.err); err == nil && holes {

@@ -49,6 +49,13 @@ func (s *Store) setHidden(p *pack, spans []span) {
 	}
 }
 
+// hide adds a part to those that no replay could read.
+func (s *Store) hide(p *pack, part span) {
+	if !slices.Contains(p.hidden(), part) {
+		s.setHidden(p, append(slices.Clip(p.hidden()), part))
+	}
+}
+
 // findHidden indexes the hidden chunks that can be read by now. The caller holds maintenance.
 func (s *Store) findHidden() error {
 	for _, p := range s.shelf.all() {
@@ -72,6 +79,16 @@ func (s *Store) findHidden() error {
 
 // indexSpan adds the chunks of a span that the index lacks, and reports whether no bad sector hides any more.
 func (s *Store) indexSpan(p *pack, part span) (whole bool, err error) {
+	if p.size.Load() < part.to { // it has passed for a torn write
+		if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
+			return false, err
+		}
+		info, err := s.disk.Stat(p.path)
+		if err != nil {
+			return false, err
+		}
+		p.size.Store(info.Size())
+	}
 	sv, holes := p.survey(part.from), false
 	for err == nil && sv.next() && sv.offset < part.to {
 		if sv.rec == nil {
@@ -81,7 +98,7 @@ func (s *Store) indexSpan(p *pack, part span) (whole bool, err error) {
 				s.out.mu.Lock()
 				defer s.out.mu.Unlock()
 				e, err := s.index.get(keyOf(f.Hash))
-				if err == nil && e.pack == 0 {
+				if err == nil && s.shelf.get(e.pack) == nil { // it may be listed in the pack that it was moved out of
 					s.index.set(keyOf(f.Hash), entry{location: location{p.id, uint32(sv.offset), uint32(sv.size)}, putAt: s.now(), base: keyOf(f.Base)})
 					s.mustSave.Store(true)
 				}

@@ -222,7 +222,7 @@ func (s *Store) restate(names map[string]bool, deletions bool) error {
 					b.Delete(rest[n])
 				}
 			}
-			return s.apply(&b, false, nil)
+			return s.apply(&b, true, nil) // the index is no third copy of a batch that shares a sector with the checkpoint
 		})
 		if err != nil {
 			return err

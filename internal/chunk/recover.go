@@ -123,6 +123,9 @@ func (s *Store) recover() error {
 	}
 	s.out.tail = r.tail
 	s.out.suspect = true
+	if s.savedIn.Load() == 0 {
+		s.out.unindexed.Store(true) // it may have been deleted by hand
+	}
 	if r.lastData >= r.synced {
 		s.out.added = 1 // what was replayed is visible, so the next Sync must cover it
 	}
@@ -133,6 +136,7 @@ func (s *Store) recover() error {
 func (s *Store) rebuild(cause error, reached position) (*replay, error) {
 	s.log.Warn("rebuilding the index from the packs", "dir", s.dir, "reason", cause)
 	s.rebuilds++
+	s.out.unindexed.Store(true)
 	if err := s.index.discard(); err != nil {
 		return nil, err
 	}
@@ -153,8 +157,14 @@ func (s *Store) rebuildAfter(rebuilds int, cause error) error {
 	if err := s.out.sync(); err != nil {
 		return err
 	}
-	if _, err := s.rebuild(cause, s.out.end()); err != nil {
+	r, err := s.rebuild(cause, s.out.end())
+	if err != nil {
 		return fmt.Errorf("rebuilding the index of %s: %w", s.dir, err)
+	}
+	if r.torn { // the pack's end can't be read just now, and must not be written over
+		s.out.mu.Lock()
+		s.out.tail, s.out.buf = r.tail, nil
+		s.out.mu.Unlock()
 	}
 	if err := s.checkpoint(); err != nil {
 		s.log.Warn("the rebuilt index stays in memory for now", "err", err)

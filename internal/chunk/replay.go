@@ -23,8 +23,8 @@ func (r *replay) run() error {
 		if sv.rec == nil {
 			r.store.reportDamage(r.pack.path, sv.offset)
 			if holes = append(holes, sv.offset); !sv.takeMended() {
-				if part := (span{sv.offset, sv.offset + sv.size}); sv.unread && !slices.Contains(r.pack.hidden(), part) {
-					r.store.setHidden(r.pack, append(slices.Clip(r.pack.hidden()), part))
+				if sv.unread {
+					r.store.hide(r.pack, span{sv.offset, sv.offset + sv.size})
 				}
 				continue
 			}
@@ -38,7 +38,9 @@ func (r *replay) run() error {
 	}
 	if r.synced, r.torn = sv.synced, sv.torn; r.torn {
 		r.store.log.Warn("ignoring a write that was cut short", "file", r.pack.path, "offset", sv.offset, "bytes", sv.end-sv.offset)
-		r.pack.size.Store(sv.offset)
+		if r.pack.size.Store(sv.offset); sv.unread { // the mark that confirms it may be in the bad sector
+			r.store.hide(r.pack, span{sv.offset, sv.end})
+		}
 	}
 	confirmed, _ := slices.BinarySearch(holes, r.synced)
 	r.holes = len(holes) - confirmed
