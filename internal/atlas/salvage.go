@@ -287,6 +287,14 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 	if slices.ContainsFunc(db.maybeElsewhere(ctx, w), func(s history.Stretch) bool { return !slices.Contains(notAshore, s) }) {
 		return op.Unreachable("some pending commits are damaged here, and another peer may have them; run repair again when all stations are in reach")
 	}
+	if err := db.checkDiskAnswers(ctx); err != nil {
+		return err
+	}
+	for _, p := range slices.Concat(w.broken, w.unsound) {
+		if lacks, err := db.lacksChunks(ctx, p); err != nil || !lacks {
+			return cmp.Or(err, errFitfulDisk)
+		}
+	}
 	next := db.state
 	next.Head, next.Carried, next.Own, next.Imports = w.head(next.Head), w.carried, own{}, own{}
 	again, err := db.commitAgain(ctx, w, next.Head)
@@ -326,6 +334,17 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 			"queries fail out of reach of a station, until each is put again with all its fields", len(ids), ids[:min(len(ids), 20)], db.today()))
 	}
 	return nil
+}
+
+var errFitfulDisk = errors.New("the disk fails reads now and then, so nothing was given up; check it, and run repair again")
+
+// checkDiskAnswers must lie between two reads of a chunk that fail, before it is given up. Otherwise the
+// whole disk may just have been away. It writes too, as a read may come from memory. The caller holds writeMu.
+func (db *DB) checkDiskAnswers(ctx context.Context) error {
+	if _, err := history.LoadRoot(ctx, db.store, db.state.Head.Bases[0]); err != nil {
+		return err
+	}
+	return db.save(new(chunk.Batch), db.state)
 }
 
 // unreadable returns, in order, the records whose pending edits depend on a state that a boat lacks. It does what it can.
@@ -645,7 +664,10 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 		return entries.Add(id, entry.append(nil))
 	})
 	err = cmp.Or(err, entries.Close())
-	if _, missing := errors.AsType[*chunk.MissingError](err); missing {
+	if missing, is := errors.AsType[*chunk.MissingError](err); is {
+		if err := db.checkDiskAnswers(ctx); err != nil || slices.ContainsFunc(missing.Hashes, db.store.Has) {
+			return cmp.Or(err, errFitfulDisk)
+		}
 		b.Delete(importLogKey) // it is damaged too, and the next import compares its rows with the records
 		return nil
 	} else if err != nil || m.entries.Rows() == 0 {
