@@ -97,7 +97,7 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if err := checkUnused(dir, "atlas.key", "roster", "store", "scratch"); err != nil {
 		return nil, err
 	}
-	self, err := member.Create(dir, segmentBits)
+	self, err := createAlone(dir, segmentBits)
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +107,25 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 		p.memo.Found(self.ID())
 	}
 	return p, err
+}
+
+// createAlone saves a new atlas's key and first identity in a folder that was unused a moment ago.
+func createAlone(dir string, segmentBits int) (*member.Identity, error) {
+	store := filepath.Join(dir, "store")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// Only one of two commands can make this, so neither replaces the other's key.
+	if err := os.Mkdir(store, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	self, err := member.Create(dir, segmentBits)
+	if err != nil {
+		_ = os.Remove(store) // if it is still empty
+	}
+	return self, err
 }
 
 // Join sets up dir as a new member, through the station at addr. It copies no records.

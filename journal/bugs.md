@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One flipped bit lost a pending commit, and stranded the others](one-bit-strands-all-pending-commits.md)
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
+- [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
 - [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
@@ -19,6 +20,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
+- [Two `init`s at once spoilt their folder](two-inits-at-once.md)
 
 ## Handing over
 - [A boat with many commits could never hand them over](long-voyage-can-never-be-handed-over.md)
