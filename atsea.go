@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,11 +13,12 @@ import (
 	"tidewater/internal/directory"
 	"tidewater/internal/fetch"
 	"tidewater/internal/index"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
 
-// probeTimeout is how long a read without a timeout tries for a station before it answers from what is aboard.
+// probeTimeout is how long a read without a timeout waits for a station's first sign of life before it answers from what is aboard.
 const probeTimeout = 2 * time.Second
 
 // maxAside is what an operation with a timeout may spend, on top of that, on a question that it can do without.
@@ -43,11 +43,27 @@ func (p *Peer) offlineIfAtSea(ctx context.Context, root string) context.Context 
 		return atlas.Offline(ctx)
 	}
 	began := time.Now()
-	station, err := p.directory.Reach(ctx, cmp.Or(timeout, probeTimeout))
+	station, err := p.probe(ctx)
 	if ctx = op.Charge(ctx, time.Since(began)); err != nil { // a sign of life is no progress
 		return atlas.Offline(ctx)
 	}
 	return directory.Reached(ctx, station)
+}
+
+// probe returns a station that answers. Without a timeout it soon gives up on silence, but not on a link that is only slow.
+func (p *Peer) probe(ctx context.Context) (member.ID, error) {
+	if timeout := op.Timeout(ctx); timeout > 0 {
+		return p.directory.Reach(ctx, timeout)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	defer time.AfterFunc(probeTimeout, func() {
+		if !p.node.ShoreHeardSince(began) {
+			cancel()
+		}
+	}).Stop()
+	return p.directory.Reach(ctx, op.FirstContactTimeout)
 }
 
 func (p *Peer) explainIfOffline(ctx context.Context, err error) error {

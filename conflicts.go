@@ -51,7 +51,7 @@ func (p *Peer) Conflicts(ctx context.Context, root string, w io.Writer) error {
 // ExplainConflicts implements DB.
 func (p *Peer) ExplainConflicts(ctx context.Context, q ConflictQuery, w io.Writer) error {
 	ctx = op.Begin(ctx)
-	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), q.Root)
+	ctx = p.offlineIfAtSea(fetch.ForTrees(ctx), q.Root)
 	authors := atlas.NewAuthors(p.db)
 	return p.conflicts(ctx, q, true, w, func(d record.Dot) Author { return p.author(authors.Of(ctx, d)) })
 }
@@ -180,7 +180,8 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 			return CommitResult{}, err
 		}
 	}
-	named, release, err := p.db.ResolveToRead(ctx, r.Root)
+	trees := fetch.OnALastChance(ctx, nil)
+	named, release, err := p.db.ResolveToRead(trees, r.Root)
 	defer release()
 	if err != nil {
 		return CommitResult{}, err
@@ -191,7 +192,7 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		listed, wasListed = p.lastShown(ctx, r.ID, r.Field)
 	}
 	var found, deleted, unseen bool
-	err = p.db.EachConflict(ctx, named.Version, r.ID, func(field string, v record.Value) error {
+	err = p.db.EachConflict(trees, named.Version, r.ID, func(field string, v record.Value) error {
 		if deleted = deleted || field == record.DeletedField; field == r.Field {
 			found, unseen = true, unseen || wasListed && !slices.Contains(listed, shownValueOf(field, v))
 		}

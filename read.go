@@ -251,10 +251,16 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 		return History{}, err
 	}
 	ctx = p.offlineIfAtSea(fetch.ForReading(ctx), root)
-	named, release, err := p.db.ResolveToRead(ctx, root)
+	trees := fetch.OnALastChance(ctx, nil) // commits are never collected, so only the first read can be one
+	named, release, err := p.db.ResolveToRead(trees, root)
 	defer release()
 	if err != nil {
 		return History{}, p.explainIfOffline(ctx, err)
+	}
+	if !atlas.IsOffline(ctx) {
+		if _, err := p.db.Get(trees, named.Version, id); err != nil {
+			return History{}, p.db.Explain(op.WithTimeout(ctx, maxAside), err, named.Version)
+		}
 	}
 	found, whole, err := p.db.History(ctx, named.Version, id)
 	if err == nil && len(found) == 0 {

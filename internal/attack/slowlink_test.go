@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
 	"tidewater/internal/op"
@@ -103,4 +104,40 @@ func TestAStationKeepsItsStreamWhileAnOrderTakesLongerThanAHeartbeatMay(t *testi
 		return err
 	})
 	eventually(t, "one stream lasted for 10 s of a message", outlasted.Load)
+}
+
+func TestABlockThatIsStillArrivingIsAStepOfItsUpload(t *testing.T) {
+	f := newFleet(t, 1)
+	boat := f.rogue("boat")
+	run := boat.start(boat.empty, "one")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s := must(boat.Node.Open(ctx, f.stations[0].target(), exchange.SyncMethod))
+	check(t, s.Queue(exchange.Hello{Bases: boat.empty.Bases, Runs: []exchange.Listed{{Hash: run.Hash, Tip: run.LastTip()}}}))
+	check(t, s.Queue(exchange.Piece{Data: run.chunks[0].Data}))
+	must(s.Write(append(binary.BigEndian.AppendUint32(nil, 1<<20), make([]byte, 1<<19)...)))
+	check(t, s.Flush())
+	for n := (exchange.Notice{}); n.Steps < 10; {
+		check(t, s.Recv(&n))
+	}
+}
+
+// The log of a large fleet is one long notice, and news of the call comes after it.
+func TestANoticeThatIsStillArrivingIsProgress(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, r := f.join("boat"), f.enlist()
+	check(t, f.stations[0].Close())
+	r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+		err := s.Send(exchange.Notice{Roster: r.Book.Roster().Encode(), Held: new(exchange.Held)})
+		dribble(ctx, s)
+		return err
+	})
+	entry, _ := r.Book.Roster().Station(r.Self.ID())
+	ctx, cancel := context.WithTimeout(patient, time.Minute)
+	defer cancel()
+	var advanced atomic.Bool
+	_, err := boat.Sync(op.WithAdvances(ctx, func() { advanced.Store(true); cancel() }), tidewater.SyncOptions{Peer: entry.Addr})
+	if !advanced.Load() {
+		t.Errorf("the sync got nowhere: %v", err)
+	}
 }

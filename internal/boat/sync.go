@@ -367,7 +367,14 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		}
 	})
 	var heard atomic.Bool
-	stream.Watch(0, func() { heard.Store(true) })
+	var long time.Time // since when a long notice has been arriving; news of the call waits behind it
+	stream.Watch(0, func() {
+		if heard.Store(true); long.IsZero() {
+			long = time.Now()
+		} else if time.Since(long) > time.Second {
+			op.Arriving(ctx, "notices", stream.Arrived())
+		}
+	})
 	if c.X.Self.Role() != member.Station {
 		uploading.Go(func() {
 			if err := c.awaitDesertion(ctx, station); err != nil {
@@ -382,6 +389,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 	}
 	for stuck, settling := 0, false; stuck < stuckNotices; {
 		var n exchange.Notice
+		long = time.Time{}
 		if err := stream.Recv(&n); err != nil {
 			if cause := context.Cause(ctx); cause != nil {
 				err = cause

@@ -75,6 +75,7 @@ func sendPiece(s *link.Stream, piece []byte) error {
 type unpacker struct {
 	in     byteStream
 	pulsed func()
+	next   *arrival // may be nil
 
 	decoder nodebatch.Decoder
 	coded   [][]byte
@@ -113,6 +114,9 @@ func (u *unpacker) fill() error {
 
 // node returns the next node, which must have the given hash, with its stored form if it came in that.
 func (u *unpacker) node(h chunk.Hash) (chunk.Frame, chunk.Chunk, error) {
+	if u.next != nil {
+		*u.next = arrival{node: h}
+	}
 	if err := u.fill(); err != nil {
 		return chunk.Frame{}, chunk.Chunk{}, err
 	}

@@ -113,7 +113,12 @@ func (r *rebuild) run(outer context.Context, station link.Target, advanced func(
 	}
 	stalled := time.AfterFunc(pageStall, func() { cancel(errNoPages) })
 	defer stalled.Stop()
-	in := &watchedReader{Stream: s, moved: func() { r.begun = true; stalled.Reset(pageStall) }}
+	var moves int64
+	in := &watchedReader{Stream: s, moved: func() {
+		r.begun, moves = true, moves+1
+		stalled.Reset(pageStall)
+		op.Arriving(ctx, len(r.done), moves) // a page may be long
+	}}
 	defer func() { r.begun = r.begun || in.since > 0 }()
 	next := pageReceiver(in)
 	for {

@@ -191,7 +191,7 @@ func (r *reception) fromPacker(ctx context.Context, segment prolly.Subtree) erro
 // unpack gives read the nodes of an answer, and the way to keep them.
 func (r *reception) unpack(in *watch, read func(u *unpacker, keep func(chunk.Frame, chunk.Chunk) error) error) error {
 	k := r.newKeeper()
-	u := &unpacker{in: in, pulsed: in.pulsed}
+	u := &unpacker{in: in, pulsed: in.pulsed, next: &in.next}
 	err := read(u, func(frame chunk.Frame, c chunk.Chunk) error {
 		r.advanced()
 		in.advanced()

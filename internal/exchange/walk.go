@@ -205,7 +205,12 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 		return from, err
 	}
 	stalled.Reset(stall)
-	in := &watchedReader{Stream: s, moved: func() { stalled.Reset(stall) }}
+	var next arrival
+	in := &watchedReader{Stream: s, moved: func() {
+		if stalled.Reset(stall); gather { // any member could keep a fetch going with noise, so only a boat's station does
+			next.moved(ctx)
+		}
+	}}
 	receive := frameReceiver(in)
 	if req.Batched {
 		receive = batchReceiver(in)
@@ -215,6 +220,7 @@ func (j *job) walk(ctx context.Context, to link.Target, from []prolly.Subtree, d
 
 	k := j.newKeeper()
 	left, err := traverse(from, j.sel, depth, func(sub prolly.Subtree) (chunk.Chunk, bool, error) {
+		next = arrival{node: sub.Hash}
 		frame, c, held, err := receive(sub.Hash)
 		if !held || err != nil {
 			return c, false, err
@@ -300,6 +306,18 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 		r.moved()
 	}
 	return n, err
+}
+
+// An arrival is how often a watchedReader has moved while a node was awaited. That may be large, or come with many others.
+type arrival struct {
+	node  chunk.Hash
+	moves int64
+}
+
+// moved reports whether one more move is progress.
+func (a *arrival) moved(ctx context.Context) bool {
+	a.moves++
+	return op.Arriving(ctx, a.node, a.moves)
 }
 
 func wrongChunk(want chunk.Hash) error {

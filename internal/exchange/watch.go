@@ -13,6 +13,7 @@ type watch struct {
 	watchedReader
 	stream *link.Stream
 	moving func() // if not nil, is told when many bytes have come
+	next   arrival
 
 	stall   time.Duration
 	stalled *time.Timer
@@ -39,6 +40,9 @@ func (x *Exchange) watched(ctx context.Context, to link.Target, m link.Method, r
 	if w.stream, err = x.Node.Open(ctx, to, m); err == nil {
 		defer w.stream.Close()
 		w.watchedReader = watchedReader{Stream: w.stream, moved: func() {
+			if !w.next.node.IsZero() && w.next.moved(ctx) {
+				w.advanced()
+			}
 			if w.pulsed(); w.moving != nil {
 				w.moving()
 			}

@@ -22,6 +22,8 @@ const (
 	// A new caller doesn't count on a TLS handshake that is older than this: the
 	// link may have been cut under it.
 	handshakeTrust = 2 * time.Second
+	// farRTT is the round trip from which a handshake and a first answer, with a lost packet or two, can take seconds.
+	farRTT = 200 * time.Millisecond
 )
 
 type flightKey struct {
@@ -204,6 +206,9 @@ func (f *flight) connect(sockets chan<- connected, failures chan<- dialResult) {
 }
 
 func (f *flight) handshake(c connected, results chan<- dialResult) {
+	if _, station := f.node.book.Roster().Station(f.to.ID); station && c.rtt >= farRTT {
+		f.node.farAnswer.Store(new(time.Now()))
+	}
 	l := f.node.newSocket(c.socket)
 	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID)
 	r := dialResult{err: err}

@@ -91,6 +91,9 @@ func Call[Req, Resp any](ctx context.Context, n *Node, to Target, m Method, req 
 	if err != nil && !errors.Is(err, ErrEnded) {
 		return none, err
 	}
+	if n.self.Role() != member.Station && s.peer.Role == member.Station {
+		s.Watch(time.Second, func() { op.Arriving(ctx, m.Name, s.Arrived()) })
+	}
 	if err := s.Recv(&resp); err == io.EOF {
 		return none, fmt.Errorf("peer %s ended %s without a response", s.peer.ID, m.Name)
 	} else if err != nil {

@@ -14,6 +14,7 @@ import (
 	"log"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type Node struct {
 	admission  admission
 	allowances allowances
 	backlogs   backlogs
+	farAnswer  atomic.Pointer[time.Time] // when a distant station's machine last took a connection
 	gate       atomic.Pointer[Gate]
 	onRefusal  atomic.Pointer[func(member.Member, []byte)]
 	handlers   sync.Map   // method name to *handler
@@ -214,6 +216,15 @@ func (n *Node) ReceivedFrom(id member.ID) int64 {
 func (n *Node) HeardSince(id member.ID, then time.Time) bool {
 	c := n.pooled(Target{ID: id}, false)
 	return c != nil && c.line.quiet() < time.Since(then)
+}
+
+// ShoreHeardSince reports whether a station has sent anything since then, or its machine has answered from
+// so far away that a handshake takes a while. One nearby that only takes connections is stopped.
+func (n *Node) ShoreHeardSince(then time.Time) bool {
+	if at := n.farAnswer.Load(); at != nil && at.After(then) {
+		return true
+	}
+	return slices.ContainsFunc(n.book.Roster().Stations(), func(s member.Entry) bool { return n.HeardSince(s.ID, then) })
 }
 
 // RTT is the least round trip measured while making the live connections to

@@ -59,6 +59,7 @@ type Stream struct {
 
 	arriving func() // may be nil
 	every    time.Duration
+	arrived  int64
 
 	writing  sync.Mutex
 	out      bytes.Buffer
@@ -83,6 +84,9 @@ func (s *Stream) ReadByte() (byte, error) { return s.in.ReadByte() }
 // Watch has Recv call f every so often while one long message keeps arriving, so that a slow link is not taken for a standstill.
 func (s *Stream) Watch(every time.Duration, f func()) { s.every, s.arriving = every, f }
 
+// Arrived tells that f how many bytes have come of all the long messages that it has watched.
+func (s *Stream) Arrived() int64 { return s.arrived }
+
 // watched returns the reader for a message that has just begun.
 func (s *Stream) watched(size uint32) io.Reader {
 	if s.arriving == nil || size <= gatherSize {
@@ -91,7 +95,7 @@ func (s *Stream) watched(size uint32) io.Reader {
 	last := time.Now()
 	return readerFunc(func(p []byte) (int, error) {
 		n, err := s.in.Read(p)
-		if n > 0 && time.Since(last) >= s.every {
+		if s.arrived += int64(n); n > 0 && time.Since(last) >= s.every {
 			last = time.Now()
 			s.arriving()
 		}

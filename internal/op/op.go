@@ -110,7 +110,10 @@ type Patience struct {
 	owed     *debt   // may be nil
 	start    start
 	ctx      context.Context
+	arrived  Furthest[any]
 }
+
+type waitKey struct{}
 
 type advancesKey struct{}
 
@@ -137,7 +140,18 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 		h.waits.Add(1)
 	}
 	p.timer = time.AfterFunc(first, func() { cancel(ErrUnreachable) })
-	return ctx, p
+	return context.WithValue(ctx, waitKey{}, p), p
+}
+
+// Arriving notes that a part of something long has come, for which the context's innermost wait is waiting. On a slow link the
+// whole may take longer than the timeout. Only more of it than ever before is progress, and Arriving reports whether it was.
+func Arriving(ctx context.Context, what any, part int64) bool {
+	p, _ := ctx.Value(waitKey{}).(*Patience)
+	if p == nil || !p.arrived.Passes(what, part) {
+		return false
+	}
+	p.Advanced()
+	return true
 }
 
 // Advanced notes that the wait got somewhere.

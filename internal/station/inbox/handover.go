@@ -41,7 +41,7 @@ type Upload struct {
 type Progress struct {
 	Moved    atomic.Bool  // since the boat was last told so
 	Received atomic.Int64 // bytes
-	Steps    atomic.Int64 // pieces taken, blocks checked, and news of the relay once only that is left
+	Steps    atomic.Int64 // pieces taken, a long one in parts, blocks checked, and news of the relay once only that is left
 }
 
 func (p *Progress) step(n int) {
@@ -78,12 +78,23 @@ func (u *Upload) Take(ctx context.Context, listed []exchange.Listed, settled []c
 	return cmp.Or(g.Wait(), err)
 }
 
+// stepBytes of a piece are a step, as a slow link may take longer over a block than its boat's timeout.
+const stepBytes = 16 << 10
+
 // piece returns the next chunk of the upload, which must have hash h, and stores it.
 func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skipped bool, err error) {
 	if ctx.Err() != nil {
 		return c, false, context.Cause(ctx)
 	}
 	var p exchange.Piece
+	before, steps := u.stream.Arrived(), 0
+	reach := func(bytes int) {
+		if n := bytes / stepBytes; n > steps {
+			u.step(n - steps)
+			steps = n
+		}
+	}
+	u.stream.Watch(0, func() { reach(int(u.stream.Arrived() - before)) })
 	if err := u.stream.Recv(&p); err != nil || p.Settled {
 		return c, p.Settled, err
 	}
@@ -97,6 +108,7 @@ func (u *Upload) piece(ctx context.Context, h chunk.Hash) (c chunk.Chunk, skippe
 	if err != nil {
 		return c, false, err
 	}
+	reach(len(c.Data)) // also if it was held, or an attempt that resumes would seem to be behind the last
 	return c, false, u.ib.store.PutFrame(chunk.Raw(c))
 }
 
