@@ -30,6 +30,10 @@
 //	2027-01-05  shore 4     A witness says that it knows its disk to be old, and a custodian that its disk fails. A relay names its caller.
 //	                        Witnesses keep the roots of commands that wrote nothing. Only most witnesses give a shared tag another root.
 //	2027-01-05  socket 5    A call names its user.
+//	2027-01-05  folder 4    To be described.
+//	2027-01-05  protocol 5  To be described.
+//	2027-01-05  shore 5     To be described.
+//	2027-01-05  socket 6    To be described.
 package version
 
 import (
@@ -39,16 +43,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 3
+	Folder = 4
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 4
+	Protocol = 5
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older ones
 	// would give wrong answers: early builds of protocol 1 misread imported records.
 	OldestProtocol = 2
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 4
+	Shore = 5
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 5
+	Socket = 6
 )
 
 // build is set by the linker; see the Makefile.
