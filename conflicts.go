@@ -204,6 +204,8 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 		return CommitResult{}, op.BadInput("record %q has no conflict in field %q", r.ID, r.Field)
 	case deleted && r.Field != record.DeletedField: // any edit would end that conflict too
 		return CommitResult{}, op.BadInput("record %q was also deleted; resolve %s first, to keep or to delete it", r.ID, record.DeletedField)
+	case unseen && len(listed) == 0:
+		return CommitResult{}, op.BadInput("this peer no longer knows which values of field %q of record %q you were shown; list its conflict again, and give the root that is listed with it", r.Field, r.ID)
 	case unseen:
 		return CommitResult{}, op.BadInput("field %q of record %q has got another value since its conflict was listed; list it again, and give the root that is listed with it", r.Field, r.ID)
 	}

@@ -28,6 +28,8 @@ const (
 	maxUsers = 32
 	// earlierUsers stands for all who have dropped off that list.
 	earlierUsers = "earlier users"
+	// forgottenKey is set once a conflict has been listed that no note may tell of any more.
+	forgottenKey = "shown-forgotten"
 )
 
 // noteOf returns the key of one user's note.
@@ -58,6 +60,7 @@ func (p *Peer) dropUser(b *chunk.Batch, user string) {
 	theirs, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, user))
 	earlier, _, _ := history.ReadNote[shownConflicts](p.store, noteOf(shownKey, earlierUsers))
 	all := slices.DeleteFunc(theirs, func(c shownConflict) bool { return len(c.Values) == 0 })
+	_, forgets, _ := p.store.Meta(noteOf(longListKey, user))
 	at := map[uint64]int{}
 	for i, c := range all {
 		at[c.Field] = i
@@ -67,7 +70,12 @@ func (p *Peer) dropUser(b *chunk.Batch, user string) {
 			all[i].Values = slices.DeleteFunc(c.Values, func(v uint64) bool { return !slices.Contains(all[i].Values, v) })
 		} else if len(all) < maxShown {
 			all = append(all, c)
+		} else {
+			forgets = true
 		}
+	}
+	if forgets {
+		b.Set(forgottenKey, history.Marshal(true))
 	}
 	b.Set(noteOf(shownKey, earlierUsers), history.Marshal(all))
 	b.Delete(noteOf(shownKey, user))
@@ -120,21 +128,28 @@ func (p *Peer) noteShown(user string, latest shownConflicts, root chunk.Hash, sh
 		}
 	}
 	var all shownConflicts
-	taken := map[uint64]bool{}
+	taken, forgets := map[uint64]bool{}, false
 	for _, c := range slices.Concat(latest, earlier) {
 		if values, ok := kept[c.Field]; ok {
 			c.Values = values
 		}
-		if !taken[c.Field] && len(c.Values) > 0 && len(all) < maxShown {
+		if wanted := !taken[c.Field] && len(c.Values) > 0; wanted && len(all) == maxShown {
+			forgets = true
+		} else if wanted {
 			all = append(all, shownConflict{c.Field, slices.Compact(slices.Sorted(slices.Values(c.Values)))})
 		}
 		taken[c.Field] = true
 	}
 	var b chunk.Batch
 	moved := p.noteUser(&b, user)
-	if _, some, _ := p.store.Meta(noteOf(longListKey, user)); len(latest) == maxShown && !(shared && some) {
+	last, some, _ := history.ReadNote[chunk.Hash](p.store, noteOf(longListKey, user))
+	// Of two long lists, only one's root is kept.
+	if forgets = forgets || len(latest) == maxShown && some && last != root; forgets {
+		b.Set(forgottenKey, history.Marshal(true))
+	}
+	if len(latest) == maxShown && !(shared && some) {
 		b.Set(noteOf(longListKey, user), history.Marshal(root))
-	} else if !moved && bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
+	} else if !moved && !forgets && bytes.Equal(history.Marshal(all), history.Marshal(earlier)) {
 		return
 	}
 	b.Set(noteOf(shownKey, user), history.Marshal(all))
@@ -142,10 +157,12 @@ func (p *Peer) noteShown(user string, latest shownConflicts, root chunk.Hash, sh
 }
 
 // lastShown returns the values that were listed of a conflict to the user who asks. One who has not listed
-// it may have read any other's list, and so has seen only the values that all those had.
+// it may have read any other's list, and so has seen only the values that all those had. They are none if that can't be told.
 func (p *Peer) lastShown(ctx context.Context, id, field string) (values []uint64, listed bool) {
 	if values, listed = p.lastShownTo(ctx, op.User(ctx), id, field); listed {
 		return values, true
+	} else if _, forgotten, _ := p.store.Meta(forgottenKey); forgotten {
+		return nil, true
 	}
 	users, _, _ := history.ReadNote[[]string](p.store, usersKey)
 	for _, user := range append(users, "", earlierUsers) {

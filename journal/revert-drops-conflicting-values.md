@@ -57,7 +57,12 @@ A note that is dropped now goes into one for all earlier users, which has the va
 
 **The model's allowance** for season 1052 was checked. It holds only what a resolution that wrote was shown and left out, and only a combination may use it. No other command may drop more than before.
 
-## Still open
-A dropped note loses the root of its long list, so a conflict past the first 4,096 is guarded only by the lists of the last 32 users. If those all had a later value, the first user's `resolve` replaces it
-(`TestKnownBugAfterManyOtherUsersListsTheEndOfALongOneGuardsNothing`). The same goes for what no longer fits in the earlier users' note. `--root` is not affected.
-No fix was tried. To keep every dropped root has no bound, and once one is collected, it would refuse everybody who has no list of their own.
+## Lists that no note tells of
+**How it showed.** A dropped note lost the root of its long list, so a conflict past the first 4,096 was guarded only by the lists of the last 32 users. If those all had a later value, the first user's `resolve` replaced it.
+The same went for whatever no longer fitted in a note. And over HTTP only the first long list's root is kept, so a conflict at the end of a second had no guard at all.
+
+**Fix.** The folder notes that it has forgotten something. From then on, a `resolve` without a root is refused unless that user's own note has the conflict.
+
+**Test.** `TestAfterManyOtherUsersListsTheEndOfALongOneIsStillGuarded`, which was the test of the known bug, and `TestTheEndOfASecondLongListOverHTTPIsGuarded`.
+
+**Cost.** A new note, in folder 4. In a folder where over 4,096 conflicts have been listed, a user may have to list a conflict before resolving it, or give `--root`.

@@ -367,7 +367,7 @@ func (m *importer) known(r importRow) bool {
 
 // logged reports whether a row is as the log has it, and so to be left out unless that is outdated.
 func (m *importer) logged(r importRow) bool {
-	return !m.Replace && !r.surplus && r.before.holds(r.digest)
+	return !m.Replace && !r.surplus && r.before.standing() == r.digest
 }
 
 // states looks up records, and says which it could reach. Once peers have failed it, it makes do with what is aboard.
@@ -403,10 +403,10 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	}
 	var dots []record.Dot
 	state.Dots(func(d record.Dot) { dots = append(dots, d) })
-	held := r.before.flags&entryHeld != 0
+	held, standing := r.before.flags&entryHeld != 0, r.before.standing()
 	// No edit can be lost if the record is still the row that was last imported, or if a revert has deleted it.
 	unedited := held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest ||
-		r.before.exists() && !held && !r.live && m.isReverted(ctx, state, r.before.undoer)
+		r.before.exists() && !held && !r.live && m.isReverted(ctx, state, r.before.replaceableUndoer())
 	if m.sweeping && slices.ContainsFunc(dots, func(d record.Dot) bool { return !r.before.wasThere(d) }) {
 		r.edited = true
 		return nil
@@ -433,7 +433,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 		}
 	}
 	// A delete has removed all fields, and becomes a conflict with the whole row.
-	if held && r.live && !unedited && (r.others || r.edited) && !r.before.remainsAmong(dots) {
+	if standing != 0 && r.live && !unedited && (r.others || r.edited) && !r.before.remainsAmong(dots) {
 		_, fields := state.Cut()
 		r.fields = append([]byte{}, fields...)
 	}
@@ -550,6 +550,15 @@ func (m *importer) decide(r *importRow) (err error) {
 		return err
 	}
 	id, entry := index.ID(r.key), r.before
+	if r.same && m.logged(*r) && entry.flags&entryHeld == 0 { // it stands by a revert, which may yet be undone
+		m.count(r)
+		return m.amend(r)
+	}
+	if r.surplus {
+		entry.earlier = 0
+	} else if !r.same || !r.before.holds(r.digest) {
+		entry.earlier = r.before.standing()
+	}
 	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {
 		entry.flags |= entryRepeat
@@ -563,7 +572,7 @@ func (m *importer) decide(r *importRow) (err error) {
 		}
 		if m.Replace {
 			entry.flags &^= entryUnchecked
-		} else if written && r.unchecked && r.before.flags&entryHeld != 0 {
+		} else if written && r.unchecked && r.before.standing() != 0 {
 			entry.flags, m.correctedUnchecked = entry.flags|entryUnchecked, true
 		}
 	case r.unchecked && !m.Replace: // a delete leaves no conflict, so it must be sure to hide nobody's edit
@@ -573,6 +582,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	default:
 		e := record.Edit{Op: record.Delete, ID: id}
 		entry.flags, r.size, m.sum.Removed = entry.flags&^entryHeld|entryUndone, e.Size(), m.sum.Removed+1
+		entry.restores = false
 		err = m.removals.Add(lineKey(afterLastLine+uint64(m.sum.Removed)), e.Append([]byte{0}))
 	}
 	if written {
@@ -584,7 +594,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if entry.flags&^r.before.flags&(entrySpare|entryUnchecked) != 0 {
 		entry.flags |= entryDeferred
 	}
-	var buf [fullEntrySize]byte
+	var buf [fullEntrySize + earlierSize]byte
 	return m.newEntries.Add(id, entry.append(buf[:0]))
 }
 

@@ -40,6 +40,10 @@ type importEntry struct {
 	undoer record.Writer
 	// since is the first commit of the import that set entrySpare or entryUnchecked. If that wrote nothing, it is the next commit's, without a time.
 	since record.Dot
+	// earlier is the digest of the row that stood before this one was imported, or 0. It stands again while that import is undone.
+	earlier uint64
+	// restores is set if the undoer has brought back values that no import may replace.
+	restores bool
 }
 
 const (
@@ -55,11 +59,28 @@ const (
 	importEntrySize = 1 + 8 + len(record.Writer{})           // without an undoer
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
+	earlierSize     = 8 + 1 // what earlier and restores add to any of those
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
 
 func (e importEntry) holds(digest uint64) bool { return e.flags&entryHeld != 0 && e.digest == digest }
+
+// standing returns the digest of the last row whose import has not been undone, or 0 if none is known.
+func (e importEntry) standing() uint64 {
+	if e.flags&entryHeld != 0 {
+		return e.digest
+	}
+	return e.earlier
+}
+
+// replaceableUndoer returns the undoer, unless it restores.
+func (e importEntry) replaceableUndoer() record.Writer {
+	if e.restores {
+		return record.Writer{}
+	}
+	return e.undoer
+}
 
 func (e importEntry) append(dst []byte) []byte {
 	dst = append(binary.BigEndian.AppendUint64(append(dst, e.flags), e.digest), e.writer[:]...)
@@ -70,13 +91,18 @@ func (e importEntry) append(dst []byte) []byte {
 	if deferred {
 		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(dst, e.since.Writer[:]...), e.since.Seq), uint64(e.since.Time))
 	}
+	if e.restores {
+		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), 1)
+	} else if e.earlier != 0 {
+		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), 0)
+	}
 	return dst
 }
 
 // wasThere reports whether a dot is that of the entry's import, or of its undoing, from before the row became a spare copy.
 // The log may be a backup's, and know nothing of the import or revert that has brought the copy back.
 func (e importEntry) wasThere(d record.Dot) bool {
-	return (d.Writer == e.writer || d.Writer == e.undoer) && (d.Writer != e.since.Writer || d.Seq < e.since.Seq)
+	return (d.Writer == e.writer || d.Writer == e.replaceableUndoer()) && (d.Writer != e.since.Writer || d.Seq < e.since.Seq)
 }
 
 // replaceable lists the writers that are known to have written nothing to the record but what the next import may replace.
@@ -84,7 +110,7 @@ func (e importEntry) replaceable() (writers []record.Writer) {
 	if e.flags&entryApart != 0 {
 		writers = append(writers, e.writer)
 	}
-	if e.undoer != (record.Writer{}) {
+	if e.replaceableUndoer() != (record.Writer{}) {
 		writers = append(writers, e.undoer)
 	}
 	return writers
@@ -96,7 +122,14 @@ func (e importEntry) remainsAmong(dots []record.Dot) bool {
 }
 
 func readImportEntry(b []byte) importEntry {
-	if len(b) != importEntrySize && len(b) != undoneEntrySize && len(b) != fullEntrySize {
+	known := func(size int) bool {
+		return size == importEntrySize || size == undoneEntrySize || size == fullEntrySize
+	}
+	if size := len(b) - earlierSize; known(size) {
+		e := readImportEntry(b[:size])
+		e.earlier, e.restores = binary.BigEndian.Uint64(b[size:]), b[len(b)-1] != 0
+		return e
+	} else if !known(len(b)) {
 		return importEntry{}
 	}
 	e := importEntry{flags: b[0], digest: binary.BigEndian.Uint64(b[1:]), writer: record.Writer(b[9:])}
@@ -220,6 +253,7 @@ func (e *logEdits) Apply([]byte) ([]byte, error) {
 	entry := readImportEntry(rows[0])
 	if entry.flags&entryWritten != 0 {
 		entry.flags, entry.writer, entry.undoer = entry.flags&^entryWritten|entryApart, e.first.Writer, record.Writer{}
+		entry.restores = false
 	}
 	if entry.flags&entryUndone != 0 {
 		entry.flags, entry.undoer = entry.flags&^entryUndone, e.first.Writer

@@ -169,6 +169,9 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		}
 		parts = append(parts, p)
 	}
+	if e := leftOut(steps, state); e.Fields != nil {
+		parts = append(parts, part{edit: e})
+	}
 	for i, p := range parts {
 		how := Rescue{Side: i, Root: p.root, Credit: p.credit}
 		if p.edit.Op == record.Import {
@@ -177,6 +180,21 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		lines = append(lines, how.line(p.edit))
 	}
 	return lines
+}
+
+// leftOut returns a patch that unsets the fields which steps wrote, and a later import left out.
+// A rescue makes those concurrent, and the import then has no value to set against theirs.
+func leftOut(steps []settle.Step, state record.State) record.Edit {
+	e := record.Edit{Op: record.Patch, ID: steps[0].Edit.ID}
+	stays := func(v record.Value) bool {
+		return !v.Displaced || !slices.ContainsFunc(steps, func(s settle.Step) bool { return s.Dot == v.Dot })
+	}
+	for _, field := range state.Values() {
+		if state.Live() && field.Field != record.DeletedField && !slices.ContainsFunc(field.Values, stays) {
+			e.Fields = record.AppendField(e.Fields, record.NameOf(field.Field), record.Text{})
+		}
+	}
+	return e
 }
 
 // replacedBy returns Rescue.Import for an import's edit.

@@ -1,6 +1,7 @@
 package atlas
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
 	"tidewater/internal/knownbug"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
 )
@@ -233,4 +235,94 @@ func TestKnownBugARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected(t *
 			t.Errorf("the atlas shows %s", got)
 		}
 	})
+}
+
+// A claimant has a credential that names it, by which a revert knows its own member's values.
+type claimant struct{ signer }
+
+func (c claimant) Credential() []byte {
+	credential, key := make([]byte, member.CredentialSize), c.PublicKey()
+	credential[0], credential[1] = 1, byte(member.Boat)
+	copy(credential[len(credential)-ed25519.SignatureSize-len(key):], key[:])
+	return credential
+}
+
+// undo has a boat revert a root in port.
+func (h *harbour) undo(boat *peer, root chunk.Hash) (undone chunk.Hash) {
+	boat.clock.Add(1)
+	boat.online(func() {
+		undone = must(Revert(ctx, boat.DB, must(boat.Resolve(ctx, root.String())), "", func(string, []string) {})).Root
+	})
+	return undone
+}
+
+func TestTheUsualFileChangesNothingAfterAWrongImportWasUndone(t *testing.T) {
+	usual, wrong, corrected := doc("h", `"x":1,"y":1`), doc("h", `"x":1,"y":9`), []string{doc("h", `"x":2,"y":1`)}
+	inBothPlaces(t, func(h *harbour) {
+		h.bring(h.a, ImportOptions{}, usual)
+		h.correct(patch("h", `"x":2`))
+		for _, slip := range []struct {
+			row     string
+			replace bool
+		}{{wrong, false}, {wrong, true}, {usual, true}} {
+			h.undo(h.a, h.bring(h.a, ImportOptions{Replace: slip.replace}, slip.row).Root)
+			if w := h.bring(h.a, ImportOptions{}, usual); w.Unchanged != 1 {
+				h.t.Errorf("after %+v it reports %+v", slip, w)
+			}
+			h.shows(corrected)
+		}
+
+		// Once that revert is undone, it is the other file that changes nothing.
+		h.undo(h.a, h.undo(h.a, h.bring(h.a, ImportOptions{}, wrong).Root))
+		h.call(h.a)
+		h.correct(patch("h", `"x":3,"y":3`))
+		h.bring(h.a, ImportOptions{}, wrong)
+		h.shows([]string{doc("h", `"x":3,"y":3`)})
+		if w := h.bring(h.a, ImportOptions{}, usual); w.Edits != 1 {
+			h.t.Errorf("the usual file gives %+v", w)
+		}
+	})
+}
+
+func TestARowCountsAgainOnceItsCorrectionAndItsImportAreUndone(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		file := []string{doc("h", `"x":1`)}
+		h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
+		first := h.bring(h.a, ImportOptions{}, file...).Root
+		h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"x":2`)).Root)
+		h.undo(h.a, first)
+		if w := h.bring(h.a, ImportOptions{}, file...); w.Edits != 1 {
+			h.t.Errorf("it reports %+v", w)
+		}
+	})
+}
+
+func TestAnImportAfterAnUndoneOneDoesNotBringBackWhatAPutRemoved(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0]}
+	h.bring(h.a, ImportOptions{}, doc("h", `"x":1,"y":1`))
+	h.undo(h.a, h.bring(h.a, ImportOptions{}, doc("h", `"x":2,"y":1`)).Root)
+	h.call(h.a)
+	h.correct(put("h", `"x":1`))
+	if w, err := h.try(h.a, ImportOptions{}, doc("h", `"x":3,"y":1`)); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("it gives %+v, %v", w, err)
+	}
+}
+
+func TestARescueKeepsTheConflictOfAFieldThatAnImportLeftOut(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	must(boat.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{}))
+	boat.commit(patch("h", `"z":1`))
+	boat.clock.Add(1)
+	must(boat.Import(ctx, lines(doc("h", `"x":2`)), ImportOptions{}))
+	var edits []string
+	check(t, EachPending(ctx, boat.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	must(station.Commit(ctx, lines(edits...), new(station.Head()), ""))
+	(&harbour{t: t, station: station}).shows([]string{doc("h", `"x":2`)}, "h.z 1 null")
 }

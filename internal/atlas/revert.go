@@ -382,7 +382,7 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 		if len(e.Fields) > 0 {
 			r.restored.AddReplaced(u.before, u.now)
 		}
-		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u)); err != nil {
+		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u, len(left) == 0)); err != nil {
 			return err
 		}
 	}
@@ -391,27 +391,38 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 
 // noteUndone has the import log no longer hold a row if it is this folder's import of it that is undone,
 // so that the row counts when it comes again. Undoing that revert has the log hold it again.
-func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing) error {
+// The row before it stands again only if all of it is undone, which whole says.
+func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole bool) error {
 	entry, err := r.imports.log.get(ctx, index.ID(key))
 	if r.edits.Seek(key, append(slices.Clip(key), 0)); err != nil || !entry.exists() || !r.edits.Next() {
 		return err
 	}
 	did, digest := record.Op(r.edits.Value()[0]), binary.BigEndian.Uint64(r.edits.Value()[1:])
 	for r.edits.Next() { // the record was too large for one edit
-		did, digest = record.Put, entry.digest
+		did, digest, whole = record.Put, entry.digest, false
 	}
-	switch writer := r.last.Dot.Writer; {
+	was, writer := entry, r.last.Dot.Writer
+	// The earlier row's own import may be the one to undo, unless this one wrote that row again with --replace.
+	again := did == record.Put && u.before.Live() && entry.holds(digest) && u.remains()
+	if !whole && (writer == entry.writer || writer == entry.undoer) || did.Whole() && digest == entry.earlier && !again {
+		entry.earlier = 0
+	}
+	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags ^ entryHeld | entryUndone
 	case entry.writer == writer && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
-		if entry.flags &^= entryHeld; !u.after.HasConflict() && (did == record.Import || !u.before.Live()) {
-			entry.flags |= entryUndone
-		}
-	default:
+		entry.flags, entry.restores = entry.flags&^entryHeld|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
+	case entry == was:
 		return nil
 	}
 	return r.entries.Add(index.ID(key), entry.append(nil))
+}
+
+// remains reports whether the record still has a value of the commits to undo.
+func (u undoing) remains() (has bool) {
+	u.now.Dots(func(d record.Dot) { has = has || u.made(d) })
+	return has
 }
 
 // keepSpareCopies has the next sync leave the copies that the import was to remove once they were in reach.

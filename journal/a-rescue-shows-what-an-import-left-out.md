@@ -1,0 +1,15 @@
+# A rescue showed a field that an import had left out
+
+**How it showed.** A boat patched a field into a record, and then imported a corrected row without that field. Aboard, the field was absent and in conflict. After `pending --edits` was committed elsewhere, it was shown, with no conflict.
+
+**Cause.** A rescue makes its sides concurrent. The import then displaces nothing of the other sides', and stores no value for a field that it lacks.
+
+**Fix.** One more side unsets such fields.
+
+**Test.** `TestARescueKeepsTheConflictOfAFieldThatAnImportLeftOut` in `internal/atlas`.
+
+**Cost.** One more line for such a record, and one more commit for the rescue.
+
+## Attempts to break it
+A throw-away random test rescued 1,200 heads with imports, reverts and commits on older roots, and compared records and conflicts with the boat's. Before the fix 2% showed other records, and since then none.
+2% have other conflicts. In those that were read, a value that had been replaced was in conflict again: a side is made on the settled root under its parent, and the undoing of a delete is left out once all of it is written over.
