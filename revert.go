@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -52,13 +53,11 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	var w atlas.Reverted
 	target, err := p.db.Resolve(ctx, o.Root)
 	if err == nil && !o.Anyway {
-		err = p.db.CheckMeant(ctx, target, func() (own, others bool) {
+		err = p.db.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
 			began := time.Now()
-			briefly, cancel := forIdleRoots(ctx)
-			defer cancel()
-			idle := p.directory.AskIdle(briefly, target.Hash)
+			idle, err := p.askIdle(ctx, target.Hash, needed)
 			ctx = op.Charge(ctx, time.Since(began))
-			return idle.Asker, idle.Others
+			return idle.Asker, idle.Others, err
 		})
 	}
 	if err == nil {
@@ -92,6 +91,31 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	return result, nil
 }
 
+// askIdle asks the witnesses whether a command that wrote nothing has returned a root.
+func (p *Peer) askIdle(ctx context.Context, root chunk.Hash, needed bool) (directory.Idle, error) {
+	if !needed {
+		ctx, cancel := forIdleRoots(ctx)
+		defer cancel()
+		return p.directory.AskIdle(ctx, root), nil
+	}
+	if op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, op.FirstContactTimeout)
+	} else if !p.isStation() { // with a timeout, it has not yet asked whether it is at sea
+		began := time.Now()
+		station, err := p.directory.Reach(ctx, op.Share(ctx, idleTimeout))
+		if err != nil {
+			return directory.Idle{}, nil
+		}
+		ctx = directory.Reached(op.Charge(ctx, time.Since(began)), station)
+	}
+	idle, err := p.directory.AwaitIdle(ctx, root)
+	if errors.Is(err, ErrUnreachable) {
+		err = op.Unreachable("root %s may be that of an import which wrote nothing, so nothing was undone: %v; "+
+			"try again, or give --anyway if log lists it as the one to undo", root.Short(), err)
+	}
+	return idle, err
+}
+
 // idleRoot returns the head, for a command that wrote nothing. A station tells the others so at once, and a boat at its next call.
 func (p *Peer) idleRoot(ctx context.Context) (chunk.Hash, error) {
 	head, err := p.db.IdleRoot(ctx)
@@ -108,7 +132,17 @@ func (p *Peer) tellIdleRoots(ctx context.Context) {
 	p.db.TellIdleRoots(directory.MaxIdle, func(roots []chunk.Hash) error { return p.directory.TellIdle(ctx, roots) })
 }
 
-// forIdleRoots bounds a call about such roots, which every command can do without.
+// tellIdleRootsMeanwhile tells them beside a call, which may hand over their commits and then fail.
+func (p *Peer) tellIdleRootsMeanwhile(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() { p.tellIdleRoots(ctx) })
+	return func() { cancel(); wg.Wait() }
+}
+
+const idleTimeout = 5 * time.Second
+
+// forIdleRoots bounds a call about such roots that a command can do without.
 func forIdleRoots(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, op.Share(ctx, 5*time.Second))
+	return context.WithTimeout(ctx, op.Share(ctx, idleTimeout))
 }

@@ -117,10 +117,11 @@ func (p *Peer) sync(ctx context.Context, o SyncOptions, automatic bool) (result 
 	case peer.Role == member.Station:
 		finish := p.refreshDirectory(ctx, automatic)
 		var calls boat.Report
+		stopTelling := p.tellIdleRootsMeanwhile(ctx)
 		if result, err = p.portCall(ctx, caller, peer.ID, &calls); err == nil && result.Settled {
 			result, err = p.finishImports(ctx, caller, peer.ID, result, &calls)
 		}
-		if err == nil {
+		if stopTelling(); err == nil {
 			finish()
 			p.tellIdleRoots(ctx)
 			p.noteKeptCredits(ctx, automatic)

@@ -2,18 +2,23 @@ package tidewater
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
@@ -205,12 +210,93 @@ func TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing(t *testing.T) 
 	}
 }
 
+func TestASwapTellsOfAnImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	station, boat, other := f.stations[0], f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
+	idle := importsAgain(t, boat, "a")
+	boat.syncWith(other.addr())
+	for _, p := range []*testPeer{other, station} {
+		if r, err := p.Revert(patient, RevertOptions{Root: idle}); !errors.Is(err, ErrBadInput) {
+			t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+		}
+		other.sync()
+	}
+
+	// The boat that carries such a root ashore can still undo it, if it is that of its own commit.
+	boat.sync()
+	own := other.commit(setA(`"x":8`))
+	boat.syncWith(other.addr())
+	if again := (desk{boat.Peer, t}).bring("", docA(`"x":1`)); again != own {
+		t.Fatal("the import has another root")
+	}
+	boat.syncWith(other.addr())
+	other.sync()
+	must(other.Revert(patient, RevertOptions{Root: own}))
+	holdsValues(t, other.Peer, "a.x=7")
+}
+
+func TestASyncThatGetsNowhereTellsOfAnImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	station, boat := f.stations[0], f.join("boat")
+	idle := must(chunk.ParseHash(importsAgain(t, boat, "a")))
+	station.node.Handle(exchange.SyncMethod, func(ctx context.Context, _ *link.Stream) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	ctx, cancel := context.WithCancel(patient)
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	defer cancel()
+	syncing.Go(func() {
+		for ctx.Err() == nil { // a busy machine may make it give up
+			try, stop := context.WithTimeout(ctx, 10*time.Second)
+			if _, err := boat.Sync(try, SyncOptions{}); err == nil {
+				t.Error("the sync succeeded")
+				cancel()
+			}
+			stop()
+		}
+	})
+	eventually(t, "the station was told", func() bool { return station.directory.AskIdle(patient, idle).Others })
+}
+
+func TestAnothersCommitIsNotUndoneWithoutTheWitnesses(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 4)
+	station, boat := f.stations[0], f.join("boat")
+	idle := importsAgain(t, boat, "a")
+	must(boat.Sync(patient, SyncOptions{}))
+	theirs := boat.commit(setA(`"x":8`))
+	boat.sync()
+	station.sync()
+	own := station.commit(`{"op":"put","doc":{"occurrenceID":"b"}}`)
+	station.sync()
+	f.awaitCopies()
+	var missed chunk.Batch // as if this station had been away
+	missed.Delete("idle/" + idle + "/" + boat.self.ID().Hex())
+	check(t, station.store.Apply(&missed))
+	for _, s := range f.stations[1:] {
+		link.HandleCall(s.node, link.Method{Name: "directory.idle.keep"}, func(context.Context, member.Member, map[string]any) (bool, error) {
+			return false, op.ErrUnreachable
+		})
+	}
+	must(station.Revert(patient, RevertOptions{Root: own}))
+	must(station.Revert(patient, RevertOptions{Root: theirs, Anyway: true}))
+	if r, err := station.Revert(hasty, RevertOptions{Root: idle}); !errors.Is(err, ErrUnreachable) {
+		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	}
+}
+
 func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing(t *testing.T) {
 	knownbug.Expect(t, "made 1 edits", func(t *testing.T) {
 		f := newFleet(t, 1, 4)
 		boat, other := f.join("boat"), f.join("boat").serve(ServeOptions{ManualSync: true})
-		idle := importsAgain(t, boat, "a")
+		importsAgain(t, boat, "a")
+		boat.commit(setA(`"x":8`))
 		boat.syncWith(other.addr())
+		idle := desk{boat.Peer, t}.bring("", docA(`"x":1`))
 		if r, _ := other.Revert(patient, RevertOptions{Root: idle}); r.Edits > 0 {
 			t.Errorf("undoing an import that wrote nothing made %d edits", r.Edits)
 		}

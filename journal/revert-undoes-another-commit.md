@@ -20,7 +20,7 @@ Covers `revert-of-an-idle-root-on-another-peer`.
 **How it showed.** Only the folder that ran a command knew that it wrote nothing. On another peer, or after a restore, its root was just that of the commit before it, which was then undone.
 
 **Fix.** The peer tells the witnesses of such a root: a station at once, and a boat at its next call. `revert` asks them, and refuses as it does aboard. A member who undoes its own commit is not
-stopped by another's import, as the root is then also what its own command printed. A revert never fails for want of an answer.
+stopped by another's import, as the root is then also what its own command printed.
 
 **Test.** `TestNoPeerUndoesTheCommitBeforeAnImportThatWroteNothing`, `TestEveryStationKnowsTheRootOfAnothersImportThatWroteNothing`.
 
@@ -28,8 +28,22 @@ stopped by another's import, as the root is then also what its own command print
 A revert in port, and the sync after such an import, make one more call. That takes at most 5 s, or a quarter of `--timeout`, if the station or most witnesses are silent.
 Undoing another's commit takes `--anyway` if any member's import has returned its root, and a hostile member can say that of any root.
 
-**Still open** (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing`). The importer has not called since. Or the peer that reverts can't hear the witnesses, or made that commit.
-Or those witnesses have lost their disks or been replaced, as these notes are no part of catching up.
+## The note goes wherever the commits go
+Covers `a-restored-importer-never-tells-its-idle-root`, in part.
+
+**How it showed.** The commit could reach other peers without the note: by a swap, or by a sync that handed it over and then exited 3. And a revert in port took silent witnesses for a no.
+
+**Fix.** A boat tells of such roots beside its call, and not only after it has succeeded. A swap passes them on, and the other boat carries them ashore. In port, undoing another member's commit
+exits 3 unless enough witnesses answer, or `--anyway` is given.
+
+**Test.** `TestASwapTellsOfAnImportThatWroteNothing`, `TestASyncThatGetsNowhereTellsOfAnImportThatWroteNothing`, `TestAnothersCommitIsNotUndoneWithoutTheWitnesses`.
+The test of the known bug had the import before the swap, which is now the first of those. It has the swap before the import instead, and the same check.
+
+**Cost.** A field in a swap's greeting, in protocol 5, of 32 bytes for each root that no station has been told of, up to 1,024. A field in the note, in folder 4.
+While most witnesses are down, undoing another's commit takes `--anyway`, and is refused only after `--timeout`, or 15 s. With a timeout, a boat's revert of it takes one more round trip.
+
+**Still open** (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing`). No word of the import has left the importer: it has met nobody since, was restored first, or is of an older build.
+Or the peer that reverts is at sea and has not heard, or made that commit. Or the witnesses have lost their disks or been replaced, as these notes are no part of catching up.
 
 **Why the first has no fix.** Take two stories. In both, a boat commits a patch, which returns root R, hands it over with `sync --no-wait`, and sails. In the second only, it then imports a file again, at sea.
 In each, the crew radios the root that their last command printed, and the shore runs `revert` on it. The first must undo the patch, since revert undoes a commit whoever made it. The second must not.
@@ -43,7 +57,16 @@ One of these must go. An empty commit drops 1, and another name or spelling for 
 Asking for `--anyway` of every revert would do, since any commit may be the head of some boat that imported. But then the flag says nothing, and whoever holds the wrong root gives it as well.
 
 An earlier form of this argument had the boat make a full `sync`. That was wrong: its head is then a settled root, which stands for no boat's commit, and `revert` refuses it everywhere.
-The argument also says nothing of an importer that has called since. Nor can a peer that is cut off from the witnesses do better, unless every revert waits for them.
+The argument also says nothing of an importer that has called since.
+
+**Nor can `revert` demand more of a commit that its own member didn't make.** It could demand `--anyway`, or proof that the root is nobody's head any more.
+
+- Whatever it demands, it demands in both stories. So it refuses the first, where `revert ROOT` alone is promised to work.
+- There is no such proof. The author's next call would not be one, as any boat that it has met may have the same head, and so may any that those have met. Only a call from every boat would be.
+- A restored importer is the first story exactly: its folder, the shore and the command are all as if there had been no import.
+
+So the two stories are one input, of which the contract asks two things. Undoing the commit that did return that root breaks it least: the revert says what it did, and can itself be reverted.
+At sea the same holds of every root that the boat has not heard of, so a revert there still waits for nobody.
 
 ## Attempts to break the witnesses' notes
 **Broken, and fixed.** Notes may use a disk's reserve, which commits may not. So a boat that told of made-up roots without end could leave the witnesses no room to collect.

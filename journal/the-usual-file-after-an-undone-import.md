@@ -24,5 +24,8 @@ and then imported the same file, imported the one before, or undid the revert. I
 | The same file shows what it did at first | 831 | none, though 89 had other conflicts |
 | The file before changes nothing | 335 | one, where 72 of 216 did before the fix |
 
-That one had `--replace` bring back a deleted record, so the file adds it again, as after any revert of rows that were new. The other conflicts come of a revert's being a commit:
+It also found a row that was left out for good. A file was imported, reverted and imported again, and then the first root was reverted once more. That deleted the records, as their values were the member's own and the same,
+but the log went on holding the second import. It now lets go of that too (`TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond`).
+
+The one in the table had `--replace` bring back a deleted record, so the file adds it again, as after any revert of rows that were new. The other conflicts come of a revert's being a commit:
 a field that it unsets is in conflict with the row, if the record has values that no import may replace.

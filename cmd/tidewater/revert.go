@@ -25,6 +25,7 @@ Open conflicts stay open. One that the commit ended can't be brought back, and i
 
 An import or revert that writes nothing prints the root of the command before it. That
 root is then refused, unless you give --anyway: on other peers, once this one has synced.
+So in port, undoing another member's commit needs most witnesses, or --anyway.
 A part of a large import is refused too.
 
 After you revert an import of your own, importing the file again adds its rows.`,

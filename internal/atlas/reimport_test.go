@@ -326,3 +326,17 @@ func TestARescueKeepsTheConflictOfAFieldThatAnImportLeftOut(t *testing.T) {
 	must(station.Commit(ctx, lines(edits...), new(station.Head()), ""))
 	(&harbour{t: t, station: station}).shows([]string{doc("h", `"x":2`)}, "h.z 1 null")
 }
+
+func TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond(t *testing.T) {
+	station, boats := port(t, 1)
+	h, file := &harbour{t: t, station: station, a: boats[0]}, []string{doc("h", `"x":1`)}
+	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
+	first := h.bring(h.a, ImportOptions{}, file...).Root
+	for range 2 {
+		h.undo(h.a, first)
+		h.call(h.a)
+		h.shows(nil)
+		h.bring(h.a, ImportOptions{}, file...)
+		h.shows(file)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -235,6 +236,7 @@ const untoldPrefix = "untold/"
 type returned struct {
 	Import chunk.Hash `cbor:",omitzero"`  // the last commit of the import that returned this settled root
 	Idle   bool       `cbor:",omitempty"` // a command that wrote nothing has returned it too
+	Heard  bool       `cbor:",omitempty"` // such a command of another boat's has, as a swap told
 }
 
 // NoteSettledImport notes that an import, which ended in the given commit, returns a settled root.
@@ -265,11 +267,32 @@ func (db *DB) IdleRoot(ctx context.Context) (chunk.Hash, error) {
 	return head.Hash, db.persist(&b)
 }
 
-// TellIdleRoots passes tell the roots that IdleRoot has returned, so many at a time, until it has succeeded for each.
-func (db *DB) TellIdleRoots(most int, tell func([]chunk.Hash) error) {
-	var untold []chunk.Hash
+// UntoldRoots returns the roots that IdleRoot has returned, or HearIdleRoots was given, of which the stations have not been told.
+func (db *DB) UntoldRoots() (untold []chunk.Hash) {
 	_ = history.ScanNotes(db.store, untoldPrefix, func(_ string, root chunk.Hash) error { untold = append(untold, root); return nil })
-	for roots := range slices.Chunk(untold, most) {
+	return untold
+}
+
+// HearIdleRoots notes another boat's UntoldRoots, which this one then carries ashore as it does that boat's commits.
+func (db *DB) HearIdleRoots(roots []chunk.Hash) error {
+	var b chunk.Batch
+	news := false
+	for _, root := range roots {
+		if note, _, _ := history.ReadNote[returned](db.store, returnedPrefix+root.String()); !note.Heard {
+			note.Heard, news = true, true
+			b.Set(returnedPrefix+root.String(), history.Marshal(note))
+			b.Set(untoldPrefix+root.String(), history.Marshal(root))
+		}
+	}
+	if !news {
+		return nil
+	}
+	return db.persistFacts(&b)
+}
+
+// TellIdleRoots passes tell the UntoldRoots, so many at a time, until it has succeeded for each.
+func (db *DB) TellIdleRoots(most int, tell func([]chunk.Hash) error) {
+	for roots := range slices.Chunk(db.UntoldRoots(), most) {
 		var b chunk.Batch
 		for _, root := range roots {
 			b.Delete(untoldPrefix + root.String())
@@ -291,17 +314,20 @@ func (db *DB) NoteSynced(root string) {
 
 // CheckMeant refuses to take a root for its commit if a command that wrote nothing has returned it too. ask says whether the
 // stations know of such a command, this member's or another's. Another's is no reason to doubt a member who undoes its own commit.
-func (db *DB) CheckMeant(ctx context.Context, named history.Named, ask func() (own, others bool)) error {
+// For any other commit the answer is needed, and ask must fail if it gets none.
+func (db *DB) CheckMeant(ctx context.Context, named history.Named, ask func(needed bool) (own, others bool, err error)) error {
 	root := named.Hash
 	note, _, err := history.ReadNote[returned](db.store, returnedPrefix+root.String())
 	tip, isCommit := tipOf(named)
-	isOwn := func() bool {
+	isOwn := sync.OnceValue(func() bool {
 		return !note.Import.IsZero() || isCommit && NewAuthors(db).IsOwn(ctx, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
-	}
+	})
 	pending := func() bool { return isCommit && db.Head().Seq(tip.Writer) >= tip.Seq }
+	note.Idle = note.Idle || note.Heard && !isOwn()
 	if err == nil && !note.Idle && !IsOffline(ctx) && !(pending() && isOwn()) {
-		own, others := ask()
-		note.Idle = own || others && !isOwn()
+		var own, others bool
+		own, others, err = ask(!isOwn())
+		note.Idle = own && !note.Heard || others && !isOwn() // it has told of what it heard in its own name
 	}
 	if err == nil && note.Idle {
 		err = op.BadInput("root %s is not that of one commit or import alone: a command that wrote nothing returned it, so nothing was undone; "+
@@ -410,7 +436,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole 
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags ^ entryHeld | entryUndone
-	case entry.writer == writer && did.Whole() && entry.holds(digest):
+	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
 		entry.flags, entry.restores = entry.flags&^entryHeld|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
 	case entry == was:
@@ -423,6 +449,12 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole 
 func (u undoing) remains() (has bool) {
 	u.now.Dots(func(d record.Dot) { has = has || u.made(d) })
 	return has
+}
+
+// takesAlong reports whether the record is to be deleted with values that one of this member's writers has written again since.
+func (u undoing) takesAlong(ctx context.Context, w record.Writer) (takes bool) {
+	u.now.Dots(func(d record.Dot) { takes = takes || d.Writer == w && !u.past.Has(d) })
+	return takes && !u.before.Live() && u.authors.IsOwn(ctx, u.last.Dot)
 }
 
 // keepSpareCopies has the next sync leave the copies that the import was to remove once they were in reach.

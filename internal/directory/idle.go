@@ -12,7 +12,7 @@ import (
 )
 
 // A command that writes nothing returns the head, which may be the root of a commit too. The witnesses keep a list of such
-// idle roots, so that a revert on any peer can tell. It only adds to a peer's own notes, and nobody waits for it.
+// idle roots, so that a revert on any peer can tell. It only adds to a peer's own notes.
 var (
 	idleMethod     = link.Method{Name: "directory.idle", Least: member.Boat, MaxConcurrent: 2, MaxBytes: 8 << 10}
 	keepIdleMethod = link.Method{Name: "directory.idle.keep", MaxConcurrent: 4, MaxBytes: 8 << 10}
@@ -47,6 +47,19 @@ func (d *Directory) AskIdle(ctx context.Context, root chunk.Hash) Idle {
 	return idle
 }
 
+// AwaitIdle is AskIdle, but fails unless the root is known or enough witnesses answer in time. A station of an older version knows of none.
+func (d *Directory) AwaitIdle(ctx context.Context, root chunk.Hash) (idle Idle, err error) {
+	err = d.Ashore(ctx, "ask the witnesses", func(ctx context.Context, id member.ID) (err error) {
+		if q := (idleQuestion{Ask: root}); id == d.x.Self.ID() {
+			idle, err = d.serveIdle(ctx, d.x.Self.Member(), q)
+		} else if d.x.Node.Versions()[id].Protocol >= 4 {
+			idle, err = link.Call[idleQuestion, Idle](ctx, d.x.Node, link.Target{ID: id}, idleMethod, q)
+		}
+		return err
+	})
+	return idle, err
+}
+
 func (d *Directory) callIdle(ctx context.Context, q idleQuestion) (Idle, error) {
 	if d.x.Self.Role() == member.Station {
 		return d.serveIdle(ctx, d.x.Self.Member(), q)
@@ -79,7 +92,7 @@ func (d *Directory) serveIdle(ctx context.Context, from member.Member, q idleQue
 		idle = Idle{idle.Asker || theirs.Asker, idle.Others || theirs.Others}
 		return true, err
 	})
-	if len(q.Tell) == 0 {
+	if idle != (Idle{}) {
 		err = nil
 	}
 	return idle, err
