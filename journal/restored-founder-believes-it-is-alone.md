@@ -57,3 +57,8 @@ The spare had also made the checker's drill `restored-founder` easier, as the fo
 On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.
 So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone`).
 [operations.md](../docs/operations.md#backup) says to restore the newest roster too.
+
+So is one that is restored to another path while its old folder is still there (`TestKnownBugAFounderThatIsRestoredBesideItsOldFolderTakesItselfForAlone`). It has the bytes and surroundings of a copy for an experiment.
+If it took the spare, such a copy would call the true stations under the founder's key, and its trial commits would settle in the atlas for good.
+
+To have every lone founder with a copied store wait for its operator's word was considered. It would miss a machine that is restored whole, and break the rule that an only station waits for nobody.

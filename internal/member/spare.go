@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"tidewater/internal/chunk"
 )
 
 // A station that is restored to a time when it was the only one has the same bytes as one that still is, and would wait
@@ -58,14 +60,16 @@ func (b *Book) KeepSpare(self ID, home Home) error {
 // read takes the spare over, unless it is another folder's. A copy of a folder may be an experiment, so
 // it is not drawn into the original's fleet, nor the original into the copy's.
 func (s *spare) read(b *Book) error {
-	text, _ := readFile(s.path)
-	path, rest, _ := bytes.Cut(text, []byte{0})
-	made, n := binary.Varint(rest)
-	if n <= 0 {
-		return nil
+	if text, _ := readFile(s.asidePath(s.home.Path)); s.wasAlone {
+		_, _, roster := parseSpare(text)
+		if err := b.mergeStations(roster); err != nil {
+			return err
+		}
 	}
-	here := string(path) == s.home.Path
-	if _, err := os.Stat(filepath.Join(string(path), identityFile)); !here && err == nil {
+	text, _ := readFile(s.path)
+	path, made, roster := parseSpare(text)
+	here := path == s.home.Path
+	if roster == nil || !here && holdsPeer(path) {
 		return nil
 	}
 	if s.wasAlone && !here && !s.home.Copied && (s.home.Made < made || s.home.Made == 0) {
@@ -73,7 +77,7 @@ func (s *spare) read(b *Book) error {
 		return nil
 	}
 	s.text = text
-	known, err := b.Roster().MergeEncoded(rest[n:])
+	known, err := b.Roster().MergeEncoded(roster)
 	if err != nil || !s.wasAlone {
 		return nil
 	}
@@ -81,10 +85,46 @@ func (s *spare) read(b *Book) error {
 		_, err = b.Merge(known)
 		return err
 	}
-	// That folder may still have been an experiment, and revoking is for good. If it was not, these stations will tell the rest.
-	return b.MergeEntries(rest[n:], func(m Member) bool {
+	return b.mergeStations(roster)
+}
+
+// mergeStations takes only the stations from a spare that may be that of an experiment, as revoking is for good. If it is not, they will tell the rest.
+func (b *Book) mergeStations(roster []byte) error {
+	known, err := b.Roster().MergeEncoded(roster)
+	if err != nil {
+		return nil
+	}
+	return b.MergeEntries(roster, func(m Member) bool {
 		return slices.ContainsFunc(known.Stations(), func(e Entry) bool { return e.ID == m.ID })
 	})
+}
+
+// parseSpare returns a nil roster if text is no spare.
+func parseSpare(text []byte) (path string, made int64, roster []byte) {
+	home, rest, _ := bytes.Cut(text, []byte{0})
+	if made, n := binary.Varint(rest); n > 0 {
+		return string(home), made, rest[n:]
+	}
+	return "", 0, nil
+}
+
+func holdsPeer(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, identityFile))
+	return err == nil
+}
+
+// asidePath is where a folder's spare is put when a copy of that folder writes its own.
+func (s *spare) asidePath(home string) string { return s.path + "-" + chunk.Sum([]byte(home)).Short() }
+
+// write replaces the spare. If that is another folder's, it is set aside, as only to look at a backup would otherwise destroy it.
+func (s *spare) write(text []byte) error {
+	old, _ := readFile(s.path)
+	if path, _, roster := parseSpare(old); roster != nil && path != s.home.Path && holdsPeer(path) {
+		if err := writeFile(s.asidePath(path), old); err != nil {
+			return err
+		}
+	}
+	return writeFile(s.path, text)
 }
 
 // RenewSpare keeps the spare roster from being tidied away as an old file, if it is called every few days.
@@ -93,8 +133,8 @@ func (b *Book) RenewSpare() {
 	defer b.writing.Unlock()
 	if s := b.spare; s != nil {
 		s.update(b.Roster())
-		if now := time.Now(); s.text != nil && os.Chtimes(s.path, now, now) != nil {
-			_ = writeFile(s.path, s.text)
+		if held, _ := readFile(s.path); s.text != nil && (!bytes.Equal(held, s.text) || os.Chtimes(s.path, time.Now(), time.Now()) != nil) {
+			_ = s.write(s.text)
 		}
 	}
 }
@@ -104,7 +144,7 @@ func (s *spare) update(r *Roster) {
 	if stations := r.Stations(); s.text == nil && (len(stations) < 2 || !s.wasAlone && stations[0].ID != s.self) {
 		return
 	}
-	if text := slices.Concat([]byte(s.home.Path), binary.AppendVarint([]byte{0}, s.home.Made), r.Encode()); !bytes.Equal(text, s.text) && writeFile(s.path, text) == nil {
+	if text := slices.Concat([]byte(s.home.Path), binary.AppendVarint([]byte{0}, s.home.Made), r.Encode()); !bytes.Equal(text, s.text) && s.write(text) == nil {
 		s.text = text
 	}
 }

@@ -1,0 +1,49 @@
+package member
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater/internal/knownbug"
+)
+
+// foundersFolders returns the folder of a founder that has company, and a copy. isAlone opens either with the
+// roster of now, or of before the other station joined.
+func foundersFolders(t *testing.T) (original, copied string, isAlone func(dir string, restored bool) bool) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	original, copied = t.TempDir(), t.TempDir()
+	founder := must(Create(original, 4))
+	rosters := map[bool]*Roster{true: must(NewRoster(founder.Atlas()).WithStation(founder, "", "", time.Unix(1, 0)))}
+	rosters[false] = must(rosters[true].WithStation(must(Redeem(must(founder.Invite(Station)))), "", "", time.Unix(2, 0)))
+	isAlone = func(dir string, restored bool) bool {
+		_ = os.Remove(filepath.Join(dir, rosterFile))
+		b := must(OpenBook(dir, founder.Atlas()))
+		must(b.Merge(rosters[restored]))
+		if err := b.KeepSpare(founder.ID(), Home{Path: dir, Made: 1, Copied: dir == copied}); err != nil {
+			t.Fatal(err)
+		}
+		return b.IsOnly(founder.ID())
+	}
+	isAlone(original, false)
+	if err := founder.Save(copied); err != nil {
+		t.Fatal(err)
+	}
+	return original, copied, isAlone
+}
+
+func TestLookingAtABackupDoesNotCostTheOriginalItsSpareRoster(t *testing.T) {
+	original, backup, isAlone := foundersFolders(t)
+	if isAlone(backup, false); isAlone(original, true) {
+		t.Error("the founder, restored to before the other joined, takes itself for alone")
+	}
+}
+
+func TestKnownBugAFounderThatIsRestoredBesideItsOldFolderTakesItselfForAlone(t *testing.T) {
+	knownbug.Expect(t, "takes itself for alone", func(t *testing.T) {
+		if _, beside, isAlone := foundersFolders(t); isAlone(beside, true) {
+			t.Error("it takes itself for alone")
+		}
+	})
+}
