@@ -12,7 +12,8 @@ import (
 
 // A station that is back with an old roster may take its own disk for enough copies, and its own vote for
 // a majority. So a boat believes nothing of a call that a station began while it knew of fewer stations.
-var errOldRoster = errors.New("the station knew of fewer stations than this peer")
+var errOldRoster = errors.New("the station knew of fewer stations than this peer; " +
+	"if this peer's status lists one that the stations' doesn't, a thief may have used a station's token: revoke that token")
 
 // rosterProtocol is the first in which a station shows its roster before it answers a call.
 const rosterProtocol = 3
