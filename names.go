@@ -76,6 +76,10 @@ func (p *Peer) Name(ctx context.Context, who, name string) error {
 	if err != nil {
 		return err
 	}
+	// The atlas key may have given names from another folder, and an entry that doesn't know of its predecessor loses to it.
+	if !p.directory.CaughtUp() {
+		_ = p.directory.Refresh(ctx, asideLimit(ctx, probeTimeout))
+	}
 	entry, err := p.directory.SetName(invite, name)
 	if err == nil {
 		p.directory.Publish(ctx, entry)

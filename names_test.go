@@ -2,11 +2,15 @@ package tidewater
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 )
@@ -166,4 +170,28 @@ func TestNobodyJoinsInACutOffHarbour(t *testing.T) {
 	if members := must(f.stations[0].Members(patient)); len(members) != 4 {
 		t.Errorf("a station lists %d of 4 members, as if they were all", len(members))
 	}
+}
+
+func TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	founder, office := f.stations[0], f.join("boat")
+	stop(office)
+	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
+	office.openAtRest()
+	invite := func() string { return must(founder.Invite(patient, "boat")) }
+	// The look ashore is brief, so on a busy machine it may take several tries.
+	eventually(t, "a member was renamed", func() bool {
+		token, name := invite(), rand.Text()
+		check(t, founder.Name(patient, token, "old "+name))
+		check(t, office.Name(patient, token, "new "+name))
+		check(t, office.directory.Refresh(patient, time.Minute))
+		_, renamed := founder.directory.Find("new " + name)
+		return renamed
+	})
+	eventually(t, "a name that is taken was refused", func() bool {
+		name := rand.Text()
+		check(t, founder.Name(patient, invite(), name))
+		return errors.Is(office.Name(patient, invite(), name), ErrBadInput)
+	})
 }

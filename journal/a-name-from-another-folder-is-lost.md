@@ -1,0 +1,11 @@
+# `name` from another folder exited 0 and changed nothing
+
+**How it showed.** The atlas key was taken to a second folder. Renaming a member there, by its token, left the old name everywhere. And a name that had been given already was given again.
+
+**Cause.** The folder signed its entry before it had fetched the others. Of two with one version, the earlier stands.
+
+**Fix.** Unless it is a station that has caught up, it first exchanges entries with a station. With none in reach it goes by what it has, as before.
+
+**Test.** `TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore`.
+
+**Cost.** One or two round trips for each name, or up to 2 s if the stations are silent.
