@@ -3,6 +3,7 @@ package tidewater
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,4 +64,25 @@ func TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses(t *testing.T) {
 	if noted, _, _ := s[1].workingStation().Custody().Redeemed(rival.Member.Invite); noted.Member != rival.Member {
 		t.Error("the witnesses have noted two members for one token, so neither can join")
 	}
+}
+
+// readAtAStationThatMissedTheJoin has a new boat, which has restarted, read at the one station of three that is up.
+func readAtAStationThatMissedTheJoin(t *testing.T, ctx context.Context, before func(boat *testPeer)) {
+	f, s := witnesses(t, 3)
+	f.load(5)
+	f.awaitAllCopies()
+	stop(s[2])
+	boat := f.join("boat")
+	stop(s[0], s[1], boat)
+	start(s[2])
+	boat.openAtRest()
+	before(boat)
+	if _, err := boat.Query(ctx, Query{Root: f.loaded}, io.Discard); err != nil {
+		t.Fatalf("a member can't read with two stations down: %v", err)
+	}
+}
+
+func TestAStationThatMissedAJoinLetsThatMemberRead(t *testing.T) {
+	t.Parallel()
+	readAtAStationThatMissedTheJoin(t, patient, func(*testPeer) {})
 }

@@ -53,18 +53,9 @@ func TestKnownBugAStationThatMissedARevocationLetsThatBoatRead(t *testing.T) {
 	})
 }
 
-func TestKnownBugAStationThatMissedAJoinLetsThatMemberReadNothingByItself(t *testing.T) {
+func TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "a member can't read", func(t *testing.T) {
-		f, s := witnesses(t, 3)
-		f.load(5)
-		f.awaitAllCopies()
-		stop(s[2])
-		boat := f.join("boat")
-		stop(s[:2]...)
-		start(s[2])
-		if _, err := boat.Query(aWhile, Query{Root: f.loaded}, io.Discard); err != nil {
-			t.Fatalf("a member can't read with two stations down: %v", err)
-		}
+		readAtAStationThatMissedTheJoin(t, aWhile, func(boat *testPeer) { boat.node.Show(nil) })
 	})
 }

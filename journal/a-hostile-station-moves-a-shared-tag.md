@@ -15,10 +15,18 @@ A tie goes against a revoked signer.
 
 **Cost.** One call to each witness for an exchange that meets such an entry. A boat that can't dial most witnesses keeps the root that it has. No message has changed.
 
+## A boat's first word of a tag
+
+A boat or reader that had never heard of a tag believed the first station that told it, and might never call at another. It now asks the witnesses whether they hold each new tag, and takes the entries of those that don't,
+which brings any dispute before `arbitrate` (`crosscheck.go`). It notes that this is due before it saves the tag, so a station that stalls until the command ends only puts it off to the next call.
+`TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` was the known bug's test.
+
+**Cost.** A note, `unconfirmed/`. A call that brings new tags dials the other witnesses once, and waits for most of them, at most 0.5 s and six round trips.
+
 ## Still open
 
-A peer that has never heard of a tag believes the first station that tells it (`TestKnownBugABoatThatFirstHearsOfATagFromAHostileStationBelievesIt`). To ask the witnesses about every new tag would
-keep tags from boats that can reach only one station. If witnesses were away when the tag was shared, and a hostile witness tells them first, they may together be a majority.
+A boat that can't reach most witnesses still believes that station (`TestKnownBugABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag`). It hears the same bytes as from an honest one with two down,
+which must be believed (promises 15 and 61). A serving boat also reads the false tag in the moment before the witnesses answer. If witnesses were away when the tag was shared, and a hostile witness tells them first, they may together be a majority.
 Entries that most witnesses sign would stop both, but every tag that exists has one signature, and must be believed. A false one would look like those.
 
 ## Attempts to break it

@@ -43,11 +43,15 @@ A bar that only an older boat holds stays there, so each of its calls also excha
 It took a token that it had never heard of for a new one. Now only most witnesses, caught up, can say that a token is new. Without them a station serves the members that it or
 a station in reach has noted, and tells others to try later. `join` ends only once most witnesses have noted the token (`TestACutOffStationServesNoSecondMemberOfAToken`, `TestNobodyJoinsInACutOffHarbour`).
 
-**Cost.** Nobody joins while most witnesses are away, which in a fleet of two is one. A member that joined while a station was away is not served there, nor are its commits taken there
-from another boat, until that station has met one that knows.
+**Cost.** Nobody joins while most witnesses are away, which in a fleet of two is one. The commits of a member that joined while a station was away [stay aboard another boat](an-unknown-author-stops-a-call.md) that calls there, until that station has met one that knows.
 
-That breaks promise 15 for such a member (`TestKnownBugAStationThatMissedAJoinLetsThatMemberReadNothingByItself`). The station sees the same of it as of a thief.
-A station's signed word, given at the join and shown by the member, would tell them apart, but only for members of a new protocol. That has not been built.
+It didn't serve that member either, against promise 15, as it saw the same of it as of a thief. A join now ends with the station's signed word that most witnesses have noted the member (`ProveJoin`).
+The member keeps that, and shows it on each connection to a station. One that has heard nothing of the token takes it from a station that it lists.
+`TestAStationThatMissedAJoinLetsThatMemberRead` was the known bug's test, and the boat now also restarts. `TestOnlyItsOwnProofAdmitsAMemberAtAStationThatMissedItsJoin` in `internal/attack` tries another's proof, a cut one, and ones that no listed station signed.
+That costs about 130 bytes on each connection to a station, a note, `join-proof`, and `Proof` and `Tw-Proof` in protocol 5.
+
+A member that joined with an older build, or at one, has no proof (`TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByItself`). Nor is one of use whose signer has been revoked, or joined while the station was away too.
+Such a member sends just what a thief does, so 15 and 27 can't both hold for it.
 
 **Attempts to break it.** With real processes, two stations or a site were killed or paused in fleets of 3, 4, 5, 6, 9 and 26. Boats of this build and of both older ones then called at a station that
 had been down when two of them joined. All were served wherever one station that had heard of them was up. Losing one of two and two of three stations for good, restoring all,
@@ -62,7 +66,7 @@ It answers no other member of those tokens, and swaps with none (`TestABoatAtSea
 **Attempts to break it.** The list was fetched whole, in one message on the call's connection, whenever anybody had joined: 64 kB for 4,000 members. A link too slow to bring it before the call ended would
 have paid for it at every call, and never got it. It is now in 32 parts. Only those that differ are sent, a few kB at a time unless they come quickly, and each is saved as it comes
 (`TestABoatFetchesOnlyWhatHasChangedOfTheHoldersAndKeepsWhatHasCome`). The request has about 150 bytes in place of 32, and a sync waits for the list for at most 2 s.
-In a fleet of over 24, a station that is no witness may lack the members of the last few minutes.
+In a fleet of over 24, a station that is no witness may lack the members of the last few minutes. It [used to lack all since its start](a-failed-join-leaves-a-wrong-holder.md).
 
 ## New stations in a swap
 As a boat learnt of new stations only from stations, one that knew only stations that were down or replaced needed `sync --peer`, even after a swap with a boat that knew others.

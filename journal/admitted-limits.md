@@ -48,7 +48,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | A fast clock in a fleet of two | Fixed | [Journal](fast-clock-in-a-fleet-of-two.md) | `TestInAFleetOfTwoAFastClockTakesNoRootFromTheOtherStation` |
 | One sector takes both copies of the head; a deleted pack goes unreported | Fixed | [They lie apart, and a receipt lists the packs](lost-commit-is-not-reported.md). Other notes' copies are still adjacent: that loss is reported, and a station then catches up | `TestASavedBatchOutlivesAnySector`, `TestALossIsReportedUntilItIsDismissed` |
 | A copied folder withdraws a tag (30) | **Open** in part | [Only for a copy that has never called](copied-folder-gives-up-a-tagged-root.md) | `…ATagLapsesForACopyThatHasNeverCalled` |
-| Two members get one shared tag (61) | Fixed | [The witnesses decide](shared-tag-moves.md). A hostile station [can still mislead a boat](a-hostile-station-moves-a-shared-tag.md) | `TestAStationThatIsHeldUpTakesNoTagFromAnother`, `…ABoatThatFirstHearsOfATagFromAHostileStationBelievesIt` |
+| Two members get one shared tag (61) | Fixed | [The witnesses decide](shared-tag-moves.md). A hostile station [can still mislead a boat](a-hostile-station-moves-a-shared-tag.md) | `TestAStationThatIsHeldUpTakesNoTagFromAnother`, `…ABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag` |
 | A row that was dropped at sea stays | Fixed | [Journal](dropped-row-stays-at-sea.md) | `TestASyncRemovesTheCopiesThatAnImportAtSeaCouldNot` |
 | Another's revert doesn't clear an importer's log | No bug | The same file must not undo that member's delete (33). The import says that `--replace` would, and it does | |
 | Equal values are conflicts in a crowded record | Fixed | [Journal](equal-values-are-conflicts-in-a-crowded-record.md) | `TestEqualValuesOfACrowdedRecordAreNoConflict` |

@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Old disks and retirements made a stale root fresh](admitted-false-fresh.md)
 - [A change of the witnesses made a stale root fresh](third-site-false-fresh.md)
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
+- [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
@@ -133,6 +134,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
 - [A join that was cut short spent its token](a-cut-join-spends-its-token.md)
 - [A used token admitted again](a-used-token-still-admits.md)
+- [Stations kept wrong notes of tokens, or had none](a-failed-join-leaves-a-wrong-holder.md)
+- [One author that a harbour didn't know kept all of a boat's commits aboard](an-unknown-author-stops-a-call.md)
+- [A thief's entry locked a boat out for good](a-thiefs-entry-locks-a-boat-out.md)
+- [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
 - [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)

@@ -42,8 +42,19 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if err := b.keepVoucher(result.Voucher); err != nil {
 		return err
 	}
+	if len(result.Proof) > 0 {
+		var batch chunk.Batch
+		batch.Set(proofKey, result.Proof)
+		if err := b.X.Store.Apply(&batch); err != nil {
+			return err
+		}
+		b.X.Node.Show(result.Proof)
+	}
 	return b.DB.Advance(ctx, result.Root)
 }
+
+// proofKey notes a station's word on this member's join.
+const proofKey = "join-proof"
 
 const aliasPrefix = "alias/"
 
@@ -56,8 +67,11 @@ func (b Boat) Remember(station member.ID, addr string) error {
 	return b.X.Store.Apply(&batch)
 }
 
-// Recall tells the node the addresses that Remember noted.
+// Recall tells the node the addresses that Remember noted, and the proof that Join did.
 func (b Boat) Recall() error {
+	if proof, ok, _ := b.X.Store.Meta(proofKey); ok { // without it, only a station that is cut off may not know this member
+		b.X.Node.Show(proof)
+	}
 	return history.SkipUnreadable(history.ScanNotes(b.X.Store, aliasPrefix, func(_ string, t link.Target) error {
 		b.X.Node.Alias(t.ID, t.Addr)
 		return nil

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 	"tidewater/internal/member"
@@ -101,12 +102,35 @@ func TestAWitnessThatHoldsAnotherRootDoesNotCountForATag(t *testing.T) {
 	}
 }
 
-func TestKnownBugABoatThatFirstHearsOfATagFromAHostileStationBelievesIt(t *testing.T) {
+// withAFalseTag returns three stations, the last of which has signed another root for a shared tag, and a boat that has heard of neither.
+func withAFalseTag(t *testing.T) (stations []*Directory, hostile, boat *Directory) {
+	stations = stationsOf(t, 3)
+	hostile, boat = stations[2], stations[0].newBoat(t)
+	check(t, stations[0].Share(patient, "cited", first))
+	hostile.plant(t, signed(hostile.x.Self, Entry{Key: tagPrefix + "cited", Value: second.String(), Version: 1}))
+	return stations, hostile, boat
+}
+
+func TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, cutShort := range []bool{false, true} {
+		_, hostile, boat := withAFalseTag(t)
+		if cutShort { // as by a station that stalls until the boat's command ends
+			must(boat.exchange(patient, hostile.x.Self.ID()))
+			boat = New(boat.x)
+		}
+		boat.checkPatience = time.Minute
+		if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] != first {
+			t.Errorf("the boat has the tags %v", boat.Tags())
+		}
+	}
+}
+
+func TestKnownBugABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag(t *testing.T) {
 	knownbug.Expect(t, "the tag names another root", func(t *testing.T) {
-		stations := stationsOf(t, 3)
-		hostile, boat := stations[2], stations[0].newBoat(t)
-		check(t, stations[0].Share(patient, "cited", first))
-		hostile.plant(t, signed(hostile.x.Self, Entry{Key: tagPrefix + "cited", Value: second.String(), Version: 1}))
+		stations, hostile, boat := withAFalseTag(t)
+		check(t, stations[0].x.Node.Close())
+		check(t, stations[1].x.Node.Close())
 		if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] == second {
 			t.Error("the tag names another root")
 		}

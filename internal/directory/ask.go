@@ -72,7 +72,9 @@ func (d *Directory) Reach(ctx context.Context, limit time.Duration) (member.ID, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	_, _ = d.reconcile(ctx, c) // the next call tries again
+	if _, err := d.reconcile(ctx, c); err == nil && c.theirs.Differ { // otherwise the next call tries again
+		d.crossCheck(ctx, c.with)
+	}
 	return c.with, nil
 }
 

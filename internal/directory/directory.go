@@ -88,6 +88,8 @@ type Directory struct {
 	x    *exchange.Exchange
 	load func() error // most commands never need the entries
 
+	checkPatience time.Duration // of crossCheck, beyond its round trips
+
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 
@@ -98,7 +100,7 @@ type Directory struct {
 
 // New returns the directory in x's store.
 func New(x *exchange.Exchange) *Directory {
-	d := &Directory{x: x, entries: map[string]Entry{}}
+	d := &Directory{x: x, checkPatience: hedgeDelay, entries: map[string]Entry{}}
 	d.load = sync.OnceValue(func() error {
 		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error {
 			if e.leavesRoom() {

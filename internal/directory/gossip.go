@@ -115,6 +115,9 @@ func (d *Directory) serveGossip(ctx context.Context, from member.Member, q gossi
 // Pull takes in, durably, all of another station's entries, whether or not either has caught up. It is how a station catches up.
 func (d *Directory) Pull(ctx context.Context, from member.ID) error {
 	_, err := d.exchange(ctx, from)
+	if err == nil {
+		d.crossCheck(ctx, from)
+	}
 	return err
 }
 
@@ -174,6 +177,9 @@ func (d *Directory) reconcile(ctx context.Context, c comparison) (whole bool, er
 	}
 	answer, err := link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: c.with}, gossipMethod, q)
 	if err == nil {
+		err = d.noteUnchecked(answer.News)
+	}
+	if err == nil {
 		err = d.take(ctx, answer.News...)
 	}
 	return len(answer.News) >= len(q.Known), err
@@ -228,7 +234,7 @@ func (d *Directory) Refresh(ctx context.Context, limit time.Duration) error {
 	defer cancel()
 	id, err := d.x.Nearest(ctx)
 	if err == nil {
-		_, err = d.exchange(ctx, id)
+		err = d.Pull(ctx, id)
 	}
 	return err
 }
@@ -260,7 +266,7 @@ func (d *Directory) seek(ctx context.Context, what string, known func() bool) er
 			_, err = link.Call[gossip, gossip](ctx, d.x.Node, link.Target{ID: id}, gossipMethod, gossip{Confirm: true})
 		}
 		if err == nil {
-			_, err = d.exchange(ctx, id)
+			err = d.Pull(ctx, id)
 		}
 		return err
 	})

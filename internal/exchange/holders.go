@@ -144,3 +144,22 @@ func (x *Exchange) CheckHolder(m member.Member) (err error) {
 	}
 	return err
 }
+
+func joinMessage(m member.Member) []byte {
+	return slices.Concat([]byte("joined\x00"), m.Invite[:], m.ID[:])
+}
+
+// ProveJoin returns this station's id, and its signed word that most witnesses have noted m for its token.
+// The member shows that to stations, as one that was away could not otherwise tell it from a thief.
+func (x *Exchange) ProveJoin(m member.Member) []byte {
+	self := x.Self.ID()
+	return slices.Concat(self[:], x.Self.Sign(joinMessage(m)))
+}
+
+// ProvesJoin reports whether a station of the roster has made a proof for m.
+func (x *Exchange) ProvesJoin(proof []byte, m member.Member) bool {
+	var signer member.ID
+	signature := proof[copy(signer[:], proof):]
+	_, listed := x.Book.Roster().Station(signer)
+	return listed && signer.Verify(joinMessage(m), signature)
+}

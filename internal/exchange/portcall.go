@@ -84,6 +84,8 @@ type Result struct {
 	// Deferred lists writers with carried commits that were not taken over,
 	// as what they build on is not to be had. The boat carries them on.
 	Deferred []record.Writer `cbor:",omitempty"`
+	// Proof answers the join of a boat or reader, from protocol 5 on: see ProveJoin.
+	Proof []byte `cbor:",omitempty"`
 }
 
 // LeftOut returns the writers that are refused or deferred.

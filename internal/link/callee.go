@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,8 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 		err = h.count(func() error {
 			return n.admission.run(r.Context(), c.peer.ID, h.Method, func() error {
 				if gate := n.gate.Load(); gate != nil {
-					if err := (*gate)(r.Context(), h.Name, c.peer.Member, c.peer.credential); err != nil {
+					ctx := context.WithValue(r.Context(), proofKey{}, r.Header.Get(proofHeader))
+					if err := (*gate)(ctx, h.Name, c.peer.Member, c.peer.credential); err != nil {
 						return err
 					}
 				}
@@ -47,6 +49,15 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request) {
 
 // A Gate says why a caller whom the roster admits must not be served all the same, or nil.
 type Gate func(ctx context.Context, method string, caller member.Member, credential []byte) error
+
+type proofKey struct{}
+
+// Shown returns, to a Gate, the proof that its caller shows.
+func Shown(ctx context.Context) []byte {
+	text, _ := ctx.Value(proofKey{}).(string)
+	proof, _ := base64.RawStdEncoding.DecodeString(text) // one that is garbled proves nothing
+	return proof
+}
 
 // Guard has every request pass a gate from now on.
 func (n *Node) Guard(g Gate) { n.gate.Store(&g) }

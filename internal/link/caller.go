@@ -3,16 +3,34 @@ package link
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"sync"
+
+	"tidewater/internal/member"
 )
 
 // waitHeader asks the handler's node to say when the request's turn has come.
 const waitHeader = "Tw-Wait"
+
+// proofHeader has what Show was given, in Base64.
+const proofHeader = "Tw-Proof"
+
+// Show has every request to a station of protocol 5 or more carry a proof for its Gate, from now on. HTTP/2 sends it once on each connection.
+func (n *Node) Show(proof []byte) { n.proof.Store(new(base64.RawStdEncoding.EncodeToString(proof))) }
+
+func (n *Node) proofFor(p peer) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if proof := n.proof.Load(); proof != nil && p.Role == member.Station && n.versions[p.ID].Protocol >= 5 {
+		return *proof
+	}
+	return ""
+}
 
 // Open starts a request. It may have to dial, but it waits for no answer: a
 // refusal shows on the stream. The stream is cut when ctx ends.
@@ -124,6 +142,9 @@ func (e *caller) roundTrip() (err error) {
 	}
 	if e.queued {
 		r.Header.Set(waitHeader, "1")
+	}
+	if proof := e.node.proofFor(e.peer); proof != "" {
+		r.Header.Set(proofHeader, proof)
 	}
 	e.response, err = e.conn.client.RoundTrip(r.WithContext(e.ctx))
 	if err != nil && e.conn.client.Err() != nil {

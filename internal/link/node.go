@@ -63,6 +63,7 @@ type Node struct {
 	allowances allowances
 	backlogs   backlogs
 	gate       atomic.Pointer[Gate]
+	proof      atomic.Pointer[string]
 	onRefusal  atomic.Pointer[func(member.Member, []byte)]
 	handlers   sync.Map   // method name to *handler
 	callers    sync.Map   // member.ID → *requests

@@ -101,3 +101,7 @@ func (s *Station) Forgot() {
 func (h host) TokenHolder(ctx context.Context, r custody.Redemption) (member.ID, error) {
 	return h.s.tokenHolder(ctx, r)
 }
+
+func (h host) CheckTokens(invites []member.ID) {
+	h.s.spawn(func(ctx context.Context) { h.s.checkTokens(ctx, invites) })
+}

@@ -21,7 +21,8 @@ import (
 // A token admits one member: the first that the stations hear of, whether it joins, calls, or has a commit carried ashore.
 // A station that meets a token for the first time since it started asks the witnesses, and takes
 // the word of most of them. A harbour that is cut off must work, so without them it serves the member that it knows,
-// or that a station in reach does, and asks again later. But only most witnesses can say that a token is new.
+// or that a station in reach does, or that shows a proof of its join, and asks again later.
+// But only most witnesses can say that a token is new.
 var redeemMethod = link.Method{Name: "redeem"}
 
 var welcomeMethod = link.Method{Name: "welcome"}
@@ -72,7 +73,11 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	}
 	directory.NoteCall(s.store, r.Member)
 	head := s.Head()
-	return stream.Queue(exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()})
+	result := exchange.Result{Root: head, Voucher: s.x.Vouch(head.Hash, s.kin.Pedigrees.Of(head.Hash)), Roster: s.roster().Encode()}
+	if r.Member.Role != member.Station && s.x.Node.Versions()[r.Member.ID].Protocol >= 5 {
+		result.Proof = s.x.ProveJoin(r.Member)
+	}
+	return stream.Queue(result)
 }
 
 // welcome tells the witnesses that a station is new, so that none will wait to hear what it knows.
@@ -153,7 +158,7 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 				first = a.First
 			}
 		}
-		if known {
+		if heardOf = heardOf || s.x.ProvesJoin(link.Shown(ctx), r.Member); known {
 			first = ours
 		} else if !heardOf && !s.mostAnswer(answers) {
 			return holder{}, op.Unreachable("this station has not heard of the token of %s, and most witnesses are out of reach or catching up; "+
@@ -183,6 +188,21 @@ func (s *Station) findHolder(ctx context.Context, r custody.Redemption) (holder,
 		s.holders.LoadOrStore(invite, h)
 	}
 	return h, nil
+}
+
+// checkTokens puts this station's notes of some tokens right, where most witnesses name another member. A join that failed
+// may have left such a note, which the true member's calls at other stations don't reach.
+func (s *Station) checkTokens(ctx context.Context, invites []member.ID) {
+	decided := func(invite member.ID) bool {
+		answers, err := s.askRedeem(ctx, redeemPatience, peers.RecordKeepers(s.x), custody.Redemption{Member: member.Member{Invite: invite}})
+		first, sure := s.mostName(answers)
+		return err == nil && sure && (first.Member == answers[s.self].First.Member || s.custody.CorrectRedemption(first) == nil)
+	}
+	for pause := time.Second; pause < doubtInterval; pause *= 2 { // the next inventory finds what is left again
+		if invites = slices.DeleteFunc(invites, decided); len(invites) == 0 || op.Sleep(ctx, pause) != nil {
+			return
+		}
+	}
 }
 
 // redeemAtOne tells a new token to the first witness that has answered, before any other, and returns the member that it names.

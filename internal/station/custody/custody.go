@@ -86,6 +86,8 @@ type Host interface {
 	CopyRuns(ctx context.Context, runs []history.Info)
 	// Directory returns the names and shared tags. It is nil unless the station has been started.
 	Directory() *directory.Directory
+	// CheckTokens has the witnesses asked which members some invite keys have made. It doesn't wait for that.
+	CheckTokens(invites []member.ID)
 
 	// ServingCalls reports whether the station is doing something that a boat waits for.
 	ServingCalls() bool

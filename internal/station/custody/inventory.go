@@ -33,7 +33,7 @@ const (
 type inventoryRequest struct {
 	Records bool          // send the claims, tokens and roots too
 	Within  time.Duration // only the roots that were heads this recently; 0 for all, and the tokens
-	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is their sum
+	Tokens  chunk.Hash    `cbor:",omitzero"` // if set, the tokens too unless this is the sum of their holders
 }
 
 // A inventoryReport is followed by pages of listedRoot.
@@ -273,8 +273,8 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	if last, ok := cu.inventory.asked.Load(id); ok && whole && last.(hearing).former == now.former {
 		req.Within = time.Since(last.(hearing).at) + time.Minute
 	}
-	if records && cu.keepsTokens(cu.self) {
-		req.Tokens = cu.sumTokens()
+	if records && cu.comparesTokensWith(id) {
+		req.Tokens = cu.sumHolders()
 	}
 	callCtx, timeout := op.Wait(op.WithTimeout(ctx, op.AtMost(ctx, inventoryTimeout+cu.x.Slack())))
 	defer timeout.End()
@@ -303,6 +303,9 @@ func (cu *Custodian) askInventory(ctx context.Context, id member.ID, req invento
 	}
 	if err := cmp.Or(cu.mergeClaims(report.Claims), cu.mergeRedemptions(report.Tokens)); err != nil {
 		return report, err
+	}
+	if disputed := cu.disputed(report.Tokens); len(disputed) > 0 {
+		cu.host.CheckTokens(disputed)
 	}
 	if err = cu.host.Hear(ctx, report.Heads, id); err == nil {
 		err = cu.listRoots(roots)
@@ -415,7 +418,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 	if err == nil && req.Records {
 		report.Claims, err = cu.claims()
 	}
-	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.Records().Tokens) {
+	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.sumHolders()) {
 		report.Tokens, err = cu.Redemptions()
 	}
 	if err == nil {

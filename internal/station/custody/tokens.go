@@ -5,6 +5,7 @@ import (
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/member"
+	"tidewater/internal/station/peers"
 )
 
 const redemptionPrefix = "station/token/"
@@ -63,6 +64,33 @@ func (cu *Custodian) noteRedemptions(news []Redemption) error {
 	return cu.store.Apply(&b)
 }
 
+// disputed returns the invite keys for which this station has noted other members than theirs.
+func (cu *Custodian) disputed(theirs []Redemption) (invites []member.ID) {
+	for _, r := range theirs {
+		if ours, known, _ := cu.Redeemed(r.Member.Invite); known && ours.Member != r.Member {
+			invites = append(invites, r.Member.Invite)
+		}
+	}
+	return invites
+}
+
+// comparesTokensWith reports whether this station asks another for the tokens that it lacks. One that needn't
+// keep them asks a single witness, or it would have nothing to go by when it is cut off, nor for boats to take to sea.
+func (cu *Custodian) comparesTokensWith(id member.ID) bool {
+	witnesses := peers.Up(cu.x, cu.roster().Witnesses())
+	return cu.keepsTokens(cu.self) || len(witnesses) > 0 && id == witnesses[int(cu.self[0])%len(witnesses)]
+}
+
+// sumHolders is the same for two stations that have noted the same members. Records can't go by it, as
+// witnesses that are evenly split over a token would never agree.
+func (cu *Custodian) sumHolders() chunk.Hash {
+	h, err := cu.listHolders()
+	if err != nil {
+		return chunk.Sum(nil)
+	}
+	return chunk.Sum(h.sums)
+}
+
 // Redemptions returns every redemption that this station knows of.
 func (cu *Custodian) Redemptions() (all []Redemption, err error) {
 	err = history.ScanNotes(cu.store, redemptionPrefix, func(_ string, r Redemption) error {
@@ -81,17 +109,25 @@ type listedHolders struct {
 
 // Holders lists the members that tokens have made, as far as the caller's list differs.
 func (cu *Custodian) Holders(known exchange.HolderRequest) (exchange.HolderPage, error) {
+	h, err := cu.listHolders()
+	if err != nil {
+		return exchange.HolderPage{}, err
+	}
+	return h.list.Page(h.sums, known), nil
+}
+
+func (cu *Custodian) listHolders() (*listedHolders, error) {
 	h, changes := cu.holders.Load(), cu.records.changes.Load()
 	if h == nil || h.changes != changes {
 		members, err := Joined(cu.store)
 		if err != nil {
-			return exchange.HolderPage{}, err
+			return nil, err
 		}
 		list := exchange.ListHolders(members)
 		h = &listedHolders{changes, list, list.Sums()}
 		cu.holders.Store(h)
 	}
-	return h.list.Page(h.sums, known), nil
+	return h, nil
 }
 
 // Joined lists the members that a station's store knows to have redeemed a token.

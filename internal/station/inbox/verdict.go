@@ -1,7 +1,9 @@
 package inbox
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater/internal/chunk"
@@ -25,7 +27,7 @@ const maxDescribed = 48 << 20
 type Verdict struct {
 	Accepted []history.Info
 	Refused  []exchange.Refusal
-	Deferred []record.Writer // whose carried runs build on something that isn't to be had
+	Deferred []record.Writer // whose carried runs build on something that isn't to be had, or may be no member's
 	// Stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
 	Stranded error
 }
@@ -42,12 +44,12 @@ func (u *Upload) Judge(ctx context.Context, head history.Root, held, carried []c
 	if err := u.hearOfRevocations(ctx); err != nil {
 		return v, err
 	}
-	if err := u.refuse(ctx, head, &v); err != nil || len(v.Accepted) == 0 {
-		return v, err
-	}
 	isCarried := map[chunk.Hash]bool{}
 	for _, h := range carried {
 		isCarried[h] = true
+	}
+	if err := u.refuse(ctx, head, isCarried, &v); err != nil || len(v.Accepted) == 0 {
+		return v, cmp.Or(err, v.Stranded)
 	}
 	// A boat has proved that its head holds the past of its pending commits. If it lies, only its own call waits.
 	stranded, why, err := u.ib.stranded(ctx, head, held, v.Accepted, func(r history.Info) bool { return isCarried[r.Hash] })
@@ -105,8 +107,9 @@ func (u *Upload) hearOfRevocations(ctx context.Context) error {
 }
 
 // refuse turns away the runs of those who are no members, unless another member's commit builds on them.
-func (u *Upload) refuse(ctx context.Context, head history.Root, v *Verdict) error {
-	outcasts, err := u.outcasts(ctx)
+// If it can't be found out whether an author is one, its runs stay with the boat.
+func (u *Upload) refuse(ctx context.Context, head history.Root, isCarried map[chunk.Hash]bool, v *Verdict) error {
+	outcasts, unknown, err := u.outcasts(ctx)
 	if err != nil {
 		return err
 	}
@@ -115,18 +118,24 @@ func (u *Upload) refuse(ctx context.Context, head history.Root, v *Verdict) erro
 		return err
 	}
 	for _, r := range u.runs {
-		if w := r.info.Writer; outcasts[r.author] != "" && needed[w] < r.info.First {
-			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: outcasts[r.author]})
-		} else {
+		switch w, why := r.info.Writer, outcasts[r.author]; {
+		case why == "" || needed[w] >= r.info.First:
 			v.Accepted = append(v.Accepted, r.info)
+		case !unknown[r.author]:
+			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: why})
+		case isCarried[r.info.Hash]:
+			v.Deferred = append(v.Deferred, w)
+		case v.Stranded == nil:
+			v.Stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as %s", r.info.First, w, why)
 		}
 	}
 	return nil
 }
 
-// outcasts says of each author why it is no member, or "" if it is one.
-func (u *Upload) outcasts(ctx context.Context) (map[member.Member]string, error) {
-	roster, why := u.ib.roster(), map[member.Member]string{}
+// outcasts says of each author why it is no member, or "" if it is one. Those that are unknown may yet turn out to be.
+func (u *Upload) outcasts(ctx context.Context) (why map[member.Member]string, unknown map[member.Member]bool, err error) {
+	roster := u.ib.roster()
+	why, unknown = map[member.Member]string{}, map[member.Member]bool{}
 	for _, r := range u.runs {
 		if _, judged := why[r.author]; judged {
 			continue
@@ -137,16 +146,19 @@ func (u *Upload) outcasts(ctx context.Context) (map[member.Member]string, error)
 		}
 		holder := r.author.ID
 		if _, listed := roster.Station(holder); !listed {
-			var err error
-			if holder, err = u.ib.host.TokenHolder(ctx, custody.Redemption{Member: r.author, Credential: r.credential}); err != nil {
-				return nil, err
+			holder, err = u.ib.host.TokenHolder(ctx, custody.Redemption{Member: r.author, Credential: r.credential})
+			if errors.Is(err, op.ErrUnreachable) && ctx.Err() == nil {
+				why[r.author], unknown[r.author] = err.Error(), true
+				continue
+			} else if err != nil {
+				return nil, nil, err
 			}
 		}
 		if why[r.author] = ""; holder != r.author.ID || roster.Admit(r.author) != nil {
 			why[r.author] = "its author's token has made another member"
 		}
 	}
-	return why, nil
+	return why, unknown, nil
 }
 
 // builtOn returns each revoked writer's last commit that head lacks, and that is in the past of a current member's run.
