@@ -65,6 +65,7 @@ type Node struct {
 	backlogs   backlogs
 	farAnswer  atomic.Pointer[time.Time] // when a distant station's machine last took a connection
 	gate       atomic.Pointer[Gate]
+	proof      atomic.Pointer[string]
 	onRefusal  atomic.Pointer[func(member.Member, []byte)]
 	handlers   sync.Map   // method name to *handler
 	callers    sync.Map   // member.ID → *requests
