@@ -18,4 +18,7 @@ Their disks, memos and messages are then the same as above, but the fourth holds
 | Saving each `welcome` on disk | It would mend the honest case of a join before the power cut, but a backup can hold the welcome and lack all that came after |
 | Keeping it out of the witnesses until it has answered | Stations with different rosters would count different majorities |
 
+**A trial.** With that wait taken out, the test below passes. But `TestARestoredFounderThatHasTakenInAStationStillDoubtsItself` then gets a fresh root that lacks an earlier one's commit, and in
+`TestABoatDoesNotBelieveAFounderThatTakesItselfForAlone` a station answers from its old head. So it was put back.
+
 **Test.** `TestKnownBugAStationThatNobodySawJoinStopsTheOthersAfterAPowerCut` in `internal/attack`.

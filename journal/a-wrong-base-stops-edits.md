@@ -5,7 +5,11 @@
 **How it shows.** The sums of every epoch that edits the record disagree, so its `sync` exits 3, and says to run `verify`. The commit is safe ashore, and other commits settle.
 After `recompute` it does too.
 
-**Why it is left.** Building on the fault would give wrong answers. The sequencer could recompute unasked, but it can't tell a wrong base from a station that spoils the sums, short of
-verifying the whole atlas. So one faulty station could keep the fleet doing that. Nothing was built.
+**What was tried.** Building on the fault would give wrong answers, so the only cure is to recompute. In a trial of 13 lines, a station whose commits waited for that reason ran `verify --ashore`,
+and `recompute` if that found a fault. The test below then passed, three times of three. It was taken out, as it is less safe than the wait:
+
+- A station that spoils the sums gives the same reason, and so would have the fleet verify the whole atlas, at 10 s of CPU for a million records.
+- Recomputing sorts every edit on one station, and large calls wait behind it. One boat's edit would start that at any hour, where today only that boat waits.
+- The request is a commit, and can't be taken back. If the sequencer has no room for it, the asking station's own later commits would wait too.
 
 **Test.** `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute`.

@@ -56,3 +56,6 @@ order and the pages are the same as ever. On a boat or reader, a plan or read of
 **Tests.** `TestAFilterIsAnsweredAtACollectedRootWhoseRecordsABoatKeeps`, which was the known bug's test and has the same checks, and `TestPagesOfACollectedRootKeepTheirOrderWhicheverRangeABoatKeeps`.
 
 **Cost.** One `locate` for a query with an indexed filter that takes over a second. At a collected root such a query may read all the documents that a boat has, and sorts its matches before it gives any. It says "collected" up to three passes later.
+
+**Attempts to break it.** With real processes, three or four stations collected a root of 3,000 records, with conflicts and deletes. Boats kept all of it, or half of the ids each, or one area and the last years.
+Fresh readers and a station then asked 42 queries by place, time, species, taxon, ids, conditions and `--limit`. The 37 whose matches some boat had were right, in 3.4 s at most. The other five said "collected", and printed nothing.
