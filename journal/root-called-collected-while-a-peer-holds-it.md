@@ -59,3 +59,4 @@ order and the pages are the same as ever. On a boat or reader, a plan or read of
 
 **Attempts to break it.** With real processes, three or four stations collected a root of 3,000 records, with conflicts and deletes. Boats kept all of it, or half of the ids each, or one area and the last years.
 Fresh readers and a station then asked 42 queries by place, time, species, taxon, ids, conditions and `--limit`. The 37 whose matches some boat had were right, in 3.4 s at most. The other five said "collected", and printed nothing.
+At first, a sound query that ended while that `locate` was on its way left its station marked as down for 8 s. `TestAQuestionThatAReadOutrunsIsNotHeldAgainstItsStation` in `internal/exchange`.

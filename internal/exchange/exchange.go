@@ -283,7 +283,9 @@ func (x *Exchange) viaStation(ctx context.Context, ask func(to link.Target, stat
 		if done, err = ask(link.Target{ID: station.id}, true); done {
 			return true, err
 		}
-		x.Health.Failed(station.id)
+		if !fetch.IsAside(ctx) {
+			x.Health.Failed(station.id)
+		}
 	}
 	if IsRefusal(err) {
 		return true, err

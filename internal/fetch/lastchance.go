@@ -72,6 +72,11 @@ func SettleDoubts(ctx context.Context) {
 
 var errLastChance = errors.New("the read has turned out to be a last chance")
 
+type asideKey struct{}
+
+// IsAside reports whether a request is made beside a step of a read, which may crowd it out or end before it. Its failure says nothing of a peer.
+func IsAside(ctx context.Context) bool { return ctx.Value(asideKey{}) != nil }
+
 // Doubting runs a step of a read, and settles the doubts if that takes longer than patience.
 // If the read is then a last chance, the step is cut short and run again as one.
 func Doubting(ctx context.Context, patience time.Duration, step func(context.Context) error) error {
@@ -82,7 +87,7 @@ func Doubting(ctx context.Context, patience time.Duration, step func(context.Con
 	var doubting sync.WaitGroup
 	doubting.Go(func() {
 		if op.Sleep(first, patience) == nil {
-			if SettleDoubts(first); LastChance(ctx) != nil {
+			if SettleDoubts(context.WithValue(op.Afresh(first), asideKey{}, true)); LastChance(ctx) != nil {
 				cancel(errLastChance)
 			}
 		}
