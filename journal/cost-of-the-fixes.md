@@ -38,7 +38,7 @@ From `3d70ca8` to `f6bf300`, measured in the same way.
 | The busiest station's CPU, s | 11.2 (10.6 to 12.2) | 13.6 (13.5 to 13.8) |
 | One small `commit`, ms | 16.6 (15.6 to 17.5) | 17.4 (16.1 to 17.7) |
 
-`keep` is slower, and the busiest station has more to do. Neither was traced. Elsewhere, `log` with 2,000 writers is about 2.5 times slower, and a sync reads about 2 kB for each record that it finds in conflict.
+The busiest station has more to do, which was not traced. The difference in `keep` [was chance](#keep-is-no-slower). Elsewhere, `log` with 2,000 writers is about 2.5 times slower, and a sync reads about 2 kB for each record that it finds in conflict.
 
 - Nobody joins while most witnesses are away, and a station that missed a join serves that member only once it has met one that knows ([tokens](a-used-token-still-admits.md)).
 - `revoke` exits 3 while two stations or more can't be told. It holds at the others meanwhile ([revocation](revoked-boat-writes-through-old-disk.md)).
@@ -48,3 +48,12 @@ From `3d70ca8` to `f6bf300`, measured in the same way.
 - A segment whose holders are down is made again after 20 s, where that was 15 minutes, so a short outage can cost a rebuild.
 - A founder keeps a spare roster outside its folder ([restores](restored-founder-believes-it-is-alone.md)).
 - Folder 3, protocol 4, shore 4 and socket 5. Boats of protocols 2 and 3 are still served, and no root has changed.
+
+### `keep` is no slower
+No fix costs the 0.35 s in that table. Both builds were given a clock around each step of `keep`. A small boat's data takes 0.5 to 0.9 s in both. Its credits take either 0.31 s, which is two of the boat's round trips, or 0.5 to 0.9 s,
+which fits two or three more between stations. The same boat got either with either build, as each run draws new stations, and so other custodians for the commits. The median of three boats jumps by that step.
+
+| The middle small boat's `keep`, s, in two runs on a busy machine | `3d70ca8` | `56b416f` |
+|---|---|---|
+| As above | 1.19, 1.50 | 1.49, 1.04 |
+| With `--small 8 --boats 1 --edits 2000 --results 2000 --loss 0 --station-rtt 150ms` | 1.23, 1.18 | 1.10, 1.00 |
