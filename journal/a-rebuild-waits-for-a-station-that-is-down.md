@@ -22,3 +22,6 @@ Of seven stations with 60 roots, two custodians of one segment were stopped and 
 With the old wait there was none, and 8 of 13 failed. The stores grew alike. A large fleet or a long history was not tried.
 
 With two of seven down, the others collected twice at the shortest retention. Every new segment was on two disks or more, before and after.
+
+Fleets of 10 and of 29 had three to twelve stations down for up to 40 s, one of them emptied, and fleets of 5, 7 and 27 were split for up to a minute, all under load. No rebuild began, and every tagged root was right afterwards.
+With four of six disks emptied, three times, `all_copies` came back within 50 s, after two rebuilds in all.

@@ -53,6 +53,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
 - [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
+- [Replays kept starting from a checkpoint that had lost the same segment](a-replay-starts-from-a-damaged-checkpoint.md)
 - [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
 - [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)

@@ -64,3 +64,17 @@ saying that one copy of its roots was lacking, without naming the full station. 
 `retire` did hand it on. Now a station whose disk fails counts as told only once most witnesses have been. That can take one more inventory, 10 s or so. `TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake`.
 
 `TestInALargeFleetAFullStationHoldsUpNoRetirement…` still passes if the full station does not forget whom it has asked, so nothing pins that step.
+
+### Under load, with two faults at once
+Two boats committed, synced and tagged without a rest, with a retention of 3 s and a `gc` every second or so. Each retiring station was killed and deleted as its `retire` exited 0.
+At `all_copies`, two disks were emptied or put back to old backups. A boat and its station were destroyed at `handed_over`. Fleets grew from one station, were wholly replaced, and recomputed meanwhile.
+
+| Also | Stations |
+|---|---|
+| Pauses and kills | 5 |
+| One station's reads, writes or syncs failed, always or now and then, also while it retired or was the heir | 1 to 4 |
+| Three or more disks emptied at once, or kept down for up to 40 s | 6 to 10, and 29 |
+| Splits of up to a minute, some one way, with a disk emptied or a recomputation on one side, and a retirement just after | 5, 7 and 27 |
+
+Fresh readers then read every tagged root by documents and by two indexes, over 1,300 in all, and in two split fleets a quarter of the untagged ones. All were right, as was `verify` with `--all-copies` and `--commits`.
+The only fault was that [`retire` might never end](retire-stalls-on-a-busy-fleet.md). The simulator's seeds 5,000,000 to 5,003,499 had no violation.

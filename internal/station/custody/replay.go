@@ -140,7 +140,8 @@ func (cu *Custodian) containedIn(ctx context.Context, root history.Root, names [
 
 // replayHead has the lost segments of a head made again, if it is not far from this station's checkpoint, and
 // reports whether it did. Calls may be waiting for them, and the sequencer asks all stations first, so no search is needed.
-func (cu *Custodian) replayHead(ctx context.Context, h chunk.Hash) bool {
+func (p *pass) replayHead(ctx context.Context, h chunk.Hash) bool {
+	cu := p.Custodian
 	heads, names := cu.host.Heads(), history.Names{Store: cu.store}
 	at := slices.IndexFunc(heads, func(head history.Root) bool { return head.Hash == h })
 	if at < 0 {
@@ -154,7 +155,14 @@ func (cu *Custodian) replayHead(ctx context.Context, h chunk.Hash) bool {
 		}
 	}
 	bases := cu.containedIn(ctx, heads[at], held)
-	return len(bases) > 0 && cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+	return len(bases) > 0 && !p.hasLostPartOf(ctx, bases[len(bases)-1]) && cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+}
+
+// hasLostPartOf reports whether some of this station's share of a root is on no station in reach. The versions of a segment
+// share most of their nodes, so damage to the head is mostly damage to the checkpoint too. A replay from that would wait for it in vain.
+func (p *pass) hasLostPartOf(ctx context.Context, root history.Root) bool {
+	l, err := p.listLacking(ctx, fetch.Reader{Store: p.store}, root.Hash, true)
+	return err == nil && len(p.Locate(ctx, l.segments)) > 0
 }
 
 // A datedRoot is a settled root's name, with its place among those of one sequencer.

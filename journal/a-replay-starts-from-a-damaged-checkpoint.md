@@ -1,0 +1,16 @@
+# Replays kept starting from a checkpoint that had lost the same segment
+
+**How it showed.** The packs of three stations were damaged at random under load, and one leaf of the head was lost on all. Nothing settled for two minutes, and `repair --timeout 30s` on each ran as long.
+Promise 37 says one minute. The commits were all there, and making the segment from them then took half a second.
+
+**Cause.** A pass that finds a segment of the head lost first asks for a replay from its checkpoint. The versions of a segment share most of their nodes, so the checkpoint had lost that leaf too.
+The replay waited 20 s for it and failed. Each later pass, and each turn beside an audit, asked for the same one: four in a row.
+
+**Fix.** That short cut is not taken if some of the station's share of the checkpoint is on no station in reach (`hasLostPartOf` in `custody/replay.go`). The pass then picks a base that is whole, or the empty root.
+
+**Test.** `TestNoReplayStartsFromACheckpointThatHasLostTheSameLeaf`.
+
+**Cost.** One more survey before such a replay, and only if the station lacks part of its checkpoint.
+
+## Attempts to break it
+Three more fleets were damaged in the same way, more heavily and again every half minute or so. The longest `repair` took 42 s. A replay still fails once if its base has damage that nobody has read yet.
