@@ -42,6 +42,9 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if shared, ok := p.directory.Tags()[name]; ok && shared != named.Hash {
 		return "", op.BadInput("the shared tag %q names another root; choose another name", name)
 	}
+	if named, err = p.db.MergeAgain(ctx, named); err != nil {
+		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
+	}
 	if err := p.db.Tag(name, named); err != nil {
 		return "", err
 	}

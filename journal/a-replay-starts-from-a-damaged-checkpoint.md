@@ -13,4 +13,5 @@ The replay waited 20 s for it and failed. Each later pass, and each turn beside 
 **Cost.** One more survey before such a replay, and only if the station lacks part of its checkpoint.
 
 ## Attempts to break it
-Three more fleets were damaged in the same way, more heavily and again every half minute or so. The longest `repair` took 42 s. A replay still fails once if its base has damage that nobody has read yet.
+Three more fleets were damaged in the same way, more heavily and again every half minute or so. Nothing was lost. The longest `repair` took 46 s, and without one `all_copies` took up to 84 s, as damage is found only when it is read.
+Two fleets of the old build did not meet the long stall again, so only the test shows the difference. A replay still fails once if its base has damage that nobody has read yet.

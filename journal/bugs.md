@@ -49,6 +49,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A retired station went on building, so `retire` never ended on a busy fleet](retire-stalls-on-a-busy-fleet.md)
 - [An empty disk let a tagged root be collected](empty-disk-vouches-that-no-tag-exists.md)
 - [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
+- [A tag of a root that another peer had merged was lost with that peer](tag-of-anothers-merge-is-lost.md)
 - ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
 - [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)

@@ -205,6 +205,9 @@ func (db *DB) notedParent(ctx context.Context, ref string) (named history.Named,
 // it is retained until release is called, however soon the head moves on.
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
 	if ref != "" {
+		if tagged, _, _ := history.ReadNote[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
+			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
+		}
 		named, err := db.Resolve(ctx, ref)
 		if err == nil && !named.Version.IsSettled() {
 			named.Version, err = db.Trusted(ctx, named.Version)

@@ -3,6 +3,7 @@ package atlas
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -103,6 +104,26 @@ func (db *DB) Tag(name string, root history.Named) error {
 	}
 	b.Set(tagPrefix+name, db.newTag(root))
 	return db.persist(&b)
+}
+
+// MergeAgain makes a root here that another peer has merged, and returns this peer's name for it. No station keeps such a
+// root, so a tag can hold only one that is made here. It leaves any other root as it is.
+func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Named, error) {
+	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || named.MadeOf == nil {
+		return named, err
+	}
+	v, err := db.Trusted(ctx, *named.MadeOf)
+	if err != nil {
+		return named, err
+	}
+	root, err := db.Merge(ctx, v)
+	if err != nil {
+		return named, err
+	} else if root.Hash != named.Hash {
+		return named, fmt.Errorf("the commits of root %s settle to %s", named.Hash.Short(), root.Hash.Short())
+	}
+	named, _, err = db.names.Get(root.Hash)
+	return named, err
 }
 
 // Untag removes a tag.
