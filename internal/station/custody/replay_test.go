@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 )
 
@@ -31,6 +32,27 @@ func TestReplaysThatFailUseUpTheTimeoutOfARepair(t *testing.T) {
 		}
 		if took := time.Since(began); took != a.timeout {
 			t.Errorf("they took %v of a timeout of %v", took, a.timeout)
+		}
+	})
+}
+
+// deadlineOfReplay is a shore whose replays succeed, and note when they would have been given up.
+type deadlineOfReplay struct {
+	Host
+	at *time.Time
+}
+
+func (h deadlineOfReplay) Replay(ctx context.Context, _, _ history.Root) error {
+	*h.at, _ = ctx.Deadline()
+	return nil
+}
+
+func TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, a := deadlineOfReplay{at: new(time.Time)}, &attempts{urgent: true, timeout: time.Minute, vain: 20 * time.Second, tried: map[chunk.Hash]bool{}}
+		err := (&Custodian{host: host}).remake(t.Context(), history.Root{}, history.Root{}, gap{}, a)
+		if left := time.Until(*host.at); err != nil || left != 40*time.Second {
+			t.Errorf("the replay had %v: %v", left, err)
 		}
 	})
 }
