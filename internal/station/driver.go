@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/member"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/station/shore"
 )
 
@@ -31,6 +32,8 @@ type driver struct {
 
 	mu       sync.Mutex
 	machine  *shore.Machine // nil unless the station has been started
+	stepped  time.Time      // when it last took an event
+	clock    epoch.Time     // what time that was to it
 	dialled  map[member.ID]*mailbox
 	callers  map[member.ID]*mailbox
 	calls    map[uint64]*waiter
@@ -96,7 +99,7 @@ func (d *driver) stepLocked(e epoch.Event) {
 	if d.ctx.Err() != nil {
 		return
 	}
-	for _, action := range d.machine.Step(time.Since(d.opened), e) {
+	for _, action := range d.machine.Step(d.now(), e) {
 		d.perform(action)
 	}
 	d.stalled.Store(d.machine.Stalled())
@@ -209,4 +212,17 @@ func (d *driver) replay(ctx context.Context, r epoch.Replay) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// now returns the machine's time. It gets ten ticks a second, so a long gap means that the station stood still.
+// That is left out, as what the others have sent meanwhile is yet to be read, and they would all seem to have fallen silent.
+func (d *driver) now() epoch.Time {
+	now := time.Now()
+	if d.stepped.IsZero() {
+		d.clock = now.Sub(d.opened)
+	} else {
+		d.clock += min(now.Sub(d.stepped), peers.LongestStall)
+	}
+	d.stepped = now
+	return d.clock
 }

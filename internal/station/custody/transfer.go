@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/epoch"
+	"tidewater/internal/station/peers"
 	"tidewater/internal/wire"
 )
 
@@ -252,7 +253,7 @@ type copyReceiver struct {
 func (r *copyReceiver) ask(ctx context.Context, req copyRequest, got func(copied) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stalled := time.AfterFunc(copyStall+r.x.Slack(), func() { cancel(op.Unreachable("it stopped sending")) })
+	stalled := peers.NewWatch(copyStall+r.x.Slack(), func() { cancel(op.Unreachable("it stopped sending")) })
 	defer stalled.Stop()
 	stream, err := r.x.Node.Open(ctx, link.Target{ID: r.source}, copyMethod)
 	if err != nil {

@@ -110,8 +110,9 @@ func Succession(x *exchange.Exchange) []member.ID {
 
 // Probe makes a call that a station answers at once if it is up, and notes whether it is.
 func Probe[Req, Resp any](ctx context.Context, x *exchange.Exchange, id member.ID, method link.Method, req Req) (Resp, error) {
-	callCtx, cancel := context.WithTimeout(ctx, PingTimeout+x.Slack())
-	defer cancel()
+	callCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer NewWatch(PingTimeout+x.Slack(), func() { cancel(context.DeadlineExceeded) }).Stop()
 	answer, err := link.Call[Req, Resp](callCtx, x.Node, link.Target{ID: id}, method, req)
 	if err == nil {
 		x.Health.Answered(id)
