@@ -10,7 +10,7 @@ Nothing was lost and no answer was wrong in any of the 24 cases. With errors on 
 **Cause.** A station tested only its writes. It kept the lead, and built segments that it could not read. It also said that it held those, so they were not replayed.
 
 **Fix.** For 30 s after a read has failed three times, a station says that it can't write, and is passed over. Meanwhile it vouches only for segments whose first node it can read.
-When a station is passed over, the others also stop putting off their copies, or a query of what it had just built would wait 30 s for the replay.
+When a station is passed over, the others also stop putting off their copies, or a query of what it had just built would wait 30 s for the replay (`TestCopiesStopGivingWayOnceAStationIsPassedOver`).
 All calls then ended well, the slowest in 8 s. The test is `TestWorkGoesOnBesideAStationWhoseDiskFailsReads`.
 
 **Cost.** One bad sector keeps a station from settling for 30 s, and may move the lead.

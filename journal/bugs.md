@@ -132,6 +132,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The last copy was not found on a boat that was slow to answer](the-last-copy-on-a-slow-boat.md)
 - [At sea, every request to a neighbour first waited for a station](neighbours-wait-for-a-station-each-time.md)
 - [A boat's read of lost data took two timeouts](held-up-nodes-earn-a-second-timeout.md)
+- [A station that stood still took the others for dead](a-stall-counts-against-the-others.md)
 - [A silent sequencer got the lead back with each greeting](a-greeting-ends-a-term.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)

@@ -57,7 +57,7 @@ Some tests try again until they pass, as a busy machine may stand still. Each of
 | `TestABoatAtSeaDoesNotWaitForAStationInEveryRequest` | `neighboursIfAdrift` |
 | `TestMembersAreListedByTheStationThatWasJustFound` | `directory.Reached` |
 | `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` | The new debt in `op.Afresh` |
-| `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves` | Half the timeout for recipes, and the walk after that. With only the half taken out it passes at its first try, as a walk on loopback needs almost no time. So this test doesn't pin the half |
+| `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves` | Half the timeout for recipes, and the walk after that. With only the half taken out it passes at its first try, as a walk on loopback needs almost no time. So this test doesn't pin the half, and [another does](#fixes-that-no-test-had-been-seen-to-fail-without) |
 
 ## Every changed file
 Files that only gained tests, or imports, are left out. "Set-up" means that the change only gets a test to the state that it was always about, and touches no check, limit or seed.
@@ -138,3 +138,25 @@ Eighteen were tests of known bugs. Each was taken from 3d70ca8 and run against 5
 | `TestAStationThatHasLostARevocationWithItsDiskLetsNoBoatRead`, off Linux | It always runs on Linux. Elsewhere only a new inode shows that a folder was put back, and one may be used again. So the skip stands for a real gap, on systems that the README calls untested |
 | The page's test of conflicts that are not aboard, without Chromium | As for the page's other tests. `make test` installs it, and says so loudly if it can't |
 | `TestAMarkedTest` in `internal/knownbug` | It skips on purpose, to show that a known bug's test which skips counts as failed |
+
+## Fixes that no test had been seen to fail without
+Each was taken out, by itself or with others in different code. Every new test here then failed, and passes with the fix.
+
+| Taken out | Did a test fail? | Now |
+|---|---|---|
+| A long message, or an order, counts as the sequencer's life; its own don't | Yes: the scenario `slow-link`, for each of four ways to take it out | |
+| Half the timeout for recipes | No | `TestRecipesThatDoNotComeLeaveHalfOfTheTimeout` |
+| The time to dial, in asking whether a root is collected | It had none | `TestABoatOnALongLinkHasTimeToDialAStationThatHasCollectedARoot`. A round trip can't be made long on loopback, so the test supplies it |
+| Copies are hurried when a station is passed over | It had none | `TestCopiesStopGivingWayOnceAStationIsPassedOver` |
+| A full station forgets whom it has asked | No | `TestAStationThatCouldNotStoreARootAsksForAllRootsAgain` |
+
+Some tests call only the function that a fix added. Eleven calls of such functions were taken out together, and **no test failed** in the root package, `attack`, `exchange`, `station` and below it, or the simulator.
+
+| The call of | Now |
+|---|---|
+| `tellStalls`, for each flight | `TestAPlanThatWaitsForDataSaysThatItHasStalled` |
+| `StorePlan` | `TestAPlanThatIsTooLongForAnOrderIsStored` |
+| `replayInTime` | `TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout` |
+| `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
+| `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
+| `TrimIDs` (twice), `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |

@@ -41,7 +41,7 @@ A `history` failed in both builds, for the last two causes below. The other thre
 | A `sync` claims its tags last. After a vain wait for credits or a recount, the claim had 0.75 s or nothing, and only `status` said that it had failed | A claim has its own 4 s (`op.Afresh`) | `TestTagsAreClaimedAlthoughAnEarlierStepHasSpentTheTimeout` |
 | A step with a limit of its own that began after a vain wait kept its 0.75 s, however much it moved afterwards | `op.Within` | `TestAStepHasItsWholeLimitAgainOnceItMoves` |
 | `conflicts` could spend its timeout on earlier values in collected roots, and have none left for names or further conflicts | Those get half of it in all (`op.Spare`) | `TestEarlierValuesThatNobodyHasLeaveTimeToListTheConflicts` |
-| On a long link, `history` exited 3 at a collected parent, whatever its timeout, as the question whether it was collected had 0.75 s | That has 1.5 s and time to dial, if the timeout allows | `TestAHistoryPassesACollectedRootOnALongLink`; the time to dial has none |
+| On a long link, `history` exited 3 at a collected parent, whatever its timeout, as the question whether it was collected had 0.75 s | That has 1.5 s and time to dial, if the timeout allows | `TestAHistoryPassesACollectedRootOnALongLink`, and `TestABoatOnALongLinkHasTimeToDial…` in `internal/exchange` |
 | If a second question, after the whole timeout, was answered with yes, the search of the commits had no time left | That answer is progress | `TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch` |
 
 With these, all eight such histories ended well.

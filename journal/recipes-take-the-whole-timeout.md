@@ -7,6 +7,6 @@ With a longer timeout, a wait for recipes that had brought nothing counted as a 
 
 **Fix.** A boat gives up on recipes after half its timeout without a page, and walks. That time is [lost to the command](history-waits-add-up.md).
 
-**Test.** `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves`. The seed was not run again.
+**Test.** `TestARefreshWhoseRecipesDoNotComeLeavesTimeToFetchLeaves` for the walk, and `TestRecipesThatDoNotComeLeaveHalfOfTheTimeout` in `internal/exchange` for the half. The seed was not run again.
 
 **Cost.** If a page takes over half the timeout, or the link is out for that long, the rest of the refresh fetches whole leaves, which is more bytes.

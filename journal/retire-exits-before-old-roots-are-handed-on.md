@@ -63,4 +63,4 @@ saying that one copy of its roots was lacking, without naming the full station. 
 **That made `all_copies` true too soon if the witnesses were full as well.** They counted as told, asked each other, and heard of nothing. With all other stations full, and then freed, `all_copies` was true while one station of 27 knew a root.
 `retire` did hand it on. Now a station whose disk fails counts as told only once most witnesses have been. That can take one more inventory, 10 s or so. `TestInALargeFleetAllCopiesWaitsForARootThatTheWitnessesWereTooFullToTake`.
 
-`TestInALargeFleetAFullStationHoldsUpNoRetirement…` still passes if the full station does not forget whom it has asked, so nothing pins that step.
+`TestInALargeFleetAFullStationHoldsUpNoRetirement…` still passes if the full station does not forget whom it has asked, as the retirement makes it ask again anyway. `TestAStationThatCouldNotStoreARootAsksForAllRootsAgain` pins that step.

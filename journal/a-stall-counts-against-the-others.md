@@ -1,0 +1,28 @@
+# A station that stood still took the others for dead
+
+**How it showed.** `TestANewSequencerFinishesALargeEpoch…` and `TestACollectionSparesTheCheckpoint` [failed on a busy machine](tests-fail-on-a-busy-machine.md), as stations missed pings.
+With their process stopped for 5.5 to 9 s at a time, and running for about 4 s between, three of ten runs failed. Work was done twice, and no answer was wrong.
+
+**Cause.** A station measured the others' silence by the clock, also over a time in which it had stood still itself. On waking, its timers fired before it had read what was waiting.
+It took every station that it was pinging for down, hung up on the sequencer, and broke off the copies that it was waiting for.
+
+**Fix.** Such a stall counts as one second at most: in a ping and in a copy (`peers.Watch`), and in the time of the shore's state machines (`driver.now`). The witnesses' clock, and callers' timeouts, are as they were.
+
+| Runs of those two tests, stopped like that | Failed | Pings that ran out of time |
+|---|---|---|
+| Before | 3 of 10 | 92 |
+| With pings and the machines mended | 6 of 20 | 0 |
+| With copies too | 0 of 20 | 0 |
+
+Five of those six were the checkpoint's test, which depends on copies that wait. They had broken off, and the segments were fetched by walks. So the checkpoint rightly moved on, or their builder,
+which was not their custodian, rightly dropped them. With the copies let through on purpose, the test failed in both ways, and the dropped segment had three copies.
+The sixth is not mended: an epoch's fetch has 5 s by the clock, and that epoch was cut anew.
+
+**Tests.** `TestAStationThatStoodStillDoesNotTakeAnotherForDown` in `peers`, and `TestStationsThatStoodStillKeepTheirSequencer`. Both stop their own process, and fail without the fix.
+The copy's use of the watch has no test of its own.
+
+**Cost.** A station that stands still takes that much longer to find out that another is really down. The lag of the checkpoint, as a sequencer reports it, leaves out its stalls. No format changes.
+
+## Attempts to break it
+On real processes, the checker's seed 81001 with 20 pauses passed, as did the drills `one-silent`, `timeouts`, `builder-away` and `full-sequencer`. `TestAStationThatDoesNotAnswerIsTakenForDown` shows that a silent station still is.
+The simulator doesn't run the driver, so a pause there still moves the machines' time by its whole length. The fix has not been attacked by anyone but its author.
