@@ -160,3 +160,11 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
 | `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
 | `TrimIDs` (twice), `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
+
+## Changes after 56b416f, by reading
+| Test | As strict as before? |
+|---|---|
+| The known bugs of many members' requests, a pack from a larger disk, the end of a long list, an older build's rescue, a restored folder at sea, a filter at a collected root, a boat's first word of a tag, and a missed join, now ordinary tests | Yes. Each has its old steps and checks. The pack's disk can now cut a file short, as real ones can. The missed join has a minute, where its known bug waited less |
+| `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
+| The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
+| The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
