@@ -154,11 +154,13 @@ func (l *importLog) get(ctx context.Context, id []byte) (_ importEntry, err erro
 
 // each passes f the entries that have a flag, but for those that are lost.
 func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e importEntry) error) error {
-	err := prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
-		if e := readImportEntry(value); e.flags&flag != 0 {
-			return f(id, e)
-		}
-		return nil
+	err := l.store.Steadily(func() error {
+		return prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
+			if e := readImportEntry(value); e.flags&flag != 0 {
+				return f(id, e)
+			}
+			return nil
+		})
 	})
 	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
 		return nil
@@ -168,7 +170,8 @@ func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e imp
 
 func (l *importLog) descend(ctx context.Context, s prolly.Subtree) error {
 	at := logNode{Subtree: s}
-	c, err := chunk.GetOne(ctx, l.store, s.Hash)
+	var c chunk.Chunk
+	err := l.store.Steadily(func() (err error) { c, err = chunk.GetOne(ctx, l.store, s.Hash); return err })
 	if err == nil {
 		if at.node, err = s.Open(c); err == nil {
 			at.children = at.node.Children(s)
@@ -189,7 +192,8 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		ref, err := prolly.Edit(ctx, m.db.store, m.db.store, root, &logEdits{Groups: settle.NewGroups(it), first: first})
 		return ref, cmp.Or(it.Err(), err)
 	}
-	ref, err := edit(m.log.root)
+	var ref prolly.Ref
+	err := m.db.store.Steadily(func() (err error) { ref, err = edit(m.log.root); return err })
 	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
 		ref, err = edit(chunk.Hash{})
 	}

@@ -113,7 +113,7 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 		b.Delete(key)
 	}
 	err = db.inWriteTurn(ctx, func(ctx context.Context) error {
-		if err := db.pin(ctx, &b); err != nil {
+		if err := db.store.Steadily(func() error { return db.pin(ctx, &b) }); err != nil {
 			return err
 		}
 		return db.persist(&b)

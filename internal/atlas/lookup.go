@@ -219,7 +219,8 @@ func (db *DB) locator(ctx context.Context, base history.Root, kept []index.Selec
 	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins, db.refreshes.Load()})), func() (*sheet.Set, error) {
 		set := db.cfg.Space.NewSet()
 		w := set.NewWriter()
-		if err := errors.Join(db.eachPlace(ctx, base, kept, pins, w.Add), w.Close()); err != nil {
+		err := db.store.Steadily(func() error { return db.eachPlace(ctx, base, kept, pins, w.Add) })
+		if err := errors.Join(err, w.Close()); err != nil {
 			set.Close()
 			return nil, err
 		}

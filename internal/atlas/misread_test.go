@@ -1,6 +1,8 @@
 package atlas
 
 import (
+	"cmp"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
@@ -10,7 +12,30 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/history"
+	"tidewater/internal/prolly"
 )
+
+// misreading starts a peer on a copy of a disk, and runs f while so many reads of packs in a row fail. It reports whether any did.
+func (p *peer) misreading(intact *vfs.MemFS, first, burst int64, f func()) (struck bool) {
+	var armed atomic.Bool
+	var reads atomic.Int64
+	disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+	p.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if armed.Load() && o.Kind == errorfs.OpFileReadAt && strings.HasSuffix(o.Path, ".pack") {
+			if n := reads.Add(1); n > first && n <= first+burst {
+				return &fs.PathError{Op: "read", Path: o.Path, Err: syscall.EIO}
+			}
+		}
+		return nil
+	}))
+	p.restart()
+	armed.Store(true)
+	defer armed.Store(false)
+	f()
+	return burst > 0 && reads.Load() > first
+}
 
 // The disk is away for a moment, at each read of a repair in turn. One commit is really lost.
 func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
@@ -27,28 +52,71 @@ func TestRepairGivesUpNoCommitForAMomentOfReadErrors(t *testing.T) {
 	boat.loseBlocks(lost)
 	boat.stop()
 	for _, burst := range []int64{3, 9, 60} {
-		for first, reached := int64(0), true; reached; first++ {
-			var armed atomic.Bool
-			var reads atomic.Int64
-			disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-			boat.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
-				if armed.Load() && o.Kind == errorfs.OpFileReadAt && strings.HasSuffix(o.Path, ".pack") {
-					if n := reads.Add(1); n > first && n <= first+burst {
-						return &fs.PathError{Op: "read", Path: o.Path, Err: syscall.EIO}
-					}
-				}
-				return nil
-			}))
-			check(t, boat.start())
-			armed.Store(true)
-			_ = boat.Salvage(ctx, noneAshore)
-			armed.Store(false)
-			reached = reads.Load() > first
+		for first := int64(0); boat.misreading(intact, first, burst, func() { _ = boat.Salvage(ctx, noneAshore) }); first++ {
 			check(t, boat.Salvage(ctx, noneAshore))
 			if got := boat.all(boat.Head()); len(got) != 2 || must(boat.importLog()).root.IsZero() {
 				t.Errorf("after %d errors from read %d on, the head has %v, and the import log is %v", burst, first, got, must(boat.importLog()).root)
 			}
-			boat.stop()
 		}
+	}
+}
+
+// A command that fails is repeated. The boat must then be as if the disk had never been away.
+func TestAMomentOfReadErrorsAtSeaLeavesNoTrace(t *testing.T) {
+	for name, run := range map[string]func(p *peer) error{
+		"gc":      func(p *peer) error { _, err := p.Collect(ctx, Policy{}); return err },
+		"release": func(p *peer) error { _, err := p.Release(ctx, &keptArea); return err },
+		"get":     func(p *peer) error { _, err := p.Get(ctx, p.Head(), "r9"); return err },
+		"import": func(p *peer) error {
+			_, err := p.Import(ctx, lines(doc("first", ""), doc("third", "")), ImportOptions{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			intact := vfs.NewCrashableMem()
+			_, boat := boatWithAPatch(t, intact)
+			boat.offline.Store(true)
+			must(boat.Import(ctx, lines(doc("first", ""), doc("second", "")), ImportOptions{}))
+			boat.commit(patch("r5", `"n":5`))
+			boat.stop()
+			state := func() string {
+				_, err := boat.Collect(ctx, Policy{})
+				kept, _ := boat.ask(boat.Head(), Query{Filter: keptArea})
+				var logged []string
+				err = cmp.Or(err, boat.fetchPriors(ctx, boat.Head()), prolly.Scan(ctx, boat.store, history.Tree(must(boat.importLog()).root), nil,
+					func(id, _ []byte) error { logged = append(logged, string(id)); return nil }))
+				return fmt.Sprint(len(kept), " kept records, the imported rows ", logged, " and the error ", err)
+			}
+			boat.misreading(intact, 0, 0, func() { check(t, run(boat)) })
+			want, step := state(), int64(1)
+			if sampling() {
+				step = 7
+			}
+			for _, burst := range []int64{3, 30} {
+				var err error
+				for first := int64(0); boat.misreading(intact, first, burst, func() { err = run(boat) }); first += step {
+					if err != nil {
+						check(t, run(boat))
+					}
+					if got := state(); got != want {
+						t.Fatalf("after %d errors from read %d on, the boat has %s, not %s", burst, first, got, want)
+					}
+				}
+			}
+		})
+	}
+}
+
+// An import makes do with any view that it gets.
+func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
+	s := newSea(t, 4)
+	s.add()
+	boat := s.add()
+	boat.offline.Store(true)
+	lost := boat.lastRun(boat.commit(put("a", "")))
+	check(t, boat.Unshelve([]history.Info{lost}))
+	if v, err := boat.view(ctx, boat.Head()); err == nil || v != nil {
+		t.Errorf("without its commit, the head has a view: %v", err)
 	}
 }

@@ -47,8 +47,10 @@ func (db *DB) view(ctx context.Context, version history.Version) (_ *view, err e
 	if v.base, err = db.base(ctx, version); err != nil {
 		return nil, err
 	}
-	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil || len(v.parts) == 0 {
-		return v, err
+	if v.parts, err = db.parts(ctx, v.base, version.Tips, open); err != nil {
+		return nil, err
+	} else if len(v.parts) == 0 {
+		return v, nil
 	}
 	v.batch = settle.NewBatch(ctx, db.reader, v.base, history.Plan{Parts: v.parts})
 	if v.holding, err = v.batch.Holding(v.base.Hash); err != nil {

@@ -67,7 +67,9 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	for _, step := range []func(context.Context) error{
 		func(context.Context) error { return s.findHidden() },
 		c.list,
-		func(context.Context) error { return sweep.Mark(c.paced(c.marks.keep), c.paced(c.marks.cache)) },
+		func(context.Context) error {
+			return s.Steadily(func() error { return sweep.Mark(c.paced(c.marks.keep), c.paced(c.marks.cache)) })
+		},
 		func(ctx context.Context) error { return c.fillCache(ctx, sweep.CacheBytes) },
 		c.markBases,
 		c.drop,

@@ -267,7 +267,7 @@ func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chu
 func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	p, rec := s.shelf.get(r.pack), buf.sized(int(r.size))
 	s.bytesRead.Add(int64(r.size))
-	err := s.out.read(p, rec, int64(r.offset))
+	err := s.readRecord(p, rec, int64(r.offset))
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 		return Frame{}, err // says nothing about the record
 	}

@@ -68,6 +68,8 @@ type Store struct {
 
 	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
 
+	outages atomic.Int64 // read errors while no other place could be read either
+
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
 
 	losses losses
