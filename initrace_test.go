@@ -12,6 +12,7 @@ func TestOfSeveralInitsAtOnceOneMakesAWholeFolder(t *testing.T) {
 	t.Parallel()
 	for range 3 {
 		dir, errs, start := t.TempDir(), make([]error, 8), make(chan struct{})
+		plant(t, dir, "identity.lock") // as if one had been killed
 		var wg sync.WaitGroup
 		for i := range errs {
 			wg.Go(func() {

@@ -94,9 +94,6 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	if segmentBits = cmp.Or(segmentBits, DefaultSegmentBits); segmentBits < minSegmentBits || segmentBits > maxSegmentBits {
 		return nil, op.BadInput("segment bits must be from %d to %d, not %d", minSegmentBits, maxSegmentBits, segmentBits)
 	}
-	if err := checkUnused(dir, "atlas.key", "roster", "store", "scratch"); err != nil {
-		return nil, err
-	}
 	self, err := createAlone(dir, segmentBits)
 	if err != nil {
 		return nil, err
@@ -109,23 +106,28 @@ func Init(dir string, segmentBits int, o Options) (*Peer, error) {
 	return p, err
 }
 
-// createAlone saves a new atlas's key and first identity in a folder that was unused a moment ago.
+// createAlone saves a new atlas's key and first identity in an unused folder. Its lock keeps two commands from replacing each other's.
 func createAlone(dir string, segmentBits int) (*member.Identity, error) {
-	store := filepath.Join(dir, "store")
+	unused := func() error { return checkUnused(dir, "atlas.key", "roster", "store", "scratch") }
+	if err := unused(); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	// Only one of two commands can make this, so neither replaces the other's key.
-	if err := os.Mkdir(store, 0o700); errors.Is(err, fs.ErrExist) {
-		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	path := filepath.Join(dir, "identity.lock")
+	lock, err := vfs.Default.Lock(path)
+	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
+		return nil, err
 	} else if err != nil {
+		return nil, op.BadInput("another command is setting up %s, and nothing was changed: use another folder", dir)
+	}
+	defer os.Remove(path) // one that is left over stops nobody
+	defer lock.Close()
+	if err := unused(); err != nil {
 		return nil, err
 	}
-	self, err := member.Create(dir, segmentBits)
-	if err != nil {
-		_ = os.Remove(store) // if it is still empty
-	}
-	return self, err
+	return member.Create(dir, segmentBits)
 }
 
 // Join sets up dir as a new member, through the station at addr. It copies no records.

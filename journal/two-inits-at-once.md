@@ -4,11 +4,11 @@
 
 **Cause.** Both found the folder unused, and each then replaced the other's files. The store's lock is taken only after that.
 
-**Fix.** `init` first makes the `store` folder, which only one can do. The other exits 2.
+**Fix.** `init` locks `identity.lock` while it looks at the folder and saves the keys, and then removes it. The other exits 2.
 
 **Test.** `TestOfSeveralInitsAtOnceOneMakesAWholeFolder`.
 
-**Cost.** After a crash just then, the empty `store` must be removed by hand.
+**Cost.** None. A lock ends with its process, so a file that a crash has left stops nobody.
 
 ## Attempts to break it
 Each `fsync`, `fdatasync`, `rename`, `pwrite`, `mkdir` and `unlink` of `init` and `join` was failed in turn, once and for good, or the process killed there. Each `join` worked when it was repeated, with the same token.
