@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/exchange"
+	"tidewater/internal/history"
 )
 
 // A brimmingDisk has less room than the reserve while it is full.
@@ -50,5 +52,20 @@ func TestAFullBoatHandsOverInSeveralCallsAndMovesOn(t *testing.T) {
 	must(boat.Collect(patient))
 	if root, st := boat.sync().Root, must(boat.Status(patient)); st.Root != root || st.Pending != 0 {
 		t.Errorf("the head is not root %s: %+v", root, st)
+	}
+}
+
+func TestAFullStationThatCannotLeadACheckCountsAsOutOfReach(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	boat, roomy, full := f.join("boat"), f.stations[0], f.stations[2]
+	disk := &brimmingDisk{FS: vfs.Default}
+	disk.full.Store(true)
+	full.reopen(Options{disk: disk})
+	boat.commit(put(1))
+	boat.syncWith(roomy.addr())
+	req := exchange.VerifyRequest{Root: must(history.LoadRoot(patient, boat.store, boat.db.Head().Bases[0]))}
+	if _, err := boat.x.Verify(patient, full.self.ID(), req); err != nil && !errors.Is(err, ErrUnreachable) {
+		t.Errorf("the check of a sound root gives %v", err)
 	}
 }

@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`repair` left older roots alone if it could not mend the head](repair-stops-at-the-head.md)
 - [A rebuild waited 15 minutes for a station that was down](a-rebuild-waits-for-a-station-that-is-down.md)
 - [A full station could not collect](a-full-station-cannot-collect.md)
+- [`verify --ashore` exited 1 because a station was full](verify-exits-1-for-a-full-station.md)
 - [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/audit"
+	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/link"
@@ -39,6 +40,8 @@ func (cu *Custodian) serveVerify(ctx context.Context, stream *link.Stream) error
 	stop()
 	if errors.Is(err, op.ErrUnreachable) {
 		return stream.Send(exchange.VerifyNotice{Unreachable: err.Error()})
+	} else if errors.Is(err, chunk.ErrDiskFull) || chunk.IsNoSpace(err) {
+		return op.Unreachable("it can't lead the check: %v", err) // so the caller asks another
 	} else if err != nil {
 		return err
 	}
