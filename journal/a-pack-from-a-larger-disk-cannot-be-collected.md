@@ -1,8 +1,8 @@
-# A full disk can't collect a pack from a larger one
+# A full disk could not collect a pack from a larger one
 
-**Open in part.** A test of a full station met this until f24534b moved that station to its small disk from the start.
+A test of a full station met this until f24534b moved that station to its small disk from the start.
 
-**How it shows.** A folder is moved to a disk of under 2 GiB, which then fills, or another program uses up the reserve. `gc` rewrites the packs that fit, and then fails, saying how much room the next one needs.
+**How it showed.** A folder is moved to a disk of under 2 GiB, which then fills, or another program uses up the reserve. `gc` rewrites the packs that fit, and then fails, saying how much room the next one needs.
 Nothing is lost, reads go on, and 80 MiB of free space is enough to end it.
 
 **Cause.** A pack is removed only once all its live chunks are durable elsewhere. Packs are kept to half the reserve of the disk that writes them, and can be 64 MiB.
@@ -10,7 +10,15 @@ Nothing is lost, reads go on, and 80 MiB of free space is enough to end it.
 **Fix.** Any collection that has the room now splits the packs that are over twice this disk's size for one, even if all in them is live. So a disk that fills after that can collect.
 The test is `TestAPackFromALargerDiskIsSplitWhileThereIsRoom` in `internal/chunk`. It costs one rewrite of those packs, on a disk of under 2 GiB.
 
-**Why the rest stays,** for a disk that is full before its first collection. The only way without room is to free a pack a piece at a time, by truncating it or punching holes. Recovery relies on neither happening: a hole under a mark is damage, and
-a cut takes the marks that tell damage from a torn write ([storage.md](storage.md#limits)). That was weighed, and not built. It would put saved data at risk to spare an operator one step.
+**A disk that is full before its first collection** now empties such a pack from its end (`shorten.go`). Each step moves what is current in a piece of about a quarter of the free room,
+syncs that, and truncates the pack. The index is saved first, as it must not take a chunk that was cut off for held. It happens only where the collection used to fail, so it also serves a reserve that is partly used up.
 
-**Test.** `TestKnownBugAFullDiskCannotCollectAPackFromALargerOne` in `internal/chunk`.
+**Tests.** `TestAFullDiskCollectsAPackFromALargerOne` was the known bug's test. Its disk can now truncate, and it also checks the bytes freed and the chunks kept.
+`TestAPowerCutWhileAPackIsShortenedLosesNothing` cuts the power at each step, and opens the store with its index and without.
+
+**Cost.** Two fsyncs and the piece's notes for each step. A cut may take the marks that covered the rest of the pack. If the process ends just then, the index is lost before the next collection,
+and that rest is damaged too, the damage passes for a torn write. A damaged pack is not shortened, nor one with a record that the free room can't hold.
+
+## Attempts to break it
+A station's 19 MB pack was collected on a tmpfs with 3 MB free. Its records were the same, and it verified, also after its index was deleted.
+The [random model](chunks-behind-a-bad-sector-are-not-found-again.md) was run with 140 KiB free during each collection, 600 times with failing writes and power cuts and 600 with bad sectors.

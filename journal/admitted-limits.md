@@ -15,7 +15,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | 55: an epoch may be built again or replayed whole; small calls wait after a split | **Open** | [It costs only time](a-loss-costs-more-than-its-targets.md). A sequencer's return has no test | `…ALossCostsMoreThanItsTargets` |
 | 56: calls time out after another's failed replay | Fixed | [Only a lane's own replays count](other-replays-hide-a-stuck-lane.md) | Scenario `others-vain-replays` |
 | 57: new segments stay on one disk while two custodians are down | Mostly fixed | [A stand-in copies them](a-rebuild-waits-for-a-station-that-is-down.md). What it misses can be made again from the commits | `TestNewSegmentsGetASecondCopyWhileTwoOfTheirCustodiansAreDown` |
-| 46: packs from a larger disk | **Open** | [Journal](a-pack-from-a-larger-disk-cannot-be-collected.md) | `…AFullDiskCannotCollectAPackFromALargerOne` |
+| 46: packs from a larger disk | Fixed | [Journal](a-pack-from-a-larger-disk-cannot-be-collected.md) | `TestAFullDiskCollectsAPackFromALargerOne` |
 | 10: after a total loss, `fresh` may lack anything | No bug | Nobody is left who knows what was lost | |
 | 19: a station answers before it has caught up | Fixed | [Journal](station-answers-before-catching-up.md) | `TestAStationThatHasLostItsRosterDoesNotTakeItselfForAlone` |
 | 37: a rebuild waits 15 minutes | Fixed | [Journal](a-rebuild-waits-for-a-station-that-is-down.md) | `TestWhatIsLostIsMadeAgainWhileAStationIsDown` |
@@ -28,7 +28,7 @@ A seed that *passed* was run once, at 9aa26e3. That is weak evidence, as a seed 
 | The simulator's calm excused any busy fleet | Stricter | Not one that builds a job again while no disk gets anything new. Ten minutes flat was wrong: seed 270217 sorts one call for 25. Seeds 270001 to 273000 pass | `TestAFleetThatRepeatsAJobInVainGetsNoMoreTime` |
 | It excuses a change of roster, and a small epoch that fails; six moments, and 18 and 45 s | **Open** | The product fails all four when they are asked for. Segments on one disk at the vote are the design | `…ALossCostsMoreThanItsTargets` |
 | A hostile station needn't be asked for a copy | Restored | The trial goes on until it is, and fails after six turns | `hostile-station` |
-| The full station got no packs from a larger disk | **Open** | As 46 above | |
+| The full station got no packs from a larger disk | Fixed | As 46 above | |
 | A small call's cost is a mean | As strict | A mean sees work that the lowest sample hid. The allowance is for heartbeats that are counted, and none is made for chunks | |
 | Resuming a pull had no test | Restored | On real streams. It fails if the key is one too high, or is ignored | `TestACutPullResumesAtItsLastKey` |
 | The checker can't fail on lateness, rebuilds, or damage that `repair` hides | Fixed | The drills time stuck calls, keep a builder away over a restart, and verify before any repair. Rebuilds cost only time, and are still just counted | `timeouts`, `builder-away`, `decay` |

@@ -106,7 +106,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
-- [A full disk can't collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
+- [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)

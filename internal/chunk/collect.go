@@ -299,11 +299,17 @@ func (c *collection) compact(ctx context.Context, tight bool) error {
 	for i, p := range slices.Concat(sparse, overlong) {
 		// A rewrite that ran out of room would free nothing, and leave none for the next collection to begin.
 		// The added quarter is for the index and the pack's metadata.
-		if need, free := c.used[p.id]+c.used[p.id]/4, s.Free(); need > free && i >= len(sparse) {
+		need := func(moved int64) int64 { left := c.used[p.id] - moved; return left + left/4 }
+		if fits := func(moved int64) bool { return need(moved) <= s.Free() }; !fits(0) && i >= len(sparse) {
 			continue
-		} else if need > free {
-			return fmt.Errorf("%w: rewriting %s needs %d KiB, and %d KiB are left; free some space and try again",
-				ErrDiskFull, p.path, need>>10, free>>10)
+		} else if !fits(0) {
+			moved, err := c.shorten(ctx, p, fits)
+			if err != nil {
+				return err
+			} else if !fits(moved) {
+				return fmt.Errorf("%w: rewriting %s needs %d KiB, and %d KiB are left; free some space and try again",
+					ErrDiskFull, p.path, need(moved)>>10, s.Free()>>10)
+			}
 		}
 		moved, err := s.rewritePack(ctx, p, c.dropped, c.pause)
 		if err != nil {

@@ -51,9 +51,9 @@ func (s *Store) hasChunksIn(ctx context.Context, p *pack) (bool, error) {
 	return false, err
 }
 
-// evacuate appends again all that is current in a finished pack, and returns the bytes of chunks moved.
+// evacuate appends again all that is current in the surveyed part of a finished pack, and returns the bytes of chunks moved.
 func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(key, location) bool, pause func()) (moved int64, err error) {
-	names, holes := map[string]bool{}, false
+	names, holes, oldest := map[string]bool{}, false, p == s.shelf.all()[0] && sc.offset == 0
 	lastMoved := false // the record before this one
 	for err == nil && sc.next() {
 		if sc.rec == nil && !sc.torn {
@@ -82,7 +82,7 @@ func (s *Store) evacuate(ctx context.Context, p *pack, sc *survey, dropped func(
 	if err != nil {
 		return 0, err
 	}
-	return moved, s.restate(names, p != s.shelf.all()[0])
+	return moved, s.restate(names, !oldest)
 }
 
 // move appends the scanner's record again, if it is a frame that the index refers to.

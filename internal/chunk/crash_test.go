@@ -334,20 +334,6 @@ func TestCollectLeavesAPackThatItHasNoRoomToRewrite(t *testing.T) {
 	mustGet(t, s, kept[0])
 }
 
-// See journal/a-pack-from-a-larger-disk-cannot-be-collected.md.
-func TestKnownBugAFullDiskCannotCollectAPackFromALargerOne(t *testing.T) {
-	knownbug.Expect(t, "half of the pack is unused, and Collect returned the disk is full", func(t *testing.T) {
-		disk := newSmallFS(1 << 30)
-		s := mustOpen(t, disk, roomy)
-		kept := putUpTo(t, s, 64)
-		check(t, s.Close())
-		disk.size.Store(disk.used() + disk.used()/15) // the reserve is still free
-		if st, err := mustOpen(t, disk, roomy).Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed == 0 {
-			t.Fatalf("half of the pack is unused, and Collect returned %v", err)
-		}
-	})
-}
-
 // The disk refuses a write of a compaction, which finds out only when there is room again and a checkpoint has begun.
 func TestACheckpointDoesNotReportTheFullDiskThatACompactionMet(t *testing.T) {
 	var s *Store

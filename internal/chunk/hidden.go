@@ -98,7 +98,8 @@ func (s *Store) indexSpan(p *pack, part span) (whole bool, err error) {
 				s.out.mu.Lock()
 				defer s.out.mu.Unlock()
 				e, err := s.index.get(keyOf(f.Hash))
-				if err == nil && s.shelf.get(e.pack) == nil { // it may be listed in the pack that it was moved out of
+				// It may be listed where it was before a collection moved it.
+				if old := s.shelf.get(e.pack); err == nil && (old == nil || old.id < p.id && int64(e.offset) >= old.size.Load()) {
 					s.index.set(keyOf(f.Hash), entry{location: location{p.id, uint32(sv.offset), uint32(sv.size)}, putAt: s.now(), base: keyOf(f.Base)})
 					s.mustSave.Store(true)
 				}

@@ -1,0 +1,89 @@
+package chunk
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A cuttingFS is a smallFS that can shorten a file, at once and durably.
+type cuttingFS struct{ *smallFS }
+
+func (d cuttingFS) Truncate(path string, size int64) error {
+	if err := d.before("truncate", path); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	data, _, err := readWhatIsThere(d.MemFS, path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(replaceFile(d.MemFS, path, data[:size]), syncDir(d.MemFS, testDir))
+}
+
+func TestAFullDiskCollectsAPackFromALargerOne(t *testing.T) {
+	disk := cuttingFS{newSmallFS(1 << 30)}
+	s := mustOpen(t, disk, roomy)
+	kept := putUpTo(t, s, 64)
+	check(t, s.Close())
+	disk.size.Store(disk.used() + disk.used()/15) // the reserve is still free
+	s = mustOpen(t, disk, roomy)
+	if st, err := s.Collect(t.Context(), 0, keepOnly(kept...)); err != nil || st.BytesFreed>>16 != 32 {
+		t.Fatalf("half of the pack is unused, and Collect returned %+v, %v", st, err)
+	}
+	for _, c := range kept {
+		mustGet(t, s, c)
+	}
+}
+
+func TestAPowerCutWhileAPackIsShortenedLosesNothing(t *testing.T) {
+	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
+	s := mustOpen(t, disk, roomy)
+	var kept, dropped []Chunk
+	check(t, saveMeta(s, "deleted", "at the end"))
+	for n := range 12 {
+		kept, dropped = append(kept, New(noise(r, 20<<10))), append(dropped, New(noise(r, 20<<10)))
+		check(t, errors.Join(s.Put(kept[n], Chunk{}), s.Put(dropped[n], Chunk{}), saveMeta(s, "head", fmt.Sprint(n))))
+	}
+	var b Batch
+	b.Delete("deleted")
+	check(t, s.Save(&b))
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	cuts, hasRoom := 0, disk.before
+	disk.before = func(op, path string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op == "truncate" {
+			cuts++
+		}
+		if cuts > 0 {
+			crashes = append(crashes, disk.crash(len(crashes)%3*50, uint64(len(crashes))))
+		}
+		return hasRoom(op, path)
+	}
+	disk.size.Store(disk.used() + 160<<10)
+	_, err := s.Collect(t.Context(), 0, keepOnly(kept...))
+	if check(t, errors.Join(err, s.Close())); cuts < 2 {
+		t.Fatalf("the pack was cut %d times", cuts)
+	}
+	for _, after := range crashes {
+		for range 2 {
+			s := mustOpen(t, after, roomy)
+			for n := range kept {
+				mustGet(t, s, kept[n])
+				check(t, s.Put(dropped[n], Chunk{}))
+				mustGet(t, s, dropped[n])
+			}
+			if meta, st := allMeta(t, s), s.Stats(); len(meta) != 1 || meta["head"] != "11" || st.Damaged+st.MetaLost > 0 {
+				t.Fatalf("after a power cut the notes are %q, with %+v", meta, st)
+			}
+			check(t, s.Close())
+			dropIndex(t, after)
+		}
+	}
+}
