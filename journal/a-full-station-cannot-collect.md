@@ -7,8 +7,11 @@ A full station now leaves such a root out of the list, once every other station 
 A head is never left out. The test is `TestAFullStationCollectsThoughARootHasLostItsTopTree`.
 
 **The reserve is used up,** as by another program on the same disk. A collection must copy what is live out of a pack, and save that it has, before it removes the pack. With no room it fails, and says so.
-Nothing is lost, and the other stations settle without this one. Free 128 MiB, or a sixteenth of a small disk, and collect again.
-A file that holds the reserve would do it, unless the other program takes that room too once it is freed. That was not built.
+Nothing is lost, and the other stations settle without this one. Make some room, and collect again.
+A few megabytes are now enough, as a pack can be [emptied from its end](a-pack-from-a-larger-disk-cannot-be-collected.md).
+
+A file that holds some room was tried: a quarter of the store, up to 8 MiB, removed by a collection that finds the disk full. The test then passed, and a station collected on a tmpfs with no byte free.
+But while the other program went on writing, it took that room at once, and `gc` failed as before, with the file gone. It was taken out: each folder and each backup would carry it, for a step that deleting any file replaces.
 The test is `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` in `internal/chunk`.
 
 ## Attempts to break it

@@ -20,3 +20,6 @@ A sector that keeps failing while others can be read still counts as lost: a col
 ## Attempts to break it
 The same bursts were run again under commit, four kinds of import, revert, keep, release, `gc`, sync, a query and the opening, at sea and in port, with 300 imported rows and other members' edits to them.
 After a repeat of what had failed, a collection and a restart, the records, their conflicts and the import log's rows were as without errors.
+
+With bursts that failed every operation, on the index too, one case was left: `Has` says no if the index can't be read, and the list of kept records was short again. That now counts as a disk that is away.
+The test is `TestAnIndexThatCannotBeReadCountsAsADiskThatIsAway` in `internal/chunk`.

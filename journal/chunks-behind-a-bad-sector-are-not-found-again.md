@@ -13,4 +13,5 @@ It then asked for every chunk, note and journal entry that had been confirmed. W
 **Cost.** A pack whose last sector stays bad is kept, with a warning, until its `.unread` file is deleted. A process that writes to a store with no index yet syncs the folder once. No format changes.
 
 ## Attempts to break it
-The model was run again after the fixes, 3,000 times with bad sectors and 3,000 with failing writes and power cuts, each of 120 steps.
+The model was run again after the fixes, 3,000 times with bad sectors and 4,000 with failing writes and power cuts, each of 120 steps. It lost no chunk or note, and no journal entry before a `Reset`.
+Once, after a `Reset` had failed and the power was cut during the next, the mirror brought back the first of the old entries. A peer resets only entries that it has sealed, so nothing is lost by that.

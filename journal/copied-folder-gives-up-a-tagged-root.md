@@ -26,3 +26,7 @@ By reading only. A folder that passes for a copy can still delete a tag, and wit
 So would each mount of a file system that numbers its inodes anew, such as FAT. A member may have 32,768, and its claims are refused beyond that. Nothing is collected too early.
 `TestKnownBugAMovedFolderNeverGivesUpTheRootsThatItHadTagged` in `internal/atlas` has since shown that the id is never withdrawn. A moved folder can't tell itself from a copy whose original
 is away, and for that the root must stay (`TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway`).
+
+Letting a folder keep and withdraw the ids that it came with was tried. The moved folder's test then passed, but tagged roots were collected in `TestATagThatACopyRemovesHoldsWhileTheOriginalIsAway`
+and `TestATagThatTheOriginalRemovesHoldsForACopyThatHasCalled`, so it was taken out. No other rule can do better. Copy a folder, and delete the original or send it to sea:
+the copy's disk and every message are the same in both cases, for as long as the voyage lasts. A rule that frees the root in the first case loses it in the second.

@@ -12,3 +12,7 @@ If any fails, the folder is refused, and stays as it was.
 **Test.** `TestAFolderWithAnUnknownCodecIsNotUpgraded`.
 
 **Cost.** The one upgrade of a folder of version 0 reads all its packs.
+
+## Attempts to break it
+Boats of three earlier builds, with sealed and unsealed commits, a tag and a kept area, were first opened on a full disk, and with each fsync, rename and write failing or killing the process.
+All 104 then had their records and their tag, and synced. With no block free the opening fails until there is one.

@@ -90,11 +90,15 @@ func isMissing(err error) bool { return err == errAbsent || err == errDamaged }
 // Has reports whether the store holds the chunk, going by the index. It
 // is false while reads find the chunk damaged, so that a Put mends it.
 func (s *Store) Has(h Hash) bool {
-	return s.shared(func() error {
+	err := s.shared(func() error {
 		var scratch [maxDeltas + 1]row
 		_, err := s.chain(scratch[:0], keyOf(h))
 		return err
-	}) == nil
+	})
+	if err != nil && !isMissing(err) && err != ErrClosed {
+		s.outages.Add(1)
+	}
+	return err == nil
 }
 
 // IsDelta reports whether the store holds the chunk as a delta, going by the index alone.

@@ -116,3 +116,21 @@ func TestAnIndexThatWasDiscardedStaysAwayAfterAPowerCut(t *testing.T) {
 		mustGet(t, mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}), unhurried), again)
 	}
 }
+
+// Has can't return an error, and a collection skips all under a node that is not held.
+func TestAnIndexThatCannotBeReadCountsAsADiskThatIsAway(t *testing.T) {
+	var away atomic.Bool
+	c := New(noise(seeded(7), 100))
+	s := mustOpen(t, unreadableFS{vfs.NewMem(), func(string, int64, int64) bool { return away.Load() }}, roomy)
+	check(t, errors.Join(s.Put(c, Chunk{}), s.Sync()))
+	away.Store(true)
+	if s.rebuildAfter(0, errIndex) == nil {
+		t.Fatal("the index was rebuilt")
+	}
+	held := false
+	if err := s.Steadily(func() error { held = s.Has(c.Hash); return nil }); err == nil && !held {
+		t.Error("the chunk passes for one that is not there")
+	}
+	away.Store(false)
+	mustGet(t, s, c)
+}

@@ -68,7 +68,7 @@ type Store struct {
 
 	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
 
-	outages atomic.Int64 // read errors while no other place could be read either
+	outages atomic.Int64 // read errors while no other place could be read either, and lookups that failed
 
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
 
