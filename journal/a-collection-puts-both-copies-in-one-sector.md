@@ -10,7 +10,9 @@ The index should be a third copy of the notes. But they are the last thing that 
 
 **Test.** `TestWhatWasKeptApartOutlivesAnySectorAfterACollection` in `internal/chunk`.
 
-**Cost.** Up to 4 KiB for each 64 KiB of notes that are rewritten, and for each spare. No format changes.
+**Cost.** Up to 4 KiB for each 64 KiB of notes that are rewritten, and for each spare. Gaps count as unused, so a pack that is a third gaps is rewritten by each collection until its commits settle. No format changes.
 
 ## Attempts to break it
 The same voyage with real processes: after `gc`, and after further commits, no sector cost more than one large commit. If the sector has the base root's own chunk, reads wait for a station, as they do without a collection.
+
+Four more voyages, with imports, patches and a tag, had 8 KiB of noise written at each sector, or their pack cut off there. That can take both copies. Every loss was reported, and `repair` and `sync` then succeeded in port.

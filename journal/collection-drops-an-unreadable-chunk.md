@@ -17,3 +17,5 @@ If it was of a pending commit, no other peer had it.
   Each collection and scrub tries them again, so `repair` does before it gives up a commit. Test: `TestAChunkThatABadSectorHidFromTheOpeningIsFoundOnceItCanBeRead`.
   **Cost:** nobody knows what such a place holds, so if the sector never comes back, its pack stays until that file is deleted. The log says so. Folder 3 has that file. If a full disk can't take it, the note lasts only as long as the process.
 - With a sector that never came back, twelve collections and scrubs in a row each ended, freed the other packs, and left the store at the same size. Each wrote all the metadata again.
+
+A random model found [chunks that were not looked for again](chunks-behind-a-bad-sector-are-not-found-again.md), and bursts of errors made a collection [drop all under a node that it could not read](a-moment-of-read-errors-drops-kept-data.md).

@@ -38,3 +38,6 @@ A large commit has no such note. Another user, who can't see the note, could ope
 ### Attempts to break it
 By reading only, no way was found for the note or the zeros to take a commit that had returned its root. A commit that fails has used up its writer's claim, so no later one, in this folder or a copy, gets its hash.
 The note drops only a journal's last entry, and the zeros cover only the bytes of the failed write.
+
+On a real disk [the zeros were never written](a-full-disk-takes-part-of-a-write.md). With that mended, 4,800 commands ran with random system calls failing, once or up to 40 times in a row.
+Three failed commits came back, all large ones, and each error had said that it might.

@@ -84,3 +84,4 @@ Nor can a query pass over the record: the base may have a tombstone with a place
 - 9,000 random voyages of three boats had puts, patches, deletes, imports, swaps, port calls, restarts, several losses and repairs on any boat, patches left to be carried, and crashes between that commit and its notes.
   Every edit that was not lost settled, and no value went that no edit had both seen and replaced. A boat counts as having seen its own edits that were committed again. `TestNoRepairDestroysAValueThatNobodyHasReplaced` runs a part of them.
 - `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.
+- Read errors that pass [made `repair` give up intact commits](repair-gives-up-an-intact-commit.md), and a collection [put a run beside its spare](a-collection-puts-both-copies-in-one-sector.md).
