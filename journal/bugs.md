@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
+- [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
 - [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
@@ -106,7 +107,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One faulty station stopped large calls](one-faulty-station-stops-large-calls.md)
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
-- [A full disk can't collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
+- [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
@@ -115,6 +116,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`repair` left older roots alone if it could not mend the head](repair-stops-at-the-head.md)
 - [A rebuild waited 15 minutes for a station that was down](a-rebuild-waits-for-a-station-that-is-down.md)
 - [A full station could not collect](a-full-station-cannot-collect.md)
+- [`verify --ashore` exited 1 because a station was full](verify-exits-1-for-a-full-station.md)
 - [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
