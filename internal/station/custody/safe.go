@@ -167,13 +167,27 @@ func (l leftovers) String() string {
 		l.segments, l.runs, l.roots, l.records)
 }
 
+// A handing is what the passes of one HandOn have in common.
+type handing struct {
+	advanced func()
+	// early is the roots that this station retained once it had no more work. Others keep coming while the fleet is busy.
+	early map[chunk.Hash]bool
+	// held is the runs that their custodians have been found to hold. A station may have so many that asking after all outlasts a timeout.
+	held      map[chunk.Hash]bool
+	rechecked int // the most of those that one pass has found again
+}
+
 // HandOn waits until the other stations hold all that this one does, which must have retired.
 func (cu *Custodian) HandOn(ctx context.Context) error {
 	waitCtx, timeout := op.Wait(ctx)
 	defer timeout.End()
 	most, least, why := 0, -1, "the other stations don't answer"
+	h := &handing{advanced: timeout.Advanced, held: map[chunk.Hash]bool{}}
 	for {
-		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)))
+		left, err := cu.notHandedOn(op.WithTimeout(waitCtx, peers.FetchTimeout(cu.x)), h)
+		if err != nil {
+			h.early = nil // it may be cut off, and settle roots by itself
+		}
 		n := left.count()
 		if err == nil && n == 0 {
 			return nil
@@ -198,7 +212,7 @@ func (cu *Custodian) HandOn(ctx context.Context) error {
 	}
 }
 
-func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error) {
+func (cu *Custodian) notHandedOn(ctx context.Context, h *handing) (left leftovers, err error) {
 	if inv, err := cu.takeInventory(ctx, peers.RecordKeepers(cu.x)); err != nil {
 		return left, err
 	} else if !inv.sure {
@@ -209,14 +223,20 @@ func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error
 	if left.runs, err = cu.handOnInbox(ctx); err != nil {
 		return left, err
 	}
-	head := cu.newest()
-	if !cu.db.Head().Equal(history.Settled(head.Hash)) || len(cu.host.Heads()) > 1 {
+	head, quiet := cu.newest(), left.runs == 0 && len(cu.host.Heads()) == 1 && len(cu.host.Unpublished()) == 0
+	if len(cu.host.Heads()) > 1 {
 		left.runs++ // findSurplus won't see its latest runs
 	}
-	if left.roots, left.records, err = cu.handOnRoots(ctx); err != nil {
+	if !quiet {
+		h.early = nil
+	}
+	if left.roots, left.records, err = cu.handOnRoots(ctx, h, quiet); err != nil {
 		return left, err
 	} else if !offered {
 		left.roots++
+	}
+	if !cu.ownHeadHas(ctx, head) {
+		left.runs++ // likewise
 	}
 	roots, err := cu.shoreRoots()
 	if err != nil {
@@ -231,9 +251,65 @@ func (cu *Custodian) notHandedOn(ctx context.Context) (left leftovers, err error
 		return left, err
 	}
 	sur.segments = slices.DeleteFunc(sur.segments, func(seg prolly.Subtree) bool { return !cu.HoldsWhole(seg.Hash) })
-	safe := cu.confirm(ctx, sur)
-	left.segments, left.runs = len(sur.segments)-len(safe.segments), left.runs+len(sur.runs)-len(safe.runs)
+	left.segments = len(sur.segments) - len(cu.confirm(ctx, surplus{segments: sur.segments}).segments)
+	left.runs += h.runsLeft(sur.runs, left.count() == 0, func(runs []history.Info) []history.Info {
+		return cu.confirm(ctx, surplus{runs: runs}).runs
+	})
 	return left, nil
+}
+
+// ownHeadHas reports whether this peer's own head is a settled root that holds another.
+func (cu *Custodian) ownHeadHas(ctx context.Context, root history.Root) bool {
+	own := cu.db.Head()
+	if !own.IsSettled() {
+		return false
+	}
+	base, err := history.LoadRoot(ctx, cu.store, own.Bases[0])
+	if err != nil {
+		return false
+	}
+	contained, _ := cu.db.Kin().Contains(ctx, base, root)
+	return contained
+}
+
+// runsAskedAtOnce is how many runs custodians can look up in a fraction of a second.
+const runsAskedAtOnce = 256
+
+// runsLeft counts the settled runs that a custodian lacks. It asks again after those that were held in an earlier pass only if nothing else is left.
+func (h *handing) runsLeft(runs []history.Info, last bool, confirm func([]history.Info) []history.Info) (left int) {
+	var open, held []history.Info
+	for _, run := range runs {
+		if h.held[run.Hash] {
+			held = append(held, run)
+		} else {
+			open = append(open, run)
+		}
+	}
+	ask := func(batch []history.Info) (news bool) {
+		safe := confirm(batch)
+		for _, run := range safe {
+			news, h.held[run.Hash] = news || !h.held[run.Hash], true
+		}
+		left += len(batch) - len(safe)
+		return news
+	}
+	for batch := range slices.Chunk(open, runsAskedAtOnce) {
+		if ask(batch) {
+			h.advanced()
+		}
+	}
+	found := 0
+	for batch := range slices.Chunk(held, runsAskedAtOnce) {
+		if !last || left > 0 {
+			break
+		}
+		ask(batch)
+		if found += len(batch); left == 0 && found > h.rechecked {
+			h.rechecked = found
+			h.advanced()
+		}
+	}
+	return left
 }
 
 // handOnInbox relays the unsettled runs, and counts those that still depend on this station. One may never
@@ -258,10 +334,17 @@ func (cu *Custodian) handOnInbox(ctx context.Context) (left int, err error) {
 
 // handOnRoots counts the retained roots and the records that the remaining record keepers lack, and tells them of those roots.
 // One that has collected a root takes it back, unless most have collected it and it has no tag. This station then gives it up too.
-func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, err error) {
+// A root that has come since this station was quiet is another's to spread, so it is enough that one of them has it.
+func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (lacking, differing int, err error) {
 	roots, err := cu.shoreRoots()
 	if err != nil {
 		return 0, 0, err
+	}
+	if quiet && h.early == nil {
+		h.early = map[chunk.Hash]bool{}
+		for _, named := range roots {
+			h.early[named.Hash] = true
+		}
 	}
 	keepers := slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
 	differs := map[member.ID]bool{}
@@ -282,6 +365,9 @@ func (cu *Custodian) handOnRoots(ctx context.Context) (lacking, differing int, e
 				}
 				_, there := slices.BinarySearch(answers[id].Collected, i)
 				isCollected = isCollected || there
+			}
+			if h.early != nil && !h.early[named.Hash] && lacking-before < len(keepers) && !isCollected {
+				lacking = before
 			}
 			if lacking > before {
 				missed = append(missed, named)

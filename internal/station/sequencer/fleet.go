@@ -107,7 +107,10 @@ func (f *fleet) Spared(id member.ID) bool {
 		len(f.succession) >= member.LargeFleet && slices.Contains(f.succession[:member.MaxWitnesses], id)
 }
 
-func (f *fleet) Suspected(id member.ID) bool { return f.stations[id].suspect > 0 }
+// Suspected includes a station that has retired. It would otherwise keep building the next version of each segment that it built last.
+func (f *fleet) Suspected(id member.ID) bool {
+	return f.stations[id].suspect > 0 || !slices.Contains(f.succession, id)
+}
 
 func (f *fleet) Suspect(id member.ID, now epoch.Time) {
 	if st := f.stations[id]; st != nil {

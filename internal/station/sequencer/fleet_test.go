@@ -20,3 +20,12 @@ func TestTheLargerTheFleetTheMoreStationsAreSpared(t *testing.T) {
 		}
 	}
 }
+
+// A station that is not suspected gets the next version of a segment that it built last, so in a busy fleet it would never be done.
+func TestARetiredStationIsNotTrustedWithWork(t *testing.T) {
+	stays, retired := member.ID{1}, member.ID{2}
+	f := fleet{succession: []member.ID{stays}, stations: map[member.ID]*station{stays: {up: true}, retired: {up: true}}}
+	if f.Suspected(stays) || !f.Suspected(retired) {
+		t.Errorf("the one that stays is suspected: %t; the retired one: %t", f.Suspected(stays), f.Suspected(retired))
+	}
+}

@@ -1,0 +1,39 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+)
+
+func TestHandingOnManyRunsIsProgressButAskingAgainIsNot(t *testing.T) {
+	runs := make([]history.Info, 3*runsAskedAtOnce)
+	for i := range runs {
+		runs[i].Hash = chunk.Hash{byte(i), byte(i >> 8)}
+	}
+	var advances, asked int
+	h := &handing{advanced: func() { advances++ }, held: map[chunk.Hash]bool{}}
+	for i, pass := range []struct {
+		lacks                 int // the run that a custodian lacks, or -1
+		last                  bool
+		left, asked, advances int
+	}{
+		{0, true, 1, len(runs), 3},
+		{0, true, 1, 1, 0},
+		{-1, false, 0, 1, 1},
+		{len(runs) - 1, true, 1, len(runs), 2}, // it was held before
+		{len(runs) - 1, true, 1, len(runs), 0},
+		{-1, true, 0, len(runs), 1},
+	} {
+		advances, asked = 0, 0
+		left := h.runsLeft(runs, pass.last, func(batch []history.Info) []history.Info {
+			asked += len(batch)
+			return slices.DeleteFunc(slices.Clone(batch), func(run history.Info) bool { return pass.lacks >= 0 && run.Hash == runs[pass.lacks].Hash })
+		})
+		if left != pass.left || asked != pass.asked || advances != pass.advances {
+			t.Errorf("pass %d left %d runs, asked after %d, and advanced %d times", i, left, asked, advances)
+		}
+	}
+}
