@@ -153,6 +153,11 @@ func Waiting(ctx context.Context) (done func()) {
 	return func() { add(-1) }
 }
 
+// Repeating is Waiting for work that has failed and is tried again. What that does under the returned context is no progress to them.
+func Repeating(ctx context.Context) (_ context.Context, done func()) {
+	return context.WithValue(ctx, holderKey{}, (*holder)(nil)), Waiting(ctx)
+}
+
 // EndIfStuck returns a context that ends with why once its work has only waited for the timeout, while hopeless reports true
 // of that time. It is for work whose waits can't share a debt, as it may have to sit out many before it gets anywhere.
 func EndIfStuck(ctx context.Context, hopeless func(since time.Time) bool, why error) (context.Context, context.CancelFunc) {

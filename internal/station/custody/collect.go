@@ -345,11 +345,16 @@ func (c *collector) stillLeaving(busySince time.Time) (segments []chunk.Hash) {
 
 // whileSlow runs try again while witnesses don't answer, unless they refuse the first try at once. The last try has what is left of patience.
 func whileSlow(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
-	for began := time.Now(); ; ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(patience-time.Since(began), 1))) {
-		err := try(ctx)
+	began := time.Now()
+	err := try(ctx)
+	ctx, done := op.Repeating(ctx) // those who did answer do so again
+	defer done()
+	for {
 		if spent := time.Since(began); !errors.Is(err, op.ErrUnreachable) || spent < inventoryTimeout/2 || spent >= patience ||
 			op.Sleep(ctx, min(patience-spent, inventoryTimeout/10)) != nil {
 			return err
 		}
+		ctx = op.WithTimeout(ctx, op.AtMost(ctx, max(patience-time.Since(began), 1)))
+		err = try(ctx)
 	}
 }

@@ -26,3 +26,25 @@ func TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+func TestACollectionThatAsksTheSameWitnessesAgainDoesNotKeepAnotherInItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var turn op.Turn
+		first, _ := turn.Take(op.WithTimeout(t.Context(), time.Minute))
+		go func() {
+			defer turn.Unlock()
+			_ = whileSlow(first, time.Minute, func(ctx context.Context) error {
+				_, wait := op.Wait(ctx)
+				defer wait.End()
+				wait.Advanced() // one answers, and the rest are silent
+				time.Sleep(inventoryTimeout)
+				return op.ErrUnreachable
+			})
+		}()
+		began := time.Now()
+		if _, err := turn.Take(op.WithTimeout(t.Context(), 10*time.Second)); err == nil || time.Since(began) > 11*time.Second {
+			t.Errorf("the second waited for %v: %v", time.Since(began), err)
+		}
+		time.Sleep(2 * time.Minute)
+	})
+}
