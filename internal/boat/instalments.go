@@ -68,7 +68,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 	if err := b.disown(ctx, sum.Refused); err != nil {
 		return sum, err
 	}
-	return sum, b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held)
+	return sum, b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
 }
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }

@@ -2,6 +2,8 @@ package boat
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -23,16 +25,17 @@ const (
 // settles, when the downlink would be idle. The call never waits for it, and
 // never hears of its failures.
 type Prefetcher struct {
-	data   *atlas.Prefetch
-	next   chan history.Root // the latest that has not been started on
-	done   chan struct{}
-	cancel context.CancelFunc
+	data     *atlas.Prefetch
+	next     chan history.Root // the latest that has not been started on
+	done     chan struct{}
+	cancel   context.CancelFunc
+	advances atomic.Int64
 }
 
 // StartPrefetch returns a prefetcher for b's calls, which must be closed.
 func (b Boat) StartPrefetch(ctx context.Context, data *atlas.Prefetch) *Prefetcher {
 	p := &Prefetcher{data: data, next: make(chan history.Root, 1), done: make(chan struct{})}
-	ctx, p.cancel = context.WithCancel(briefly(ctx))
+	ctx, p.cancel = context.WithCancel(op.WithAdvances(briefly(ctx), func() { p.advances.Add(1) }))
 	hasRoom := func() bool { return b.X.Store.Free() >= roomForTheCall }
 	go func() {
 		for hasRoom() && op.Sleep(ctx, roomInterval) == nil {
@@ -91,6 +94,21 @@ func (p *Prefetcher) Finish(ctx context.Context) error {
 	p.offer(history.Root{})
 	<-p.done
 	return p.data.FetchHead(briefly(ctx))
+}
+
+// beside runs a step that shares the link with the prefetch, which may be nil. On a slow link its answers can wait behind
+// the prefetch's for a whole timeout. So if it fails while that gets somewhere, it is run again once that has ended.
+func (p *Prefetcher) beside(step func() error) error {
+	if p == nil {
+		return step()
+	}
+	before := p.advances.Load()
+	if err := step(); !errors.Is(err, op.ErrUnreachable) || p.advances.Load() == before {
+		return err
+	}
+	p.offer(history.Root{})
+	<-p.done
+	return step()
 }
 
 // Close stops whatever is under way.

@@ -302,7 +302,7 @@ type watchedReader struct {
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.Stream.Read(p)
 	if r.since += n; r.since >= 16<<10 {
-		r.since = 0
+		r.since %= 16 << 10
 		r.moved()
 	}
 	return n, err
