@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/op"
@@ -28,6 +29,10 @@ func call[R, A any](ctx context.Context, c *Client, method string, args A) (R, e
 func exchange[R, A any](ctx context.Context, c *Client, method string, args A, in io.Reader, out io.Writer) (result R, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	input := &withheldEnd{source: in}
+	if in != nil {
+		in = input
+	}
 	request, err := newRequest(method, arguments[A]{args, op.Timeout(ctx), op.User(ctx)}, in, cancel)
 	if err != nil {
 		return result, err
@@ -45,7 +50,7 @@ func exchange[R, A any](ctx context.Context, c *Client, method string, args A, i
 	case err != nil && ctx.Err() != nil:
 		return result, context.Cause(ctx)
 	case err != nil && answer.silent:
-		return result, silenceError(c.dir, method)
+		return result, silenceError(c.dir, method, in != nil && input.withhold())
 	case err != nil:
 		return result, err
 	case end.Err != nil:
@@ -79,12 +84,33 @@ func (c *watchedConn) Read(p []byte) (n int, err error) {
 	return 0, os.ErrDeadlineExceeded
 }
 
+// A withheldEnd is an upload that can be kept from ever ending. A peer commits none that it hasn't read to its end.
+type withheldEnd struct {
+	source  io.Reader
+	decided atomic.Bool
+	ended   bool // only Read uses it
+}
+
+func (w *withheldEnd) Read(p []byte) (int, error) {
+	n, err := w.source.Read(p)
+	if err == io.EOF {
+		if w.ended = w.ended || !w.decided.Swap(true); !w.ended {
+			return 0, errors.New("the command has given up")
+		}
+	}
+	return n, err
+}
+
+// withhold reports whether it came before the end.
+func (w *withheldEnd) withhold() bool { return !w.decided.Swap(true) }
+
 // silenceError matches ErrUnreachable unless the call may make a commit: that class says that none was made.
-func silenceError(dir, method string) error {
+func silenceError(dir, method string, withheld bool) error {
 	silence := fmt.Sprintf("the peer that serves %s does not answer, and may be stopped, as by Ctrl-Z", dir)
-	switch method {
-	case "ping":
+	if method == "ping" || withheld {
 		return op.Unreachable("%s; nothing was changed", silence)
+	}
+	switch method {
 	case "commit", "import", "resolve", "revert":
 		return fmt.Errorf("%s; it may yet make this commit, so check `tidewater log` once it goes on", silence)
 	}

@@ -65,6 +65,26 @@ func TestAPeerThatIsWorkingSendsSignsOfLife(t *testing.T) {
 	}
 }
 
+func TestAWriteWhoseInputAStoppedPeerHasNotTakenIsUnreachable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := listen(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, input := &Client{dir: dir}, strings.NewReader(strings.Repeat("{}\n", 8<<20))
+	if _, err = client.Commit(bounded(t), input, tidewater.CommitOptions{}); !errors.Is(err, tidewater.ErrUnreachable) {
+		t.Errorf("it ended with: %v", err)
+	}
+	late := &withheldEnd{source: strings.NewReader("{}")}
+	if withheld := late.withhold(); !withheld {
+		t.Error("an input that had not been read was not withheld")
+	} else if _, err := io.ReadAll(late); err == nil {
+		t.Error("an input that was withheld has ended")
+	}
+}
+
 // The promise asks for exit 3 here, but that would say that the commit wasn't made, which nobody knows.
 func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
 	knownbug.Expect(t, "it is not taken for unreachable", func(t *testing.T) {
