@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/exchange"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 )
 
@@ -45,6 +44,4 @@ func flood(t *testing.T, readers, conns, requests int) {
 
 func TestOneMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 1, 7, 17) }
 
-func TestKnownBugManyMembersRequestsThatWaitFillAStationsMemory(t *testing.T) {
-	knownbug.Expect(t, `readers have made the station hold \d+ MiB`, func(t *testing.T) { flood(t, 24, 1, 6) })
-}
+func TestManyMembersRequestsThatWaitDoNotFillAStationsMemory(t *testing.T) { flood(t, 24, 1, 6) }

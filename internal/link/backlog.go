@@ -10,7 +10,9 @@ import (
 
 // Once boats and readers together have sent maxBacklog bytes that no handler has read, one that has sent more
 // than fairBacklog of them loses its connection. An honest one has at most four uploads and its attendance under way.
+// Many may each keep within that. So beyond mostBacklog, the connection with the largest share is closed, whoever's it is.
 const (
+	mostBacklog = 320 << 20
 	maxBacklog  = 192 << 20
 	fairBacklog = 6 * streamWindow
 )
@@ -22,20 +24,22 @@ type backlogs struct {
 	mu    sync.Mutex
 	of    map[member.ID]int
 	total int
+	conns map[*backlog]bool // those with any
 }
 
 // A backlog is one connection's: the data that has come, less the window that has been given back. It is nil if there is no limit.
 type backlog struct {
 	all     *backlogs
 	caller  member.ID
+	fail    func(error)
 	in, out frameScanner
 
 	bytes int // under all.mu, like ended
 	ended bool
 }
 
-func (all *backlogs) open(caller member.ID) *backlog {
-	return &backlog{all: all, caller: caller, in: frameScanner{skip: prefaceSize}}
+func (all *backlogs) open(caller member.ID, fail func(error)) *backlog {
+	return &backlog{all: all, caller: caller, fail: fail, in: frameScanner{skip: prefaceSize}}
 }
 
 // received takes what has been read from the connection.
@@ -43,10 +47,31 @@ func (b *backlog) received(p []byte) error {
 	if b == nil {
 		return nil
 	}
-	if data, _ := b.in.scan(p); data > 0 && b.add(data, false) {
+	if data, _ := b.in.scan(p); data == 0 {
+		return nil
+	} else if b.add(data, false) {
 		return errBacklog
 	}
+	if largest := b.all.excess(); largest != nil {
+		largest.end()
+		largest.fail(errBacklog)
+	}
 	return nil
+}
+
+// excess returns the largest backlog if all together are too much, or nil.
+func (all *backlogs) excess() (largest *backlog) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.total <= mostBacklog {
+		return nil
+	}
+	for b := range all.conns {
+		if largest == nil || b.bytes > largest.bytes {
+			largest = b
+		}
+	}
+	return largest
 }
 
 // sent takes what is written to it.
@@ -70,6 +95,9 @@ func (b *backlog) add(n int, end bool) (tooMuch bool) {
 		n = -b.bytes
 	}
 	b.bytes, all.total = b.bytes+n, all.total+n
+	if all.conns[b] = true; b.bytes == 0 {
+		delete(all.conns, b)
+	}
 	if all.of[b.caller] += n; all.of[b.caller] == 0 {
 		delete(all.of, b.caller)
 	}

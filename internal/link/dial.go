@@ -211,6 +211,9 @@ func (f *flight) handshake(c connected, results chan<- dialResult) {
 	}
 	l := f.node.newSocket(c.socket)
 	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID)
+	if other, ok := errors.AsType[otherStation](err); ok {
+		f.node.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
+	}
 	r := dialResult{err: err}
 	if err == nil {
 		r.conn = f.node.newConn(secure, l, p, c.rtt)

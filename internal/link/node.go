@@ -95,7 +95,7 @@ func New(id *member.Identity, book *member.Book, log *slog.Logger) *Node {
 		buffers:    sync.Pool{New: func() any { return new([]byte) }},
 		transport:  newTransport(),
 		allowances: allowances{held: make(map[member.ID]uint64)},
-		backlogs:   backlogs{of: make(map[member.ID]int)},
+		backlogs:   backlogs{of: make(map[member.ID]int), conns: make(map[*backlog]bool)},
 		conns:      make(map[member.ID][]*conn),
 		routes:     make(map[route]*conn),
 		flights:    make(map[flightKey]*flight),

@@ -329,3 +329,18 @@ func TestTwoDialsOfOnePeerBreakNoCall(t *testing.T) {
 		check(t, errors.Join(<-errs, <-errs))
 	}
 }
+
+func TestStationsThatHaveTradedAddressesAreFound(t *testing.T) {
+	f := newFleet(t)
+	a, b, boat := f.node(member.Station), f.node(member.Station), f.node(member.Boat)
+	f.list(a, serve(b))
+	f.list(b, serve(a))
+	eventually(t, "the boat found a station", func() bool {
+		id, err := boat.Nearest(t.Context(), nil)
+		return err == nil && callEcho(t.Context(), boat, Target{ID: id}) == nil
+	})
+	third := f.station()
+	eventually(t, "a station found both", func() bool {
+		return errors.Join(callEcho(t.Context(), third, at(a)), callEcho(t.Context(), third, at(b))) == nil
+	})
+}

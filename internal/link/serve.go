@@ -96,7 +96,7 @@ func (n *Node) startServer(c *conn) {
 	if c.peer.Role == member.Station {
 		n.forStations.serve(c)
 	} else {
-		c.backlog = n.backlogs.open(c.peer.ID)
+		c.backlog = n.backlogs.open(c.peer.ID, c.fail)
 		context.AfterFunc(c.ctx, c.backlog.end)
 		n.forOthers.serve(c)
 	}

@@ -97,7 +97,9 @@ func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.
 			if p, err = identify(n.self.Atlas(), state.PeerCertificates[0]); err != nil {
 				return err
 			}
-			if !want.IsZero() && p.ID != want {
+			if _, listed := n.book.Roster().Station(p.ID); !want.IsZero() && p.ID != want && listed {
+				return nil // it has yet to prove who it is
+			} else if !want.IsZero() && p.ID != want {
 				return fmt.Errorf("%s answered instead", p.ID)
 			}
 			if err := n.admit(p); err != nil {
@@ -114,9 +116,16 @@ func (n *Node) handshake(ctx context.Context, l *line, side func(net.Conn, *tls.
 		return nil, peer{}, n.checkVersion(member.Member{ID: want}, version.Info{})
 	} else if err != nil {
 		return nil, peer{}, err
+	} else if !want.IsZero() && p.ID != want {
+		return nil, peer{}, otherStation(p.ID)
 	}
 	return secure, p, nil
 }
+
+// An otherStation is one of the roster that has answered at the address of another.
+type otherStation member.ID
+
+func (s otherStation) Error() string { return member.ID(s).String() + " answered instead" }
 
 const (
 	// badCertificate refuses this member. In TLS 1.3 it arrives after the dialler's handshake is done.
