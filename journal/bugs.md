@@ -8,14 +8,19 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One flipped bit lost a pending commit, and stranded the others](one-bit-strands-all-pending-commits.md)
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
+- [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
+- [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
+- [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
 - [A small commit outlived the leaf under it](crash-after-patch-stops-offline-reads.md)
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
+- [On a real full disk, a commit that had failed came back](a-full-disk-takes-part-of-a-write.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
+- [Two `init`s at once spoilt their folder](two-inits-at-once.md)
 
 ## Handing over
 - [A boat with many commits could never hand them over](long-voyage-can-never-be-handed-over.md)
@@ -31,6 +36,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Old disks and retirements made a stale root fresh](admitted-false-fresh.md)
 - [A change of the witnesses made a stale root fresh](third-site-false-fresh.md)
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
+- [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
 - [`members` gave a short list, and said nothing](members-short-without-a-word.md)
@@ -40,10 +46,12 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`retire` and `all_copies` called the shore safe too soon](retire-exits-before-old-roots-are-handed-on.md)
 - [The last two stations could both retire](last-two-stations-can-both-retire.md)
 - [A commit that can't settle kept a station from retiring](waiting-commit-blocks-retire.md)
+- [A retired station went on building, so `retire` never ended on a busy fleet](retire-stalls-on-a-busy-fleet.md)
 - [An empty disk let a tagged root be collected](empty-disk-vouches-that-no-tag-exists.md)
 - [A copy of a folder gave up the original's tagged root](copied-folder-gives-up-a-tagged-root.md)
 - ["Collected" was never taken back](collected-mark-is-never-taken-back.md)
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
+- [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
 - [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
 - [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)
@@ -55,6 +63,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
+- [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
+- [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
@@ -133,6 +143,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A hostile station moved a shared tag, and a deleted one came back](a-hostile-station-moves-a-shared-tag.md)
 - [A join that was cut short spent its token](a-cut-join-spends-its-token.md)
 - [A used token admitted again](a-used-token-still-admits.md)
+- [Stations kept wrong notes of tokens, or had none](a-failed-join-leaves-a-wrong-holder.md)
+- [One author that a harbour didn't know kept all of a boat's commits aboard](an-unknown-author-stops-a-call.md)
+- [A thief's entry locked a boat out for good](a-thiefs-entry-locks-a-boat-out.md)
+- [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
 - [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
