@@ -26,8 +26,18 @@ loses the connection on which more comes. Four uploads and an attendance fill on
 
 **Cost.** The headers of a boat's frames are read twice, under one lock for all boats.
 
+## Many members together
+**How it showed.** 24 readers, each within its 48 MiB, made a station hold 1.5 GiB. Sixteen that each sent all but the end of one large request made it hold nearly 1 GiB.
+
+**Fix.** Beyond 320 MiB in all, the connection with the most is closed, whoever's it is. That is not the one which happens to be sending, or a flood that stays put would cut every honest upload.
+And once handlers hold 192 MiB of messages, a member that would hold over 8 MiB is refused, as it was at 128.
+
+**Test.** `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory`, which was expected to fail, and has the same checks; and `TestSomeMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`.
+
+**Cost.** If over forty boats each get 8 MiB ahead of a slow disk, some are cut, and send again what the station had not read. Two hostile members can have others' messages of over 4 MiB refused.
+
 ## Still open
-- A dozen or more members together, each within its 48 MiB. They can't be told from a hundred honest boats that upload to a slow disk, and closing those connections would only have them send it all again.
-  `TestKnownBugManyMembersRequestsThatWaitFillAStationsMemory` in `internal/attack` shows it. By its source, net/http also gives a window back twice if a handler reads on after a reset, which would lower the count. That was not tried.
+- A hundred or more members, each with a request of 4 MiB (`TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory`). With less for each, two hostile members could have every upload refused.
+- By its source, net/http gives a window back twice if a handler reads on after a reset, which would lower the count. That was not tried.
 - What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; and stations, which are trusted with more. Beside one that answered with endless noise,
   a station of the checker's seed 70301 reached 697 MiB. That was not looked into further.

@@ -117,7 +117,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
-- [Without a timeout, a slow link passes for none](a-slow-link-passes-for-none.md)
+- [Without a timeout, a slow link passed for none](a-slow-link-passes-for-none.md)
+- [On a slow link, work that was moving was cut off](a-long-block-is-no-progress.md)
+- [Stations that had traded addresses were never found](stations-that-trade-addresses.md)
+- [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
+- [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)

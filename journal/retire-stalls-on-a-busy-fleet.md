@@ -10,4 +10,16 @@ So the station kept making segments that were on its disk alone, and `retire` ri
 
 **Test.** `TestARetiredStationIsGivenNoMoreSegmentsToBuild` in `test/sim`. Under the same load as above, eight retirements in a row then took 1 to 11 s each, and every tagged root could be read afterwards.
 
-**Cost.** Just after a retirement, a custodian may have to fetch a segment from that station before it builds. `retire` still needs one moment at which the others have every root and tag that it has heard of.
+**Cost.** Just after a retirement, a custodian may have to fetch a segment from that station before it builds.
+
+## New roots, and many runs, held it up too
+**How it showed.** With three boats calling without a pause at seven stations, `retire --timeout 5s` exited 3 for 1 to 20 "copies of its roots", or for "1 of its runs". One pass over 1,000 runs took 3 s, and was no progress.
+
+**Cause.** The newest roots have always reached some stations and not others, and each pass counted those. It also wanted the station's two heads to be equal just then.
+
+**Fix.** Once the station has no commits in its inbox and no epoch of its own, a root that comes later is another's to spread: it is enough that one remaining station retains it. All earlier ones must be on all, as before.
+The one head need only hold the other. Each 256 runs that are found with their custodians are progress. Those are asked after again only once nothing else is left, so the last pass still checks everything.
+
+**Tests.** `TestAStationRetiresWhileRootsKeepComing`, and `TestHandingOnManyRunsIsProgressButAskingAgainIsNot` in `custody`. Sixteen retirements under that load then took 1 to 5 s each.
+
+**Cost.** `retire` may exit 0 while a root that others settled during it has yet to reach every station. `all_copies` still waits for that.

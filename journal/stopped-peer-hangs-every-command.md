@@ -17,3 +17,10 @@ yet be made, and exits 1, as it does when the peer dies: exit 3 of a write means
 ## Attempts to break it
 With `--timeout 200ms`, uploads that paused for 4 s and a reader that did were not cut off. Nor, with `--timeout 1s`, were an import of 200,000 records and twelve scans at once,
 on a peer that shared one core with six busy loops.
+
+## A write whose input has not all been sent
+Covers `a-stopped-peers-write-exits-1`. A peer commits only what it has read to its end. So a command that gives up before it has sent that end withholds it for good, says that nothing was changed, and exits 3.
+Test: `TestAWriteWhoseInputAStoppedPeerHasNotTakenIsUnreachable`. It costs nothing.
+
+**Still open** once all has been sent, as a small write is at once (`TestKnownBugAWriteToAStoppedPeerExits1`). No exchange of messages can close that. Whatever the last one before the commit is, the peer may stop
+just before it writes, or just after, and the command sees the same silence. Exit 3 would be false in the second case, and a script that trusts it would commit twice.

@@ -10,6 +10,8 @@ import (
 const (
 	// maxHeld bounds the memory in the messages that handlers hold for one boat or reader. A single message may take more.
 	maxHeld = 128 << 20
+	// Once all of them together hold maxAllHeld, each may have only fairHeld, which is enough for an upload.
+	maxAllHeld, fairHeld = 192 << 20, 8 << 20
 	// smallMessage is a size that isn't worth counting.
 	smallMessage = 4 << 10
 )
@@ -17,8 +19,9 @@ const (
 // allowances count that memory. A request that would exceed it is refused: one that waited
 // would hold its connection's window, and so could stop those that it waited for.
 type allowances struct {
-	mu   sync.Mutex
-	held map[member.ID]uint64
+	mu    sync.Mutex
+	held  map[member.ID]uint64
+	total uint64
 }
 
 // A share is one stream's part of its caller's allowance. It is nil if there is no limit.
@@ -47,6 +50,10 @@ func (s *share) set(bytes uint64) error {
 	if s.ended || bytes > s.bytes && others > 0 && others+bytes > maxHeld {
 		return op.Unreachable("too many large requests of peer %s are under way; try again later", s.caller)
 	}
+	if rest := s.of.total - s.bytes; bytes > s.bytes && others+bytes > fairHeld && rest > maxAllHeld {
+		return op.Unreachable("too many large requests are under way; try again later")
+	}
+	s.of.total += bytes - s.bytes
 	if s.bytes = bytes; others+bytes == 0 {
 		delete(s.of.held, s.caller)
 	} else {
@@ -65,5 +72,6 @@ func (s *share) end() {
 	if s.of.held[s.caller] -= s.bytes; s.of.held[s.caller] == 0 {
 		delete(s.of.held, s.caller)
 	}
+	s.of.total -= s.bytes
 	s.bytes, s.ended = 0, true
 }
