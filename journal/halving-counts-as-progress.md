@@ -75,3 +75,18 @@ An earlier run of seed 302 had one that took 14.9 s. A try can't be known to be 
 In the first pair, a `merge --timeout 3s` took 7 s, but had found its second root after 4.2 s. A `get --root` took 7.2 s for `5s`, and left no trace.
 
 `Stalled` and `standsStill` were only read. A plan that gets data now and then is seen to move for 200 ms each time, and the sequencer looks every 100 ms.
+
+## An epoch that had only waited counted as one that had worked
+Covers `late-syncs-after-total-loss`, and settles the renewal above.
+
+**How it showed.** Seed 302 was run again, with the sequencer's reason for each renewal logged. After 46 failures, an epoch waited 1.4 s for silent stations, moved once as those were found to be down, renewed four calls, and failed.
+
+**Cause.** How far an epoch had got was the time from its cut to its last move, waiting included. So one move after a second was "well past" those that had failed.
+
+**Fix.** It is the time between its moves, at most half a second for each. A job that is working reports every 0.4 s.
+
+**Test.** The scenario `vain-epochs`. It used to expect progress from one move after 3 s. It now expects none from that, and progress from four moves in a row.
+
+**Cost.** After two failures, a sound epoch must move for a second before it renews timeouts, however long it has waited.
+
+Other renewals that were read in that run came from hand-overs, and from large epochs and replays that were building. A station's own `sync` is also renewed once, half a second after its hand-over, which is within the promise.

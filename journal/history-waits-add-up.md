@@ -47,3 +47,7 @@ A `history` failed in both builds, for the last two causes below. The other thre
 With these, all eight such histories ended well.
 
 **Their cost.** A command that succeeds may wait up to 4 s more for a claim that gets no answer. With a timeout under 6 s, `conflicts` leaves out `before` sooner.
+
+## A long run
+Three serving boats and four stations took about 3,600 commands of sixteen kinds with `--timeout 2s`, a quarter of them killed half-way, while stations were paused and cut off. None exited 1, none exited 3 after over 4.5 s,
+and no scan was short. Afterwards no peer had more goroutines than its connections and its index need, and no heap had grown by more than 2 MiB.

@@ -74,8 +74,9 @@ type flight struct {
 	adopted   bool // it is in no lane, as an earlier sequencer has published it
 	replays   bool // it is in no lane, and makes lost segments of a published root again
 
-	cut, moved epoch.Time // in a lane
-	stalled    bool       // the sequencer's own step for it is waiting for other stations
+	cut, moved epoch.Time    // in a lane
+	worked     time.Duration // about how much of that time it was moving
+	stalled    bool          // the sequencer's own step for it is waiting for other stations
 
 	assembler *assembler.Assembler
 	failure   *epoch.Failure // of its plan

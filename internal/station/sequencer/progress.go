@@ -39,15 +39,18 @@ type setbacks struct {
 // leastVain keeps epochs that fail at once from counting by the chance of taking twice as long.
 const leastVain = 500 * time.Millisecond
 
+// longestMove is the most work that one report stands for. An epoch that waits for seconds, and then moves once, has not got far.
+const longestMove = 500 * time.Millisecond
+
 func (b *setbacks) noteFailed(now epoch.Time, f *flight) {
 	if f.cut-b.failedAt > vainMemory {
 		*b = setbacks{}
 	}
-	b.failures, b.vain, b.failedAt = b.failures+1, max(b.vain, f.moved-f.cut, leastVain), now
+	b.failures, b.vain, b.failedAt = b.failures+1, max(b.vain, f.worked, leastVain), now
 }
 
 func (b *setbacks) doubts(f *flight) bool {
-	return b.failures >= 2 && f.cut-b.failedAt <= vainMemory && f.moved-f.cut < 2*b.vain
+	return b.failures >= 2 && f.cut-b.failedAt <= vainMemory && f.worked < 2*b.vain
 }
 
 // remaking is how some replays are getting on. Doing the same again is no progress, so one that repeats
@@ -190,6 +193,7 @@ func (s *Sequencer) noteMoved(f *flight) {
 	if f.assembler != nil && f.assembler.Remaking() {
 		s.anyRemaking.moved, s.wantedRemaking.moved = s.now, s.now
 	}
+	f.worked += min(s.now-max(f.cut, f.moved), longestMove)
 	if f.moved = s.now; f.large && s.large.doubts(f) || !f.large && s.small.doubts(f) {
 		return
 	}
