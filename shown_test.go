@@ -52,7 +52,10 @@ func TestTheEndOfASecondLongListOverHTTPIsGuarded(t *testing.T) {
 	d.on(empty, putXOfB(1))
 	check(t, d.ExplainConflicts(patient, ConflictQuery{Shared: true}, io.Discard))
 	d.on(empty, putXOfB(2))
-	if _, err := d.Resolve(patient, Resolution{ID: "b", Field: "x", Value: json.RawMessage("1")}); !errors.Is(err, ErrBadInput) {
-		t.Errorf("a value that no client saw was replaced: %v", err)
+	r := Resolution{ID: "b", Field: "x", Value: json.RawMessage("1")}
+	if _, err := d.Resolve(patient, r); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("a value that no client saw was replaced: %v", err)
 	}
+	r.Root = must(d.Status(patient)).Root
+	must(d.Resolve(patient, r))
 }

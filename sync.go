@@ -219,6 +219,9 @@ func (p *Peer) portCall(ctx context.Context, caller boat.Boat, station member.ID
 
 // finishImports does what imports at sea, or a repair, had to leave until their records were in reach, and has that settled too.
 func (p *Peer) finishImports(ctx context.Context, caller boat.Boat, station member.ID, first SyncResult, calls *boat.Report) (SyncResult, error) {
+	if err := p.db.CatchUpImportLog(ctx); err != nil {
+		p.log.Warn("what another copy of this folder has imported could not be read; the next sync tries again", "error", err)
+	}
 	w, err := p.db.RemoveSpareCopies(ctx)
 	contested, contestErr := p.db.ContestRemovedFields(ctx)
 	if err = cmp.Or(err, contestErr); err != nil { // the call itself has succeeded

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -301,6 +302,30 @@ func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing(t
 			t.Errorf("undoing an import that wrote nothing made %d edits", r.Edits)
 		}
 	})
+}
+
+func TestASyncTellsARestoredFolderWhatItHasImportedSince(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	boat, restored := f.join("boat"), &testPeer{t: t, dir: t.TempDir()}
+	d := desk{boat.Peer, t}
+	d.bring("", docA(`"x":1`))
+	d.undo(d.bring("", `{"occurrenceID":"b"}`)) // which ends the writer, as a reboot does
+	boat.sync()
+	check(t, boat.Close())
+	check(t, os.CopyFS(restored.dir, os.DirFS(boat.dir)))
+	boat.adopt(Open(boat.dir, boat.options()))
+	desk{boat.Peer, t}.bring("", docA(`"x":2`))
+	boat.sync()
+	check(t, boat.Close())
+
+	restored.adopt(Open(restored.dir, restored.options()))
+	restored.sync()
+	f.cutOff(true)
+	must(restored.Import(hasty, strings.NewReader(docA(`"x":1`)), ImportOptions{}))
+	f.cutOff(false)
+	restored.sync()
+	holdsValues(t, restored.Peer, "a.x=1")
 }
 
 func TestUndoingKeepsEveryCredit(t *testing.T) {

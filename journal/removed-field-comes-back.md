@@ -36,6 +36,11 @@ If the import was ashore already, or that root is collected before it is read, t
 
 **Cost.** A new note. No message has changed: such a call says that it prefetches, and so gets no padding. On a collected root, a field that a concurrent put has left out becomes a conflict too.
 
+**In a large atlas.** A put that matters came after the row's import. So a new import log notes the root on which it starts, and if the atlas has too many edits, only the commits since then are read
+(`TestRemovedFieldsAreFoundInTheCommitsSinceTheFirstImportOfALargeAtlas`). **Cost:** a note, in folder 4.
+
 **Still open.** All of these together (`TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas`): a put of no field; the import came ashore by another boat, or by a call that ended before it had settled;
-the boat's next sync comes after the roots before the import were collected; and the atlas has over 250,000 edits. Then only the commits know of the put, and a boat can't read those of a whole atlas.
+the boat's next sync comes after the roots before the import were collected; and the atlas has got over 250,000 edits since the folder's first import, or in all if an older build made that.
+Then the record has the same bytes with the put as without it, and only the put's commit tells. Nothing lists commits by record, so all of those would have to be read, over a boat's link.
+Nor can the put leave a trace, as by a null: the format forbids that, and older peers would refuse the commit.
 To assume the put would make a conflict of every field of every row that such a boat has corrected.

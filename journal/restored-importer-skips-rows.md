@@ -17,10 +17,27 @@ The same went for an import that was reverted after the backup: its records stay
 **Cost.** After a reboot or the revert of an import, and always on a system without `/dev/shm`, importing a file again reads its records, as its first import did. At sea that waits 3 s, or `--timeout`, and then goes on as before.
 A new note for each of the folder's writers. At sea, a restored folder's import can make conflicts of others' corrections to rows that it had imported before.
 
-**Still open** (`TestKnownBugARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected`). The later import had a new writer, as after a reboot, and the record is out of reach. Nothing aboard then says whose that writer is,
-or what it wrote, so the folder looks like any other after a reboot. To import the rows anyway would make conflicts of everybody's corrections whenever a file is imported again at sea.
-By the code, a row is also left out if that later import had `--replace` and a new writer, as it then looks like an edit of the member's, which stays; or if it was made by a copy of the folder on another machine, while this one has not rebooted.
-And so is one whose import was reverted after the backup, if its record is out of reach, or the revert had its own message or was given a settled root. `--replace` imports it.
+## The log catches up
+**How it showed.** The row was still left out if the later import had a new writer, as after a reboot, and the record was out of reach. So it was in port if that import had `--replace`, or was reverted with a message.
+
+**Cause.** Nothing aboard says whose a writer is, so a restored folder looked like any other after a reboot.
+
+**Fix.** A writer of imports, or of the revert of one, is now drawn until its id has a mark of its member, which one in 16,384 others has by chance. Each sync that settles looks for that mark among the writers that are new.
+If one is the member's, and this folder did not make its commits, the log takes in their rows, and lets go of those that they revert. An import does the same with what a swap has brought.
+
+Two other ways were weighed. To ask about every new writer costs each call what the whole fleet did. And to doubt the rows of a folder whose inodes have changed
+misses a disk's image, and has every folder that was only moved make conflicts at sea.
+
+**Test.** `TestASyncTellsARestoredFolderWhatItHasImportedSince`; `TestARestoredFolderCatchesUpWithItsMembersImportsAndReverts`, `TestOnlyAMembersImportsAreCaughtUpWith` and
+`TestARestoredFolderAtSeaImportsRowsThatAnotherWriterCorrected` in `internal/atlas`. The last was the test of the known bug, and has the same check.
+
+**Cost.** About 3 ms to draw such a writer. A folder that has imported compares two logs at each sync, both aboard, and fetches one run's head for every 16,384 writers that have changed. One of an older build does that once for all writers.
+After a restore, the first sync fetches the member's imports since the backup. A note, in folder 4. No root or message changes.
+
+## Still open
+An import that wrote nothing, as the record already showed its row, changes the log and nothing else. After a restore, the folder and the atlas are then byte for byte as if it had not been run, and there the earlier row
+must be left out, or it would displace the correction. So that has no fix while such an import makes no commit (`TestKnownBugARestoredFolderMissesAnImportThatWroteNothing`).
+An older build's writers have no mark, so its imports are found only by the lookup above. `--replace` imports the row in both cases.
 
 ## Attempts to break it
 A random test plays imports, with credits and `--replace`, in port and at sea, and edits, deletes, reverts and rescues by two members, and reboots. It never restores, so a row that the log holds must always be left out
@@ -33,8 +50,8 @@ A random test plays imports, with credits and `--replace`, in port and at sea, a
 It also read a whole journal once for each of the member's edits in it, which took 5 s for 1,500 patches (`TestTheSameFileDoesNotReadAJournalOnceForEachOfItsEdits`).
 
 The folder now notes the last commit of each of its writers, in `made/`, and looks only at later ones. For an older build's commits, which have no such note, it passes over journals, and over reverts if the log knows of one that was undone.
-A rescue that a member made of its own import with an older build can still be taken for a correction. Its row then makes conflicts, and no value is lost
-(`TestKnownBugAnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict`, which takes away the notes in `made/` to stand for that build).
+A rescue that a member made of its own import with an older build could still be taken for a correction. But a correction has seen the import, and a rescue is made on the root before it, so the lookup now asks that too
+(`TestTheSameFileChangesNothingAfterAnOlderBuildsRescueOfOnesOwnImport`, which was the test of the known bug, and takes away the notes in `made/` to stand for that build).
 
 **What a reboot costs,** for a million rows that are all unchanged, against `3d70ca8`, which took 1.4 s and about 500 MB in each case:
 
@@ -46,3 +63,6 @@ A rescue that a member made of its own import with an older build can still be t
 
 **Held.** 700 more seasons had repairs of lost commits. In 900 others a boat was backed up, restored and rebooted at random, in port, and no row that differed from its last import was left out.
 A restored folder does write a row again that it imported only after the backup, if the record has been edited since, or refuses it as another member's. Those are rows that its log doesn't know, as [the docs](../docs/formats.md) say.
+
+**The log's catching up** was played in 2,000 throw-away seasons of 40 steps, in which a boat's disk was copied and put back at random, with and without a reboot, and with imports in port and at sea.
+One row was left out, which is the case under "Still open". A backup from before the folder's first import has no log, and doesn't catch up, so that a boat which never imports asks about nobody.

@@ -65,4 +65,5 @@ The same went for whatever no longer fitted in a note. And over HTTP only the fi
 
 **Test.** `TestAfterManyOtherUsersListsTheEndOfALongOneIsStillGuarded`, which was the test of the known bug, and `TestTheEndOfASecondLongListOverHTTPIsGuarded`.
 
-**Cost.** A new note, in folder 4. In a folder where over 4,096 conflicts have been listed, a user may have to list a conflict before resolving it, or give `--root`.
+**Cost.** A new note, in folder 4. In a folder where over 4,096 conflicts have been listed, and some of them forgotten, a `resolve` that has neither a list before it nor `--root` is refused from then on.
+Both ways always work, and the refusal names them. A script that lists nothing can give the root that `status` prints.

@@ -187,6 +187,9 @@ func (db *DB) commitChain(ctx context.Context, parent history.Version, messagesF
 	if err != nil {
 		return chunk.Hash{}, err
 	}
+	if m != nil && run.First == 1 {
+		run.Nonce = withMark(run.Nonce, run.Author)
+	}
 	var b chunk.Batch
 	var drafts []*draft
 	now := db.cfg.Now().UnixMilli() // the same for all, by which Revert knows them for one import

@@ -67,6 +67,9 @@ func (db *DB) Import(ctx context.Context, records io.Reader, o ImportOptions) (I
 	if err := m.in.read(ctx, records, m.parse); err != nil {
 		return Imported{}, err
 	}
+	if !o.DryRun {
+		_ = db.CatchUpImportLog(Offline(ctx)) // with what a swap has brought; a sync does the rest
+	}
 	return m.run(ctx, m.eachBatch)
 }
 
@@ -197,6 +200,7 @@ type importer struct {
 
 	runsMu sync.Mutex
 	runs   map[record.Writer][]history.Info // of this member's, as far as they were needed
+	pasts  map[chunk.Hash]*history.Past     // of those, by their tips
 
 	mu                           sync.Mutex // guards what follows, and the input's size
 	amends, removals, newEntries *sheet.Writer
@@ -211,7 +215,7 @@ func (m *importer) plan(ctx context.Context, each rowSource) error {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
 	m.inHead = history.NewPast(Offline(ctx), m.db.reader, m.was.Head)
-	m.runs = map[record.Writer][]history.Info{}
+	m.runs, m.pasts = map[record.Writer][]history.Info{}, map[chunk.Hash]*history.Past{}
 	last := m.was.Imports.Tip
 	m.unbroken = m.db.continuity.holds(last) && m.inHead.Seq(last.Writer) == last.Seq
 	var opened *view

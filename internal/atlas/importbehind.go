@@ -20,24 +20,25 @@ import (
 // The import log may be a backup's, and the member may have imported another version of a row since. So the log
 // alone leaves a row out only if its writer has gone on unbroken. Otherwise the row's record has the last word.
 
-// madePrefix holds, for each of this folder's writers, the number of its last commit here. The log knows of all those.
+// madePrefix holds, for each of this folder's writers, the number of its last commit here, or
+// the last that the log has caught up with. The log knows of all those.
 const madePrefix = "made/"
 
 func noteMade(b *chunk.Batch, w record.Writer, seq uint64) {
 	b.Set(madePrefix+w.String(), history.Marshal(seq))
 }
 
-// lastMade returns the number of the last commit that this folder made as a writer, or 0 if that is not known.
+// lastMade returns the number of the last commit of a writer that the log knows of, or 0 if that is not known.
 func (m *importer) lastMade(w record.Writer) uint64 {
-	for _, last := range []history.Tip{m.was.Imports.Tip, m.was.Own.Tip} {
-		if last.Writer == w {
-			return last.Seq
-		}
-	}
 	noted, ok := m.made.Load(w)
 	if !ok {
 		seq, _, _ := history.ReadNote[uint64](m.db.store, madePrefix+w.String())
 		noted, _ = m.made.LoadOrStore(w, seq)
+	}
+	for _, last := range []history.Tip{m.was.Imports.Tip, m.was.Own.Tip} {
+		if last.Writer == w {
+			return max(last.Seq, noted.(uint64))
+		}
 	}
 	return noted.(uint64)
 }
@@ -63,7 +64,7 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	for _, d := range slices.Backward(slices.Compact(dots)) {
 		apart := d.Writer == r.before.writer && r.before.flags&entryApart != 0
 		var digest uint64
-		ok, err := m.isOwnRun(ctx, d)
+		ok, err := m.isLaterRun(ctx, d, r.before.writer)
 		if ok {
 			if digest, ok, err = m.importedAs(ctx, d, index.ID(r.key), apart); !ok && err == nil {
 				if ok, err = m.undid(ctx, d, r, state); ok {
@@ -88,9 +89,10 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	return false, nil
 }
 
-// isOwnRun reports whether a dot's commit is this member's, and a run by itself, as an import and its revert are.
+// isLaterRun reports whether a dot's commit is this member's, and a run by itself, as an import and its revert are.
+// It must also have seen what this folder made as writer w, which a rescue of those commits has not.
 // It asks once for all the commits of a journal, which may be thousands.
-func (m *importer) isOwnRun(ctx context.Context, d record.Dot) (bool, error) {
+func (m *importer) isLaterRun(ctx context.Context, d record.Dot, w record.Writer) (bool, error) {
 	if own, err := m.isOwn(ctx, d); !own {
 		return false, err
 	}
@@ -109,7 +111,17 @@ func (m *importer) isOwnRun(ctx context.Context, d record.Dot) (bool, error) {
 		m.runs[d.Writer] = append(m.runs[d.Writer], runs...)
 	}
 	run := m.runs[d.Writer][slices.IndexFunc(m.runs[d.Writer], has)]
-	return run.First == run.Last, nil
+	if run.First != run.Last || d.Writer == w {
+		return run.First == run.Last, nil
+	}
+	if m.pasts[run.Tip] == nil {
+		if m.blind.Load() {
+			ctx = Offline(ctx)
+		}
+		m.pasts[run.Tip] = history.NewPast(ctx, m.db.reader, run.Parent)
+	}
+	past := m.pasts[run.Tip]
+	return past.Seq(w) >= cmp.Or(m.lastMade(w), m.inHead.Seq(w)), past.Err()
 }
 
 // undid reports whether a dot of this member's is that of a revert of the import that last wrote a row. Only its message tells.

@@ -274,10 +274,16 @@ func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspec
 }
 
 // emptied returns, by id, the suspects that a put has left with no field in a version. An import leaves no
-// trace of such a put, so it reads all the version's commits. It finds none if they are too many.
+// trace of such a put, so it reads all the version's commits. If they are too many, it reads those since
+// the folder's first import, and finds none if those are too many as well.
 func (c *contester) emptied(ctx context.Context, version history.Version, suspects []suspect) (map[string]suspect, error) {
 	found, byID := map[string]suspect{}, map[string]suspect{}
 	parts, err := c.db.allParts(ctx, version)
+	if start, noted, _ := history.ReadNote[chunk.Hash](c.db.store, logStartKey); err == nil && noted && hasMoreEdits(parts, c.mostEdits) {
+		before := history.NewPast(ctx, c.db.reader, history.Settled(start))
+		parts = slices.DeleteFunc(parts, func(p history.Part) bool { return p.To <= before.Seq(p.Writer) })
+		err = before.Err()
+	}
 	if err != nil || hasMoreEdits(parts, c.mostEdits) {
 		return found, err
 	}

@@ -204,6 +204,12 @@ func TestRemovedFieldsAreFoundInTheCommitsIfNoRootIsLeft(t *testing.T) {
 	}
 }
 
+func TestRemovedFieldsAreFoundInTheCommitsSinceTheFirstImportOfALargeAtlas(t *testing.T) {
+	if got := correctsBeyondRetention(t, true, 100); got != removedBeyondRetention {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
 func TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas(t *testing.T) {
 	knownbug.Expect(t, `the conflicts are "h2.x"`, func(t *testing.T) {
 		if got := correctsBeyondRetention(t, true, 0); got != removedBeyondRetention {

@@ -22,6 +22,9 @@ import (
 // importLogKey holds the hash of its root.
 const importLogKey = "imported"
 
+// logStartKey holds the settled root under the first import, unless an older build made that.
+const logStartKey = "imported-since"
+
 // spareCopiesKey is set while the log may have entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
@@ -227,8 +230,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	m.noteStart(ctx, b)
 	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
-		noteMade(b, last.Writer, last.Seq) // an older build did not
+		noteMade(b, last.Writer, m.lastMade(last.Writer)) // an older build did not
 	}
 	if m.correctedUnchecked {
 		b.Set(uncheckedRowsKey, history.Marshal(true))
@@ -237,6 +241,17 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		b.Set(spareCopiesKey, history.Marshal(true))
 	}
 	return err
+}
+
+// noteStart notes the root on which a new log starts, so that nothing before it need be searched.
+func (m *importer) noteStart(ctx context.Context, b *chunk.Batch) {
+	if !m.log.root.IsZero() || len(m.was.Head.Bases) == 0 {
+		return
+	}
+	if base, err := history.LoadRoot(Offline(ctx), m.db.reader, m.was.Head.Bases[0]); err == nil {
+		b.Set(logStartKey, history.Marshal(base.Hash))
+		b.Set(caughtUpKey, history.Marshal(base.Log))
+	}
 }
 
 type logEdits struct {

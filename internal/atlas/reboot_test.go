@@ -12,7 +12,6 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -173,7 +172,7 @@ func playImports(t *testing.T, rng *rand.Rand) {
 	}
 }
 
-func TestKnownBugAnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict(t *testing.T) {
+func TestTheSameFileChangesNothingAfterAnOlderBuildsRescueOfOnesOwnImport(t *testing.T) {
 	conflictsAfterARescue := func(t *testing.T, olderBuild bool) []string {
 		sea := newSea(t, 4)
 		h := &harbour{t: t, station: sea.add(), a: sea.add()}
@@ -203,9 +202,7 @@ func TestKnownBugAnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict(t *t
 	if conflicts := conflictsAfterARescue(t, false); len(conflicts) > 0 {
 		t.Fatalf("even after a rescue by this build there are the conflicts %q", conflicts)
 	}
-	knownbug.Expect(t, "the same file has made the conflicts", func(t *testing.T) {
-		if conflicts := conflictsAfterARescue(t, true); len(conflicts) > 0 {
-			t.Errorf("the same file has made the conflicts %q", conflicts)
-		}
-	})
+	if conflicts := conflictsAfterARescue(t, true); len(conflicts) > 0 {
+		t.Errorf("the same file has made the conflicts %q", conflicts)
+	}
 }

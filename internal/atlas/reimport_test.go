@@ -2,6 +2,7 @@ package atlas
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/credit"
+	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -226,12 +228,87 @@ func TestARestoredFolderImportsTheRowsThatItHasCorrectedSinceTheBackup(t *testin
 	h.shows([]string{doc("h1", `"n":3`), doc("h2", `"n":3`), want[2]})
 }
 
-func TestKnownBugARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected(t *testing.T) {
+func TestARestoredFolderAtSeaImportsRowsThatAnotherWriterCorrected(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	importsOnABackup(h, true)
+	if got := station.all(station.Head())["h1"]; got != doc("h1", `"n":1`) {
+		t.Errorf("the atlas shows %s", got)
+	}
+}
+
+// afterABackup has a boat do something after a reboot, and then go back to the disk that it had before, and call.
+func (h *harbour) afterABackup(do func()) {
+	backup := vfs.NewMem()
+	h.a.stop()
+	must(vfs.Clone(h.a.disk, backup, "/peer", "/peer"))
+	check(h.t, h.a.start())
+	h.a.clock.Add(1)
+	do()
+	h.call(h.a)
+	h.a.disk = backup
+	h.a.restart()
+	h.call(h.a)
+	h.a.online(func() { check(h.t, h.a.CatchUpImportLog(ctx)) })
+	h.a.clock.Add(1)
+}
+
+func TestARestoredFolderCatchesUpWithItsMembersImportsAndReverts(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		rows := func(n string) (docs []string) {
+			for _, id := range []string{"h1", "h2", "h3", "h4", "h5"} {
+				docs = append(docs, doc(id, `"n":`+n))
+			}
+			return docs
+		}
+		first, second := rows("1"), rows("2")
+		h.bring(h.a, ImportOptions{}, first[:2]...)
+		undone := h.bring(h.a, ImportOptions{}, first[2]).Root
+		h.bring(h.a, ImportOptions{}, first[3])
+		h.afterABackup(func() {
+			h.bring(h.a, ImportOptions{}, second[0], first[4])
+			h.bring(h.a, ImportOptions{Replace: true}, second[1])
+			h.a.online(func() { must(Revert(ctx, h.a.DB, must(h.a.Resolve(ctx, undone.String())), "a slip", nil)) })
+		})
+		h.correct(patch("h4", `"n":2`), patch("h5", `"n":2`))
+		h.bring(h.a, ImportOptions{}, first...)
+		h.shows(slices.Concat(first[:3], second[3:]))
+	})
+}
+
+func TestOnlyAMembersImportsAreCaughtUpWith(t *testing.T) {
+	station, boats := port(t, 1)
+	h, file := &harbour{t: t, station: station, a: boats[0], atSea: true}, []string{doc("h", `"n":1`)}
+	h.bring(h.a, ImportOptions{}, file...)
+	h.afterABackup(func() {
+		// Writers of the member's own edits, and of another's imports, may have its mark by chance.
+		for n, p := range []*peer{h.a, station} {
+			nonce := history.Nonce{2: markedNonce[0], 3: markedNonce[1] + 1 - byte(n)}
+			for !hasMark(nonce.Writer(p.cfg.Signer.PublicKey()), h.a.cfg.Signer.PublicKey()) {
+				rand.Read(nonce[4:])
+			}
+			run := history.Run{Author: p.cfg.Signer.PublicKey(), Nonce: nonce, First: 1, Parent: p.Head()}
+			edit := record.Edit{Op: record.Put, ID: []byte("h"), Fields: record.AppendField(nil, record.NameOf("n"), textOf([]byte("2")))}
+			p.open = must(p.open.with(journalEntry{Start: &run, Time: 9, Edits: [][]byte{edit.Append(nil)}}))
+			p.state.Head = p.open.version()
+			check(t, p.Seal())
+		}
+	})
+	if w := h.bring(h.a, ImportOptions{}, file...); w.Unchanged != 1 {
+		t.Errorf("it reports %+v", w)
+	}
+	h.shows([]string{doc("h", `"n":2`)})
+}
+
+func TestKnownBugARestoredFolderMissesAnImportThatWroteNothing(t *testing.T) {
 	knownbug.Expect(t, "the atlas shows", func(t *testing.T) {
 		station, boats := port(t, 1)
-		h := &harbour{t: t, station: station, a: boats[0], atSea: true}
-		importsOnABackup(h, true)
-		if got := station.all(station.Head())["h1"]; got != doc("h1", `"n":1`) {
+		h := &harbour{t: t, station: station, a: boats[0]}
+		h.bring(h.a, ImportOptions{}, doc("h", `"n":1`))
+		h.correct(patch("h", `"n":2`))
+		h.afterABackup(func() { h.bring(h.a, ImportOptions{}, doc("h", `"n":2`)) })
+		h.bring(h.a, ImportOptions{}, doc("h", `"n":1`))
+		if got := station.all(station.Head())["h"]; got != doc("h", `"n":1`) {
 			t.Errorf("the atlas shows %s", got)
 		}
 	})

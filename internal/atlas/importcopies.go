@@ -1,0 +1,174 @@
+package atlas
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// A restored or copied folder's import log lacks what the member has imported or reverted elsewhere. Those commits come with
+// the head, but a root doesn't say whose a writer is, and a boat can't ask about them all. So the writers that change the
+// log are drawn until one has the member's mark. That leaves few to ask about, and the log catches up from their commits.
+
+// markOdds is how many writers there are for each that has a given member's mark by chance.
+const markOdds = 1 << 14
+
+// markedNonce follows the day in such a writer's nonce. It tells it from a writer of the member's edits that has the mark by chance.
+const markedNonce = "im"
+
+// caughtUpKey holds the hash of the log of a settled root, all of whose imports the import log knows of.
+const caughtUpKey = "imported-until"
+
+func hasMark(w record.Writer, author [32]byte) bool {
+	return xxh3.HashSeed(w[:], binary.BigEndian.Uint64(author[:]))%markOdds == 0
+}
+
+// withMark turns a new nonce into one whose writer has the author's mark.
+func withMark(n history.Nonce, author [32]byte) history.Nonce {
+	copy(n[2:], markedNonce)
+	for counter := n[len(n)-4:]; !hasMark(n.Writer(author), author); {
+		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
+	}
+	return n
+}
+
+// CatchUpImportLog adds to the log the head's imports, and their reverts, that this member made in another copy of the folder.
+// If it fails, it goes on from there the next time.
+func (db *DB) CatchUpImportLog(ctx context.Context) error {
+	log, err := db.importLog()
+	if err != nil || log.root.IsZero() || db.cfg.Signer == nil {
+		return err
+	}
+	if op.Timeout(ctx) == 0 {
+		ctx = op.WithTimeout(ctx, importTimeout)
+	}
+	if ctx, err = db.importMu.Take(ctx); err != nil {
+		return err
+	}
+	defer db.importMu.Unlock()
+	defer db.Work()()
+	head, release := db.holdHead()
+	defer release()
+	until, _, _ := history.ReadNote[chunk.Hash](db.store, caughtUpKey)
+	base, err := history.LoadRoot(ctx, db.reader, head.Bases[0])
+	if err != nil {
+		return err
+	}
+	tips := slices.Clone(head.Tips)
+	since := func(log chunk.Hash) error {
+		return history.DiffLogs(Offline(ctx), db.reader, history.Root{Log: log}, base, func(_, tip history.Tip) error {
+			if hasMark(tip.Writer, db.cfg.Signer.PublicKey()) {
+				tips = append(tips, tip)
+			}
+			return nil
+		})
+	}
+	if err = since(until); err != nil { // that log may be lost
+		err = since(chunk.Hash{})
+	}
+	var runs []history.Info
+	if err == nil {
+		runs, err = db.madeElsewhere(ctx, history.Version{}.With(tips...).Tips)
+	}
+	for i := 0; i < len(runs) && err == nil; i++ {
+		err = db.logRun(ctx, runs[i])
+	}
+	if err != nil || until == base.Log {
+		return err
+	}
+	var b chunk.Batch
+	b.Set(caughtUpKey, history.Marshal(base.Log))
+	return db.store.Apply(&b)
+}
+
+// madeElsewhere returns, oldest first, those runs up to some tips that change this member's import log, and that it doesn't know of.
+func (db *DB) madeElsewhere(ctx context.Context, tips []history.Tip) (runs []history.Info, err error) {
+	author := db.cfg.Signer.PublicKey()
+	s, _ := db.snapshot()
+	for _, tip := range tips {
+		if !hasMark(tip.Writer, author) || tip.Writer == s.Own.Tip.Writer { // whose commits may not be in a run yet
+			continue
+		}
+		made, _, _ := history.ReadNote[uint64](db.store, madePrefix+tip.Writer.String())
+		if tip.Seq <= made {
+			continue
+		}
+		run, _, err := runOf(ctx, db, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
+		if err != nil {
+			return nil, err
+		} else if run.Author != author || !bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce)) {
+			continue
+		}
+		found, err := db.FindRuns(ctx, []history.Stretch{history.StretchTo(made, tip)})
+		parts, whole := history.Cover(found, made, tip)
+		if err != nil || !whole {
+			return nil, cmp.Or(err, op.Unreachable("no peer in reach has commit %s", tip.Hash.Short()))
+		}
+		runs = append(runs, history.RunsOf(parts)...)
+	}
+	// A clock may have gone back, but a writer's runs must stay in order.
+	times := map[chunk.Hash]int64{}
+	slices.SortFunc(runs, func(a, b history.Info) int { return cmp.Compare(a.First, b.First) })
+	for _, run := range runs {
+		times[run.Tip] = max(run.Time, times[run.Prev])
+	}
+	slices.SortStableFunc(runs, func(a, b history.Info) int { return cmp.Compare(times[a.Tip], times[b.Tip]) })
+	return runs, nil
+}
+
+// logRun has the log hold the rows that a run imported, and let go of any other that it edits, as only
+// a revert or the removal of a copy does. It leaves an entry alone if the run had not seen its import or revert.
+func (db *DB) logRun(ctx context.Context, run history.Info) error {
+	m := db.newImporter(ImportOptions{})
+	defer m.close()
+	var err error
+	if m.log, err = db.importLog(); err != nil {
+		return err
+	}
+	past, entries := history.NewPast(ctx, db.reader, run.Parent), m.entries.NewWriter()
+	unseen := func(w record.Writer) bool { return w != (record.Writer{}) && past.Seq(w) == 0 }
+	_, err = db.readLogged(ctx, run, func(_ record.Dot, e record.Edit) error {
+		entry, err := m.log.get(ctx, e.ID)
+		if err != nil || unseen(entry.writer) || unseen(entry.undoer) {
+			return err
+		}
+		switch fields, _ := record.CutReplaced(e.Fields); {
+		case e.Op.Whole():
+			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing()}
+		case entry.exists():
+			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
+			entry.earlier, entry.restores = 0, e.Op != record.Delete
+		default:
+			return nil
+		}
+		return entries.Add(e.ID, entry.append(nil))
+	})
+	if err = cmp.Or(err, entries.Close(), past.Err()); err != nil {
+		return err
+	}
+	if _, err := db.writeMu.Take(ctx); err != nil {
+		return err
+	}
+	defer db.writeMu.Unlock()
+	if log, err := db.importLog(); err != nil || log.root != m.log.root {
+		return cmp.Or(err, errors.New("an import was undone meanwhile"))
+	}
+	var b chunk.Batch
+	if m.entries.Rows() > 0 {
+		err = m.updateLog(ctx, &b, record.Dot{Writer: run.Writer})
+	}
+	if noteMade(&b, run.Writer, run.Last); err != nil {
+		return err
+	}
+	return db.persist(&b)
+}
