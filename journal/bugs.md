@@ -65,6 +65,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)

@@ -38,7 +38,7 @@ func (db *DB) Commit(ctx context.Context, edits io.Reader, parent *history.Versi
 }
 
 // CommitOn is Commit on the root that ref stands for. If that has been collected, as
-// the root of a boat that is rescued may be, the edits are checked against the head.
+// the root of a boat that is rescued may be, the edits are checked against the head and that root's commits.
 func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string) (Written, error) {
 	named, parent, collected, err := db.ResolveParent(ctx, ref)
 	if err == nil && collected {

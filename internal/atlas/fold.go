@@ -28,7 +28,7 @@ type folder struct {
 	parent history.Version
 	// trusted, unless it is nil, is read in the place of a parent that the caller has named.
 	trusted *history.Version
-	// later says that trusted is later than the parent, so a record that is deleted there may have been live.
+	// later says that the parent is collected, and that trusted comes after it.
 	later bool
 	// reviving lets a patch bring a deleted record back, with all the values that its tombstone keeps.
 	reviving bool
@@ -185,17 +185,31 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		keys[i] = e.key
 	}
 	// No state is kept, as it may be far larger than its edit.
-	priors := make([]struct{ live, outgrown, crowded bool }, len(edits))
+	priors := make([]struct{ live, doubted, outgrown, crowded bool }, len(edits))
+	past := history.NewPast(ctx, f.db.reader, f.parent)
 	err = v.visit(ctx, keys, func(i int, state record.State) {
-		priors[i].live, priors[i].crowded = state.Live() || f.later && state != nil, state.Crowded()
+		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
+		if f.later && !tellsOfPast(state, past) {
+			priors[i].live, priors[i].doubted = true, true
+		}
 		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
 	})
+	doubted := map[string]bool{}
+	for i, prior := range priors {
+		if prior.doubted {
+			doubted[string(edits[i].ID)] = true
+		}
+	}
+	var absent map[string]bool
+	if err = cmp.Or(err, past.Err()); err == nil && len(doubted) > 0 {
+		absent, err = f.db.absentFrom(ctx, f.parent, doubted, maxSearched)
+	}
 	if err != nil {
 		return err
 	}
 	for i, e := range edits {
 		switch prior := priors[i]; {
-		case e.firstOp != record.Put && !prior.live && !(f.reviving && e.Op == record.Patch):
+		case e.firstOp != record.Put && (!prior.live || absent[string(e.ID)]) && !(f.reviving && e.Op == record.Patch):
 			f.bad.note(e.firstLine, noSuchRecord(e.ID))
 		case prior.outgrown:
 			f.bad.note(e.line, op.BadInput("record %q would be larger than %d MiB", e.ID, record.MaxSize>>20))

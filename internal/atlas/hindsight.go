@@ -1,0 +1,55 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"tidewater/internal/history"
+	"tidewater/internal/record"
+)
+
+// This file tells which records a collected root had. Its log and its commits are never collected.
+
+// tellsOfPast reports whether a record that has this state now was live in an earlier version just if it is now.
+func tellsOfPast(state record.State, past *history.Past) bool {
+	if state.Crowded() {
+		return false
+	}
+	unchanged := true // the last commit to edit a record leaves its dot
+	state.Dots(func(d record.Dot) { unchanged = unchanged && past.Has(d) })
+	return unchanged || slices.ContainsFunc(valuesOf(state)[record.DeletedField], func(v record.Value) bool {
+		return string(v.JSON) == "false" && past.Has(v.Dot)
+	})
+}
+
+// absentFrom returns those ids that had no live record in a version. It finds none if that has too many edits to read.
+func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[string]bool, mostEdits uint64) (map[string]bool, error) {
+	parts, err := db.allParts(ctx, version)
+	if err != nil || hasMoreEdits(parts, mostEdits) {
+		return nil, err
+	}
+	changes, err := db.changesIn(ctx, parts, func(_ record.Dot, e record.Edit) bool { return ids[string(e.ID)] })
+	byID := map[string][]Change{}
+	for _, c := range changes {
+		byID[string(c.Edit.ID)] = append(byID[string(c.Edit.ID)], c)
+	}
+	absent := maps.Clone(ids)
+	for id, all := range byID {
+		var deletes []*history.Past
+		for _, c := range all {
+			if c.Edit.Op == record.Delete {
+				deletes = append(deletes, history.NewPast(ctx, db.reader, c.parent))
+			}
+		}
+		// An edit beats every delete that had not seen it.
+		absent[id] = !slices.ContainsFunc(all, func(c Change) bool {
+			return c.Edit.Op != record.Delete && !slices.ContainsFunc(deletes, func(p *history.Past) bool { return p.Has(c.Dot) })
+		})
+		for _, p := range deletes {
+			err = cmp.Or(err, p.Err())
+		}
+	}
+	return absent, err
+}

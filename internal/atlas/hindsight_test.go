@@ -1,0 +1,52 @@
+package atlas
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
+)
+
+func TestAnEditOnACollectedRootNeedsARecordThatWasThere(t *testing.T) {
+	station := newSea(t, 4).add()
+	var puts []string
+	for _, id := range []string{"same", "gone", "back", "replaced", "deleted", "contested"} {
+		puts = append(puts, put(id, `"n":1`))
+	}
+	first := station.commit(puts...)
+	station.commit(remove("gone"), remove("back"), remove("contested"))
+	must(station.CommitOn(ctx, lines(patch("contested", `"n":2`)), first.String(), ""))
+	root := station.settle().Hash
+	station.commit(put("back", `"n":2`), put("new", `"n":2`), put("replaced", `"n":2`), remove("deleted"), remove("contested"))
+	station.settle()
+	must(station.Expire(ctx, -time.Hour, nil))
+	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	if !station.isCollected(root) {
+		t.Fatal("the root is retained")
+	}
+	for id, was := range map[string]bool{"same": true, "replaced": true, "deleted": true, "contested": true, "gone": false, "back": false, "new": false, "never": false} {
+		for _, edit := range []string{patch(id, `"x":1`), remove(id)} {
+			if _, err := station.CommitOn(ctx, lines(edit), root.String(), ""); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {
+				t.Errorf("%s gives %v", edit, err)
+			}
+		}
+	}
+}
+
+func TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater(t *testing.T) {
+	knownbug.Expect(t, "passes for one of that root", func(t *testing.T) {
+		station := newSea(t, 4).add()
+		station.commit(put("old", ""))
+		root := history.Settled(station.settle().Hash)
+		station.commit(put("new", ""))
+		if tellsOfPast(must(station.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.reader, root)) {
+			return
+		}
+		if !must(station.absentFrom(ctx, root, map[string]bool{"new": true}, 0))["new"] {
+			t.Error("a later record passes for one of that root")
+		}
+	})
+}
