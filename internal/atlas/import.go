@@ -279,6 +279,9 @@ func (m *importer) checkRemovedFields() error {
 func (m *importer) eachSpare(ctx context.Context, check func([]importRow)) error {
 	var batch []importRow
 	err := m.log.each(ctx, entrySpare, func(id []byte, e importEntry) error {
+		if e.flags&entryHeld == 0 {
+			return nil
+		}
 		batch = append(batch, importRow{key: index.DocKey(nil, id), digest: e.digest, before: e, repeat: e.flags&entryRepeat != 0, surplus: true})
 		if len(batch) == lookupKeys {
 			check(batch)
@@ -586,7 +589,9 @@ func (m *importer) decide(r *importRow) (err error) {
 	default:
 		e := record.Edit{Op: record.Delete, ID: id}
 		entry.flags, r.size, m.sum.Removed = entry.flags&^entryHeld|entryUndone, e.Size(), m.sum.Removed+1
-		entry.restores = false
+		if entry.restores = false; m.sweeping {
+			entry.flags |= entrySpare // for a revert of the import that it was left by
+		}
 		err = m.removals.Add(lineKey(afterLastLine+uint64(m.sum.Removed)), e.Append([]byte{0}))
 	}
 	if written {

@@ -217,3 +217,29 @@ func TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas(t *testing.T)
 		}
 	})
 }
+
+func TestUndoingAnImportAtSeaBringsBackTheCopiesThatASyncRemovedForIt(t *testing.T) {
+	station, boats := port(t, 1)
+	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
+	h.bring(h.a, ImportOptions{}, likeRows("10 20 10")...)
+	wrong := h.bring(h.a, ImportOptions{}, likeRows("10 21")...).Root
+	h.finish(h.a)
+	h.shows(numbered("10 21"))
+	h.undo(h.a, wrong)
+	h.finish(h.a)
+	h.shows(numbered("10 20 10"))
+	if w := h.bring(h.a, ImportOptions{}, likeRows("10 20 10")...); w.Unchanged != 3 {
+		t.Errorf("the first file gives %+v", w)
+	}
+}
+
+func TestLikeRowsKeepTheirIDsAfterACorrectionWasUndone(t *testing.T) {
+	inBothPlaces(t, func(h *harbour) {
+		h.bring(h.a, ImportOptions{}, likeRows("10 20 10")...)
+		h.bring(h.a, ImportOptions{}, likeRows("20 10")...)
+		h.finish(h.a)
+		h.undo(h.a, h.bring(h.a, ImportOptions{}, likeRows("30")...).Root)
+		h.bring(h.a, ImportOptions{}, likeRows("20 10")...)
+		h.shows(numbered("10 20"))
+	})
+}

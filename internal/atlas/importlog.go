@@ -25,7 +25,7 @@ const importLogKey = "imported"
 // logStartKey holds the settled root under the first import, unless an older build made that.
 const logStartKey = "imported-since"
 
-// spareCopiesKey is set while the log may have entries with entrySpare.
+// spareCopiesKey is set while the log may hold entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
 // uncheckedRowsKey is set while it may have entries with entryUnchecked.
@@ -55,7 +55,7 @@ const (
 	entryWritten               // never stored: the writer is that of the import under way
 	entryUndone                // never stored: so is the undoer
 	entryApart                 // the writer makes only imports. Those of folder version 1 made edits too
-	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach
+	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach. Unless held, it has since been removed
 	entryUnchecked             // the row was corrected while its record was out of reach
 	entryDeferred              // never stored: since is that of the import under way
 

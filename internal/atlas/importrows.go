@@ -162,8 +162,8 @@ func keepIDs(rows, left []importRow) []importRow {
 	}
 	byDigest := map[uint64][]int{}
 	for i, s := range slots {
-		if s.before.holds(s.before.digest) {
-			byDigest[s.before.digest] = append(byDigest[s.before.digest], i)
+		if digest := s.before.standing(); digest != 0 {
+			byDigest[digest] = append(byDigest[digest], i)
 		}
 	}
 	present := map[uint64]bool{}
@@ -190,8 +190,8 @@ func keepIDs(rows, left []importRow) []importRow {
 		}
 	}
 	for i, s := range slots {
-		if !taken[i] && s.before.holds(s.before.digest) && present[s.before.digest] {
-			rows = append(rows, importRow{key: s.key, digest: s.before.digest, before: s.before, repeat: s.repeat, surplus: true})
+		if digest := s.before.standing(); !taken[i] && digest != 0 && present[digest] {
+			rows = append(rows, importRow{key: s.key, digest: digest, before: s.before, repeat: s.repeat, surplus: true})
 		}
 	}
 	return rows

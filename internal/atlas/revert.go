@@ -92,7 +92,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	defer r.edits.Close()
 	err = eachKeys(r.touched, func(keys prolly.Keys) error { return r.undo(ctx, views, keys) })
 	if err == nil {
-		err = r.keepSpareCopies(ctx)
+		err = r.keepSpareCopies(ctx, views[2])
 	}
 	if err := cmp.Or(err, r.lines.Close(), r.entries.Close(), r.edits.Err(), r.past.Err()); err != nil || lines.Rows() == 0 {
 		return r.result, err
@@ -435,10 +435,10 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole 
 	}
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
-		entry.flags = entry.flags ^ entryHeld | entryUndone
+		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
-		entry.flags, entry.restores = entry.flags&^entryHeld|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
+		entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
 	case entry == was:
 		return nil
 	}
@@ -458,17 +458,42 @@ func (u undoing) takesAlong(ctx context.Context, w record.Writer) (takes bool) {
 }
 
 // keepSpareCopies has the next sync leave the copies that the import was to remove once they were in reach.
-func (r *reverter) keepSpareCopies(ctx context.Context) error {
-	if _, some, err := r.db.store.Meta(spareCopiesKey); err != nil || !some {
+// It brings back those that a sync has removed already.
+func (r *reverter) keepSpareCopies(ctx context.Context, head *view) error {
+	if !r.displaces {
+		return nil
+	}
+	var keys prolly.Keys
+	var removed []importEntry
+	revive := func() error {
+		head.tombstones = []prolly.Selector{keys}
+		states, err := head.states(ctx, keys)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			id, e, marks := index.ID(keys[i]), removed[i], valuesOf(states[i])[record.DeletedField]
+			if len(marks) != 1 || marks[0].Dot.Writer != e.undoer || states[i].Live() {
+				r.leftAlone(string(id), []string{record.DeletedField})
+				continue
+			}
+			e.flags |= entryHeld | entryUndone
+			err = cmp.Or(r.lines.Add(id, append(record.Edit{Op: record.Patch, ID: id}.AppendJSON(nil), '\n')), r.entries.Add(id, e.append(nil)))
+		}
+		keys, removed = nil, nil
 		return err
 	}
-	return r.imports.log.each(ctx, entrySpare, func(id []byte, e importEntry) error {
+	err := r.imports.log.each(ctx, entrySpare, func(id []byte, e importEntry) error {
 		if e.since != r.first.Dot {
 			return nil
+		} else if e.flags &^= entrySpare; e.flags&entryHeld != 0 {
+			return r.entries.Add(id, e.append(nil))
+		} else if keys, removed = append(keys, index.DocKey(nil, id)), append(removed, e); len(keys) == lookupKeys {
+			return revive()
 		}
-		e.flags &^= entrySpare
-		return r.entries.Add(id, e.append(nil))
+		return nil
 	})
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	return revive()
 }
 
 // made reports whether a dot is that of one of the commits to undo.
