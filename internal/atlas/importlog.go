@@ -22,7 +22,10 @@ import (
 // importLogKey holds the hash of its root.
 const importLogKey = "imported"
 
-// spareCopiesKey is set while the log may have entries with entrySpare.
+// logStartKey holds the settled root under the first import, unless an older build made that.
+const logStartKey = "imported-since"
+
+// spareCopiesKey is set while the log may hold entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
 // uncheckedRowsKey is set while it may have entries with entryUnchecked.
@@ -52,7 +55,7 @@ const (
 	entryWritten               // never stored: the writer is that of the import under way
 	entryUndone                // never stored: so is the undoer
 	entryApart                 // the writer makes only imports. Those of folder version 1 made edits too
-	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach
+	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach. Unless held, it has since been removed
 	entryUnchecked             // the row was corrected while its record was out of reach
 	entryDeferred              // never stored: since is that of the import under way
 
@@ -231,8 +234,9 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	m.noteStart(ctx, b)
 	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
-		noteMade(b, last.Writer, last.Seq) // an older build did not
+		noteMade(b, last.Writer, m.lastMade(last.Writer)) // an older build did not
 	}
 	if m.correctedUnchecked {
 		b.Set(uncheckedRowsKey, history.Marshal(true))
@@ -241,6 +245,17 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		b.Set(spareCopiesKey, history.Marshal(true))
 	}
 	return err
+}
+
+// noteStart notes the root on which a new log starts, so that nothing before it need be searched.
+func (m *importer) noteStart(ctx context.Context, b *chunk.Batch) {
+	if !m.log.root.IsZero() || len(m.was.Head.Bases) == 0 {
+		return
+	}
+	if base, err := history.LoadRoot(Offline(ctx), m.db.reader, m.was.Head.Bases[0]); err == nil {
+		b.Set(logStartKey, history.Marshal(base.Hash))
+		b.Set(caughtUpKey, history.Marshal(base.Log))
+	}
 }
 
 type logEdits struct {
