@@ -184,6 +184,7 @@ func TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore(t *testing.T) {
 	eventually(t, "a member was renamed", func() bool {
 		token, name := invite(), rand.Text()
 		check(t, founder.Name(patient, token, "old "+name))
+		time.Sleep(2 * time.Millisecond) // so that the old entry is the earlier
 		check(t, office.Name(patient, token, "new "+name))
 		check(t, office.directory.Refresh(patient, time.Minute))
 		_, renamed := founder.directory.Find("new " + name)

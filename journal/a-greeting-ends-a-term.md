@@ -12,4 +12,11 @@ Its successor had that half second to gather a majority and become firm, which i
 **Cost.** A station of higher rank that comes back takes the lead from one that is not firm after about 1 s, and not after 0.5 s.
 
 ## Attempts to break it
-The scenario fails without the fix. By the code, a hostile station that sends two heartbeats on each stream still counts as back, and leaves its successor about a second. That was not run. It costs only time, which the first in line can take in other ways too.
+The scenario fails without the fix.
+
+A hostile station that is first in line, and sends two or three heartbeats on each stream, still counts as back. That was run with three honest stations: each of 16 calls ended well, after about 7 s.
+
+## Still open
+Such a station needs no trick. If it goes on saying that it leads, and does nothing, commits are handed over but none settles, and `sync` exits 3 (`TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` in `internal/attack`).
+So a longer probation would gain nothing, and would keep an honest station out for longer after a pause. To depose a sequencer for lack of progress would not do either, as it can report progress, and a
+large epoch rightly takes minutes. Revoking it is the remedy, and works at once (`TestRevokingAStationThatLeadsAndDoesNothingLetsCommitsSettle`). Only time is lost.

@@ -33,4 +33,7 @@ Entries that most witnesses sign would stop both, but every tag that exists has 
 
 `arbitrate` was only read, and no way was found for one station to move a tag. If the witnesses hold two roots for a name in equal numbers, and neither signer is revoked, each keeps its own,
 and `all_copies` stays false, until another witness is added or a signer is revoked. That takes a hostile station, or a tag that was shared twice in a way that is itself a known issue.
-`TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` shows the split. No fix was tried: a rule that breaks the tie by the entries alone lets a hostile station write the one that wins, and so move the tag on the honest half too.
+`TestKnownBugWitnessesThatAreEvenlySplitOverATagNeverAgree` shows the split. Breaking the tie by the entries' order was tried. The witnesses then agreed, but a hostile one that wrote a later version moved a tag on the honest half too, so it was taken out.
+
+No other rule can do better. Let A and B hold one root, and C and D another. Perhaps D is hostile, helped A and B to confirm the first while C was away, and then told C the second. Or A is, and did the same the other way round.
+B and C have heard the same in both cases, and A and D say the same. So whichever root won, in one case a tag that was confirmed would move. Only the operator can say who is hostile, by revoking it.

@@ -68,6 +68,8 @@ have paid for it at every call, and never got it. It is now in 32 parts. Only th
 (`TestABoatFetchesOnlyWhatHasChangedOfTheHoldersAndKeepsWhatHasCome`). The request has about 150 bytes in place of 32, and a sync waits for the list for at most 2 s.
 In a fleet of over 24, a station that is no witness may lack the members of the last few minutes. It [used to lack all since its start](a-failed-join-leaves-a-wrong-holder.md).
 
+A station's [wrong note](a-failed-join-leaves-a-wrong-holder.md) went to sea with the list, which is fixed.
+
 ## New stations in a swap
 As a boat learnt of new stations only from stations, one that knew only stations that were down or replaced needed `sync --peer`, even after a swap with a boat that knew others.
 A boat now keeps the last eight lists of the stations that a station has signed, and shows them in a swap. The other takes a new station's entry if one that it lists has named it
@@ -81,3 +83,5 @@ Whoever doesn't know a token's first member can't tell a second from it.
   It could ask for a station's signed word on the member, but boats of protocols 2 and 3 have none and must be served, so a thief would claim to be one.
 - A station that has never heard of a station's token lists its thief, until it meets the witnesses. It can't wait for them here, as new stations may be all that is left of its fleet.
 - Likewise a boat that is pointed with `--peer` at the thief of a station's token believes it, unless it lists the true station.
+
+The proof of a join changes nothing in the first of these. A token can't bind its member to show one, as older builds must be able to join with it.

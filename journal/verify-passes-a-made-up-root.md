@@ -27,3 +27,13 @@ A query at that hash gives the false tree. It is exactly the snapshot that was a
 Refusing it can't hold together with the first promise. A true root must stay readable while any peer that holds it is up, also if that is one boat, and no station nor the root's commits are in reach.
 To the reader that boat's answers are those of a forger. Refusing only what can be disproved would repeat a merge for each read of another boat's merged root, and a forger would add one commit that nobody has.
 `TestKnownBugAQueryByItsHashReadsAMadeUpRoot` shows it.
+
+Both ways were then built and run, by making `CheckOrigin` before each read of a settled root that only a boat has named.
+
+| A read of | As it is | Refusing what is disproved | Refusing what is not proved |
+|---|---|---|---|
+| The test's root | False records | Refused | Refused |
+| That root, with one more commit in its log, which nobody has | False records | False records, after the search for that commit | Exit 3 |
+| A true root that a neighbour keeps, with the station down and no swap since | Right | Right, 8 s later | **Exit 3** |
+
+The first stops no forger, and the second breaks the first promise with no hostile member at all. Both were taken out.

@@ -25,3 +25,12 @@ A station needs no epoch for this. It can answer a boat's call with the newest l
 So the boat would have to notice, and it has two ways. It can settle all the commits since its last call itself, but then a call costs what the whole fleet did, against promise 32. Or it can want the word of a second station
 that has done so, but then no call ends in an atlas of one station, or with two of three down, against promise 15. Short of a cryptographic proof of each epoch, 15, 32 and 90 can't all hold against a station.
 Where more stations are up, the second way would work, with every job done twice and signed roots. That is another design, and was not tried.
+
+## Two smaller fixes that were tried
+| Tried | It stops the test's attack | But |
+|---|---|---|
+| The sequencer has each other station's offer sorted again from the signed run | Yes | The station puts a root of its own to the witnesses' vote, with a true log over a planted record. That became the honest stations' head, and a query there gave the record |
+| A boat asks the other witnesses whether they know the root of its call | Yes | The station first has them save that root, by a vote. The boat then believed it as before |
+
+A witness saves any root that a station sends, and must, as any station may have led on the other side of a split. To check one it would have to settle that epoch again.
+So neither fix keeps a hostile station from anything. The first has every call sorted twice, and the second adds connections and round trips to each call. Both were taken out.
