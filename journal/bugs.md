@@ -36,6 +36,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Old disks and retirements made a stale root fresh](admitted-false-fresh.md)
 - [A change of the witnesses made a stale root fresh](third-site-false-fresh.md)
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
+- [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)

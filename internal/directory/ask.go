@@ -141,7 +141,11 @@ func enoughToRead(witnesses []member.ID) int { return len(witnesses) - majority(
 // poll calls f for each of some stations at once, and fails unless need witnesses answer that they have caught up.
 // This peer counts without a call. Once there are enough, the others have until linger has passed since the start.
 func (d *Directory) poll(ctx context.Context, stations []member.ID, need int, linger time.Duration, f func(context.Context, member.ID) (caughtUp bool, err error)) error {
-	witnesses := d.x.Book.Roster().Witnesses()
+	roster := d.x.Book.Roster()
+	if d.x.Book.Lacks(roster) {
+		return op.Unreachable("this station has lost its roster, and doesn't know the witnesses; serve, so that they can call it")
+	}
+	witnesses := roster.Witnesses()
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(ctx, max(linger, stationTimeout+d.x.Slack()))

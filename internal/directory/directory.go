@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,7 +120,7 @@ func (d *Directory) CaughtUp() bool {
 	if f := d.caughtUp.Load(); f != nil && *f != nil {
 		return (*f)()
 	}
-	return slices.Equal(d.stations(), []member.ID{d.x.Self.ID()})
+	return d.x.Book.IsOnly(d.x.Self.ID())
 }
 
 func (d *Directory) get(key string) Entry {
