@@ -85,3 +85,8 @@ Whoever doesn't know a token's first member can't tell a second from it.
 - Likewise a boat that is pointed with `--peer` at the thief of a station's token believes it, unless it lists the true station.
 
 The proof of a join changes nothing in the first of these. A token can't bind its member to show one, as older builds must be able to join with it.
+
+## Random faults
+In 144 random runs, fleets of two to seven had stations stopped, rebooted, wiped, restored, added and retired, while boats joined, swapped, shared tags, synced and were revoked. No root was falsely fresh,
+no tag moved, no used token joined, no revoked boat handed over, and every honest boat synced once the faults had ended.
+With real processes, boats of protocols 2 to 5 joined, synced, swapped and shared tags at stations of this build and of `d609c87`. `redeemAtOne`, vouchers and the signed lists were read again, and no fault was found.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
@@ -86,4 +87,21 @@ func TestOnlyItsOwnProofAdmitsAMemberAtAStationThatMissedItsJoin(t *testing.T) {
 	}
 	first.Node.Show(joined.Proof)
 	check(t, first.ShareRoster(patient, cutOff.target()))
+}
+
+// A boat believes no station that has heard of fewer stations than it has.
+func TestABoatThatListsAThiefSyncsAgainOnceThatTokenIsRevoked(t *testing.T) {
+	f := newFleet(t, 1)
+	founder := f.stations[0]
+	boat, token := f.join("boat"), must(founder.Invite(patient, "station"))
+	f.joinWith(token)
+	check(t, boat.Close())
+	thief := must(member.Redeem(token))
+	book := must(member.OpenBook(boat.dir, thief.Atlas()))
+	must(book.Merge(must(book.Roster().WithStation(thief, "127.0.0.1:1", "", time.Now()))))
+	check(t, founder.Revoke(patient, token))
+	boat.reopen().sync(founder)
+	if stations := must(founder.Status(patient)).Stations; len(stations) != 1 {
+		t.Errorf("the thief is listed: %v", stations)
+	}
 }

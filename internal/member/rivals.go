@@ -112,9 +112,6 @@ func (b *Book) isHearsay(s *statement, r, o *Roster) bool {
 	if s.kind == kindBar {
 		return !o.names(s.key) // an invite key can certify any key, such as one that is revoked
 	}
-	if o.names(s.key) || r.has(kindBar, s.key) {
-		return false // it lists nobody, and a boat that has it would find this roster too short for good
-	}
 	_, listed := r.holder(s.key)
 	taken := b.taken.Load()
 	return s.credential != nil && !listed && taken != nil && (*taken)(s.member)

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"testing"
-	"time"
 )
 
 func TestARivalCannotDisplaceRetireOrBarAStation(t *testing.T) {
@@ -82,23 +81,5 @@ func TestABarCountsOnlyOnAStationsWord(t *testing.T) {
 	must(book.MergeFrom(founder.ID(), revoked.WithBarred(outcast.Credential()).Encode()))
 	if !book.Roster().Revoked(Member{Invite: outcast.Member().Invite}) {
 		t.Error("a station's bar was dropped")
-	}
-}
-
-// A boat believes no station whose roster lists fewer stations than its own.
-func TestAThiefsEntryThatOnlyABoatHasPassesOnceItsTokenIsRevoked(t *testing.T) {
-	founder := must(Create(t.TempDir(), 4))
-	thief := must(Redeem(must(founder.Invite(Station))))
-	station := must(OpenBook(t.TempDir(), founder.Atlas()))
-	station.KnowTokens(func(Member) bool { return true })
-	must(station.Merge(must(station.Roster().WithStation(founder, "", "", time.Unix(1, 0)))))
-	boats := must(station.Roster().WithStation(thief, "", "", time.Unix(2, 0)))
-	if must(station.MergeFrom(ID{}, boats.Encode())) {
-		t.Fatal("the thief is listed")
-	}
-	must(station.Merge(must(station.Roster().WithRevoked(founder, thief.Member().Invite))))
-	must(station.MergeFrom(ID{}, boats.Encode()))
-	if r := station.Roster(); boats.ListsMoreThan(r.Encode()) || len(r.Stations()) != 1 {
-		t.Errorf("the station has heard of %d stations and lists %d, and the boat has heard of %d", r.Listed(), len(r.Stations()), boats.Listed())
 	}
 }

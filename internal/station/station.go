@@ -79,7 +79,10 @@ func Open(x *exchange.Exchange, db *atlas.DB, names *directory.Directory, memo *
 	s.tasks, s.scheduler = &task.Group{Ctx: s.ctx}, task.NewScheduler()
 	s.custody = custody.New(x, db, host{s})
 	s.refused = make(chan custody.Redemption, 16)
-	x.Book.KnowTokens(s.tokenTaken)
+	// The entry of a revoked token lists nobody, and a boat that has it would find this roster too short for good.
+	x.Book.KnowTokens(func(m member.Member) bool {
+		return s.tokenTaken(m) && !s.roster().Revoked(member.Member{Invite: m.Invite})
+	})
 	s.builder = builder.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.flights = flight.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
 	s.inbox = inbox.New(x, db, s.custody, s.tasks, s.scheduler, host{s})
