@@ -1,6 +1,6 @@
 # A thief's entry locked a boat out for good
 
-**How it showed.** A boat listed the thief of a station's token, whose true member had joined but never served. A boat gets such an entry if it is pointed at the thief, or had an older build at sea.
+**How it showed.** A boat listed the thief of a station's token, whose true member had joined but never served. The entry was planted; a boat gets one if it is pointed at the thief, or had an older build at sea.
 Every `sync` then exited 3, also after the token was revoked.
 
 **Cause.** A boat believes no station that [has heard of fewer stations](restored-founder-believes-it-is-alone.md) than it has, revoked ones too. And stations take no thief's entry from a boat.
