@@ -21,15 +21,17 @@ export class Editor {
   #root; // undefined for a new record
   #inputs = new Map();
   #measurements;
+  #turn = 0; // counts what the user has begun here. A record that was asked for in an earlier turn is no longer wanted
+  #writing; // a save or a delete that is under way. The form stays on its record until that has ended
 
   constructor(chart) {
     this.chart = chart;
     const complain = error => { $('#editor-error').textContent = error.message; };
-    $('#add').onclick = () => this.#add();
+    $('#add').onclick = async () => await this.#mayLeave() && this.#add();
     $('#edit').onclick = () => this.#edit('Correct this record');
     $('#cancel').onclick = $('#close').onclick = () => this.#close();
-    $('#editor').onsubmit = busy($('#save'), () => this.#save(), complain);
-    $('#delete').onclick = busy($('#delete'), () => this.#delete(), complain);
+    $('#editor').onsubmit = busy($('#save'), () => this.#write(() => this.#save()), complain);
+    $('#delete').onclick = busy($('#delete'), () => this.#write(() => this.#delete()), complain);
     $('#history').ontoggle = () => $('#history').open && this.#showHistory().catch(complain);
     $('#add-field').onclick = () => {
       const name = $('#new-field').value.trim();
@@ -39,8 +41,11 @@ export class Editor {
   }
 
   async open(id) {
+    if (!await this.#mayLeave()) return;
+    const turn = ++this.#turn;
     try {
       const { doc, root } = await api.get('record', { id, timeout: '5s' });
+      if (turn !== this.#turn) return;
       $('#panel').close();
       this.#show(doc, root);
       this.#read();
@@ -48,6 +53,15 @@ export class Editor {
       notify(error.message, true);
     }
   }
+
+  async #write(work) {
+    if (this.#writing) return;
+    this.#turn++;
+    await (this.#writing = work().finally(() => { this.#writing = undefined; }));
+  }
+
+  // If a write fails or is called off, the form stays, with what was typed.
+  async #mayLeave() { return !this.#writing || this.#writing.then(() => $('#editor').hidden, () => false); }
 
   #add() {
     const random = [...crypto.getRandomValues(new Uint8Array(16))].map(b => b.toString(16).padStart(2, '0')).join('');
@@ -87,6 +101,7 @@ export class Editor {
   }
 
   #edit(title) {
+    this.#turn++;
     $('#editor').className = 'editing';
     $('#editor h2').textContent = title;
     $('#editor-fields').replaceChildren();
@@ -173,7 +188,9 @@ export class Editor {
 
   async #showHistory() {
     $('#history ol').replaceChildren();
-    const answer = await api.get('history', { id: this.#doc.occurrenceID, partial: true });
+    const doc = this.#doc;
+    const answer = await api.get('history', { id: doc.occurrenceID, partial: true });
+    if (doc !== this.#doc) return;
     $('#history ol').replaceChildren(...answer.changes.map(change => el('li', {}, el('div', { className: 'id' }, `${author(change)}, ${when(change.time)}`),
       describeEdit(change), change.message ? ` (${change.message.split('\n')[0]})` : '')),
     el('li', {}, unseen(answer)));

@@ -18,15 +18,18 @@ export function measurementTable(rows, before = rows) {
 
 export class MeasurementEditor {
   #body = el('div', { className: 'measurements' });
+  #cameEmpty;
 
   constructor(rows = []) {
     this.rows = [];
     rows.forEach(row => this.#add(row));
+    this.#cameEmpty = new Set(this.rows.filter(row => !Object.keys(row).length));
     const add = el('button', { type: 'button', onclick: () => this.#add({}).querySelector('input').focus() }, 'Add a measurement');
     this.element = el('div', { className: 'field wide' }, el('span', { className: 'label' }, 'Measurements'), this.#body, add);
   }
 
-  get value() { return this.rows.filter(row => Object.values(row).some(value => value !== undefined)); }
+  /** The rows, but for those that the user has left or made empty. */
+  get value() { return this.rows.filter(row => this.#cameEmpty.has(row) || Object.values(row).some(value => value !== undefined)); }
 
   #add(old) {
     const row = { ...old };

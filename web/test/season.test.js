@@ -246,3 +246,77 @@ test('conflicts that are not aboard are unknown, until the link is back', { skip
   await station.serve();
   await shows(page, '#show-conflicts', /^1 conflict/);
 });
+
+test('the form stays on its record while the peer is slow to answer', { skip }, async t => {
+  const { station, open } = await shore(t);
+  const docs = ['a', 'b'].map(id => ({ occurrenceID: id, ...cod, measurements: [{}, ...measured(41.5, 700)] }));
+  docs.forEach((doc, i) => station.run(['put', JSON.stringify(doc), '-m', `put ${i}`]));
+  await station.serve();
+  const stored = id => JSON.parse(station.run(['get', id]));
+  // It holds the page's requests that match, from the first that the action makes until the function that it returns is called.
+  const holding = async (page, pattern, action) => {
+    let resolve;
+    const promise = new Promise(r => { resolve = r; });
+    await page.route(pattern, route => promise.then(() => route.continue()));
+    await Promise.all([page.waitForRequest(pattern), action()]);
+    return async () => {
+      const answered = page.waitForResponse(pattern);
+      resolve();
+      await (await answered).finished();
+      await page.evaluate(() => fetch('api/status').then(answer => answer.text())); // by when the page has read that answer
+    };
+  };
+  const row = (page, id) => page.locator(`#rows td[title="${id}"]`).click();
+
+  await t.test('a correction changes only its field, even if the next record is begun before it is saved', async () => {
+    const page = await open(station.url, laptop);
+    await row(page, 'a');
+    await press(page, 'Edit');
+    await page.getByLabel('Remarks').fill('thin');
+    const release = await holding(page, /api\/check/, () => press(page, 'Save'));
+    await press(page, 'Add a record');
+    await release();
+    await shows(page, '#notice', 'Saved');
+    assert.deepEqual(stored('a'), { ...docs[0], occurrenceRemarks: 'thin' });
+    await shows(page, '#editor h2', 'Add a record');
+  });
+
+  await t.test('a new record is saved, even if another is opened meanwhile', async () => {
+    const page = await open(station.url, laptop);
+    await press(page, 'Add a record');
+    await page.locator('#editor').getByLabel('Species').fill('Orcinus orca');
+    const release = await holding(page, /api\/check/, () => press(page, 'Save'));
+    await row(page, 'b');
+    await page.evaluate(() => fetch('api/record?id=b').then(answer => answer.text()));
+    await release();
+    await shows(page, '#notice', 'Saved');
+    assert.equal(station.run(['query', '--species', 'Orcinus orca', '--count']), '1');
+    await shows(page, '#editor-id', /^b$/);
+  });
+
+  await t.test('a history that arrives late is not shown under another record', async () => {
+    const page = await open(station.url, laptop);
+    const history = () => page.getByText('History', { exact: true }).click();
+    await row(page, 'a');
+    const release = await holding(page, /api\/history\?id=a&/, history);
+    await row(page, 'b');
+    await shows(page, '#editor-id', /^b$/);
+    await history();
+    await shows(page, '#history li', 'put 1');
+    await release();
+    assert.match(await page.locator('#history').innerText(), /put 1/);
+  });
+
+  await t.test('a record that arrives late is not deleted in place of the one that was shown', async () => {
+    station.run(['put', JSON.stringify({ occurrenceID: 'twice', ...cod })]);
+    const page = await open(station.url, laptop);
+    const release = await holding(page, /api\/record\?id=a&/, () => row(page, 'a'));
+    await row(page, 'twice');
+    await press(page, 'Edit');
+    await press(page, 'Delete');
+    await release();
+    await page.locator('#question .primary').click();
+    await shows(page, '#notice', 'Saved');
+    assert.equal(station.run(['query', '--species', cod.scientificName, '--fields', 'occurrenceID']), '{"occurrenceID":"a"}\n{"occurrenceID":"b"}');
+  });
+});
