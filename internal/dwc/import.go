@@ -240,6 +240,7 @@ type recordWriter struct {
 
 func (rw *recordWriter) occurrence(r row) error {
 	if date := rw.ids.options.madeDate(r.fields, rw.sum.Format); date != "" {
+		r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(dateFromParts(r.fields, strconv.Atoi))})
 		r.fields = r.fields.set("eventDate", quoted(date))
 		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
 	}
@@ -329,7 +330,7 @@ func restorable(fields object, id string) bool {
 // madeDate returns the eventDate to give a record that lacks one, if any. A record
 // of NDJSON is expected back as it went in, so it gets one only if it names the very day.
 func (o *Options) madeDate(fields object, format string) string {
-	date := dateFromParts(fields)
+	date := dateFromParts(fields, wholeNumber)
 	if o.NoMadeDates || format == formatNDJSON && len(date) < len(time.DateOnly) {
 		return ""
 	}
@@ -337,14 +338,14 @@ func (o *Options) madeDate(fields object, format string) string {
 }
 
 // dateFromParts spells year, month and day as a date, as far as they go, if there is no eventDate.
-func dateFromParts(o object) string {
-	year, err := strconv.Atoi(o.text("year"))
+func dateFromParts(o object, read func(string) (int, error)) string {
+	year, err := read(o.text("year"))
 	if err != nil || year < 1000 || o.has("eventDate") { // "98" is no year of the first century
 		return ""
 	}
 	date := strconv.Itoa(year)
 	for _, name := range []string{"month", "day"} {
-		n, err := strconv.Atoi(o.text(name))
+		n, err := read(o.text(name))
 		if err != nil || n < 1 {
 			break
 		}
@@ -354,4 +355,12 @@ func dateFromParts(o object) string {
 		return ""
 	}
 	return date
+}
+
+// wholeNumber reads "3", and also "3.0", as pandas writes it in a column that has an empty cell.
+func wholeNumber(text string) (int, error) {
+	if whole, fraction, _ := strings.Cut(text, "."); strings.Trim(fraction, "0") == "" {
+		text = whole
+	}
+	return strconv.Atoi(text)
 }

@@ -38,6 +38,7 @@ const (
 	ownedByRecord = "o" // + occurrenceID, or link in an occurrence core
 	listKey       = "x" // + extension's number + owner: its rows, each followed by a comma
 	usedKey       = "u" // + owner: present once a record has taken the owner's rows
+	orphanKey     = "p" // + link: "1" if the event has no occurrence under it, and has yet to become a record
 	timesKey      = "n" // + a record's key, and maybe its event: "1" for each row that has it, up to two
 	seenKey       = "s" // + id: how often it has come up
 )
@@ -300,11 +301,11 @@ func sameDate(o, event object) bool {
 	date := event.text("eventDate")
 	start, end, interval := strings.Cut(date, "/")
 	for i, name := range []string{"year", "month", "day"} {
-		own, err := strconv.Atoi(o.text(name))
+		own, err := wholeNumber(o.text(name))
 		if err != nil {
 			continue
 		}
-		if n, err := strconv.Atoi(event.text(name)); err == nil && n != own {
+		if n, err := wholeNumber(event.text(name)); err == nil && n != own {
 			return false
 		}
 		// A day is never traded for a date that is vaguer, such as a cruise's weeks.
@@ -357,11 +358,22 @@ func groupOf(name string) int {
 
 // sweep reads the other tables again, to account for the rows that no record took.
 func (j *join) sweep(orphan func(row) error) error {
-	noted := new(Summary) // their oddities were noted while loading
+	noted := new(Summary)                 // their oddities were noted while loading
+	if j.events != nil && orphan != nil { // first, as an event that becomes a record uses its ancestors
+		err := j.events.each(noted, func(r row) error {
+			if link := eventLink(r); !j.used(ownedByEvent + link) {
+				j.scratch.set(orphanKey+link, "1")
+			}
+			return j.scratch.err
+		})
+		if err != nil {
+			return err
+		}
+	}
 	if j.events != nil {
 		err := j.events.each(noted, func(r row) error {
 			link := eventLink(r)
-			if link != "" && j.used(ownedByEvent+link) {
+			if link != "" && j.used(ownedByEvent+link) && j.scratch.get(orphanKey+link) != "1" {
 				return nil
 			}
 			if orphan == nil || link == "" {
@@ -369,6 +381,7 @@ func (j *join) sweep(orphan func(row) error) error {
 				return nil
 			}
 			r.link = link
+			j.scratch.set(orphanKey+link, "0")
 			if err := j.complete(&r, ownedByRecord, link); err != nil {
 				return err
 			}

@@ -44,6 +44,9 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 		text := compact(string(raw))
 		properties := text
 		if features {
+			if gjson.Get(text, "type").Str != "Feature" && !gjson.Get(text, "properties").Exists() {
+				return op.BadInput("%v: not a GeoJSON feature, which has its fields in \"properties\"", r.at)
+			}
 			properties = strings.TrimPrefix(gjson.Get(text, "properties").Raw, "null")
 		}
 		if err := t.parse(&r, cmp.Or(properties, "{}")); err != nil {
@@ -58,7 +61,10 @@ func (t jsonTable) each(_ *Summary, f func(row) error) error {
 	}
 	_, err = d.Token() // the end of the array
 	if features && err == nil {
-		if _, err = skipTo(d, ""); err == nil {
+		var again bool
+		if again, err = skipTo(d, "features"); again {
+			return op.BadInput("%s has two lists of features; make them one", t.file)
+		} else if err == nil {
 			_, err = d.Token()
 		}
 	}
@@ -86,7 +92,7 @@ func (t jsonTable) findArray(d *json.Decoder) (features bool, err error) {
 func skipTo(d *json.Decoder, name string) (found bool, err error) {
 	for d.More() {
 		key, err := d.Token()
-		if err != nil || key == name && name != "" {
+		if err != nil || key == name {
 			return err == nil, err
 		}
 		var value json.RawMessage

@@ -80,8 +80,9 @@ func (o object) position() (lon, lat float64, ok bool) {
 
 // number returns a field that is a number, or a string that holds one.
 func (o object) number(name string) (float64, bool) {
-	n, err := strconv.ParseFloat(number(o.text(name), false), 64)
-	return n, err == nil
+	text := o.text(name)
+	n, err := strconv.ParseFloat(number(text, false), 64)
+	return n, err == nil && !strings.HasPrefix(text, "−") // a table's cell may have a typesetter's minus, but no filter reads one
 }
 
 // usableDate says whether a search by time could match this JSON value. It

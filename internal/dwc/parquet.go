@@ -96,7 +96,7 @@ func (t parquetTable) each(sum *Summary, f func(row) error) (err error) {
 			switch size += values.size; {
 			case values.size > maxCell || size > maxRow:
 				return tooLarge(at)
-			case value == "null" || value == "[]":
+			case value == "null" || value == "[]" && (!c.Leaf() || c.Repeated()): // in a column of JSON, that is a value
 			case byArrow && cols[i].name == "eventDate" && isWhole(strings.TrimPrefix(value, "-")) && len(value) > len("20060102"):
 				// Parquet has no type for Arrow's seconds, nor for its dates of 64 bits.
 				return op.BadInput("%v: eventDate is the number %s; write the column as dates, or as timestamps in milliseconds", at, value)

@@ -229,6 +229,9 @@ func sniffDialect(r *bufio.Reader) dialect {
 		head = head[:end]
 	}
 	d, most := dialect{delimiter: ",", quote: `"`}, 0
+	if bytes.HasPrefix(head, []byte(idField+",")) || bytes.HasSuffix(head, []byte(","+rootColumn)) {
+		return d // as in an export, whose fields' names may have any number of the others
+	}
 	for _, delimiter := range []string{"\t", ",", ";", "|"} {
 		if n := bytes.Count(head, []byte(delimiter)); n > most {
 			d.delimiter, most = delimiter, n

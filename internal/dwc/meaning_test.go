@@ -1,0 +1,70 @@
+package dwc
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// pandas writes every number of a column so, once one of its cells is empty.
+func TestPartsOfADateMayBeWrittenAsDecimals(t *testing.T) {
+	got, _ := converted(t, writeFile(t, "log.csv", "occurrenceID,year,month,day\na,2020,3.0,4.0\nb,2020.0,3.00,\nc,2020,3.5,4\n"), Options{})
+	wantRecords(t, got,
+		`{"occurrenceID":"a","year":2020,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`,
+		`{"occurrenceID":"b","year":2020.0,"month":3.00,"eventDate":"2020-03"}`,
+		`{"occurrenceID":"c","year":2020,"month":3.5,"day":4,"eventDate":"2020"}`)
+
+	events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-02-20/2020-03-30\n")
+	got, _ = converted(t, writeFile(t, "log.csv", "occurrenceID,eventID,year,month,day\na,cruise,2020,3.0,4.0\n"), Options{Events: events})
+	wantRecords(t, got, `{"occurrenceID":"a","eventID":"cruise","year":2020,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`)
+
+	// The ids are those that earlier builds made, of the date 2020 and of none.
+	got, _ = converted(t, writeFile(t, "log.csv", "scientificName,year,month,day\nCod,2020,3.0,4.0\nCod,2020.0,3.0,4.0\n"), Options{})
+	wantRecords(t, got,
+		`{"occurrenceID":"log:a206821aefbfc717","scientificName":"Cod","year":2020,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`,
+		`{"occurrenceID":"log:bc3283f23b4ed55e","scientificName":"Cod","year":2020.0,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`)
+}
+
+func TestEventRecordsDoNotDependOnTheOrderOfEvents(t *testing.T) {
+	for _, rows := range []string{"cruise,\ngrab,cruise\n", "grab,cruise\ncruise,\ngrab,cruise\n"} {
+		events := writeFile(t, "events.csv", "eventID,parentEventID\nhaul,leg\nleg,\n"+rows)
+		got, _ := converted(t, writeFile(t, "log.csv", "occurrenceID,eventID\na,haul\n"), Options{Events: events, EventRecords: true})
+		if all := strings.Join(got, "\n"); len(got) != 3 || !strings.Contains(all, "event:cruise") || !strings.Contains(all, "event:grab") {
+			t.Errorf("%q gives\n%s", rows, all)
+		}
+	}
+}
+
+func TestGeoJSONWhoseRecordsWouldBeLeftOutIsRefused(t *testing.T) {
+	const feature = `{"type":"Feature","properties":{"occurrenceID":"a"}}`
+	for _, features := range []string{`[{"occurrenceID":"a","scientificName":"Cod"}]`, `[null]`, `[[` + feature + `]]`, `[` + feature + `],"features":[` + feature + `]`} {
+		path := writeFile(t, "log.geojson", `{"type":"FeatureCollection","features":`+features+`}`)
+		if _, err := Convert(t.Context(), path, Options{}, io.Discard); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("%s: %v", features, err)
+		}
+	}
+}
+
+func TestExportsOfOddFieldsImportAgain(t *testing.T) {
+	for format, record := range map[Format]string{
+		CSV:        `{"occurrenceID":"a","gear;mesh;door;warp":"x","a|b|c|d|e|f":"y"}`,
+		GeoParquet: `{"occurrenceID":"a","tags":[]}`,
+	} {
+		for _, layout := range []Layout{{}, {RootColumn: true}} {
+			content, _ := exported(t, newPeer(t, record), tidewater.Query{}, format, layout)
+			got, _ := converted(t, writeFile(t, "out"+format.Extension(), content), Options{})
+			wantRecords(t, got, record)
+		}
+	}
+}
+
+func TestAPositionThatNoAreaFindsIsAFlaw(t *testing.T) {
+	const record = `{"occurrenceID":"a","decimalLatitude":"−55.5","decimalLongitude":3}`
+	if _, _, placed := Position(record); placed || len(parseObject(nil, record).flaws()) != 1 {
+		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, parseObject(nil, record).flaws())
+	}
+}
