@@ -71,7 +71,11 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 		}
 		return nil
 	})
-	return out.result(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, err)
+	answer := map[string]any{"root": res.Root, "flaws": flaws, "count": count}
+	if res.Stale != nil {
+		answer["stale"] = res.Stale
+	}
+	return out.result(answer, err)
 }
 
 func (s *server) credits(out *reply, r *http.Request) error {
@@ -80,5 +84,8 @@ func (s *server) credits(out *reply, r *http.Request) error {
 	if err == nil && res.Credits.Incomplete && p.Get("partial") != "true" {
 		err = part("Some commits are out of reach, so a data set may be missing.")
 	}
-	return out.result(res.Credits, err)
+	return out.result(struct {
+		*tidewater.Credits
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{res.Credits, res.Stale}, err)
 }

@@ -56,6 +56,9 @@ func paramsWithout(r *http.Request, names ...string) (params []string) {
 
 func address(r *http.Request, path string, params ...string) string {
 	u := url.URL{Scheme: "http", Host: r.Host, Path: path, RawQuery: strings.Join(params, "&")}
+	if path == r.URL.Path {
+		u.RawPath = r.URL.RawPath // an id may have slashes, and a path with two together is redirected
+	}
 	if r.Header.Get("X-Forwarded-Proto") == "https" {
 		u.Scheme = "https"
 	}
@@ -129,7 +132,7 @@ func featureQuery(p url.Values) (tidewater.Query, error) {
 		if len(p["species"]) == 0 {
 			q.Species = append(q.Species, name)
 		} else {
-			q.Where = append(q.Where, "scientificName="+name)
+			q.Where = append(q.Where, `scientificName="`+name+`"`)
 		}
 	}
 	q.BBox = standardBox(q.BBox)

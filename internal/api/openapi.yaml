@@ -141,6 +141,7 @@ paths:
                 additionalProperties: false
                 required: [datasets]
                 properties:
+                  stale: *stale
                   incomplete: {type: boolean, description: "Some commits were out of reach, so a data set may be missing."}
                   datasets:
                     type: array
@@ -157,7 +158,7 @@ paths:
           description: The flaws, and how many there are, listed or not.
           content:
             application/json:
-              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
+              schema: {type: object, required: [root, flaws, count], properties: {root: *hash, stale: *stale, flaws: &flaws {$ref: "#/components/schemas/Flaws"}, count: {type: integer}}}
         default: *error
   /api/check:
     post:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -8,6 +9,9 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater"
 	"tidewater/internal/dwc"
@@ -100,9 +104,16 @@ func readBody(r *http.Request, v any) error {
 }
 
 func decode(body io.Reader, v any) error {
-	d := json.NewDecoder(body)
+	text, err := io.ReadAll(body)
+	if err != nil {
+		return op.BadInput("the request's body: %w", err)
+	}
+	if name := repeatedMember(text); name != "" {
+		return op.BadInput("the request's body has %q twice; keep one", name)
+	}
+	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
-	err := d.Decode(v)
+	err = d.Decode(v)
 	if err == nil {
 		if _, err = d.Token(); err == nil {
 			err = errors.New("more follows the first value")
@@ -112,4 +123,18 @@ func decode(body io.Reader, v any) error {
 		return op.BadInput("the request's body: %w", err)
 	}
 	return nil
+}
+
+// repeatedMember returns a name that an object has twice, if any. The decoder would keep the last, whatever their case.
+func repeatedMember(object []byte) (repeated string) {
+	seen := map[string]bool{}
+	gjson.ParseBytes(object).ForEach(func(name, _ gjson.Result) bool {
+		folded := strings.ToLower(name.Str)
+		if seen[folded] {
+			repeated = name.Str
+		}
+		seen[folded] = true
+		return repeated == ""
+	})
+	return repeated
 }

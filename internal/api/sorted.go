@@ -12,6 +12,7 @@ import (
 
 	"tidewater"
 	"tidewater/internal/dwc"
+	"tidewater/internal/index"
 	"tidewater/internal/op"
 )
 
@@ -33,7 +34,7 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	type row struct {
 		record, text string
 		number       float64
-		rank         int // numbers, then text, then records without the field
+		rank         int // numbers or dates, then text, then records without the field
 	}
 	var rows []row
 	trim := func() {
@@ -48,8 +49,9 @@ func (s *server) sorted(out *reply, r *http.Request, q tidewater.Query) error {
 	}
 	path := gjson.Escape(field)
 	err = a.Each(func(record string) error {
-		next := row{record: record, text: strings.ToLower(gjson.Get(record, path).String()), rank: 1}
-		if n, err := strconv.ParseFloat(next.text, 64); err == nil && field != "eventDate" { // a year sorts among dates
+		text := gjson.Get(record, path).String()
+		next := row{record: record, text: strings.ToLower(text), rank: 1}
+		if n, ok := index.Magnitude(field, []byte(text)); ok {
 			next.number, next.rank = n, 0
 		} else if next.text == "" {
 			next.rank = 2

@@ -31,8 +31,11 @@ func (m *Matcher) matchAbsence(s record.State) bool {
 		return true
 	}
 	var status []byte
+	var scratch textBuffer
 	if value := s.Lookup(statusField); !value.IsNull() {
-		status = value.Bytes
+		if status = value.Bytes; value.Quoted {
+			status = value.Unescaped(scratch[:])
+		}
 	}
 	if IsAbsence(status, s.Lookup(countField).Bytes) {
 		return !m.onlyPresences

@@ -72,6 +72,8 @@ func parseCondition(text string) (c condition, err error) {
 	switch {
 	case strings.IndexAny(value, "=<>") == 0:
 		return refuse("the operators are = != < <= > >=; if the value itself starts with such a sign, put it in quotes")
+	case strings.HasPrefix(value, " ") && c.number == nil && !c.ofID:
+		return refuse("write a space on both sides of the " + c.operator + " or on neither; if the value itself starts with one, put it in quotes")
 	case joinedCondition.MatchString(value):
 		return refuse("give each condition by itself, and all must hold; if this is one value, put it in quotes")
 	case value == "null" && c.operator == "=":
@@ -129,4 +131,15 @@ func (c *condition) compare(text []byte, isString bool) (order int, ok bool) {
 		return t.compare(*c.date), ok
 	}
 	return bytes.Compare(text, c.text), isString && c.number == nil && c.date == nil
+}
+
+// Magnitude returns a number that orders a field's value as conditions do, to 15 digits:
+// the first instant in a field of dates, and in any other the number that it is or holds.
+func Magnitude(field string, text []byte) (float64, bool) {
+	if slices.Contains(dateFields, field) {
+		t, ok := parseInstant(text)
+		return float64(t.second) + (&decimal{sign: 1, tail: t.fraction}).float(), ok
+	}
+	d, ok := parseDecimal(text)
+	return d.float(), ok
 }

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"tidewater"
+)
+
+func TestSortGoesByWhatFiltersCompare(t *testing.T) {
+	s := newSite(t, newStation(t, 0), Options{})
+	for id, fields := range map[string]string{
+		"a": `"eventDate":"20191230","n":-1`, "b": `"eventDate":"2019-12-31","n":"2"`, "c": `"eventDate":2020,"n":1e1`,
+		"d": `"eventDate":"2020-01-02T01:00+14:00","n":"Infinity"`, "e": `"eventDate":"2020-01-01T20:00Z","n":"NaN"`, "f": `"eventDate":"unknown"`,
+	} {
+		s.post("/api/commit", fmt.Sprintf(`{"edits":[{"op":"put","doc":{"occurrenceID":%q,%s}}]}`, id, fields))
+	}
+	want(t, s.get("/api/query?sort=eventDate&limit=9"), "records.#.occurrenceID", `["a","b","c","d","e","f"]`)
+	want(t, s.get("/api/query?sort=-eventDate&limit=1"), "records.#.occurrenceID", `["e"]`)
+	want(t, s.get("/api/query?sort=n&limit=9"), "records.#.occurrenceID", `["a","b","c","d","e","f"]`)
+}
+
+func TestABodyThatNamesAMemberTwiceIsRefused(t *testing.T) {
+	s := newSite(t, newStation(t, 0), Options{})
+	const edits = `[{"op":"put","doc":{"occurrenceID":"a"}}]`
+	s.do(400, "POST", "/api/commit", `{"edits":`+edits+`,"Edits":`+edits+`}`)
+	s.do(400, "POST", "/api/keep", `{"bbox":"0,0,1,1","bbox":"2,2,3,3"}`)
+	s.do(400, "POST", "/api/sync", `{"filter":{"species":["a"],"species":["b"]}}`)
+	want(t, s.get("/api/query"), "count", "0")
+}
+
+func TestAFeatureLinksToItself(t *testing.T) {
+	s := newSite(t, newStation(t, 0), Options{})
+	s.post("/api/commit", `{"edits":[{"op":"put","doc":{"occurrenceID":"a//b"}},{"op":"put","doc":{"occurrenceID":"a/b"}}]}`)
+	self := s.get(collectionPath + "/items/" + url.PathEscape("a//b")).Get("links.0.href").String()
+	want(t, s.get(strings.TrimPrefix(self, s.URL)), "id", `"a//b"`)
+}
+
+func TestFlawsAndCreditsSayThatTheyAreStale(t *testing.T) {
+	station := newStation(t, 1)
+	addr := servePeer(t, station)
+	token, err := station.Invite(t.Context(), "boat")
+	must(t, err)
+	boat, err := tidewater.Join(t.Context(), t.TempDir(), token, addr, tidewater.Options{})
+	must(t, err)
+	t.Cleanup(func() { boat.Close() })
+	s := newSite(t, boat, Options{})
+	for _, path := range []string{"/api/query", "/api/flaws", "/api/credits"} {
+		if answer := s.get(path); !answer.Get("stale").Exists() {
+			t.Errorf("%s of a boat that isn't following the stations: %s", path, answer)
+		}
+	}
+}
