@@ -21,7 +21,8 @@ func (a *app) tagCommand() *cobra.Command {
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
 never collected, here or ashore, where the next sync takes a tag made offline.
 If the stations have collected the root by then, sync and status say so.
-Without arguments, tag lists the tags.
+Without arguments, tag lists the tags. A tag that is also six or more digits of
+another root that this peer knows is refused as ambiguous wherever it is used.
 
 With --share, every member knows a settled root by that name, and the stations keep
 it even if this member is revoked. That needs a station. The name can never mean

@@ -219,6 +219,9 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 	return named, release, err
 }
 
+// unmistakablePrefix is how many digits a tag doesn't share with a root by chance, as "2025" may.
+const unmistakablePrefix = 6
+
 // Resolve returns the root that ref stands for: a tag, a hash or a unique
 // prefix of one, or the head if ref is empty. It asks other peers if it must.
 func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
@@ -236,6 +239,12 @@ func (db *DB) Resolve(ctx context.Context, ref string) (history.Named, error) {
 		return head, err
 	}
 	prefix := strings.ToLower(ref)
+	if isTag && len(prefix) >= unmistakablePrefix && isHashPrefix(prefix) {
+		alike, _ := db.Known(ctx, prefix) // the tag needs none of what may be unreadable
+		if i := slices.IndexFunc(alike, func(n history.Named) bool { return n.Hash != tagged.Hash }); i >= 0 {
+			return head, op.BadInput("%q is a tag for root %s, and the start of root %s; give one of those, or delete the tag", ref, tagged.Hash, alike[i].Hash)
+		}
+	}
 	if isTag || isShared {
 		prefix = tagged.Hash.String()
 	} else if !isHashPrefix(prefix) {
