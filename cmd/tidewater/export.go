@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -71,12 +72,18 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if answer.Credits.Incomplete {
 		return op.Unreachable("some commits are out of reach, so a data set's credit may be missing, and nothing was saved; export again in port, or to - to have the records anyway")
 	}
-	if lines := answer.Credits.Lines(); format == dwc.NDJSON && len(lines) > 0 && isFile(path) {
-		if err := os.WriteFile(path+dwc.CreditsSuffix, []byte(strings.Join(lines, "\n")+"\n"), 0o666); err != nil {
-			return op.BadInput("%w", err)
+	target := followLinks(path)
+	err = replaceFile(target, func(f *os.File) error {
+		lines := answer.Credits.Lines()
+		if err := answer.Write(f, layout); err != nil || format != dwc.NDJSON || len(lines) == 0 || !isFile(target) {
+			return err // and an earlier export keeps its own credits
 		}
-	}
-	if err := replaceFile(path, func(f *os.File) error { return answer.Write(f, layout) }); err != nil {
+		return replaceFile(path+dwc.CreditsSuffix, func(f *os.File) error {
+			_, err := fmt.Fprintln(f, strings.Join(lines, "\n"))
+			return err
+		})
+	})
+	if err != nil {
 		return err
 	}
 	if format == dwc.NDJSON && len(answer.Credits.Lines()) == 0 { // an import would take those of an earlier export for these records'
@@ -138,4 +145,21 @@ func replaceFile(path string, write func(*os.File) error) error {
 func isFile(path string) bool {
 	info, err := os.Lstat(path)
 	return err != nil || info.Mode().IsRegular()
+}
+
+// followLinks returns the name that a symbolic link stands for, whether or not there is such a file yet.
+// It stops at the likes of /dev/stdout, which stand for what is open already.
+func followLinks(path string) string {
+	const maxLinks = 40
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		folder, _ := filepath.Split(path)
+		if err != nil || folder == "/dev/" || folder == "/dev/fd/" || strings.HasPrefix(folder, "/proc/") {
+			break
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = folder + target
+		}
+	}
+	return path
 }

@@ -55,6 +55,8 @@ or, if it fails, nothing. On a terminal, it asks before it downloads much.
 
 func (a *app) query(f queryFlags) error {
 	switch {
+	case f.dryRun && (f.Root != "" || f.Scan):
+		return op.BadInput("--dry-run measures a search of the head by its indexes, so it can't have --root or --scan")
 	case f.dryRun:
 		s, err := a.measure(f.Filter)
 		if err != nil {
