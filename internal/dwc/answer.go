@@ -233,7 +233,14 @@ func (s schema) ordered(lead []string) []string {
 			rest = append(rest, name)
 		}
 	}
-	slices.Sort(rest)
+	// A name that an import would respell goes after the one that is spelled so, which then keeps its name.
+	places := make(map[string]string, len(rest))
+	for _, name := range rest {
+		if places[name] = standardName(strings.TrimSpace(name)); places[name] != name {
+			places[name] += "\x00" + name
+		}
+	}
+	slices.SortFunc(rest, func(a, b string) int { return cmp.Or(cmp.Compare(places[a], places[b]), cmp.Compare(a, b)) })
 	return append(first, rest...)
 }
 

@@ -68,3 +68,13 @@ func TestAPositionThatNoAreaFindsIsAFlaw(t *testing.T) {
 		t.Errorf("a typesetter's minus is placed: %v, and has the flaws %v", placed, parseObject(nil, record).flaws())
 	}
 }
+
+// On import, the first of two columns that spell one term gets its name.
+func TestOneMisspeltFieldDoesNotTakeTheNameOfTheOthersInAnExport(t *testing.T) {
+	db := newPeer(t, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","OccurrenceStatus":"present","dwc:occurrenceStatus":"x"}`)
+	for _, format := range []Format{CSV, GeoParquet, Archive} {
+		content, _ := exported(t, db, tidewater.Query{}, format, Layout{RootColumn: true})
+		got, _ := converted(t, writeFile(t, "out"+format.Extension(), content), Options{})
+		wantRecords(t, got, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","occurrenceStatus_2":"present","occurrenceStatus_3":"x"}`)
+	}
+}
