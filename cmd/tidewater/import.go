@@ -14,6 +14,7 @@ import (
 	"tidewater"
 	"tidewater/internal/dwc"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 type importFlags struct {
@@ -42,7 +43,16 @@ docs/formats.md has the details.`,
   tidewater import log.csv --dataset skua-2025 --map species=scientificName --map lat=decimalLatitude`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return a.askingFirst(args[0], &f.how.Ask, func() error { return a.importFile(args[0], f) })
+			again := false
+			return a.askingFirst(args[0], &f.how.Ask, func() error {
+				for _, table := range []string{f.Events, f.Measurements} {
+					if again && table != "" && !canBeReadTwice(table) {
+						return op.BadInput("%s can't be read again after that question, so nothing was written; save it as a file, and give that", table)
+					}
+				}
+				again = true
+				return a.importFile(args[0], f)
+			})
 		},
 	}
 	flags := cmd.Flags()

@@ -61,9 +61,9 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 // would delete or replace many records of other members, it asks and runs it again. So its file,
 // if it has one, must be one that can be read twice.
 func (a *app) askingFirst(file string, ask *bool, write func() error) error {
-	info, err := os.Stat(file)
-	*ask = isTerminal(a.stdin) && isTerminal(a.stderr) && (file == "" || err == nil && info.Mode().IsRegular())
-	if err = write(); !errors.Is(err, tidewater.ErrUnconfirmed) {
+	*ask = isTerminal(a.stdin) && isTerminal(a.stderr) && (file == "" || canBeReadTwice(file))
+	err := write()
+	if !errors.Is(err, tidewater.ErrUnconfirmed) {
 		return err
 	}
 	if !a.confirm(fmt.Sprintf("Warning: %v. Go on?", err)) {
@@ -71,4 +71,9 @@ func (a *app) askingFirst(file string, ask *bool, write func() error) error {
 	}
 	*ask = false
 	return write()
+}
+
+func canBeReadTwice(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && info.Mode().IsRegular()
 }

@@ -136,3 +136,19 @@ func TestAListInAnotherTerminalShowsNothingInThisOne(t *testing.T) {
 		f.must("", "resolve", "a", "x=2")
 	}
 }
+
+// The second reading of a pipe finds nothing, so the records would lose their places and dates.
+func TestAnImportThatAskedDoesNotReadItsEventsFromAPipeAgain(t *testing.T) {
+	t.Parallel()
+	shore, boat := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	shore.must(records("a", 12, 0), "import", "-")
+	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", shore.serve().ready[1])
+	path := filepath.Join(t.TempDir(), "file.ndjson")
+	if err := os.WriteFile(path, []byte(strings.ReplaceAll(records("a", 12, 0), "}\n", `,"checked":true}`+"\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, screen := boat.atTerminal("y\n", "import", path, "--replace", "--events", os.DevNull)
+	if !strings.Contains(screen, "can't be read again") || boat.must("", "pending") != "" {
+		t.Errorf("the terminal has %q", screen)
+	}
+}
