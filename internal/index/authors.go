@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,8 +38,8 @@ func (t taxon) sureWords() int {
 
 // SettleTaxa decides whether the doubtful words of m's taxa are names or authors, and must come before any use of Match.
 // If there are any, it calls scan, which passes see the records that m's selectors select until see returns true.
-// It fails with op.ErrBadInput if the records don't tell, a capital points to an author, and the answer would depend on it.
-// Without a capital, such a word stays a name: most are species that nobody has recorded there.
+// It fails with op.ErrBadInput if the records don't tell, the word's form points to an author, and the answer would depend on it.
+// Any other such word stays a name: most are species that nobody has recorded there.
 func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enough bool)) error) error {
 	var doubts []doubt
 	for i, t := range m.taxa {
@@ -66,7 +67,7 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 	for _, d := range doubts {
 		if t := *d.taxon; d.authorAt > 0 {
 			*d.taxon = t[:d.authorAt]
-		} else if d.matters && slices.ContainsFunc(t[d.sure:], isCapitalised) {
+		} else if d.matters && slices.ContainsFunc(t[d.sure:], looksLikeAuthor) {
 			name := strings.Join(t, " ")
 			lower := []rune(strings.ToLower(name))
 			return op.BadInput("taxon %q: its end may be an author or part of the name, and no record in this search shows which; "+
@@ -74,6 +75,28 @@ func (m *Matcher) SettleTaxa(scan func(see func(id []byte, s record.State) (enou
 		}
 	}
 	return nil
+}
+
+var (
+	// epithet has the endings of Latin and Greek, which all but 3 of the sample data's 708 epithets have, and some common ones without.
+	epithet = regexp.MustCompile(`(?i)([aeiox]|[aeiouy]s|[aeo]ns|[eo]ps|[ao]rs|um|[aeou]r|on)$|^(ogac|mykiss|kisutch|namaycush|thazard)$`)
+	surname = regexp.MustCompile(`^\pL[\pL'-]+$`)
+
+	authorshipField = record.NameOf("scientificNameAuthorship")
+)
+
+func looksLikeAuthor(word string) bool {
+	return isCapitalised(word) || surname.MatchString(word) && !epithet.MatchString(word)
+}
+
+// hasAuthor reports whether a record's field for its authorship starts with a word.
+func hasAuthor(s record.State, word string) bool {
+	value := s.Lookup(authorshipField)
+	if !value.Quoted {
+		return false
+	}
+	words := strings.FieldsFunc(string(value.Unescaped(nil)), func(r rune) bool { return strings.ContainsRune("(), ", r) })
+	return len(words) > 0 && sameWord(words[0], word)
 }
 
 func (d *doubt) see(s record.State) {
@@ -95,6 +118,8 @@ func (d *doubt) see(s record.State) {
 		case whole && n >= len(t) && (!slices.ContainsFunc(name[d.sure:len(t)], isCapitalised) || beginsWithAuthor(nameWords(string(text))[n:])):
 			d.isName = true
 		case n >= d.sure && n < len(t) && t[:n+1].begins(text) && isCapitalised(nameWords(string(text))[n]):
+			d.authorAt = max(d.authorAt, n)
+		case n >= d.sure && n < len(t) && t[:n].begins(text) && hasAuthor(s, t[n]) && field.String() == "scientificName":
 			d.authorAt = max(d.authorAt, n)
 		}
 	}

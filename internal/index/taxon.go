@@ -38,7 +38,7 @@ func nameWords(name string) []string {
 
 var (
 	// Words such as "sp." and "Gen.1" look like authors, but are part of a name.
-	placeholder = regexp.MustCompile(`^(?i:gen|spp?|cf|aff)\.`)
+	placeholder = regexp.MustCompile(`^(?i:gen|spp?|spec|cf|aff)\.`)
 	// Authorship may begin at any word with a bracket, a year, an initial, or a particle such as "van".
 	authorship = regexp.MustCompile(`^([(\[]|(1[789]|20)\d\d\b|\p{Lu}\pL*\.|(?i:(d'|(de|den|der|du|da|di|la|le|van|von) )))`)
 	// A word is an author if a second author, or a comma and a year, follows it; or if it is an initial.

@@ -69,10 +69,38 @@ func TestTheRecordsShowWhetherAWordIsAnAuthor(t *testing.T) {
 	}
 }
 
+func TestAWordThatDoesNotEndLikeAnEpithetIsNotTakenForOne(t *testing.T) {
+	for _, taxon := range []string{"solea quensel", "SOLEA QUENSEL", "solea solea kaup"} {
+		if found, err := inTaxon(t, taxon, []string{"Solea solea"}); err == nil && len(found) != 1 {
+			t.Errorf("%s finds %q", taxon, found)
+		}
+	}
+	for taxon, want := range map[string]int{"solea aegyptiaca": 0, "solea sp.": 0, "solea x12": 0, "gadus ogac": 0, "auxis thazard": 0, "fringilla coelebs": 1, "abra quensel": 0} {
+		if found, err := inTaxon(t, taxon, []string{"Solea solea", "Gadus morhua", "Auxis rochei", "Fringilla coelebs", "Fringilla"}); err != nil || len(found) != want {
+			t.Errorf("%s finds %q, %v", taxon, found, err)
+		}
+	}
+}
+
+func TestAnAuthorMayBeInAFieldOfItsOwn(t *testing.T) {
+	authored := stateOf(t, `"scientificName":"Arnoglossus grohmanni","scientificNameAuthorship":"(Bonaparte, 1837)"`)
+	for taxon, want := range map[string]bool{"arnoglossus grohmanni bonaparte": true, "arnoglossus bonaparte": false, "arnoglossus grohmanni minor": false} {
+		m := compile(t, Filter{Taxon: []string{taxon}})
+		err := m.SettleTaxa(func(see func([]byte, record.State) bool) error { see([]byte("a"), authored); return nil })
+		if got := m.Match([]byte("a"), authored); err != nil || got != want {
+			t.Errorf("%s matches: %v, %v", taxon, got, err)
+		}
+	}
+}
+
+func TestSpecIsAPlaceholderInAnyCase(t *testing.T) {
+	wantTaxonInAnyCase(t, "Evansula spec.1", "evansula spec.1")
+}
+
 func TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName(t *testing.T) {
-	knownbug.Expect(t, `solea quensel finds \[\]`, func(t *testing.T) {
-		if found, err := inTaxon(t, "solea quensel", []string{"Solea solea"}); err == nil && len(found) != 1 {
-			t.Errorf("solea quensel finds %q", found)
+	knownbug.Expect(t, `gadus artedi finds \[\]`, func(t *testing.T) {
+		if found, err := inTaxon(t, "gadus artedi", []string{"Gadus morhua"}); err == nil && len(found) != 1 {
+			t.Errorf("gadus artedi finds %q", found)
 		}
 	})
 }
