@@ -87,6 +87,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)
+- [A month written as `3.0` gave a record the wrong date](a-month-with-a-decimal-point.md)
+- [An import left out events and features without a word](rows-that-an-import-left-out.md)
+- [An export came back changed, or without its credits](an-export-comes-back-changed.md)
+- [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -99,6 +103,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
+- [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
+- [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)

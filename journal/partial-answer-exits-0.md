@@ -32,3 +32,6 @@ Leaving the file alone made two exports fail that `d609c87` saved, without some 
 - A boat that had missed the credits of kept records, as after a sync by `d609c87` or one that was cut short, didn't get them from a sync that found nothing new. At sea its export was refused.
   Every sync that a user asks for now brings them (`TestASyncThatFindsNothingNewBringsCreditsThatWereMissed`). That costs an idle one a local read of the kept areas, and no traffic if no credit is missing.
 - A `revert` that restored values of more than about 190 data sets had no room to name their commits, so its records' credits were incomplete for good. [It now names them all](licences-are-lost.md#very-many-data-sets).
+
+Ten kinds of read were cancelled at random moments through the Go API. None returned a part without an error. Uploads that were cut at the end of a line, over HTTP, in gzip or by a failing reader, wrote nothing.
+Some 350 ordinary commands, in port, at sea and with stations down, were compared with `d609c87`. The only new failures were the exits 3 of the contract.

@@ -18,10 +18,18 @@ the rest in lower case says by itself that it is a species, and is not looked in
 **Cost.** `gadus morhua 1758`, in lower case and with a year but no author, now means the genus, as it did in capitals. A name of several words in another than the usual case
 has the selection read up to its first record, or twice if there is none. `Gadus Ogac` is refused, and no longer empty, where there are only other cod; `Gadus ogac` and `gadus ogac` are empty.
 
+## Authors in one case
+`solea quensel` found nothing where no record named Quensel. Endings can't say which a word is, but they can say when to refuse. Of the 708 epithets in the sample data, all but three
+(*thazard*, *coelebs*, *chamasolen*) end as Latin or Greek words do. So a doubtful word with another ending is now refused, as one with a capital is. A few common epithets, such as *ogac* and *mykiss*, are listed as such.
+A record's `scientificNameAuthorship` now counts too, as most data sets keep their authors there. And `EVANSULA SPEC.1` was read as a genus and an author: `spec.` is now a placeholder.
+
+**Tests.** `TestAWordThatDoesNotEndLikeAnEpithetIsNotTakenForOne`, which has the check that the known bug's test had; `TestAnAuthorMayBeInAFieldOfItsOwn`; `TestSpecIsAPlaceholderInAnyCase`.
+**Cost.** `fringilla coelebs`, in one case, is refused where the search has only other finches. The error says to write `Fringilla coelebs`, which is never refused.
+
 ## Still open
-All in one case, an author whom no selected record names is taken for a species. No rule can do better. Where the only record is *Solea solea*, `solea quensel` must find it, and `solea aegyptiaca` must be an empty answer.
-They differ only in a word that neither the records nor the program knows. Refusing both was tried, and fails the common search for a species in an area that has only its relatives.
-`TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName` shows it.
+All in one case, an author that ends like an epithet, and whom no selected record of that taxon names, is taken for a species. Where the only record is *Gadus morhua*, `gadus artedi` must find it, and `gadus callarias` must be an empty answer.
+They differ only in a word that neither the records nor the program knows. A list of all authors would not do either, as some words are both (Cuvier, Risso). Refusing every such word was tried, and fails the common search for a species in an area that has only its relatives.
+`TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName` shows it, now with Artedi in place of Quensel.
 
 ## Attempts to break it
 The list of authors made *Galeocerdo cuvier* and *Electrona risso* match their whole genera. After a genus those two words are now epithets, so `Sebastes Cuvier` needs its year.
@@ -37,3 +45,5 @@ The page lost its advice for a misspelt species, as its try of that name as a gr
 and a kept taxon that had become doubtful stopped neither `sync`, `status` nor `release`.
 
 The warning for `solea solea quensel` had gone, although that case is still open. It is back where nothing matches (`TestAThirdWordInOneCaseIsExplainedIfNothingMatches`).
+
+Each of the sample data's 1,169 names was asked for as it is, in lower case, in capitals, in title case and with an author and year. All five agreed, except for `spec.`, above.

@@ -11,3 +11,6 @@ Covers `wkt-edges-left-out`.
 **Test.** `TestEveryEdgeOfAPolygonIsInside` in `internal/index`.
 
 **Cost.** A second pass over the edges, for points within a polygon's bounds and outside it.
+
+## Attempts to break it
+1,200 random polygons, with holes, parts and crossings, selected the same points of a grid as a check in exact fractions. Malformed text was refused.

@@ -1,0 +1,12 @@
+# A month written as `3.0` gave a record the wrong date
+
+**How it showed.** pandas writes whole numbers as `3.0` in any column that has an empty cell. The row `2020,3.0,4.0` got the `eventDate` `2020`, or with `--events` that of its cruise.
+A search for March missed it, and nothing was called a flaw. With the year as `2020.0` it got no date.
+
+**Cause.** The parts of a date were read as plain integers, and one that couldn't be read was taken for missing.
+
+**Fix.** A whole number may have a fraction of zeros. Made ids still go by the earlier reading, so importing again doubles nothing.
+
+**Test.** `TestPartsOfADateMayBeWrittenAsDecimals` in `internal/dwc`, whose ids are those that `d609c87` made.
+
+**Cost.** Such rows count as corrected once, when they are next imported.
