@@ -26,7 +26,7 @@ func (p *Peer) Status(ctx context.Context) (Status, error) {
 		Root: head.Hash.String(), Settled: holdings.Head.IsSettled(), Base: holdings.Head.Bases[0].String(),
 		Pending: backlog.Pending, PendingEdits: backlog.PendingEdits, Carried: backlog.Carried,
 		DiskBytes: p.store.Stats().Bytes, Online: p.online(), Syncing: p.syncer.progress.Load(),
-		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.lastSynced(),
+		Kept: []Filter{}, Tags: map[string]string{}, Boats: map[string]Version{}, Synced: p.lastSynced(), Stale: p.stale(""),
 	}
 	kept, err := p.db.Kept()
 	if err != nil {

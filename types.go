@@ -323,6 +323,7 @@ type Status struct {
 	Serving      bool               `json:"serving"`
 	Online       bool               `json:"online"`          // in touch with a station
 	Synced       time.Time          `json:"synced,omitzero"` // as in Stale
+	Stale        *Stale             `json:"stale,omitempty"` // as in an answer from the head
 	Syncing      *Progress          `json:"syncing,omitempty"`
 	Stations     []StationStatus    `json:"peers"`
 	Boats        map[string]Version `json:"boats,omitempty"`   // and readers, by peer: those met since this peer started

@@ -21,8 +21,9 @@ type app struct {
 	json    bool
 	timeout time.Duration
 
-	began  bool   // the command line was accepted
-	unseen string // what an answer lacks; it is said last, on stderr
+	began  bool             // the command line was accepted
+	stale  *tidewater.Stale // of the head, if an answer that has no place for that came from it
+	unseen string           // what an answer lacks; it is said last, on stderr
 }
 
 // operation returns the context of one piece of work. Call done before printing

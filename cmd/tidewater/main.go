@@ -36,6 +36,9 @@ func run(args []string) int {
 	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()
+	if err == nil || errors.Is(err, tidewater.ErrNotFound) {
+		a.noteStale(a.stale)
+	}
 	if err == nil && a.unseen != "" {
 		a.note("%s", a.unseen)
 		return exitUnreachable

@@ -19,6 +19,14 @@ func (a *app) noteStale(s *tidewater.Stale) {
 	}
 }
 
+// checkStale has the command end with noteStale, unless it names its root.
+func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) {
+	if root == "" {
+		status, _ := db.Status(ctx) // the read itself will say what is wrong
+		a.stale = status.Stale
+	}
+}
+
 func describeStale(s *tidewater.Stale) string {
 	if s.Synced.IsZero() {
 		return "This peer isn't following the stations, so its root may be old."

@@ -26,6 +26,23 @@ func takesPart(request *http.Request, err error) bool {
 	return errors.Is(err, tidewater.ErrPartial) && request.URL.Query().Get("partial") == "true"
 }
 
+// stale says how old the head is, if the request reads from it and the peer isn't following the stations.
+func (s *server) stale(r *http.Request, rootParam string) *tidewater.Stale {
+	if r.URL.Query().Has(rootParam) {
+		return nil
+	}
+	status, _ := s.db.Status(r.Context()) // the read itself will say what is wrong
+	return status.Stale
+}
+
+// withStale adds to an answer how old its root is, if stale isn't nil.
+func withStale(answer map[string]any, stale *tidewater.Stale) map[string]any {
+	if stale != nil {
+		answer["stale"] = stale
+	}
+	return answer
+}
+
 // perhapsPartial replies with an answer that may be only a part, and then says so.
 func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err error) error {
 	if takesPart(request, err) {
@@ -35,19 +52,23 @@ func (r *reply) perhapsPartial(request *http.Request, answer map[string]any, err
 }
 
 // lines replies with the NDJSON that write gives, as a list up to the request's limit, and its count.
-func (r *reply) lines(request *http.Request, name string, write func(io.Writer) error) error {
+func (r *reply) lines(request *http.Request, name string, stale *tidewater.Stale, write func(io.Writer) error) error {
 	limit, err := limitOf(request.URL.Query(), 1<<62)
 	if err != nil {
 		return err
 	}
 	var held dwc.Spool
 	defer held.Close()
-	var unseen []byte
+	var notes []byte
 	if err := write(&held); takesPart(request, err) {
-		unseen, _ = json.Marshal(err.Error())
-		unseen = append([]byte(`,"unseen":`), unseen...)
+		unseen, _ := json.Marshal(err.Error())
+		notes = append([]byte(`,"unseen":`), unseen...)
 	} else if err != nil {
 		return err
+	}
+	if stale != nil {
+		text, _ := json.Marshal(stale) // its time is this peer's own
+		notes = append(append(notes, `,"stale":`...), text...)
 	}
 	all, err := held.Reader()
 	if err != nil {
@@ -59,7 +80,7 @@ func (r *reply) lines(request *http.Request, name string, write func(io.Writer) 
 	for count, separator := int64(0), ""; ; count, separator = count+1, "," {
 		line, err := lines.ReadBytes('\n')
 		if err == io.EOF {
-			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, unseen)
+			_, err = fmt.Fprintf(r, "],\"count\":%d%s}\n", count, notes)
 			return err
 		} else if err != nil {
 			return err
@@ -75,8 +96,9 @@ func (s *server) history(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	stale := s.stale(r, "root")
 	h, err := s.db.History(r.Context(), id, root)
-	return out.perhapsPartial(r, map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, err)
+	return out.perhapsPartial(r, withStale(map[string]any{"changes": list(h.Changes), "truncated": h.Truncated}, stale), err)
 }
 
 // anyClient is the user to whom conflicts are listed. The server can't tell its clients apart.
@@ -87,11 +109,11 @@ func (s *server) conflicts(out *reply, r *http.Request) error {
 	if q.ID != "" {
 		q.Before = 100
 	}
-	return out.lines(r, "conflicts", func(w io.Writer) error { return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w) })
+	return out.lines(r, "conflicts", s.stale(r, "root"), func(w io.Writer) error { return s.db.ExplainConflicts(op.WithUser(r.Context(), anyClient), q, w) })
 }
 
 func (s *server) pending(out *reply, r *http.Request) error {
-	return out.lines(r, "pending", func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
+	return out.lines(r, "pending", nil, func(w io.Writer) error { return s.db.Pending(r.Context(), filterOf(r.URL.Query()), w) })
 }
 
 func (s *server) commits(out *reply, r *http.Request) error {
@@ -99,8 +121,9 @@ func (s *server) commits(out *reply, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	stale := s.stale(r, "root")
 	commits, err := s.db.Log(r.Context(), r.URL.Query().Get("root"), int(limit))
-	return out.perhapsPartial(r, map[string]any{"commits": list(commits)}, err)
+	return out.perhapsPartial(r, withStale(map[string]any{"commits": list(commits)}, stale), err)
 }
 
 func (s *server) diff(out *reply, r *http.Request) error {
@@ -108,7 +131,7 @@ func (s *server) diff(out *reply, r *http.Request) error {
 	if !p.Has("from") {
 		return op.BadInput("%s needs the parameter from, a root", r.URL.Path)
 	}
-	return out.lines(r, "changes", func(w io.Writer) error { return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w) })
+	return out.lines(r, "changes", s.stale(r, "to"), func(w io.Writer) error { return s.db.Diff(r.Context(), p.Get("from"), p.Get("to"), w) })
 }
 
 func (s *server) revert(out *reply, r *http.Request) error {

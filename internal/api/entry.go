@@ -71,11 +71,7 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 		}
 		return nil
 	})
-	answer := map[string]any{"root": res.Root, "flaws": flaws, "count": count}
-	if res.Stale != nil {
-		answer["stale"] = res.Stale
-	}
-	return out.result(answer, err)
+	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)
 }
 
 func (s *server) credits(out *reply, r *http.Request) error {

@@ -217,6 +217,7 @@ paths:
                   changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
                   truncated: {type: boolean, description: "Older edits may be left out, as their roots are collected."}
                   unseen: &unseen {type: string, description: "Present if the request has partial=true and the answer may not be whole. It says what is missing."}
+                  stale: *stale
         default: *error
   /api/conflicts:
     get:
@@ -238,6 +239,7 @@ paths:
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
                   count: &count {type: integer, description: "How many there are, listed or not."}
                   unseen: *unseen
+                  stale: *stale
         default: *error
   /api/pending:
     get:
@@ -269,7 +271,7 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [commits]
-                properties: {commits: {type: array, items: {$ref: "#/components/schemas/Change"}}, unseen: *unseen}
+                properties: {commits: {type: array, items: {$ref: "#/components/schemas/Change"}}, unseen: *unseen, stale: *stale}
         default: *error
   /api/diff:
     get:
@@ -290,6 +292,7 @@ paths:
                 properties:
                   count: *count
                   unseen: *unseen
+                  stale: *stale
                   changes:
                     type: array
                     items:
@@ -759,6 +762,7 @@ components:
         serving: *boolean
         online: {type: boolean, description: In touch with a station.}
         synced: *synced
+        stale: *stale
         syncing:
           type: object
           description: Present during a sync. A total of 0 is unknown.

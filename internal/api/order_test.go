@@ -38,7 +38,7 @@ func TestAFeatureLinksToItself(t *testing.T) {
 	want(t, s.get(strings.TrimPrefix(self, s.URL)), "id", `"a//b"`)
 }
 
-func TestFlawsAndCreditsSayThatTheyAreStale(t *testing.T) {
+func TestEveryAnswerFromAnOldHeadSaysThatItIsStale(t *testing.T) {
 	station := newStation(t, 1)
 	addr := servePeer(t, station)
 	token, err := station.Invite(t.Context(), "boat")
@@ -47,7 +47,9 @@ func TestFlawsAndCreditsSayThatTheyAreStale(t *testing.T) {
 	must(t, err)
 	t.Cleanup(func() { boat.Close() })
 	s := newSite(t, boat, Options{})
-	for _, path := range []string{"/api/query", "/api/flaws", "/api/credits"} {
+	root := s.get("/api/status").Get("root").String()
+	for _, path := range []string{"/api/query", "/api/flaws", "/api/credits", "/api/conflicts?partial=true", "/api/log?partial=true",
+		"/api/history?partial=true&id=r0000", "/api/diff?partial=true&from=" + root} {
 		if answer := s.get(path); !answer.Get("stale").Exists() {
 			t.Errorf("%s of a boat that isn't following the stations: %s", path, answer)
 		}
