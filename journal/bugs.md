@@ -88,7 +88,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)
 - [A month written as `3.0` gave a record the wrong date](a-month-with-a-decimal-point.md)
-- [An import left out events and features without a word](rows-that-an-import-left-out.md)
+- [An import left out rows without a word](rows-that-an-import-left-out.md)
 - [An export came back changed, or without its credits](an-export-comes-back-changed.md)
 - [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
 

@@ -34,6 +34,7 @@ type metaTable struct {
 	RowType     string      `xml:"rowType,attr"`
 	Encoding    string      `xml:"encoding,attr"`
 	Delimiter   string      `xml:"fieldsTerminatedBy,attr"`
+	LineEnd     string      `xml:"linesTerminatedBy,attr,omitempty"`
 	Quote       *string     `xml:"fieldsEnclosedBy,attr"`
 	HeaderLines int         `xml:"ignoreHeaderLines,attr"`
 	Files       []string    `xml:"files>location"`
@@ -238,6 +239,9 @@ func (t archiveTable) each(sum *Summary, f func(row) error) error {
 	if len(t.Files) == 0 {
 		return op.BadInput("%s: meta.xml names no file for %s", t.archive, t.RowType)
 	}
+	if strings.Trim(t.LineEnd, "\\rn\r\n ") != "" {
+		return op.BadInput("%s: meta.xml ends lines with %q; only line breaks can be read as that", t.archive, clip(t.LineEnd, 20))
+	}
 	for _, file := range t.Files {
 		if err := t.eachOf(strings.TrimSpace(file), sum, f); err != nil {
 			return err
@@ -259,12 +263,17 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	split := newSplitter(decodeBOM(bufio.NewReader(text)), name, t.dialect())
 	width := t.width()
-	for range t.HeaderLines {
-		headings, _, err := split.next()
+	for left := int64(t.HeaderLines); left > 0; {
+		before := split.at.n
+		headings, at, err := split.next()
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		// Empty lines count, but not every publisher has counted them.
+		if left -= at.n - before; left < 0 && !slices.ContainsFunc(headings, t.isHeading) {
+			return op.BadInput("%v: this may be a record or the headings, as meta.xml may count the empty lines before it; remove those, and correct ignoreHeaderLines", at)
 		}
 		width = max(width, len(headings))
 	}
@@ -283,6 +292,10 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 		}
 		return f(r)
 	})
+}
+
+func (t archiveTable) isHeading(cell string) bool {
+	return filled(cell) && slices.Contains(t.names(), standardName(strings.TrimSpace(cell)))
 }
 
 func (t archiveTable) dialect() dialect {

@@ -78,3 +78,27 @@ func TestOneMisspeltFieldDoesNotTakeTheNameOfTheOthersInAnExport(t *testing.T) {
 		wantRecords(t, got, `{"occurrenceID":"a","occurrenceStatus":"absent"}`, `{"occurrenceID":"b","occurrenceStatus_2":"present","occurrenceStatus_3":"x"}`)
 	}
 }
+
+func TestAnArchiveWhoseLinesAreNotAsDescribedIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		attributes, table string
+		refused           bool
+	}{
+		{`ignoreHeaderLines="3"`, "Survey\n\nid,scientificName\na,Cod\nb,Ling\n", false},
+		{`ignoreHeaderLines="2"`, "Survey\n\nid,scientificName\na,Cod\nb,Ling\n", false},
+		{`ignoreHeaderLines="1"`, "\nid,scientificName\na,Cod\nb,Ling\n", false},
+		{`ignoreHeaderLines="2"`, "id,name\n\na,Cod\nb,Ling\n", true},
+		{`ignoreHeaderLines="1"`, "\na,Cod\nb,Ling\n", true},
+		{`linesTerminatedBy="|"`, "a,Cod|b,Ling|", true},
+		{`linesTerminatedBy="\r\n"`, "a,Cod\r\nb,Ling\r\n", false},
+	} {
+		path := writeFile(t, "a.zip", zipped(t, map[string]string{"o.txt": c.table, "meta.xml": `<archive><core rowType="Occurrence" ` + c.attributes +
+			`><files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="scientificName"/></core></archive>`}))
+		var got strings.Builder
+		_, err := Convert(t.Context(), path, Options{}, &got)
+		const want = `{"occurrenceID":"a","scientificName":"Cod"}` + "\n" + `{"occurrenceID":"b","scientificName":"Ling"}` + "\n"
+		if errors.Is(err, op.ErrBadInput) != c.refused || !c.refused && got.String() != want {
+			t.Errorf("%q with %s gives %q, %v", c.table, c.attributes, got.String(), err)
+		}
+	}
+}
