@@ -19,7 +19,9 @@ type jsonTable struct{ ndjsonTable }
 
 // startsJSONTable says whether a file that starts so is a jsonTable, and not NDJSON.
 func startsJSONTable(head string) bool {
-	return strings.HasPrefix(head, "[") || strings.HasPrefix(head, "{") && gjson.Get(head, "type").Str == "FeatureCollection"
+	has := func(path string) bool { return gjson.Get(head, path).Exists() }
+	featuresFirst := !has(idField) && (has("features.0.geometry") || has("features.0.properties")) // as when keys are sorted
+	return strings.HasPrefix(head, "[") || strings.HasPrefix(head, "{") && (gjson.Get(head, "type").Str == "FeatureCollection" || featuresFirst)
 }
 
 func (t jsonTable) each(_ *Summary, f func(row) error) error {

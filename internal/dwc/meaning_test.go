@@ -102,3 +102,15 @@ func TestAnArchiveWhoseLinesAreNotAsDescribedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// With a name for the data set, it would otherwise pass for one record of NDJSON.
+func TestGeoJSONWithSortedKeysIsRecognised(t *testing.T) {
+	record := `{"occurrenceID":"a","remarks":"` + strings.Repeat("x", 600) + `"}`
+	path := writeFile(t, "log.json", `{"features":[{"geometry":null,"properties":`+record+`,"type":"Feature"}],"type":"FeatureCollection"}`)
+	got, _ := converted(t, path, Options{Dataset: "log"})
+	wantRecords(t, got, record)
+
+	record = `{"features":[{"geometry":"round"}],"occurrenceID":"a"}`
+	got, _ = converted(t, writeFile(t, "log.json", record), Options{})
+	wantRecords(t, got, record)
+}
