@@ -10,9 +10,9 @@ Each exited 0, or was status 200.
 | `sort=-eventDate` ignored zones, and put `unknown` first. `NaN` was the least number | Dates were sorted as text, and numbers read as Go reads them | Both are read as conditions read them | `TestSortGoesByWhatFiltersCompare` |
 | A commit whose body had `edits` twice saved only the second list | The decoder keeps the last | Any body with a name twice is refused | `TestABodyThatNamesAMemberTwiceIsRefused` |
 | The feature `a//b`, or one whose id is a URL, linked to another record or to none | The link lost the escapes of its path | It keeps them | `TestAFeatureLinksToItself` |
-| On a boat that hadn't synced for days, `conflicts`, `log`, `history` and `diff` didn't say so, in port either. Nor did their endpoints, `/api/flaws` or `/api/credits` | Only a query's result had a place for it | The status has `stale` too, and they pass it on | `stale_changes.txtar`, `TestEveryAnswerFromAnOldHeadSaysThatItIsStale` |
+| On a boat that hadn't synced for days, `conflicts`, `log`, `history` and `diff` didn't say so, in port either. Nor did their endpoints, `/api/flaws` or `/api/credits` | Only a query's result had a place for it | The status has `stale` too, and they pass it on: the commands, on a terminal | `TestCommitsAndConflictsOfAnOldHeadSaySoAtATerminal`, `TestEveryAnswerFromAnOldHeadSaysThatItIsStale` |
 | `query --dry-run --root R` measured the head, even if there was no such root. `--scan` was ignored too | Measuring takes only a filter | Both are refused | `links.txtar` |
 
-**Cost.** What is now refused used to be answered, wrongly. Those four commands read the peer's status first, whose message on the socket has one more field.
+**Cost.** What is now refused used to be answered, wrongly. Those four endpoints, and the commands on a terminal, read the peer's status first, whose message on the socket has one more field.
 
-**A changed test.** `part.txtar` wanted nothing on stderr from `conflicts ID` at sea. It now wants exactly the one line that says how old the root is.
+Away from a terminal, those four commands still say nothing of the head's age. That was tried, and broke a script that takes anything on their stderr for a sign of a part. A script can read `stale` in `status --json`.

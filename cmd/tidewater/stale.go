@@ -20,8 +20,9 @@ func (a *app) noteStale(s *tidewater.Stale) {
 }
 
 // checkStale has the command end with noteStale, unless it names its root.
+// That is for people: scripts take anything on the stderr of these commands for a sign that the answer is a part.
 func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) {
-	if root == "" {
+	if root == "" && isTerminal(a.stderr) {
 		status, _ := db.Status(ctx) // the read itself will say what is wrong
 		a.stale = status.Stale
 	}

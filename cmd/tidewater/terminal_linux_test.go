@@ -152,3 +152,18 @@ func TestAnImportThatAskedDoesNotReadItsEventsFromAPipeAgain(t *testing.T) {
 		t.Errorf("the terminal has %q", screen)
 	}
 }
+
+func TestCommitsAndConflictsOfAnOldHeadSaySoAtATerminal(t *testing.T) {
+	t.Parallel()
+	shore, boat := newFolder(t, t.TempDir()), folder{t, t.TempDir()}
+	root := shore.must(records("a", 1, 0), "import", "-")
+	boat.must("", "join", shore.must("", "invite", "--role", "boat"), "--peer", shore.serve().ready[1])
+	boat.must(`{"occurrenceID":"b"}`, "put", "-")
+	boat.must("", "sync")
+	for _, args := range [][]string{{"conflicts"}, {"log"}, {"history", "b"}, {"diff", root}, {"log", "--root", root}} {
+		_, screen := boat.atTerminal("", append(args, "--timeout", "1m")...)
+		if strings.Contains(screen, "from the last sync") != (len(args) < 3) {
+			t.Errorf("after %q, the terminal has %q", args, screen)
+		}
+	}
+}
