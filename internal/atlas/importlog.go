@@ -22,7 +22,10 @@ import (
 // importLogKey holds the hash of its root.
 const importLogKey = "imported"
 
-// spareCopiesKey is set while the log may have entries with entrySpare.
+// logStartKey holds the settled root under the first import, unless an older build made that.
+const logStartKey = "imported-since"
+
+// spareCopiesKey is set while the log may hold entries with entrySpare.
 const spareCopiesKey = "spare-copies"
 
 // uncheckedRowsKey is set while it may have entries with entryUnchecked.
@@ -52,7 +55,7 @@ const (
 	entryWritten               // never stored: the writer is that of the import under way
 	entryUndone                // never stored: so is the undoer
 	entryApart                 // the writer makes only imports. Those of folder version 1 made edits too
-	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach
+	entrySpare                 // the row is a copy that is gone from its file, and its record was out of reach. Unless held, it has since been removed
 	entryUnchecked             // the row was corrected while its record was out of reach
 	entryDeferred              // never stored: since is that of the import under way
 
@@ -187,11 +190,13 @@ func (l *importLog) get(ctx context.Context, id []byte) (_ importEntry, err erro
 
 // each passes f the entries that have a flag, but for those that are lost.
 func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e importEntry) error) error {
-	err := prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
-		if e := readImportEntry(value); e.flags&flag != 0 {
-			return f(id, e)
-		}
-		return nil
+	err := l.store.Steadily(func() error {
+		return prolly.Scan(ctx, l.store, history.Tree(l.root), prolly.Spans{{}}, func(id, value []byte) error {
+			if e := readImportEntry(value); e.flags&flag != 0 {
+				return f(id, e)
+			}
+			return nil
+		})
 	})
 	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
 		return nil
@@ -201,7 +206,8 @@ func (l *importLog) each(ctx context.Context, flag byte, f func(id []byte, e imp
 
 func (l *importLog) descend(ctx context.Context, s prolly.Subtree) error {
 	at := logNode{Subtree: s}
-	c, err := chunk.GetOne(ctx, l.store, s.Hash)
+	var c chunk.Chunk
+	err := l.store.Steadily(func() (err error) { c, err = chunk.GetOne(ctx, l.store, s.Hash); return err })
 	if err == nil {
 		if at.node, err = s.Open(c); err == nil {
 			at.children = at.node.Children(s)
@@ -222,13 +228,15 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		ref, err := prolly.Edit(ctx, m.db.store, m.db.store, root, &logEdits{Groups: settle.NewGroups(it), first: first})
 		return ref, cmp.Or(it.Err(), err)
 	}
-	ref, err := edit(m.log.root)
+	var ref prolly.Ref
+	err := m.db.store.Steadily(func() (err error) { ref, err = edit(m.log.root); return err })
 	if _, lost := errors.AsType[*chunk.MissingError](err); lost {
 		ref, err = edit(chunk.Hash{})
 	}
 	b.Set(importLogKey, history.Marshal(ref.Hash))
+	m.noteStart(ctx, b)
 	if last := m.was.Imports.Tip; last.Seq > 0 && last.Writer != first.Writer {
-		noteMade(b, last.Writer, last.Seq) // an older build did not
+		noteMade(b, last.Writer, m.lastMade(last.Writer)) // an older build did not
 	}
 	if m.correctedUnchecked {
 		b.Set(uncheckedRowsKey, history.Marshal(true))
@@ -237,6 +245,17 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		b.Set(spareCopiesKey, history.Marshal(true))
 	}
 	return err
+}
+
+// noteStart notes the root on which a new log starts, so that nothing before it need be searched.
+func (m *importer) noteStart(ctx context.Context, b *chunk.Batch) {
+	if !m.log.root.IsZero() || len(m.was.Head.Bases) == 0 {
+		return
+	}
+	if base, err := history.LoadRoot(Offline(ctx), m.db.reader, m.was.Head.Bases[0]); err == nil {
+		b.Set(logStartKey, history.Marshal(base.Hash))
+		b.Set(caughtUpKey, history.Marshal(base.Log))
+	}
 }
 
 type logEdits struct {
