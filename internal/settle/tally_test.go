@@ -35,7 +35,9 @@ func TestASegmentThatHasDroppedEntriesIsRefused(t *testing.T) {
 				return built, err
 			}
 			var last []byte
-			must(0, prolly.Scan(ctx, s.Reader, []prolly.Subtree{built}, nil, func(key, _ []byte) error { last = append(last[:0], key...); return nil }))
+			if err := prolly.Scan(ctx, s.Reader, []prolly.Subtree{built}, nil, func(key, _ []byte) error { last = append(last[:0], key...); return nil }); err != nil {
+				return built, err // another worker has failed
+			}
 			task.Old = []prolly.Subtree{built}
 			return sound.Build(ctx, task, prolly.Changes([]prolly.Change{{Key: last}}))
 		},
