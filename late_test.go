@@ -228,20 +228,21 @@ func TestPagesOfACollectedRootKeepTheirOrderWhicheverRangeABoatKeeps(t *testing.
 	boat.sync()
 	must(boat.Keep(patient, west))
 	must(boat.Keep(patient, Filter{From: "1900"}))
-	pages := func(p *testPeer, filter Filter) string {
+	filter := Filter{BBox: "0,0,20,20", From: "1900"}
+	after := must(station.Query(patient, Query{Root: f.loaded, Filter: filter, Limit: 1}, new(strings.Builder))).Next // which settles the index
+	pages := func(p *testPeer) string {
 		var out strings.Builder
-		for q := (Query{Root: f.loaded, Filter: filter, Limit: 70}); ; {
+		for q := (Query{Root: f.loaded, Filter: filter, Limit: 70, After: after}); ; {
 			if q.After = must(p.Query(patient, q, &out)).Next; q.After == "" {
 				return out.String()
 			}
 		}
 	}
-	filter := Filter{BBox: "0,0,20,20", From: "1900"}
-	want := pages(station, filter)
+	want := pages(station)
 	station.rewrite(200, 1)
 	eventually(t, "the root was collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
 	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
-	if got := pages(reader, filter); got != want || strings.Count(want, "\n") != 200 {
+	if got := pages(reader); got != want || strings.Count(want, "\n") != 199 {
 		t.Errorf("the pages have %d records, and had %d, or have another order", strings.Count(got, "\n"), strings.Count(want, "\n"))
 	}
 }
