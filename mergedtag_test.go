@@ -1,6 +1,13 @@
 package tidewater
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/knownbug"
+)
 
 func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
 	t.Parallel()
@@ -22,4 +29,62 @@ func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
 	stop(merger)
 	boat.shows("paper", want)
 	older.shows("paper", want)
+}
+
+// mergedFork returns a boat that was resumed from a snapshot, and its merge of both its histories, which the station has not settled.
+func mergedFork(t *testing.T) (f *fleet, boat *testPeer, merged string) {
+	f = newFleet(t, 1, 5)
+	f.stations[0].memoPath()
+	f.load(200)
+	boat = f.join("boat")
+	boat.sync()
+	boat.commit(put(1000))
+	notes := must(filepath.Glob(filepath.Join(atlas.VolatileDir(), "*-"+boat.db.Head().Tips[0].Hash.String())))
+	stop(boat)
+	restore := boat.backUp()
+	start(boat)
+	boat.commit(put(1001))
+	one := boat.sync().Root
+	restore()
+	check(t, os.WriteFile(notes[0], nil, 0o600))
+	start(boat)
+	return f, boat, must(boat.Merge(patient, []string{one, boat.commit(put(1002))}))
+}
+
+func TestATagOfAMergedForkKeepsTheRootsUnderIt(t *testing.T) {
+	t.Parallel()
+	f, boat, merged := mergedFork(t)
+	must(boat.Tag(patient, "paper", merged))
+	station := f.stations[0]
+	station.rewrite(200, 1)
+	station.rewrite(200, 2)
+	eventually(t, "old roots were collected", func() bool { station.collectWith(brief); return station.hasGivenUp(f.loaded) })
+	under := must(boat.db.Tags())["paper"]
+	if claims, _, err := boat.db.TagClaims(); err != nil || len(claims) != 1 || !under.Hearsay {
+		t.Fatalf("the tag is %+v, and claims %v: %v", under, claims, err)
+	} else {
+		for _, roots := range claims {
+			if len(roots) < 2 {
+				t.Fatalf("the tag claims only %v", roots)
+			}
+		}
+	}
+	if n := len(boat.all("paper")); n != 203 {
+		t.Errorf("the tagged root has %d records", n)
+	}
+}
+
+func TestKnownBugATagOfAnothersMergeOfAForkNeedsThatPeer(t *testing.T) {
+	t.Parallel()
+	f, merger, merged := mergedFork(t)
+	merger.serve(ServeOptions{ManualSync: true})
+	eventually(t, "the boat attended", func() bool { return len(f.stations[0].node.Attending()) == 1 })
+	other := f.join("boat")
+	must(other.Tag(patient, "paper", merged))
+	stop(merger)
+	knownbug.Expect(t, "the tag can't be read", func(t *testing.T) {
+		if _, err := other.ask(aWhile, Query{Root: "paper"}); err != nil {
+			t.Errorf("the tag can't be read: %v", err)
+		}
+	})
 }

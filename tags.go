@@ -214,7 +214,7 @@ func (p *Peer) lateTags() (names []string) {
 	}
 	tags, _ := p.db.Tags()
 	for name, root := range tags {
-		if slices.ContainsFunc(atlas.RootsUnder(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
+		if slices.ContainsFunc(p.db.RootsUnderTag(root), func(h chunk.Hash) bool { return slices.Contains(late, h) }) {
 			names = append(names, name)
 		}
 	}

@@ -11,4 +11,11 @@ A tag that an older build made gets this at its next read, if the commits are st
 
 **Cost.** Such a `tag` takes as long as the `merge`, and exits 3 if what that needs is out of reach.
 
-**Not changed.** Without a tag, a query for a merge that its peer has collected exits 3, as another peer may have merged it too. A merge of both branches of a fork doesn't say what it is made of, so another peer's tag of one is as before; that was not tried.
+**Not changed.** Without a tag, a query for a merge that its peer has collected exits 3, as another peer may have merged it too.
+
+## A merge of both branches of a fork
+No version stands for such a root, so its tag claimed nothing ashore. With real processes, even the merger's own tag exited 3 once the stations had collected the roots under it.
+The merger now notes those roots, under `under-fork/`, and its tags claim them. `TestATagOfAMergedForkKeepsTheRootsUnderIt`. That is one new note in a folder; such a merge by an older build has none.
+
+**Still open.** Another peer can't merge such a root again, as nobody tells it from what. Its tag is readable only while the merger is in reach and has tagged it too. No commit is lost.
+Sending those roots with the name would mend that, and needs a new field in the protocol; there was no time to try it. `TestKnownBugATagOfAnothersMergeOfAForkNeedsThatPeer`.

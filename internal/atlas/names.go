@@ -101,6 +101,7 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 	if err != nil {
 		return err
 	}
+	var b chunk.Batch
 	if !known {
 		madeOf, err := db.shared(ctx, v)
 		if err != nil {
@@ -115,12 +116,33 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 			named.MadeOf = &madeOf
 		} else {
 			named.Hearsay = true
+			var under []chunk.Hash
+			for _, h := range madeOf.Bases {
+				under = append(append(under, h), db.underFork(h)...)
+			}
+			b.Set(underForkPrefix+root.Hash.String(), history.Marshal(under))
 		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false
-	var b chunk.Batch
 	db.names.Set(&b, named)
 	return db.persistFacts(&b)
+}
+
+// underForkPrefix and a hash name the note of the roots that such a root was merged from, and shares its other segments with.
+const underForkPrefix = "under-fork/"
+
+func (db *DB) underFork(root chunk.Hash) []chunk.Hash {
+	under, _, _ := history.ReadNote[[]chunk.Hash](db.store, underForkPrefix+root.String())
+	return under
+}
+
+// RootsUnderTag is RootsUnder, with the roots under a merge of both branches of a fork.
+func (db *DB) RootsUnderTag(named history.Named) []chunk.Hash {
+	roots := slices.Clone(RootsUnder(named))
+	for _, h := range RootsUnder(named) {
+		roots = append(roots, db.underFork(h)...)
+	}
+	return roots
 }
 
 // shared rewrites v in terms of roots that stations know.

@@ -154,7 +154,7 @@ func RootsUnder(named history.Named) []chunk.Hash {
 func (db *DB) tagged() (roots []chunk.Hash, err error) {
 	tags, err := db.Tags()
 	for _, named := range tags {
-		roots = append(roots, RootsUnder(named)...)
+		roots = append(roots, db.RootsUnderTag(named)...)
 	}
 	if db.cfg.Ashore && db.cfg.Shared != nil {
 		for _, h := range db.cfg.Shared.Tags() {

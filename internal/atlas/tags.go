@@ -173,7 +173,7 @@ func (db *DB) TagClaims() (roots map[string][]chunk.Hash, withdrawn []string, er
 	defer db.tagMu.Unlock()
 	roots = map[string][]chunk.Hash{}
 	err = history.ScanNotes(db.store, tagPrefix, func(_ string, t tag) error {
-		roots[t.ID] = RootsUnder(t.Named)
+		roots[t.ID] = db.RootsUnderTag(t.Named)
 		return nil
 	})
 	if err != nil {
