@@ -74,7 +74,7 @@ No test has been changed.
 
 | Test | When stopped | Cause |
 |---|---|---|
-| `TestANewSequencerFinishesALargeEpoch…`, `TestACollectionSparesTheCheckpoint` | 3 of 10 failed | The product: [a station counted its own stall against the others](a-stall-counts-against-the-others.md). Fixed, and then none of 20 failed. Stations that are starved for 5 s while the process runs on are still taken for down, as they should be |
+| `TestANewSequencerFinishesALargeEpoch…`, `TestACollectionSparesTheCheckpoint` | 3 of 10 failed | The product: [a station counted its own stall against the others](a-stall-counts-against-the-others.md). With that fixed, 1 of 40 failed: the first test can still have its large epoch cut anew. Stations that are starved for 5 s while the process runs on are still taken for down, as they should be |
 | `TestOldRootsGoUnlessTaggedOnAnyPeer` | 3 of 20 failed, with stops of 0.5 to 2.5 s | **Not fixed.** Its reads have a timeout of 1 s, and the process stood still during the question whether the root is collected. In the one that was traced, the read then exited 3, which is right |
 | `TestARefillDoesNotSearchForTheLogsOfCollectedRoots` | None of 176 failed, with stops of 1.5 to 6.5 s | **Still not traced.** By the code, one search follows if the other station is taken for down and has been silent for 1.5 s, or if one request fails outright. The fix above removes one way to that |
 
