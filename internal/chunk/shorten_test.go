@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -85,5 +86,38 @@ func TestAPowerCutWhileAPackIsShortenedLosesNothing(t *testing.T) {
 			check(t, s.Close())
 			dropIndex(t, after)
 		}
+	}
+}
+
+// The index on disk still lists the chunk past the end of the shortened pack.
+func TestAChunkThatWasMovedOffAnEndIntoABadSectorIsFoundOnceItCanBeRead(t *testing.T) {
+	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
+	s := mustOpen(t, disk, unhurried)
+	var kept []Chunk
+	for n := range 12 {
+		kept = append(kept, New(noise(r, 20<<10)))
+		check(t, errors.Join(s.Put(New(noise(r, 20<<10)), Chunk{}), s.Put(kept[n], Chunk{})))
+	}
+	check(t, s.Sync())
+	var after *vfs.MemFS
+	cuts, hasRoom := 0, disk.before
+	disk.before = func(op, path string) error {
+		if op == "truncate" {
+			if cuts++; cuts == 2 {
+				after = disk.crash(100, 0)
+			}
+		}
+		return hasRoom(op, path)
+	}
+	disk.size.Store(disk.used() + 160<<10)
+	_, err := s.Collect(t.Context(), 0, keepOnly(kept...))
+	check(t, err)
+	var failing atomic.Bool
+	failing.Store(true)
+	s = mustOpen(t, withBadSector(after, &failing, s.shelf.get(2).path, sectorSize), unhurried)
+	failing.Store(false)
+	check(t, s.Scrub(t.Context(), func(Hash) {}))
+	for _, c := range kept {
+		mustGet(t, s, c)
 	}
 }
