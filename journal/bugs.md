@@ -37,6 +37,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Old disks and retirements made a stale root fresh](admitted-false-fresh.md)
 - [A change of the witnesses made a stale root fresh](third-site-false-fresh.md)
 - [A restored founder believed that it was alone](restored-founder-believes-it-is-alone.md)
+- [A station that had lost its roster denied tags and members](a-lost-roster-denies-tags.md)
 - [Looking at a backup cost the founder its spare roster](a-backup-takes-the-spare-roster.md)
 - [A witness from a snapshot makes a stale root fresh](witness-from-a-snapshot-says-fresh.md)
 - [A shared tag could be given twice](shared-tag-moves.md)
@@ -54,6 +55,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Roots were called collected when that wasn't known](root-called-collected-while-a-peer-holds-it.md)
 - [A station that dropped entries as it built published a wrong root](dropped-entries-make-a-wrong-root.md)
 - [Returned roots were not replayed](returned-roots-are-not-replayed.md)
+- [Replays kept starting from a checkpoint that had lost the same segment](a-replay-starts-from-a-damaged-checkpoint.md)
 - [One fast clock took old roots from the other station](fast-clock-in-a-fleet-of-two.md)
 - [A station that could not be dialled kept new segments to itself](undialable-station-keeps-new-segments.md)
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
@@ -65,7 +67,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
+- [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
@@ -88,6 +92,10 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A file of a few kilobytes took gigabytes to import](a-tiny-file-exhausts-memory-in-import.md)
 - [GDAL dropped fields that came late](gdal-drops-late-fields.md)
 - [Importing an export lost its licences](importing-an-export-loses-credits.md)
+- [A month written as `3.0` gave a record the wrong date](a-month-with-a-decimal-point.md)
+- [An import left out rows without a word](rows-that-an-import-left-out.md)
+- [An export came back changed, or without its credits](an-export-comes-back-changed.md)
+- [The page saved to another record than the one that was edited](the-page-saves-to-another-record.md)
 
 ## Answers
 - [A part of an answer exited 0](partial-answer-exits-0.md)
@@ -100,6 +108,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
+- [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
+- [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
 ## Waits and stalls
 - [One full disk, the sequencer's, stopped all settling](full-sequencer-stops-all-settling.md)
@@ -119,7 +129,11 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [An edit of a record that the root has wrong waits for `recompute`](a-wrong-base-stops-edits.md)
 - [Work that got a call nowhere renewed its timeout](other-replays-hide-a-stuck-lane.md)
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
-- [Without a timeout, a slow link passes for none](a-slow-link-passes-for-none.md)
+- [Without a timeout, a slow link passed for none](a-slow-link-passes-for-none.md)
+- [On a slow link, work that was moving was cut off](a-long-block-is-no-progress.md)
+- [Stations that had traded addresses were never found](stations-that-trade-addresses.md)
+- [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
+- [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
@@ -134,6 +148,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [The last copy was not found on a boat that was slow to answer](the-last-copy-on-a-slow-boat.md)
 - [At sea, every request to a neighbour first waited for a station](neighbours-wait-for-a-station-each-time.md)
 - [A boat's read of lost data took two timeouts](held-up-nodes-earn-a-second-timeout.md)
+- [A station that stood still took the others for dead](a-stall-counts-against-the-others.md)
 - [A silent sequencer got the lead back with each greeting](a-greeting-ends-a-term.md)
 - [Waits that came before a command's work were added to its timeout](members-adds-its-probe-to-the-timeout.md)
 - [One silent station kept another from reading a boat's root](boats-root-takes-two-timeouts.md)
