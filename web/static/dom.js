@@ -40,8 +40,12 @@ export const busy = (button, work, report = error => notify(error.message, true)
   }
 };
 
+let lastQuestion = Promise.resolve(); // There is one dialog, so each waits for the answer to the one before.
+
 /** Asks a question. Resolves to false if it is declined, and otherwise to true or what was typed in the input of that name. */
-export function ask(text, verb, { input: label, secret = false } = {}) {
+export const ask = (...question) => lastQuestion = lastQuestion.then(() => askNow(...question));
+
+function askNow(text, verb, { input: label, secret = false } = {}) {
   const dialog = $('#question');
   const input = Object.assign($('#question input'), { hidden: !label, ariaLabel: label, type: secret ? 'password' : 'text', value: '' });
   $('#question p').textContent = text;

@@ -23,10 +23,11 @@ export class Importer {
     this.#go.onclick = busy(this.#go, () => this.#import(), error => this.#complain(error));
   }
 
-  #send(params, signal) {
+  /** Returns a function that sends the form as it is now. */
+  #sender() {
     const { file, map, ...rest } = Object.fromEntries(new FormData(this.#form));
     const given = Object.fromEntries(Object.entries(rest).filter(([, value]) => value.trim()));
-    return api.upload('import', { ...given, map: map.split('\n').map(line => line.trim()).filter(Boolean), name: file.name, ...params }, file, signal);
+    return (params, signal) => api.upload('import', { ...given, map: map.split('\n').map(line => line.trim()).filter(Boolean), name: file.name, ...params }, file, signal);
   }
 
   async #preview() {
@@ -37,7 +38,7 @@ export class Importer {
     $('#preview').replaceChildren(chosen ? 'Checking the file…' : '');
     if (!chosen) return;
     try {
-      const result = await this.#send({ dry_run: true }, signal);
+      const result = await this.#sender()({ dry_run: true }, signal);
       const { sample = [], notes = [], credit, suggested_map: suggested } = result.summary;
       $('#preview').replaceChildren(el('h3', {}, describe(result)), this.#suggest(suggested),
         el('div', { className: 'wide-table' }, table(['Id', 'Species', 'Date', 'Latitude', 'Longitude', 'Count'], sample.map(r => previewed.map(name => plain(r[name]))))),
@@ -67,7 +68,8 @@ export class Importer {
 
   async #import() {
     const message = `Import ${this.#form.file.files[0].name}`;
-    const result = await api.askingFirst('Import anyway', options => this.#send({ message, ...options }));
+    const send = this.#sender();
+    const result = await api.askingFirst('Import anyway', options => send({ message, ...options }));
     if (!result) return;
     $('#importer').close();
     notify(`Imported ${describe(result)} “Changes” can undo it.`);

@@ -247,7 +247,7 @@ test('conflicts that are not aboard are unknown, until the link is back', { skip
   await shows(page, '#show-conflicts', /^1 conflict/);
 });
 
-test('the form stays on its record while the peer is slow to answer', { skip }, async t => {
+test('the page does what was asked of it while the peer is slow to answer', { skip }, async t => {
   const { station, open } = await shore(t);
   const docs = ['a', 'b'].map(id => ({ occurrenceID: id, ...cod, measurements: [{}, ...measured(41.5, 700)] }));
   docs.forEach((doc, i) => station.run(['put', JSON.stringify(doc), '-m', `put ${i}`]));
@@ -257,7 +257,7 @@ test('the form stays on its record while the peer is slow to answer', { skip }, 
   const holding = async (page, pattern, action) => {
     let resolve;
     const promise = new Promise(r => { resolve = r; });
-    await page.route(pattern, route => promise.then(() => route.continue()));
+    await page.route(pattern, route => promise.then(() => route.fallback()));
     await Promise.all([page.waitForRequest(pattern), action()]);
     return async () => {
       const answered = page.waitForResponse(pattern);
@@ -305,6 +305,38 @@ test('the form stays on its record while the peer is slow to answer', { skip }, 
     await shows(page, '#history li', 'put 1');
     await release();
     assert.match(await page.locator('#history').innerText(), /put 1/);
+  });
+
+  await t.test('one answer is not taken for that of two questions', async () => {
+    const page = await open(station.url, laptop);
+    const release = await holding(page, /api\/measure\?$/, () => press(page, 'Keep this search'));
+    await row(page, 'b');
+    await press(page, 'Edit');
+    await press(page, 'Delete');
+    await release();
+    assert.match(await page.locator('#question p').innerText(), /^Delete this record/);
+    await page.locator('#question [value=""]').click();
+    await press(page, 'Keep');
+    await shows(page, '#notice', 'kept for offline use');
+    assert.deepEqual(stored('b'), docs[1]);
+  });
+
+  await t.test('consent is for the file that was asked about', async () => {
+    const page = await open(station.url, laptop);
+    const choose = async id => {
+      await press(page, 'Import');
+      await page.locator('[name=file]').setInputFiles({ name: `${id}.csv`, mimeType: 'text/csv', buffer: Buffer.from(`occurrenceID,scientificName\n${id},Molva\n`) });
+      await shows(page, '#preview', id);
+    };
+    await choose('first');
+    await page.route(/ask=true/, route => route.fulfill({ status: 409, json: { code: 'confirm', description: 'this replaces 12 records' } }));
+    const release = await holding(page, /ask=true/, () => press(page, 'Import these records'));
+    await press(page, 'Cancel');
+    await choose('second');
+    await release();
+    await press(page, 'Import anyway');
+    await shows(page, '#notice', 'Imported');
+    assert.equal(station.run(['query', '--species', 'Molva', '--fields', 'occurrenceID']), '{"occurrenceID":"first"}');
   });
 
   await t.test('a record that arrives late is not deleted in place of the one that was shown', async () => {
