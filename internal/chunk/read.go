@@ -90,11 +90,15 @@ func isMissing(err error) bool { return err == errAbsent || err == errDamaged }
 // Has reports whether the store holds the chunk, going by the index. It
 // is false while reads find the chunk damaged, so that a Put mends it.
 func (s *Store) Has(h Hash) bool {
-	return s.shared(func() error {
+	err := s.shared(func() error {
 		var scratch [maxDeltas + 1]row
 		_, err := s.chain(scratch[:0], keyOf(h))
 		return err
-	}) == nil
+	})
+	if err != nil && !isMissing(err) && err != ErrClosed {
+		s.outages.Add(1)
+	}
+	return err == nil
 }
 
 // IsDelta reports whether the store holds the chunk as a delta, going by the index alone.
@@ -267,7 +271,7 @@ func (s *Store) decodeChain(buf *buffer, rows []row, room *Room) (f Frame, c Chu
 func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 	p, rec := s.shelf.get(r.pack), buf.sized(int(r.size))
 	s.bytesRead.Add(int64(r.size))
-	err := s.out.read(p, rec, int64(r.offset))
+	err := s.readRecord(p, rec, int64(r.offset))
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
 		return Frame{}, err // says nothing about the record
 	}
