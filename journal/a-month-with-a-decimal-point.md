@@ -10,3 +10,6 @@ A search for March missed it, and nothing was called a flaw. With the year as `2
 **Test.** `TestPartsOfADateMayBeWrittenAsDecimals` in `internal/dwc`, whose ids are those that `d609c87` made.
 
 **Cost.** Such rows count as corrected once, when they are next imported.
+
+## Attempts to break it
+The first fix changed the made ids of rows of NDJSON, and of rows whose day doesn't exist. The test has both.

@@ -239,8 +239,13 @@ type recordWriter struct {
 }
 
 func (rw *recordWriter) occurrence(r row) error {
-	if date := rw.ids.options.madeDate(r.fields, rw.sum.Format); date != "" {
-		r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(dateFromParts(r.fields, strconv.Atoi))})
+	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
+	if r.fields.text(idField) == "" {
+		if was := rw.ids.options.madeDate(r.fields, rw.sum.Format, strconv.Atoi); was != date {
+			r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(was)})
+		}
+	}
+	if date != "" {
 		r.fields = r.fields.set("eventDate", quoted(date))
 		rw.sum.noteAt(madeDate, r.at, "eventDate", date)
 	}
@@ -329,8 +334,8 @@ func restorable(fields object, id string) bool {
 
 // madeDate returns the eventDate to give a record that lacks one, if any. A record
 // of NDJSON is expected back as it went in, so it gets one only if it names the very day.
-func (o *Options) madeDate(fields object, format string) string {
-	date := dateFromParts(fields, wholeNumber)
+func (o *Options) madeDate(fields object, format string, read func(string) (int, error)) string {
+	date := dateFromParts(fields, read)
 	if o.NoMadeDates || format == formatNDJSON && len(date) < len(time.DateOnly) {
 		return ""
 	}

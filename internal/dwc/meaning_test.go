@@ -27,6 +27,10 @@ func TestPartsOfADateMayBeWrittenAsDecimals(t *testing.T) {
 	wantRecords(t, got,
 		`{"occurrenceID":"log:a206821aefbfc717","scientificName":"Cod","year":2020,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`,
 		`{"occurrenceID":"log:bc3283f23b4ed55e","scientificName":"Cod","year":2020.0,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`)
+	got, _ = converted(t, writeFile(t, "log.csv", "scientificName,year,month,day\nCod,2020,2.0,30.0\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"log:a206821aefbfc717","scientificName":"Cod","year":2020,"month":2.0,"day":30.0}`)
+	got, _ = converted(t, writeFile(t, "log.ndjson", `{"scientificName":"Cod","year":2020,"month":3.0,"day":4.0}`), Options{Dataset: "log"})
+	wantRecords(t, got, `{"occurrenceID":"log:bc3283f23b4ed55e","scientificName":"Cod","year":2020,"month":3.0,"day":4.0,"eventDate":"2020-03-04"}`)
 }
 
 func TestEventRecordsDoNotDependOnTheOrderOfEvents(t *testing.T) {

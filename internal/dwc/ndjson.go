@@ -68,7 +68,7 @@ func (p *passThrough) next() {
 	p.at.n++
 	if bytes.Contains(p.line, []byte(`"year"`)) && gjson.GetBytes(p.line, "eventDate").Type == gjson.Null && gjson.ValidBytes(p.line) {
 		p.fields = parseObject(p.fields, string(p.line))
-		if date := p.how.madeDate(p.fields, formatNDJSON); date != "" {
+		if date := p.how.madeDate(p.fields, formatNDJSON, wholeNumber); date != "" {
 			p.line = append(p.fields.set("eventDate", quoted(date)).appendJSON(nil), '\n')
 			p.sum.noteAt(madeDate, p.at, "eventDate", date)
 		}
