@@ -7,6 +7,7 @@ Each exited 0, or was status 200.
 | `--where 'sex!= female'` matched every female | The space was taken for part of the value | It is refused, unless the value is a number or an id. Quotes say that the space is meant | `TestASpaceOnlyAfterTheSignIsRefused` |
 | `--absences` and `checklist` disagreed about a status with an escape in it | The filter didn't undo escapes | It does | `TestAnAbsenceIsOneHoweverItsStatusIsEscaped` |
 | `patch ID decimalLatitude=−55.5`, with a typesetter's minus, gave no warning and no flaw. The record was on the map, and no area found it | Flaws and exports read that sign as a table's cells do, and filters don't | It is a flaw, and has no place | `TestAPositionThatNoAreaFindsIsAFlaw` |
+| In JSON and GeoJSON, an id or a name with half a surrogate pair was imported as another | Decoding replaces it | It is refused, as in NDJSON | `TestHalfASurrogatePairInAnIDOrANameIsRefused` |
 | `sort=-eventDate` ignored zones, and put `unknown` first. `NaN` was the least number | Dates were sorted as text, and numbers read as Go reads them | Both are read as conditions read them | `TestSortGoesByWhatFiltersCompare` |
 | A commit whose body had `edits` twice saved only the second list | The decoder keeps the last | Any body with a name twice is refused | `TestABodyThatNamesAMemberTwiceIsRefused` |
 | The feature `a//b`, or one whose id is a URL, linked to another record or to none | The link lost the escapes of its path | It keeps them | `TestAFeatureLinksToItself` |

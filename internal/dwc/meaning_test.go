@@ -118,3 +118,15 @@ func TestGeoJSONWithSortedKeysIsRecognised(t *testing.T) {
 	got, _ = converted(t, writeFile(t, "log.json", record), Options{})
 	wantRecords(t, got, record)
 }
+
+// Plain NDJSON is refused by the database for the same reason.
+func TestHalfASurrogatePairInAnIDOrANameIsRefused(t *testing.T) {
+	for record, refused := range map[string]bool{
+		`{"occurrenceID":"a\ud83d"}`: true, `{"occurrenceID":"a","\udc1f":1}`: true,
+		`{"occurrenceID":"a\ud83d\udc1f","x":"\ud83d"}`: false, `{"occurrenceID":"a\uFFFD"}`: false, "{\"occurrenceID\":\"a\ufffd\"}": false,
+	} {
+		if _, err := Convert(t.Context(), writeFile(t, "log.json", "["+record+"]"), Options{}, io.Discard); errors.Is(err, op.ErrBadInput) != refused {
+			t.Errorf("%s: %v", record, err)
+		}
+	}
+}

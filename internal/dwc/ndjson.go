@@ -146,10 +146,18 @@ func (t ndjsonTable) parse(r *row, line string) error {
 		if strings.HasPrefix(f.name, "_") {
 			return op.BadInput("%v: the name %q is reserved; rename it with --map %[2]s=NAME", r.at, f.name)
 		}
+		if lostCharacter(f.name, line) || f.name == idField && lostCharacter(plain(f.value), f.value) {
+			return op.BadInput("%v: the id or a name holds half a surrogate pair, which is no character", r.at)
+		}
 		if seen[f.name] {
 			return op.BadInput("%v: the field %q comes twice", r.at, f.name)
 		}
 		r.fields, seen[f.name] = append(r.fields, f), true
 	}
 	return nil
+}
+
+// lostCharacter reports whether text has a replacement character that the JSON it was read from has not.
+func lostCharacter(text, json string) bool {
+	return strings.Contains(text, "\ufffd") && !strings.Contains(json, "\ufffd") && !strings.Contains(strings.ToLower(json), `\ufffd`)
 }
