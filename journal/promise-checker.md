@@ -881,3 +881,95 @@ Five calls were failed for what the promises allow, and their rules are left as 
 - 411: an import wrote a record that the same boat had deleted, and counted it as contested. Another member's concurrent values became conflicts.
 
 At `387140a`, campaign seeds 70600 to 70603 passed, with 204 faults and 11,001 commits merged, and so did 1,500 new seeds of the simulator, from 4000000.
+
+At `56b416f`, campaign seeds 70700 to 70703 passed, upgrading from `d609c87`.
+
+## New requests and faults, at 56b416f (2027-01-05)
+
+Run independently of the product's authors, on a machine of 32 cores that others kept busy. No known bug was excused, and no recording was repeated.
+**No query gave wrong records, and no saved commit was lost. Promises 1, 6, 14, 15, 16, 30, 46, 59, 74 and 84 broke.** Of 33 recordings, 21 failed; five of those only by mistakes of the recorder or its judge, and one for an older build.
+They hold 153,041 calls, and 10.1 million records were compared. The fixes that followed were not checked, but for one, below.
+
+| Find | Promise | What happened |
+|---|---|---|
+| A | 59 | The [known issue](revert-undoes-another-commit.md): after a swap at sea (508), and on the importer itself after a restore (507) |
+| B | 6, 1, 15 | [A patch on a collected root](patch-on-a-collected-root-revives-a-record.md) was accepted for a record that wasn't there. If that had been deleted, it came back with no conflict. The root that was returned could not be read |
+| C | 30, 46 | [A tag of another peer's merge](tag-of-anothers-merge-is-lost.md) could not be read once that peer had collected it, or was off. It was never called late, and the error blamed stations that were up |
+| D | 15, 16, 84 | [Stations that had each other's addresses](stations-that-trade-addresses.md) were never found. A boat's commits stayed aboard |
+| E | 74 | [`verify --all-copies` exited 1](verify-exits-1-for-a-full-station.md) for a sound root, as the station that led the check was full |
+| F | 14 | Calls at old roots ended up to 9 s late while peers were silent. In one, three waits in a row each had a whole timeout. No story shows it |
+| G | 14? | `verify --all-copies` exited 3 from 1.9 to 6.1 s after its timeout. Its progress is made on the stations, and was not traced |
+| H | 14? | Reads on a folder that two users shared, with no peer serving it, ended 2.0 to 3.5 s late. They may have got somewhere in between |
+
+### The judge
+The five rules that had failed calls which the promises allow were replaced. Nobody else has reviewed that yet. The judge catches its 11 lies, and 8 new ones for these rules and the new requests.
+
+| Seed | The rule now |
+|---|---|
+| 402 | An import or revert is worked out after those that its root holds, whichever began first |
+| 406 | Progress is disregarded only for a peer that is cut off by itself. Every call's slack is the contract's 1.5 s, and no longer 2 |
+| 409 | A swap may exit 1 for any file of the boat that was named, and of no other peer, while its writes fail |
+| 410 | What a killed command has printed is judged as an answer |
+| 411 | An import over a deleted record needn't be refused, but must count it as contested |
+
+To learn a root from a peer now counts as progress, within the same bounds as other progress, so V was no breach. The judge was right about A, U, W and X.
+Three more rules now pass over what the contract allows: puts on a station that is catching up, a killed query, and a put on a paused peer.
+
+### The recordings
+The *hunt* profiles add `put`, `patch`, `delete`, `verify`, `recompute`, counts, limits, streams, other formats and filters, OGC pages, tags of any root, a reader, and a second user on each folder.
+*Net* has loss, resets, lost large packets, thin links and peers that can't dial. *Disk* has failing and slow system calls, and full disks. *Machine* has deleted indexes, flipped bits, kills during start-up and traded machines.
+*Restore* writes a backup over the files in place. In *old*, most calls name a root from long ago. A 3 is a fleet of three stations. The judge changed between runs, so each verdict is the one at the time, with any later one after it.
+
+| Seed | Recorder | Load | Calls | Faults | Verdict |
+|---|---|---|---|---|---|
+| 500 | mixed | 11-93 | 3,920 | 38 | Passed |
+| 501 | retention | 48-91 | 4,292 | 28 | Passed. With the slack of 1.5 s it fails: an export ended just over that late |
+| 502 | churn | 31-74 | 5,212 | 40 | Failed, as a bound on progress had shrunk with the slack. It passes with the earlier bound |
+| 503 | loss | 11-93 | 2,802 | 37 | Passed |
+| 504 | large | 31-82 | 1,935 | 30 | Passed |
+| 505 | odd, builds | 51-62 | 4,999 | 42 | Failed: a `sync` of `3d70ca8` itself was 1.5 s late |
+| 506 | odd, churn, retention | 54-82 | 4,098 | 45 | Passed |
+| 507 | odd, voyage, retention | 44-79 | 3,755 | 110 | Failed: A, B |
+| 508 | odd, voyage | 44-62 | 4,428 | 96 | Failed: A |
+| 509 | odd, churn | 44-87 | 5,358 | 56 | Passed |
+| 510 | hunt, disk | 31-89 | 5,327 | 29 | Failed: the recorder sent a parameter that doesn't exist, and asked for a root that only a stopped reader knew |
+| 511 | hunt, machine | 76-78 | 144 | 1 | Failed: the recorder crashed |
+| 512 | hunt, machine | 31-85 | 6,315 | 50 | Failed: D |
+| 513 | hunt, net | 44-82 | 5,420 | 39 | Failed: G |
+| 514 | hunt, disk, retention | 54-68 | 5,343 | 38 | Failed: E |
+| 515 | hunt, machine, retention | 45-62 | 6,094 | 48 | Failed: the recorder's second user held a folder during a query that had to answer |
+| 516 | hunt, restore | 44-61 | 6,397 | 32 | Failed, as a `merge` had found some of its roots and that wasn't counted. It passes now |
+| 517 | odd, churn, retention, 3 | 44-66 | 3,805 | 48 | Passed |
+| 518 | hunt, disk | 44-79 | 6,901 | 34 | Failed: G |
+| 519 | hunt, restore, retention, 3 | 44-79 | 4,301 | 39 | Failed: H |
+| 522 | hunt, net, retention | 64-109 | 4,967 | 18 | Passed |
+| 523 | hunt, restore, retention | 70-96 | 6,319 | 48 | Passed |
+| 524 | hunt, disk, retention, 3 | 70-83 | 4,513 | 43 | Failed: C |
+| 525 | hunt, old, retention | 71-109 | 4,338 | 45 | Failed: G |
+| 526 | hunt, old, retention | 44-87 | 4,236 | 33 | Failed: B, F, H |
+| 527 | churn, retention | 44-87 | 3,609 | 33 | Failed: F |
+| 528 | hunt, old, retention | 39-85 | 4,825 | 46 | Failed: B, C, F |
+| 529 | hunt, machine, retention, 3 | 39-85 | 3,547 | 79 | Failed: G, and most likely D |
+| 530 | hunt, old | 62-111 | 4,976 | 38 | Passed |
+| 531 | hunt, net, retention, 3 | 62-111 | 3,824 | 24 | Passed |
+| 532 | hunt, disk, retention | 62-111 | 5,761 | 27 | Failed: G |
+| 533 | hunt, restore | 61-101 | 6,721 | 31 | Passed |
+| 534 | hunt, old, retention | 61-101 | 4,559 | 40 | Failed: B, F |
+
+B was traced in seed 507, and is inferred in the later ones, where a commit on an old root was accepted likewise. Seeds 510, 512 to 514 and 518 were also failed for what the new requests and faults may do, such as an exit 1 for a folder that another command has open. A probe saw no stall of the machine during the late calls that were looked at.
+
+### The other runs
+| Seed | Run | Load | Verdict |
+|---|---|---|---|
+| 71000, 71001 | Campaign, from `d609c87` | 11-93 | Passed: 98 faults, 5,727 commits merged |
+| 500 | All 26 drills | 28-111 | Passed |
+| | 104 stations, all killed, and later all rebooted, amid calls | 19-91 | Held. 64 commits; each of the 88 returned roots was read whole afterwards. The first calls after a start took up to 6.4 s, and no station used over 378 MiB |
+| | A fleet of `d609c87`, killed with 13 commits pending, and again and again while it upgraded | 31-43 | Held. Heads, kept areas and tags were the same, and all 16 earlier roots were read |
+| 520, 521, 524 | Four writers at once on each of three peers, under faults | 28-82 | Held: 11,540 writes |
+| | The 31 earlier stories | 44-109 | 29 held. One showed A. One failed as before, with 8.6 to 8.8 s where it allows 7 whatever the progress |
+| | One look at 24, 32, 47, 56, 86 and 87, twice | 47-86 | Held |
+| | Stories for B, C, D and E | 44-101 | Each shows its find. Two earlier forms of E's held, as did three of C's, and one had a mistake in its script |
+| | Four stories for F and H | 41-82 | Held, so they show neither |
+| | Three stories for C, at `847b369` | 88-100 | Held |
+
+Nothing here was aimed at promises 28, 35, 36, 43, 44, 45, 48, 51, 54, 55, 62, 63 or 65. Clocks, real loss of power, memory and hostile members were left to the two campaign seeds and the drills.
