@@ -1,7 +1,7 @@
 # On a slow link, work that was moving was cut off
 
 **How it showed.** On a link of 64 kbit/s, `history` of a record that came in a commit of 20,000 edits exited 3 after 18 s without `--timeout`, and after 13 s with `10s`, at every try.
-At 88 kbit/s down, 44 up and a round trip of 1.8 s, so did a query of 2,000 records, and `sync --timeout 10s` of 2,000 edits. `d609c87` fails in the same places, but for that query.
+At 88 kbit/s down, 44 up and a round trip of 1.8 s, so did a query of 2,000 records, once. With `d609c87`, `history` failed too, and so did `sync --timeout 10s` of 2,000 edits at 64 kbit/s.
 
 **Cause.** A block of commits, a batch of nodes, a page of a recipe or a long answer was progress only once it was whole. A block has hundreds of kilobytes, and each try began it afresh.
 And with `sync FILTERS`, the refresh of kept areas waited behind the prefetch's data on the same link, and ran out of time.
@@ -18,3 +18,4 @@ A refresh that fails while the prefetch moves is run again once that has ended.
 ## Attempts to break it
 Twenty commands were run with no timeout, `10s` and `4s`, over emulated links: those two, 2 Mbit/s at 0.9 s, and 1 Mbit/s at 0.6 s with 8% loss each way. No short answer exited 0.
 A timeout must still cover the time to connect and to carry some 32 KiB, and whatever the command's other requests have put on the link before those: `4s` is too short at 64 kbit/s.
+At 1.8 s, connecting takes 4 s and a full queue 6 more, so `10s` is too short there for a large `sync`, and often for reads. Even without a timeout, one `keep` there got nothing in its first 15 s.
