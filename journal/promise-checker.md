@@ -897,7 +897,7 @@ They hold 153,041 calls, and 10.1 million records were compared. The fixes that 
 | C | 30, 46 | [A tag of another peer's merge](tag-of-anothers-merge-is-lost.md) could not be read once that peer had collected it, or was off. It was never called late, and the error blamed stations that were up |
 | D | 15, 16, 84 | [Stations that had each other's addresses](stations-that-trade-addresses.md) were never found. A boat's commits stayed aboard |
 | E | 74 | [`verify --all-copies` exited 1](verify-exits-1-for-a-full-station.md) for a sound root, as the station that led the check was full |
-| F | 14 | Calls at old roots ended up to 9 s late while peers were silent. In one, three waits in a row each had a whole timeout. No story shows it |
+| F | 14 | [Calls at old roots](calls-at-collected-roots-end-late.md) ended up to 9 s late while peers were silent. In one, three waits in a row each had a whole timeout. No story shows it |
 | G | 14? | `verify --all-copies` exited 3 from 1.9 to 6.1 s after its timeout. Its progress is made on the stations, and was not traced |
 | H | 14? | Reads on a folder that two users shared, with no peer serving it, ended 2.0 to 3.5 s late. They may have got somewhere in between |
 
