@@ -16,3 +16,10 @@ But only one of those runs had a long trail, and it took 10, 35 and 38 s: a seed
 **Cost.** Up to eight requests share the link, so each may wait longer for its first answer.
 
 **What stays.** The time still grows with the edits, and those of a single writer are still followed one by one. On a machine that is busy enough, the checker may again take that for a hang.
+
+**Why that is no bug.** `--timeout` bounds the time without progress, and each of those steps brought an edit that the answer needs. The answer was right, and no promise bounds the time of a command that is getting somewhere.
+The 90 s are the checker's own limit. Such a history ends, as it reads each edit once, and it is only as slow as the machine: one of 781 edits by three boats took 1.3 s on a fresh boat, as processes on a machine with a load of 40.
+What would be a bug is a long history that waits on after its peers have fallen silent. That was tried, and [found](edits-aboard-renew-a-historys-timeout.md).
+
+## Attempts to break it
+A throw-away random test compared the trace with the search of all commits 3,300 times, over imports, reverts and commits on older roots. They had the same edits in the same order, but those trails were under 32 edits. The long one above had all 781.

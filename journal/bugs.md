@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Tries that kept failing renewed a call's timeout](halving-counts-as-progress.md)
 - [The waits of a command added up](history-waits-add-up.md)
 - [`history` followed a long trail one edit at a time](a-long-history-goes-one-edit-at-a-time.md)
+- [Edits that were aboard renewed a history's timeout](edits-aboard-renew-a-historys-timeout.md)
 - [A refresh spent its whole timeout on recipes](recipes-take-the-whole-timeout.md)
 - [A station that says nothing held a call for its whole timeout](a-silent-station-holds-a-call.md)
 - [The last copy was not found on a boat that was slow to answer](the-last-copy-on-a-slow-boat.md)

@@ -107,6 +107,7 @@ func (db *DB) orderChanges(ctx context.Context, changes []Change) (ordered []Cha
 // name those before; so the trail ends early at a parent that was collected.
 func (db *DB) trace(ctx context.Context, version history.Version, id string) (changes []Change, whole bool, err error) {
 	whole = true
+	silent := false // a parent was waited for in vain
 	seen, listed := map[dotOn]bool{}, map[chunk.Hash]bool{}
 	base, err := db.base(ctx, version)
 	if err != nil {
@@ -127,7 +128,7 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 		var leads []lead
 		places := map[dotOn]int{}
 		for _, s := range stops {
-			whole = whole && !s.missed
+			whole, silent = whole && !s.missed, silent || s.silent
 			for _, dot := range s.dots {
 				// Roots from before a fork was known may mean different commits by one dot.
 				chain, err := ledger.Chain(dot.Writer)
@@ -146,7 +147,14 @@ func (db *DB) trace(ctx context.Context, version history.Version, id string) (ch
 				leads[places[on]].states = append(leads[places[on]].states, s.state)
 			}
 		}
-		if err := eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error { return db.follow(ctx, l, id) }); err != nil {
+		err = eachAtOnce(ctx, leads, atOnce, func(ctx context.Context, l *lead) error {
+			err := db.follow(ctx, l, id)
+			if err == nil && !l.missed && !silent { // else edits that are here already would give each other parent a whole timeout
+				op.Moved(ctx)
+			}
+			return err
+		})
+		if err != nil {
 			return nil, false, err
 		}
 		for _, l := range leads {
@@ -188,12 +196,13 @@ type stop struct {
 	state   record.State
 	dots    []record.Dot
 	missed  bool // it is a commit's parent, and can't be read
+	silent  bool // as nobody has answered for it
 }
 
 func (db *DB) visit(ctx context.Context, s *stop, id string, parent, askFirst bool) (err error) {
 	if parent {
 		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
-			s.missed = true
+			s.missed, s.silent = true, true
 			return nil
 		} else if err != nil {
 			return err
@@ -226,8 +235,6 @@ func (db *DB) follow(ctx context.Context, l *lead, id string) (err error) {
 	}
 	if l.missed = notAboard(ctx, err); l.missed {
 		return nil
-	} else if err == nil {
-		op.Moved(ctx)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package atlas
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,6 +66,52 @@ func TestTheWaitsOfAHistoryShareItsTimeout(t *testing.T) {
 		t.Fatalf("the link was to fall silent, but history ended with: %v", err)
 	}
 	if waited := time.Duration(fading.waited.Load()); waited > timeout+slack {
+		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
+	}
+}
+
+// A deadLink counts the time that each request is allowed, and doesn't let it pass.
+type deadLink struct {
+	link
+	waited *atomic.Int64
+}
+
+func (l deadLink) sitOut(ctx context.Context) error {
+	l.waited.Add(int64(op.Timeout(ctx)))
+	op.Charge(ctx, op.Timeout(ctx))
+	return op.ErrUnreachable
+}
+
+func (l deadLink) Locate(ctx context.Context, _ string) ([]history.Named, error) {
+	return nil, l.sitOut(ctx)
+}
+
+func (l deadLink) Fetch(ctx context.Context, _ fetch.Want, _ func(chunk.Chunk)) error {
+	return l.sitOut(ctx)
+}
+
+func TestEditsThatAreAboardDoNotRenewAHistorysTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	station.commit(put("a", ""))
+	for i := range 6 {
+		station.settle()
+		station.commit(patch("a", fmt.Sprintf(`"f%d":1`, i)))
+	}
+	check(t, reader.Advance(ctx, station.settle()))
+	set := `"n":2`
+	for i := range 6 { // each hides one more of the station's edits, whose parents are not aboard
+		set += fmt.Sprintf(`,"f%d":2`, i)
+		reader.commit(patch("a", set))
+	}
+	check(t, reader.Seal())
+	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
+	dead := deadLink{link{reader}, new(atomic.Int64)}
+	reader.cfg.Network = dead
+	reader.restart()
+	_, _, _ = reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack {
 		t.Errorf("history waited %v with no progress, on a timeout of %v", waited, timeout)
 	}
 }
