@@ -71,7 +71,7 @@ func (s *server) flaws(out *reply, r *http.Request) error {
 		}
 		return nil
 	})
-	return out.result(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, err)
+	return out.result(withStale(map[string]any{"root": res.Root, "flaws": flaws, "count": count}, res.Stale), err)
 }
 
 func (s *server) credits(out *reply, r *http.Request) error {
@@ -80,5 +80,8 @@ func (s *server) credits(out *reply, r *http.Request) error {
 	if err == nil && res.Credits.Incomplete && p.Get("partial") != "true" {
 		err = part("Some commits are out of reach, so a data set may be missing.")
 	}
-	return out.result(res.Credits, err)
+	return out.result(struct {
+		*tidewater.Credits
+		Stale *tidewater.Stale `json:"stale,omitempty"`
+	}{res.Credits, res.Stale}, err)
 }
