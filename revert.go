@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/atlas"
 	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
@@ -52,7 +53,7 @@ func (p *Peer) Revert(ctx context.Context, o RevertOptions) (RevertResult, error
 	result := RevertResult{LeftAlone: []LeftAlone{}}
 	var w atlas.Reverted
 	target, err := p.db.Resolve(ctx, o.Root)
-	if err == nil && !o.Anyway {
+	if err == nil && !o.Anyway && p.self.Role() != member.Reader { // who may not ask, and is refused below
 		err = p.db.CheckMeant(ctx, target, func(needed bool) (own, others bool, err error) {
 			began := time.Now()
 			idle, err := p.askIdle(ctx, target.Hash, needed)

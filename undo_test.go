@@ -290,6 +290,17 @@ func TestAnothersCommitIsNotUndoneWithoutTheWitnesses(t *testing.T) {
 	}
 }
 
+func TestAReadersRevertIsBadInput(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	root, reader := f.stations[0].commit(putA(`"x":1`)), f.join("reader")
+	f.stations[0].sync()
+	reader.sync()
+	if _, err := reader.Revert(patient, RevertOptions{Root: root}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing(t *testing.T) {
 	knownbug.Expect(t, "made 1 edits", func(t *testing.T) {
 		f := newFleet(t, 1, 4)

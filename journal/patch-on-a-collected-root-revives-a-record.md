@@ -10,8 +10,11 @@ Covers `patch-on-a-collected-root-revives-a-record`.
 
 **Test.** `TestAnEditOnACollectedRootNeedsARecordThatWasThere` in `internal/atlas`.
 
-**Cost.** A patch or delete on a collected root, of a record that has been edited since, reads up to 250,000 edits, and exits 3 if they are out of reach. The root that it returns still can't be read, as its parent can't.
+**Cost.** A patch or delete on a collected root, of a record that has been edited since, reads up to 250,000 edits, and exits 3 if they are out of reach.
 
 ## Still open
 If R has more edits than that, a record that has been edited since is taken to have been there (`TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater`). The edit is then concurrent with those later ones, and replaces none of them.
 The head's record has the same bytes whether a later put made it or replaced it. To refuse in doubt would refuse the rescue of every edit whose record another member has touched since, and lose those edits.
+
+The root that such a commit returns is R and that commit, so it can't be read either, and is said to be collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead`). The commit is safe, and is in the head.
+No fix was tried. To read it takes a rebuild of R from all its commits, and to refuse the commit would again lose the rescue.

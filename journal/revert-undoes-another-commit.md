@@ -75,3 +75,6 @@ Up to the reserve there is no bound, as there is none for a boat's commits, whic
 
 **Held,** with three stations as processes. Reverting another boat's patch took under 0.1 s, also with one station paused. At sea it failed as soon as with `3d70ca8`, with and without `--timeout`.
 The sync after an import that wrote nothing sent 0.4 kB more.
+
+**The need for the witnesses** was run with three stations as processes, and boats of `d609c87` and `56b416f`, which swapped and synced as before. With two stations paused, undoing another's commit exited 3 within 0.5 s
+of its timeout, on a station and on a boat. With one paused it took 0.4 s. **Broken, and fixed:** a reader, who may not ask, exited 1 and not 2 (`TestAReadersRevertIsBadInput`).

@@ -50,3 +50,24 @@ func TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater(t *testing
 		}
 	})
 }
+
+func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead(t *testing.T) {
+	knownbug.Expect(t, "was collected", func(t *testing.T) {
+		station := newSea(t, 4).add()
+		station.commit(put("a", `"n":1`))
+		root := station.settle().Hash
+		station.commit(patch("a", `"n":2`))
+		station.settle()
+		must(station.Expire(ctx, -time.Hour, nil))
+		must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+		w := must(station.CommitOn(ctx, lines(patch("a", `"x":1`)), root.String(), ""))
+		station.settle()
+		named, err := station.Resolve(ctx, w.Root.String())
+		if err == nil {
+			_, err = station.Get(ctx, named.Version, "a")
+		}
+		if err != nil {
+			t.Errorf("reading the root that was returned gives: %v", err)
+		}
+	})
+}

@@ -52,10 +52,6 @@ func (db *DB) CatchUpImportLog(ctx context.Context) error {
 	if op.Timeout(ctx) == 0 {
 		ctx = op.WithTimeout(ctx, importTimeout)
 	}
-	if ctx, err = db.importMu.Take(ctx); err != nil {
-		return err
-	}
-	defer db.importMu.Unlock()
 	defer db.Work()()
 	head, release := db.holdHead()
 	defer release()
@@ -129,9 +125,16 @@ func (db *DB) madeElsewhere(ctx context.Context, tips []history.Tip) (runs []his
 // logRun has the log hold the rows that a run imported, and let go of any other that it edits, as only
 // a revert or the removal of a copy does. It leaves an entry alone if the run had not seen its import or revert.
 func (db *DB) logRun(ctx context.Context, run history.Info) error {
+	ctx, err := db.importMu.Take(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.importMu.Unlock()
 	m := db.newImporter(ImportOptions{})
 	defer m.close()
-	var err error
+	if m.lastMade(run.Writer) >= run.Last { // another command has caught up meanwhile
+		return nil
+	}
 	if m.log, err = db.importLog(); err != nil {
 		return err
 	}
