@@ -31,7 +31,7 @@ misses a disk's image, and has every folder that was only moved make conflicts a
 **Test.** `TestASyncTellsARestoredFolderWhatItHasImportedSince`; `TestARestoredFolderCatchesUpWithItsMembersImportsAndReverts`, `TestOnlyAMembersImportsAreCaughtUpWith` and
 `TestARestoredFolderAtSeaImportsRowsThatAnotherWriterCorrected` in `internal/atlas`. The last was the test of the known bug, and has the same check.
 
-**Cost.** About 3 ms to draw such a writer. A folder that has imported compares two logs at each sync, both aboard, and fetches one run's head for every 16,384 writers that have changed. One of an older build does that once for all writers.
+**Cost.** About 5 ms to draw such a writer. A folder that has imported compares two logs at each sync, both aboard, and fetches one run's head for every 16,384 writers that have changed. One of an older build does that once for all writers.
 After a restore, the first sync fetches the member's imports since the backup. A note, in folder 4. No root or message changes.
 
 ## Still open
