@@ -139,12 +139,15 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		credit credit.Credit
 		edit   record.Edit
 	}
-	var parts []part
+	var parts, absent []part
 	slices.SortFunc(steps, func(a, b settle.Step) int { return a.Dot.Compare(b.Dot) })
 	for _, s := range steps {
 		p := part{edit: s.Edit, credit: credits[s.Part]}
 		if !v.holding[s.Part] {
 			p.root = v.parts[s.Part].Parent.Bases[0].String()
+		}
+		if e := leftOut(s, state); e.Fields != nil {
+			absent = append(absent, part{root: p.root, edit: e})
 		}
 		if !crowded {
 			i := slices.IndexFunc(shares, func(share record.Share) bool { return share.Dot == s.Dot })
@@ -169,10 +172,7 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 		}
 		parts = append(parts, p)
 	}
-	if e := leftOut(steps, state); e.Fields != nil {
-		parts = append(parts, part{edit: e})
-	}
-	for i, p := range parts {
+	for i, p := range append(parts, absent...) {
 		how := Rescue{Side: i, Root: p.root, Credit: p.credit}
 		if p.edit.Op == record.Import {
 			how.Import = replacedBy(p.edit)
@@ -182,15 +182,16 @@ func (v *view) rescueLines(steps []settle.Step, state record.State, credits []cr
 	return lines
 }
 
-// leftOut returns a patch that unsets the fields which steps wrote, and a later import left out.
-// A rescue makes those concurrent, and the import then has no value to set against theirs.
-func leftOut(steps []settle.Step, state record.State) record.Edit {
-	e := record.Edit{Op: record.Patch, ID: steps[0].Edit.ID}
-	stays := func(v record.Value) bool {
-		return !v.Displaced || !slices.ContainsFunc(steps, func(s settle.Step) bool { return s.Dot == v.Dot })
+// leftOut returns a patch that unsets the fields which a step wrote, and a later import left out. A rescue makes those concurrent,
+// and the import then has no value to set against the step's. On the step's own root, the patch replaces only what the step does.
+func leftOut(s settle.Step, state record.State) record.Edit {
+	e := record.Edit{Op: record.Patch, ID: s.Edit.ID}
+	if s.Edit.Op == record.Import || !state.Live() || !state.HasConflict() { // an import replaces less than a patch would
+		return e
 	}
 	for _, field := range state.Values() {
-		if state.Live() && field.Field != record.DeletedField && !slices.ContainsFunc(field.Values, stays) {
+		wrote := slices.ContainsFunc(field.Values, func(v record.Value) bool { return v.Dot == s.Dot })
+		if wrote && field.Values[len(field.Values)-1].Displaced {
 			e.Fields = record.AppendField(e.Fields, record.NameOf(field.Field), record.Text{})
 		}
 	}

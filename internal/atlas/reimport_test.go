@@ -386,6 +386,28 @@ func TestAnImportAfterAnUndoneOneDoesNotBringBackWhatAPutRemoved(t *testing.T) {
 	}
 }
 
+func TestARescueOfAFieldThatAnImportLeftOutKeepsASettledValueOfIt(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	must(boat.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{}))
+	older := station.settle(boat.Head())
+	station.commit(patch("h", `"z":2`))
+	check(t, boat.Advance(ctx, station.settle()))
+	boat.clock.Store(5)
+	must(boat.CommitOn(ctx, lines(patch("h", `"z":1`)), older.Hash.String(), ""))
+	boat.clock.Add(1)
+	must(boat.Import(ctx, lines(doc("h", `"x":2`)), ImportOptions{}))
+	var edits []string
+	check(t, EachPending(ctx, boat.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	must(station.Commit(ctx, lines(edits...), new(station.Head()), ""))
+	(&harbour{t: t, station: station}).shows([]string{doc("h", `"x":2`)}, "h.z 2 1 null")
+}
+
 func TestARescueKeepsTheConflictOfAFieldThatAnImportLeftOut(t *testing.T) {
 	sea := newSea(t, 4)
 	station, boat := sea.add(), sea.add()
