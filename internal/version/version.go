@@ -30,10 +30,11 @@
 //	2027-01-05  shore 4     A witness says that it knows its disk to be old, and a custodian that its disk fails. A relay names its caller.
 //	                        Witnesses keep the roots of commands that wrote nothing. Only most witnesses give a shared tag another root.
 //	2027-01-05  socket 5    A call names its user.
-//	2027-01-05  folder 4    To be described.
-//	2027-01-05  protocol 5  To be described.
-//	2027-01-05  shore 5     To be described.
-//	2027-01-05  socket 6    To be described.
+//	2027-01-05  folder 4    Entries of the import log have the row before. Notes of how far that log has caught up, of forgotten lists of conflicts,
+//	                        of the proof of a join, of shared tags that are yet to be checked, and of the roots under a merged fork.
+//	2027-01-05  protocol 5  A join ends with a proof, which a boat shows to stations. Swaps pass on the roots of commands that wrote nothing.
+//	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
+//	2027-01-05  socket 6    The status says whether the head is stale.
 package version
 
 import (
