@@ -439,3 +439,86 @@ func TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond(t *testing.T) {
 		h.shows(file)
 	}
 }
+
+// A ledger is a boat that imports versions of one row, and has sent nothing.
+type ledger struct{ *peer }
+
+func newLedger(t *testing.T) ledger {
+	sea := newSea(t, 4)
+	sea.add()
+	boat := sea.unstarted(vfs.NewMem())
+	boat.cfg.Signer = claimant{boat.cfg.Signer.(signer)}
+	check(t, boat.start())
+	return ledger{boat}
+}
+
+// bring imports a version, and checks that the record then shows it.
+func (l ledger) bring(x int) chunk.Hash {
+	l.sea.t.Helper()
+	l.clock.Add(1)
+	row := doc("h", fmt.Sprint(`"x":`, x))
+	w := must(l.Import(ctx, lines(row), ImportOptions{}))
+	if got := l.all(l.Head())["h"]; got != row {
+		l.sea.t.Errorf("importing %s reports %+v, and the record is %q", row, w, got)
+	}
+	return w.Root
+}
+
+func (l ledger) undo(root chunk.Hash) chunk.Hash {
+	l.clock.Add(1)
+	return must(Revert(ctx, l.DB, must(l.Resolve(ctx, root.String())), "", func(string, []string) {})).Root
+}
+
+func (l ledger) lose(root chunk.Hash) {
+	check(l.sea.t, l.Unshelve([]history.Info{l.lastRun(root)}))
+	check(l.sea.t, l.Salvage(ctx, noneAshore))
+}
+
+func TestNoRowIsLeftOutAfterARevertOutOfTurn(t *testing.T) {
+	for name, story := range map[string]func(ledger){
+		"of the first import of a row that came back": func(l ledger) {
+			first := l.bring(1)
+			l.bring(2)
+			l.bring(1)
+			l.undo(first)
+			l.bring(2)
+		},
+		"of an earlier revert": func(l ledger) {
+			l.bring(1)
+			undone := l.undo(l.bring(2))
+			l.undo(l.undo(undone))
+			l.undo(undone)
+			l.bring(1)
+		},
+		"of an earlier undoing of a revert": func(l ledger) {
+			back := l.undo(l.undo(l.bring(1)))
+			l.undo(back)
+			l.bring(1)
+			l.undo(back)
+			l.bring(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(newLedger(t)) })
+	}
+}
+
+func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
+	for name, story := range map[string]func(ledger){
+		"that gave up a row and its correction": func(l ledger) {
+			first := l.bring(1)
+			check(l.sea.t, l.Unshelve([]history.Info{l.lastRun(l.bring(2)), l.lastRun(first)}))
+			check(l.sea.t, l.Salvage(ctx, noneAshore))
+		},
+		"that gave up a revert": func(l ledger) {
+			l.bring(1)
+			l.lose(l.undo(l.bring(2)))
+		},
+		"that gave up the undoing of a revert": func(l ledger) { l.lose(l.undo(l.undo(l.bring(1)))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t)
+			story(l)
+			l.bring(1)
+		})
+	}
+}

@@ -408,7 +408,7 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 		if len(e.Fields) > 0 {
 			r.restored.AddReplaced(u.before, u.now)
 		}
-		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u, len(left) == 0)); err != nil {
+		if err := cmp.Or(r.lines.Add(id, append(e.AppendJSON(nil), '\n')), r.noteUndone(ctx, key, u, e.Op == record.Delete, len(left) == 0)); err != nil {
 			return err
 		}
 	}
@@ -417,8 +417,8 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 
 // noteUndone has the import log no longer hold a row if it is this folder's import of it that is undone,
 // so that the row counts when it comes again. Undoing that revert has the log hold it again.
-// The row before it stands again only if all of it is undone, which whole says.
-func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole bool) error {
+// The row before it stands again only if all of it is undone, which whole says, and no import or revert is undone out of turn.
+func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, deletes, whole bool) error {
 	entry, err := r.imports.log.get(ctx, index.ID(key))
 	if r.edits.Seek(key, append(slices.Clip(key), 0)); err != nil || !entry.exists() || !r.edits.Next() {
 		return err
@@ -439,6 +439,13 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, whole 
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
 		entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
+		if !u.remains() { // the entry may be that of a later import of the same row
+			entry.earlier = 0
+		}
+	case hasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
+		if entry.earlier = 0; deletes {
+			entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, false
+		}
 	case entry == was:
 		return nil
 	}

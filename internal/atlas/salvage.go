@@ -655,7 +655,8 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 				entry.undoer = to
 			}
 		}
-		if lost[entry.writer] {
+		// An entry doesn't say whose import its earlier row was, so that may be lost too.
+		if entry.earlier = 0; lost[entry.writer] || lost[entry.undoer] {
 			entry.flags &^= entryHeld
 		}
 		if entry == before || moves.Err() != nil {
