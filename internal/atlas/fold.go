@@ -185,17 +185,21 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		keys[i] = e.key
 	}
 	// No state is kept, as it may be far larger than its edit.
-	priors := make([]struct{ live, doubted, outgrown, crowded bool }, len(edits))
+	priors := make([]struct{ live, doubted, outgrown, crowded, deleted bool }, len(edits))
 	past := history.NewPast(ctx, f.db.reader, f.parent)
 	err = v.visit(ctx, keys, func(i int, state record.State) {
 		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
 		if f.later && !tellsOfPast(state, past) {
-			priors[i].live, priors[i].doubted = true, true
+			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
 		}
 		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
 	})
 	doubted := map[string]bool{}
 	for i, prior := range priors {
+		if err == nil && prior.crowded && prior.deleted {
+			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past)
+			priors[i].live = prior.doubted
+		}
 		if prior.doubted {
 			doubted[string(edits[i].ID)] = true
 		}

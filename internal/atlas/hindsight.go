@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/history"
 	"tidewater/internal/record"
+	"tidewater/internal/settle"
 )
 
 // This file tells which records a collected root had. Its log and its commits are never collected.
@@ -22,6 +23,14 @@ func tellsOfPast(state record.State, past *history.Past) bool {
 	return unchanged || slices.ContainsFunc(valuesOf(state)[record.DeletedField], func(v record.Value) bool {
 		return string(v.JSON) == "false" && past.Has(v.Dot)
 	})
+}
+
+// crowdChangedSince reports whether a crowded record has a dot that an earlier version lacks, which its summary doesn't tell.
+func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.Past) (changed bool, err error) {
+	err = v.withCrowd(ctx, key, func(c *settle.Crowd) error {
+		return c.Each(func(s record.Share) error { changed = changed || !past.Has(s.Dot); return nil })
+	})
+	return changed, err
 }
 
 // absentFrom returns those ids that had no live record in a version. It finds none if that has too many edits to read.

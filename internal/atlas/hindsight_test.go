@@ -2,6 +2,9 @@ package atlas
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +35,36 @@ func TestAnEditOnACollectedRootNeedsARecordThatWasThere(t *testing.T) {
 			if _, err := station.CommitOn(ctx, lines(edit), root.String(), ""); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {
 				t.Errorf("%s gives %v", edit, err)
 			}
+		}
+	}
+}
+
+// However many edits the root has, a record that was deleted there comes back only as a conflict with a later delete.
+func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
+	station := newSea(t, 4).add()
+	empty := station.Head()
+	for n := range 5 {
+		must(station.Commit(ctx, lines(put("crowded", fmt.Sprintf(`"pad":"%d%s"`, n, strings.Repeat("x", 900_000)))), &empty, ""))
+	}
+	station.commit(put("gone", ""), put("again", ""))
+	station.commit(remove("crowded"), remove("gone"), remove("again"))
+	var many []string
+	for n := range sample(maxSearched) {
+		many = append(many, put(fmt.Sprint(n), ""))
+	}
+	station.commit(many...)
+	root := station.settle().Hash
+	station.commit(put("again", ""))
+	station.commit(remove("again"))
+	station.settle()
+	must(station.Expire(ctx, -time.Hour, nil))
+	if !station.isCollected(root) || !must(station.Get(ctx, station.Head(), "crowded")).Crowded() {
+		t.Fatal("the root is retained, or the record is not crowded")
+	}
+	for _, id := range []string{"crowded", "gone", "again"} {
+		_, err := station.CommitOn(ctx, lines(patch(id, `"x":1`)), root.String(), "")
+		if !errors.Is(err, op.ErrBadInput) && !slices.Contains(conflictsAt(station), id+"._deleted false true") {
+			t.Errorf("the patch of %q gives %v, and the conflicts are %.80q", id, err, conflictsAt(station))
 		}
 	}
 }
