@@ -116,3 +116,26 @@ func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+// A fillingDisk has only its reserve left once it is full.
+type fillingDisk struct {
+	vfs.FS
+	full atomic.Bool
+}
+
+func (d *fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 32 << 30}, nil
+}
+
+func TestAnotherBoatsIdleRootsTakeNoneOfTheReserve(t *testing.T) {
+	disk := &fillingDisk{FS: vfs.NewMem()}
+	p := newSea(t, 4).unstarted(disk)
+	check(t, p.start())
+	disk.full.Store(true)
+	if err := p.HearIdleRoots([]chunk.Hash{{1}}); !errors.Is(err, chunk.ErrDiskFull) || len(p.UntoldRoots()) > 0 {
+		t.Errorf("it gives %v, and carries %d roots", err, len(p.UntoldRoots()))
+	}
+}

@@ -286,6 +286,8 @@ func (db *DB) HearIdleRoots(roots []chunk.Hash) error {
 	}
 	if !news {
 		return nil
+	} else if err := db.store.Room(); err != nil { // a boat may tell of any roots, and notes may use the reserve that a collection needs
+		return err
 	}
 	return db.persistFacts(&b)
 }
