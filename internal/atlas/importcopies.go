@@ -33,6 +33,11 @@ func hasMark(w record.Writer, author [32]byte) bool {
 	return xxh3.HashSeed(w[:], binary.BigEndian.Uint64(author[:]))%markOdds == 0
 }
 
+// changesImportLog reports whether a run's writer was drawn for imports, or for a revert of one.
+func changesImportLog(run *history.Run) bool {
+	return hasMark(run.Writer(), run.Author) && bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce))
+}
+
 // withMark turns a new nonce into one whose writer has the author's mark.
 func withMark(n history.Nonce, author [32]byte) history.Nonce {
 	copy(n[2:], markedNonce)
@@ -102,7 +107,7 @@ func (db *DB) madeElsewhere(ctx context.Context, tips []history.Tip) (runs []his
 		run, _, err := runOf(ctx, db, record.Dot{Writer: tip.Writer, Seq: tip.Seq})
 		if err != nil {
 			return nil, err
-		} else if run.Author != author || !bytes.HasPrefix(run.Nonce[2:], []byte(markedNonce)) {
+		} else if run.Author != author || !changesImportLog(run) {
 			continue
 		}
 		found, err := db.FindRuns(ctx, []history.Stretch{history.StretchTo(made, tip)})
@@ -150,7 +155,8 @@ func (db *DB) logRun(ctx context.Context, run history.Info) error {
 			entry = importEntry{flags: entry.flags&entryRepeat | entryHeld | entryWritten, digest: xxh3.Hash(fields), earlier: entry.standing()}
 		case entry.exists():
 			entry.flags = entry.flags&(entryRepeat|entryApart) | entryUndone
-			entry.earlier, entry.restores = 0, e.Op != record.Delete
+			// That may be the undoing of a revert, so to undo it need not bring the row back.
+			entry.digest, entry.earlier, entry.restores = 0, 0, e.Op != record.Delete
 		default:
 			return nil
 		}

@@ -490,6 +490,19 @@ func TestNoRowIsLeftOutAfterARevertOutOfTurn(t *testing.T) {
 			l.undo(undone)
 			l.bring(1)
 		},
+		"of the undoing of the import before": func(l ledger) {
+			first := l.bring(1)
+			l.undo(l.bring(2))
+			l.undo(l.undo(first))
+			l.bring(2)
+		},
+		"of a revert, after an import that wrote nothing": func(l ledger) {
+			l.bring(1)
+			undone := l.undo(l.bring(2))
+			must(l.Import(ctx, lines(doc("h", `"x":1`)), ImportOptions{Replace: true}))
+			l.undo(undone)
+			l.bring(1)
+		},
 		"of an earlier undoing of a revert": func(l ledger) {
 			back := l.undo(l.undo(l.bring(1)))
 			l.undo(back)
@@ -514,6 +527,17 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 			l.lose(l.undo(l.bring(2)))
 		},
 		"that gave up the undoing of a revert": func(l ledger) { l.lose(l.undo(l.undo(l.bring(1)))) },
+		"that gave up an import, and not the undoing of its revert": func(l ledger) {
+			first := l.bring(1)
+			l.undo(l.undo(first))
+			l.lose(first)
+			l.undo(must(l.Log(ctx, l.Head(), 1))[0].Hash)
+		},
+		"that gave up a put of the same row": func(l ledger) {
+			same := l.commit(put("h", `"x":1`))
+			l.bring(1)
+			l.lose(same)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLedger(t)
@@ -521,4 +545,39 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 			l.bring(1)
 		})
 	}
+}
+
+func TestKnownBugARepairedFolderMissesAnImportThatWroteNothing(t *testing.T) {
+	knownbug.Expect(t, "Unchanged:1", func(t *testing.T) {
+		l := newLedger(t)
+		l.bring(2)
+		same := l.commit(patch("h", `"x":1`))
+		l.bring(1)
+		l.lose(same)
+		l.bring(1)
+	})
+}
+
+func TestNoRowIsLeftOutAfterUndoingAnotherCopysRevert(t *testing.T) {
+	station, boats := port(t, 1)
+	h, file := &harbour{t: t, station: station, a: boats[0]}, []string{doc("h", `"x":2`)}
+	h.bring(h.a, ImportOptions{}, doc("h", `"x":1`))
+	last := h.bring(h.a, ImportOptions{}, file...).Root
+	h.afterABackup(func() { last = h.undo(h.a, h.undo(h.a, last)) })
+	h.undo(h.a, last)
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file, "h.x 1 2") // the log does not know whose value came back
+}
+
+func TestARestoredFolderCatchesUpWithAnImportThatARepairHasCopied(t *testing.T) {
+	station, boats := port(t, 1)
+	h, file := &harbour{t: t, station: station, a: boats[0], atSea: true}, []string{doc("h", `"x":1`)}
+	h.bring(h.a, ImportOptions{}, file...)
+	h.afterABackup(func() {
+		lost := h.a.commit(put("lost", ""))
+		must(h.a.Import(ctx, lines(doc("h", `"x":2`)), ImportOptions{}))
+		ledger{h.a}.lose(lost)
+	})
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file)
 }

@@ -438,6 +438,9 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 	switch {
 	case entry.undoer == writer && (entry.flags&entryHeld == 0 || did != record.Delete):
 		entry.flags = entry.flags&^entrySpare ^ entryHeld | entryUndone
+		if entry.earlier == entry.digest { // an import that wrote nothing has taken the place of the one that was undone
+			entry.earlier = 0
+		}
 	case (entry.writer == writer || u.takesAlong(ctx, entry.writer)) && did.Whole() && entry.holds(digest):
 		// The next import may replace what comes back only if this one did so without --replace, and left no conflict.
 		entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, u.after.HasConflict() || did != record.Import && u.before.Live()
@@ -445,7 +448,7 @@ func (r *reverter) noteUndone(ctx context.Context, key []byte, u undoing, delete
 			entry.earlier = 0
 		}
 	case hasMark(writer, r.db.cfg.Signer.PublicKey()) || entry.writer == writer && entry.flags&entryApart != 0:
-		if entry.earlier = 0; deletes {
+		if entry.earlier = 0; deletes && entry.flags&entryHeld != 0 {
 			entry.flags, entry.restores = entry.flags&^(entryHeld|entrySpare)|entryUndone, false
 		}
 	case entry == was:

@@ -552,8 +552,8 @@ func (c *copier) copy(ctx context.Context, b *chunk.Batch, p history.Part, run h
 	var prev history.Tip
 	if earlier := c.made[p.Writer]; len(earlier) > 0 {
 		prev = earlier[len(earlier)-1].tip
-	} else {
-		c.nonces[p.Writer] = history.NewNonce(c.db.cfg.Now())
+	} else if c.nonces[p.Writer] = history.NewNonce(c.db.cfg.Now()); changesImportLog(&run) {
+		c.nonces[p.Writer] = withMark(c.nonces[p.Writer], run.Author)
 	}
 	run.Nonce, run.First, run.Prev, run.Tip = c.nonces[p.Writer], prev.Seq+1, prev.Hash, prev.Hash
 	digests, err := c.copyEdits(ctx, p, &run)
@@ -657,7 +657,7 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 		}
 		// An entry doesn't say whose import its earlier row was, so that may be lost too.
 		if entry.earlier = 0; lost[entry.writer] || lost[entry.undoer] {
-			entry.flags &^= entryHeld
+			entry.flags, entry.undoer = entry.flags&^entryHeld, record.Writer{} // whose undoing would have the log hold the row again
 		}
 		if entry == before || moves.Err() != nil {
 			return moves.Err()
