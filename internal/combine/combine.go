@@ -108,7 +108,7 @@ func doubts(base, side, kept []gjson.Result) []bool {
 			}
 			corrected = corrected || kept[j].Exists() && !same(base[j], kept[j])
 		}
-		if len(is) == len(was) && differ == 1 {
+		if n := slices.Index(rows, i); len(is) == len(was) && differ == 1 && !same(was[n], is[n]) {
 			continue
 		}
 		for _, j := range rows {

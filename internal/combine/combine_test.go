@@ -34,6 +34,7 @@ func TestLists(t *testing.T) {
 		{"length=10 length=20", "length=20 length=31", "length=10,g length=20", refused},
 		{"length=10 length=20", "length=21 length=11", "length=10,g length=20", refused},
 		{"length=1 length=1", "length=1", "length=1,g length=1", refused},
+		{"length=1 length=1", "age=4 length=1,g length=1", "length=5 length=1", refused},
 		{"length=1 length=2 weight=3", "length=5 length=6 weight=3", "length=1 length=2 weight=4", "length=5 length=6 weight=4"},
 	} {
 		for _, sides := range [][2]string{{c.a, c.b}, {c.b, c.a}} {
