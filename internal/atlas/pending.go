@@ -119,10 +119,11 @@ func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pas
 			return false, pasts[s.Part].Err()
 		}
 	}
-	if steps[0].Edit.Op != record.Patch {
+	if steps[0].Edit.Op == record.Put {
 		return true, nil
 	}
-	// A revert patches a record that is deleted. If the record isn't aboard, a later put has made that patch needless.
+	// A revert patches a record that is deleted, and a repair may have given up the commit that put it.
+	// If the record isn't aboard, a later put has made that patch needless.
 	prior, err := v.db.baseStates(Offline(ctx), v.base, prolly.Keys{key})
 	if errors.Is(err, op.ErrUnreachable) {
 		return true, nil

@@ -581,3 +581,21 @@ func TestARestoredFolderCatchesUpWithAnImportThatARepairHasCopied(t *testing.T) 
 	h.bring(h.a, ImportOptions{}, file...)
 	h.shows(file)
 }
+
+func TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut(t *testing.T) {
+	l := newLedger(t)
+	lost := l.bring(1)
+	l.commit(remove("h"), put("other", ""))
+	l.lose(lost)
+	var edits []string
+	check(t, EachPending(ctx, l.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	station := l.sea.peers[0]
+	if _, err := station.Commit(ctx, lines(edits...), new(station.Head()), ""); err != nil || len(station.all(station.Head())) != 1 {
+		t.Errorf("committing %s gives %v", edits, err)
+	}
+}
