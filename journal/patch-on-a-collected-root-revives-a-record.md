@@ -16,5 +16,18 @@ Covers `patch-on-a-collected-root-revives-a-record`.
 If R has more edits than that, a record that has been edited since is taken to have been there (`TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater`). The edit is then concurrent with those later ones, and replaces none of them.
 The head's record has the same bytes whether a later put made it or replaced it. To refuse in doubt would refuse the rescue of every edit whose record another member has touched since, and lose those edits.
 
-The root that such a commit returns is R and that commit, so it can't be read either, and is said to be collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead`). The commit is safe, and is in the head.
-No fix was tried. To read it takes a rebuild of R from all its commits, and to refuse the commit would again lose the rescue.
+Such an edit brings no record back in silence. If the head's tombstone has no later dot, it is refused without a search. If it has one, that delete had not been seen, and is a conflict.
+Only R's commits can tell more. Those since R can't, as a put doesn't say whether it found a record, and nothing lists commits by record. To read all of R's would take gigabytes for one rescue in a large atlas.
+
+The root that such a commit returns is R and that commit. Another peer can't tell it from any old commit's root, and says that it was collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere`).
+So does the peer that made it, if it would have to read over 250,000 edits, or R has a fork. The commit is safe, and is in the head. To return the head would break the promise that a commit's root is its parent and itself, and to refuse the commit would lose the rescue.
+
+## Attempts to break it
+**Broken, and fixed.** A crowded record's summary has only one of its dots, so its tombstone always took a search. On a root of over 250,000 edits a patch then revived it, with no conflict.
+Its shares are now read (`TestAPatchOnALargeCollectedRootRevivesNothingInSilence`).
+
+**The root that is returned** can now be read on the peer that made it. That notes the root, and reads it as pending commits over the newest retained root under it (`TestThePeerThatCommitsOnACollectedRootCanReadTheResult`).
+With processes, `query`, `get`, `diff`, `history` and `conflicts` then worked on a boat and a station, also after `sync` and `gc`. It can't be tagged, reverted or committed on.
+**Cost:** a note like those of parents, and up to 250,000 edits for each such read. `verify` of it counts only the records of that retained root.
+
+A boat whose head is older than R must sync first: its commit on R exits 3.

@@ -51,6 +51,9 @@ func (db *DB) CommitOn(ctx context.Context, edits io.Reader, ref, message string
 	if err == nil {
 		db.NoteParent(named)
 	}
+	if err == nil && collected {
+		db.noteOnCollected(ctx, w.Root)
+	}
 	return w, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
 	"tidewater/internal/settle"
@@ -61,4 +62,27 @@ func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[s
 		}
 	}
 	return absent, err
+}
+
+// noteOnCollected notes the root of a commit that has just been made on a collected one, as NoteParent does that one.
+func (db *DB) noteOnCollected(ctx context.Context, root chunk.Hash) {
+	if known, _ := db.Known(ctx, root.String()); len(known) == 1 {
+		if _, isCommit := tipOf(known[0]); isCommit {
+			var b chunk.Batch
+			known[0].Collected = true
+			b.Set(parentPrefix+root.String(), history.Marshal(known[0]))
+			_ = db.persistFacts(&b) // the commit is saved all the same
+		}
+	}
+}
+
+// fromCommits returns such a root as pending commits over one that is retained, unless they are too many or out of reach.
+func (db *DB) fromCommits(ctx context.Context, named history.Named) (history.Version, bool) {
+	if _, isCommit := tipOf(named); !isCommit || len(named.Version.Bases) > 1 {
+		return history.Version{}, false
+	} else if _, noted, _ := db.store.Meta(parentPrefix + named.Hash.String()); !noted {
+		return history.Version{}, false
+	}
+	v, err := db.standIn(ctx, named.Version.Bases[0])
+	return v.With(named.Version.Tips...), err == nil
 }

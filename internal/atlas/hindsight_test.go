@@ -84,23 +84,41 @@ func TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater(t *testing
 	})
 }
 
-func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead(t *testing.T) {
-	knownbug.Expect(t, "was collected", func(t *testing.T) {
-		station := newSea(t, 4).add()
-		station.commit(put("a", `"n":1`))
-		root := station.settle().Hash
-		station.commit(patch("a", `"n":2`))
-		station.settle()
-		must(station.Expire(ctx, -time.Hour, nil))
-		must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
-		w := must(station.CommitOn(ctx, lines(patch("a", `"x":1`)), root.String(), ""))
-		station.settle()
-		named, err := station.Resolve(ctx, w.Root.String())
+// readsOnACollectedRoot has a peer patch a record on a collected root, and the last peer read the root that this returns. Peer 0 is the station.
+func readsOnACollectedRoot(t *testing.T, writes, reads int) {
+	sea := newSea(t, 4)
+	for range reads + 1 {
+		sea.add()
+	}
+	station, writer, reader := sea.peers[0], sea.peers[writes], sea.peers[reads]
+	station.commit(put("a", `"n":1`), put("b", `"n":1`))
+	station.settle()
+	station.commit(remove("b"))
+	root := station.settle().Hash
+	station.commit(patch("a", `"n":2`), put("c", ""))
+	check(t, writer.Advance(ctx, station.settle()))
+	must(station.Expire(ctx, -time.Hour, nil))
+	must(station.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	w := must(writer.CommitOn(ctx, lines(patch("a", `"x":1`)), root.String(), ""))
+	for range 2 {
+		named, _, err := reader.ResolveToRead(ctx, w.Root.String())
+		var got map[string]string
 		if err == nil {
-			_, err = station.Get(ctx, named.Version, "a")
+			got, err = reader.ask(named.Version, Query{})
 		}
-		if err != nil {
-			t.Errorf("reading the root that was returned gives: %v", err)
+		if err = reader.Explain(ctx, err, named.Version); err != nil || len(got) != 1 || got["a"] != doc("a", `"n":1,"x":1`) {
+			t.Fatalf("reading the root that was returned gives %v: %v", got, err)
 		}
-	})
+		check(t, writer.Advance(ctx, station.settle(writer.Head())))
+	}
+}
+
+func TestThePeerThatCommitsOnACollectedRootCanReadTheResult(t *testing.T) {
+	for peer := range 2 {
+		readsOnACollectedRoot(t, peer, peer)
+	}
+}
+
+func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing.T) {
+	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
 }

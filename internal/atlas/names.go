@@ -231,6 +231,12 @@ func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, r
 			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
 		}
 		named, err := db.Resolve(ctx, ref)
+		if err == nil || errors.Is(err, ErrCollected) {
+			if v, ok := db.fromCommits(ctx, named); ok {
+				named.Version = v
+				return named, func() {}, nil
+			}
+		}
 		if err == nil && !named.Version.IsSettled() {
 			named.Version, err = db.Trusted(ctx, named.Version)
 		}
