@@ -16,3 +16,5 @@ A throw-away random test rescued 1,200 heads with imports, reverts and commits o
 
 **Broken, and fixed.** That side was at first made on the head's base. If the edit had been made on an older root, it replaced a settled value that the edit had not seen. Season 4034 of `TestNoCommandMakesAValueVanish` found that
 (`TestARescueOfAFieldThatAnImportLeftOutKeepsASettledValueOfIt`).
+
+Another random test made about 4,000 rescues after patches and puts on older roots, imports with and without a field, reverts, swaps and repairs. No value vanished that the boat or the station had, and that no edit had replaced.

@@ -68,6 +68,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
+- [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)

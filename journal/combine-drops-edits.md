@@ -15,3 +15,7 @@ Nor is anything offered if both sides changed a row that could be paired in two 
 
 ## Attempts to break it
 The code was read, and `TestNoCommandMakesAValueVanish`, which combines lists wherever that is offered, played 120 seasons with voyages and swaps. Nothing broke.
+
+**Broken, and fixed.** Of two equal rows, one side edited the first and also added a row before it. The edit was then put on the second, and combined with the other side's edit of the first as if they were two fish.
+Nothing is offered there now (a case of `TestLists`). In 120,000 random lists whose rows had hidden ids, that happened 110 times, and since the fix never. No new value was ever dropped.
+What still differs is an edited row that changed places with its equal, or a row that was replaced by another of its type: the lists are then those of an edit in place.

@@ -85,3 +85,6 @@ Nor can a query pass over the record: the base may have a tombstone with a place
   Every edit that was not lost settled, and no value went that no edit had both seen and replaced. A boat counts as having seen its own edits that were committed again. `TestNoRepairDestroysAValueThatNobodyHasReplaced` runs a part of them.
 - `TestNoLostFileOrSectorOfAStoreGoesUnreported` deletes each file of a boat's store, and zeroes each sector, before and after a collection. The head, shelf, tags, kept queries and import log were the same, or a loss was reported.
 - Read errors that pass [made `repair` give up intact commits](repair-gives-up-an-intact-commit.md), and a collection [put a run beside its spare](a-collection-puts-both-copies-in-one-sector.md).
+
+A further random test lost runs again and again, among imports, reverts, swaps, merges and a clone of the writer, with values that are unique. In about 12,000 seasons, some 370 commits mended what had come back.
+A value that no command had seen was gone in 7. Each was the boat's own, from a commit that it had been told was lost, in a record that it then deleted.

@@ -17,6 +17,9 @@ A record with over 16 MiB of pending edits is rescued as a put of what it shows,
 ## Attempts to break it
 **Broken, and fixed.** If the boat's root had been collected, `commit --root` refused, and the only way left was on the head, which replaced all that others had written since.
 A commit needs only its parent's log, and logs are never collected. So `commit` now takes a collected settled root, as a sync always did (`TestARescueOnCollectedRootsKeepsConflicts`).
-**Cost:** a patch or delete on such a root is [checked by the head and that root's commits](patch-on-a-collected-root-revives-a-record.md). The root that it returns can't be read, and the head can.
+**Cost:** a patch or delete on such a root is [checked by the head and that root's commits](patch-on-a-collected-root-revives-a-record.md). Other peers can't read the root that it returns, and can read the head.
 
 Forked writers were only read, not run: a head has one line of each writer's pending commits, and those on another base are listed with their root.
+
+**Broken, and fixed.** If `repair` had given up the commit that put a record, and a later one deleted it, the whole rescue was refused, as the base has no such record. That delete is now listed with a side
+(`TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut`). If the boat doesn't have that part of its base, it can't tell, and the line that `commit` names must be taken out by hand.

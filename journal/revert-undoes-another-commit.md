@@ -78,3 +78,8 @@ The sync after an import that wrote nothing sent 0.4 kB more.
 
 **The need for the witnesses** was run with three stations as processes, and boats of `d609c87` and `56b416f`, which swapped and synced as before. With two stations paused, undoing another's commit exited 3 within 0.5 s
 of its timeout, on a station and on a boat. With one paused it took 0.4 s. **Broken, and fixed:** a reader, who may not ask, exited 1 and not 2 (`TestAReadersRevertIsBadInput`).
+
+**A boat's reserve.** A hostile boat could do by swaps what the witnesses refuse. A boat that is down to its reserve now notes no more such roots, as it takes no more commits (`TestAnotherBoatsIdleRootsTakeNoneOfTheReserve` in `internal/atlas`).
+With processes, a boat undid another's commit at sea, with a station paused, and when boats of `d609c87` and `56b416f` had made it; a station did with another down.
+
+The argument under "Why the first has no fix" was checked, and holds while such an import makes no commit and prints the head. It covers a peer that has had no word. It doesn't cover witnesses that have lost their notes, for which no fix was tried.

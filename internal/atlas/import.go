@@ -564,7 +564,7 @@ func (m *importer) decide(r *importRow) (err error) {
 	if r.surplus {
 		entry.earlier = 0
 	} else if !r.same || !r.before.holds(r.digest) {
-		entry.earlier = r.before.standing()
+		entry.earlier, entry.borrowed = r.before.standing(), r.same && len(m.was.Head.Tips) > 0
 	}
 	entry.flags, entry.digest = entry.flags&(entryApart|entryUnchecked)|entryHeld, r.digest
 	if r.repeat {

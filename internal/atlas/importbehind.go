@@ -49,8 +49,6 @@ func (m *importer) isOutdated(ctx context.Context, r *importRow, state record.St
 	if r.unchecked {
 		made := m.lastMade(r.before.writer)
 		return made > 0 && r.before.flags&entryApart != 0 && m.inHead.Seq(r.before.writer) > made, nil
-	} else if state == nil { // a repair has given up the commit that had written the same
-		return true, nil
 	} else if state.Live() && xxh3.Hash(state.AppendShown(nil)) == r.digest {
 		return false, nil
 	}

@@ -47,7 +47,12 @@ type importEntry struct {
 	earlier uint64
 	// restores is set if the undoer has brought back values that no import may replace.
 	restores bool
+	// borrowed is set if the row was not written, as a head with pending commits showed it already. A repair may give those up.
+	borrowed bool
 }
+
+// The last byte of an entry that has earlier has these flags.
+const entryRestores, entryBorrowed = 1, 2
 
 const (
 	entryHeld      = 1 << iota // the row has not been removed as a copy
@@ -62,7 +67,7 @@ const (
 	importEntrySize = 1 + 8 + len(record.Writer{})           // without an undoer
 	undoneEntrySize = importEntrySize + len(record.Writer{}) // without since
 	fullEntrySize   = undoneEntrySize + len(record.Writer{}) + 8 + 8
-	earlierSize     = 8 + 1 // what earlier and restores add to any of those
+	earlierSize     = 8 + 1 // what earlier, restores and borrowed add to any of those
 )
 
 func (e importEntry) exists() bool { return e != importEntry{} }
@@ -94,10 +99,15 @@ func (e importEntry) append(dst []byte) []byte {
 	if deferred {
 		dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(dst, e.since.Writer[:]...), e.since.Seq), uint64(e.since.Time))
 	}
+	var more byte
 	if e.restores {
-		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), 1)
-	} else if e.earlier != 0 {
-		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), 0)
+		more |= entryRestores
+	}
+	if e.borrowed {
+		more |= entryBorrowed
+	}
+	if more != 0 || e.earlier != 0 {
+		dst = append(binary.BigEndian.AppendUint64(dst, e.earlier), more)
 	}
 	return dst
 }
@@ -130,7 +140,7 @@ func readImportEntry(b []byte) importEntry {
 	}
 	if size := len(b) - earlierSize; known(size) {
 		e := readImportEntry(b[:size])
-		e.earlier, e.restores = binary.BigEndian.Uint64(b[size:]), b[len(b)-1] != 0
+		e.earlier, e.restores, e.borrowed = binary.BigEndian.Uint64(b[size:]), b[len(b)-1]&entryRestores != 0, b[len(b)-1]&entryBorrowed != 0
 		return e
 	} else if !known(len(b)) {
 		return importEntry{}

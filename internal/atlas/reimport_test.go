@@ -533,6 +533,20 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 			l.lose(first)
 			l.undo(must(l.Log(ctx, l.Head(), 1))[0].Hash)
 		},
+		"that was the second, and gave up an earlier revert": func(l ledger) {
+			first := l.bring(2)
+			l.undo(l.undo(l.bring(1)))
+			l.lose(first)
+			copies := must(l.Log(ctx, l.Head(), 3))
+			l.undo(l.undo(copies[2].Hash))
+			l.lose(copies[0].Hash)
+		},
+		"that gave up the same correction": func(l ledger) {
+			l.bring(2)
+			same := l.commit(patch("h", `"x":1`))
+			l.bring(1)
+			l.lose(same)
+		},
 		"that gave up a put of the same row": func(l ledger) {
 			same := l.commit(put("h", `"x":1`))
 			l.bring(1)
@@ -545,17 +559,6 @@ func TestNoRowIsLeftOutAfterARepair(t *testing.T) {
 			l.bring(1)
 		})
 	}
-}
-
-func TestKnownBugARepairedFolderMissesAnImportThatWroteNothing(t *testing.T) {
-	knownbug.Expect(t, "Unchanged:1", func(t *testing.T) {
-		l := newLedger(t)
-		l.bring(2)
-		same := l.commit(patch("h", `"x":1`))
-		l.bring(1)
-		l.lose(same)
-		l.bring(1)
-	})
 }
 
 func TestNoRowIsLeftOutAfterUndoingAnotherCopysRevert(t *testing.T) {

@@ -655,8 +655,9 @@ func (db *DB) mendImportLog(ctx context.Context, b *chunk.Batch, lost map[record
 				entry.undoer = to
 			}
 		}
-		// An entry doesn't say whose import its earlier row was, so that may be lost too.
-		if entry.earlier = 0; lost[entry.writer] || lost[entry.undoer] {
+		// An entry doesn't say which commits its row rests on besides, nor whose import its earlier row was. Those may be lost too.
+		doubted := entry.borrowed || entry.flags&entryHeld != 0 && entry.undoer != before.undoer
+		if entry.earlier = 0; lost[entry.writer] || lost[entry.undoer] || doubted {
 			entry.flags, entry.undoer = entry.flags&^entryHeld, record.Writer{} // whose undoing would have the log hold the row again
 		}
 		if entry == before || moves.Err() != nil {
