@@ -9,3 +9,16 @@
 **Test.** `TestAnAuthorThatAHarbourDoesNotKnowKeepsNoOtherCommitAboard` in `internal/attack`.
 
 **Cost.** None.
+
+## Attempts to break it
+A real boat carried such a commit to a harbour with two of four stations down. Three things broke.
+
+| What broke | Fix |
+|---|---|
+| The commit built on a revoked member's. That was refused, the boat dropped it, and the honest commit never settled. The fix had caused that | Runs that an unknown author builds on stay aboard with its own |
+| `sync` counted the commits that stayed aboard as handed over, and `--no-wait` had no way to know of them | Refused and deferred commits are not counted. If an author is unknown, `--no-wait` waits for the root |
+| The witnesses were asked about one author after another, for 2 s each if they were silent. With twelve, a `sync` with a timeout of 15 s exited 3 | They are asked about 32 at once. That call took 6.5 s |
+
+**Tests.** `TestACarriedCommitOfAnUnknownAuthorStaysAboardWithItsPast` in `internal/attack`, and `TestTheWitnessesAreAskedAboutAllAuthorsAtOnce` in `internal/station/inbox`.
+
+**Cost.** In that state, `--no-wait` takes as long as a `sync`.

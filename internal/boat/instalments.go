@@ -61,6 +61,7 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 			return sum, err
 		}
 		sum.addConflicts(report.Result)
+		b.uncountLeftOut(ctx, &sum, report.Result, instalment)
 		sum.Root, sum.Fresh, sum.Refused = report.Root, report.Fresh, append(sum.Refused, report.Refused...)
 		held, first = append(held, settled...), report.Station
 		bases = []chunk.Hash{report.Root.Hash}
@@ -69,6 +70,19 @@ func (b Boat) handOver(ctx context.Context, first member.ID, resuming bool) (sum
 		return sum, err
 	}
 	return sum, b.Prefetcher.beside(func() error { return b.DB.AdvanceOnWord(ctx, sum.Root, holdings.Head.Bases, held) })
+}
+
+// uncountLeftOut takes the parts that a call's root lacks off those that count as handed over.
+func (b Boat) uncountLeftOut(ctx context.Context, sum *Report, call exchange.Result, parts []history.Part) {
+	left := call.LeftOut()
+	for _, p := range parts {
+		if !left[p.Writer] {
+			continue
+		}
+		if tip, err := call.Root.Tip(ctx, b.DB.Shop().Reader, p.Writer); err != nil || tip.Seq < p.To {
+			sum.Commits, sum.Edits = sum.Commits-int64(p.To-p.From+1), sum.Edits-int64(p.Edits)
+		}
+	}
 }
 
 func (b Boat) instalmentBytes() int { return cmp.Or(b.InstalmentBytes, history.InstalmentBytes) }

@@ -42,7 +42,7 @@ func (b Boat) Join(ctx context.Context, addr string) error {
 	if err := b.keepVoucher(result.Voucher); err != nil {
 		return err
 	}
-	if len(result.Proof) > 0 {
+	if b.X.ProvesJoin(result.Proof, b.X.Self.Member()) { // any other may be too long for a request
 		var batch chunk.Batch
 		batch.Set(proofKey, result.Proof)
 		if err := b.X.Store.Apply(&batch); err != nil {

@@ -21,6 +21,8 @@ const (
 	stationListsKey = "station-lists"
 	// maxStationLists is how many a boat keeps. The signer of an older one may be all that another boat knows.
 	maxStationLists = 8
+	// maxListBytes is enough for four thousand stations.
+	maxListBytes = 64 << 10
 )
 
 // A StationList is a station's signed word on who the stations are.
@@ -45,10 +47,16 @@ func (x *Exchange) ServeStationList(_ context.Context, _ member.Member, known ch
 	return l, nil
 }
 
-// StationLists returns those that this boat keeps, oldest first. Any that can't be read are left out.
+// StationLists returns those that this boat keeps, oldest first. Any that can't be read are left out,
+// and so are those that no other boat would believe, as every swap would carry them.
 func (x *Exchange) StationLists() []StationList {
 	lists, _, _ := history.ReadNote[[]StationList](x.Store, stationListsKey)
-	return lists
+	return slices.DeleteFunc(lists, func(l StationList) bool { return !x.believesList(l) })
+}
+
+func (x *Exchange) believesList(l StationList) bool {
+	_, listed := x.Book.Roster().Station(l.Signer)
+	return listed && len(l.Stations) <= maxListBytes && l.Signer.Verify(l.message(), l.Signature)
 }
 
 // RefreshStationLists fetches the nearest station's list, if the stations have changed.
@@ -63,7 +71,7 @@ func (x *Exchange) RefreshStationLists(ctx context.Context) error {
 		known = chunk.Sum(lists[len(lists)-1].Stations)
 	}
 	l, err := link.Call[chunk.Hash, StationList](ctx, x.Node, link.Target{ID: id}, StationListMethod, known)
-	if err != nil || len(l.Stations) == 0 {
+	if err != nil || len(l.Stations) == 0 || !x.believesList(l) {
 		return err
 	}
 	lists = append(slices.DeleteFunc(lists, func(old StationList) bool { return old.Signer == l.Signer }), l)
@@ -75,7 +83,7 @@ func (x *Exchange) RefreshStationLists(ctx context.Context) error {
 // LearnStations takes from another boat's roster the stations that a station of this one's has listed.
 func (x *Exchange) LearnStations(roster []byte, lists []StationList) error {
 	for _, l := range lists[:min(len(lists), maxStationLists)] {
-		if _, listed := x.Book.Roster().Station(l.Signer); !listed || !l.Signer.Verify(l.message(), l.Signature) {
+		if !x.believesList(l) {
 			continue
 		}
 		err := x.Book.MergeEntries(roster, func(m member.Member) bool {

@@ -273,7 +273,7 @@ func (c *call) settle(ctx context.Context, head history.Root, settled []chunk.Ha
 		defer sub.cancel() // nobody else is waiting for it
 	}
 	// The boat takes "handed over" to be said of all its own commits, and may sail on hearing it.
-	taken, listed := v.Stranded == nil && len(v.Refused) == 0, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
+	taken, listed := v.Stranded == nil && len(v.Refused) == 0 && !v.Undecided, !slices.ContainsFunc(c.hello.Bases, s.isUnsettled)
 	if err := c.stream.Send(exchange.Notice{HandedOver: taken && listed, Working: true}); err != nil {
 		return result, err
 	}

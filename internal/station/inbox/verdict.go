@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
@@ -30,6 +34,8 @@ type Verdict struct {
 	Deferred []record.Writer // whose carried runs build on something that isn't to be had, or may be no member's
 	// Stranded is set if some of the boat's own runs do. The call fails with it, once the others have settled.
 	Stranded error
+	// Undecided is set if carried runs were left out until more is known of an author.
+	Undecided bool
 }
 
 // Judge decides which runs are taken over. held is the roots that the call's result must hold.
@@ -107,7 +113,7 @@ func (u *Upload) hearOfRevocations(ctx context.Context) error {
 }
 
 // refuse turns away the runs of those who are no members, unless another member's commit builds on them.
-// If it can't be found out whether an author is one, its runs stay with the boat.
+// If it can't be found out whether an author is one, its runs stay with the boat, and so do those that they build on.
 func (u *Upload) refuse(ctx context.Context, head history.Root, isCarried map[chunk.Hash]bool, v *Verdict) error {
 	outcasts, unknown, err := u.outcasts(ctx)
 	if err != nil {
@@ -117,14 +123,22 @@ func (u *Upload) refuse(ctx context.Context, head history.Root, isCarried map[ch
 	if err != nil {
 		return err
 	}
+	awaited := needed // if all that are unknown should be members
+	if len(unknown) > 0 {
+		certain := maps.Clone(outcasts)
+		maps.DeleteFunc(certain, func(m member.Member, _ string) bool { return unknown[m] })
+		if awaited, err = u.builtOn(ctx, certain, head); err != nil {
+			return err
+		}
+	}
 	for _, r := range u.runs {
 		switch w, why := r.info.Writer, outcasts[r.author]; {
 		case why == "" || needed[w] >= r.info.First:
 			v.Accepted = append(v.Accepted, r.info)
-		case !unknown[r.author]:
+		case !unknown[r.author] && awaited[w] <= needed[w]:
 			v.Refused = append(v.Refused, exchange.Refusal{Writer: w, Reason: why})
 		case isCarried[r.info.Hash]:
-			v.Deferred = append(v.Deferred, w)
+			v.Deferred, v.Undecided = append(v.Deferred, w), true
 		case v.Stranded == nil:
 			v.Stranded = op.Unreachable("commit %d of writer %s stays aboard, with those that follow it, as %s", r.info.First, w, why)
 		}
@@ -132,33 +146,47 @@ func (u *Upload) refuse(ctx context.Context, head history.Root, isCarried map[ch
 	return nil
 }
 
+// authorsAtOnce bounds the questions to the witnesses. Each takes seconds if they are silent.
+const authorsAtOnce = 32
+
 // outcasts says of each author why it is no member, or "" if it is one. Those that are unknown may yet turn out to be.
 func (u *Upload) outcasts(ctx context.Context) (why map[member.Member]string, unknown map[member.Member]bool, err error) {
-	roster := u.ib.roster()
 	why, unknown = map[member.Member]string{}, map[member.Member]bool{}
+	asked := map[member.Member]bool{}
+	var mu sync.Mutex
+	var g errgroup.Group
+	g.SetLimit(authorsAtOnce)
 	for _, r := range u.runs {
-		if _, judged := why[r.author]; judged {
+		if asked[r.author] {
 			continue
 		}
-		if roster.Revoked(r.author) {
-			why[r.author] = "its author has been revoked"
-			continue
-		}
-		holder := r.author.ID
-		if _, listed := roster.Station(holder); !listed {
-			holder, err = u.ib.host.TokenHolder(ctx, custody.Redemption{Member: r.author, Credential: r.credential})
-			if errors.Is(err, op.ErrUnreachable) && ctx.Err() == nil {
+		asked[r.author] = true
+		g.Go(func() error {
+			reason, err := u.whyOutcast(ctx, custody.Redemption{Member: r.author, Credential: r.credential})
+			mu.Lock()
+			defer mu.Unlock()
+			if why[r.author] = reason; errors.Is(err, op.ErrUnreachable) && ctx.Err() == nil {
 				why[r.author], unknown[r.author] = err.Error(), true
-				continue
-			} else if err != nil {
-				return nil, nil, err
+				return nil
 			}
-		}
-		if why[r.author] = ""; holder != r.author.ID || roster.Admit(r.author) != nil {
-			why[r.author] = "its author's token has made another member"
-		}
+			return err
+		})
 	}
-	return why, unknown, nil
+	return why, unknown, g.Wait()
+}
+
+func (u *Upload) whyOutcast(ctx context.Context, author custody.Redemption) (why string, err error) {
+	roster, holder := u.ib.roster(), author.Member.ID
+	if roster.Revoked(author.Member) {
+		return "its author has been revoked", nil
+	}
+	if _, listed := roster.Station(holder); !listed {
+		holder, err = u.ib.host.TokenHolder(ctx, author)
+	}
+	if holder != author.Member.ID || roster.Admit(author.Member) != nil {
+		why = "its author's token has made another member"
+	}
+	return why, err
 }
 
 // builtOn returns each revoked writer's last commit that head lacks, and that is in the past of a current member's run.
