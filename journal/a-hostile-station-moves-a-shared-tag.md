@@ -23,6 +23,9 @@ which brings any dispute before `arbitrate` (`crosscheck.go`). It notes that thi
 
 **Cost.** A note, `unconfirmed/`. A call that brings new tags dials the other witnesses once, and waits for most of them, at most 0.5 s and six round trips.
 
+**Attempts to break it.** If the witnesses took longer than that, as they do when the hostile station is near and they are far, the boat never asked again. It now asks at its next call, for 3 s, and then at most once an hour
+(`TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow`). That costs a note, `unconfirmed-asked`. A boat that can never reach most witnesses, and gets no refusal from them either, has one sync an hour take up to 2 s longer.
+
 ## Still open
 
 A boat that can't reach most witnesses still believes that station (`TestKnownBugABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag`). It hears the same bytes as from an honest one with two down,

@@ -126,6 +126,20 @@ func TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses(t *testing
 	}
 }
 
+func TestABoatAsksAgainAboutATagIfTheWitnessesWereTooSlow(t *testing.T) {
+	t.Parallel()
+	_, hostile, boat := withAFalseTag(t)
+	boat.checkPatience = -time.Hour
+	if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] != second {
+		t.Fatal("the witnesses answered in no time")
+	}
+	boat = New(boat.x)
+	boat.checkPatience = time.Minute
+	if check(t, boat.Pull(patient, hostile.x.Self.ID())); boat.Tags()["cited"] != first {
+		t.Errorf("the boat has the tags %v", boat.Tags())
+	}
+}
+
 func TestKnownBugABoatThatReachesTooFewWitnessesBelievesAHostileStationsTag(t *testing.T) {
 	knownbug.Expect(t, "the tag names another root", func(t *testing.T) {
 		stations, hostile, boat := withAFalseTag(t)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
@@ -18,6 +19,13 @@ import (
 
 // uncheckedPrefix and its key name the note of a tag that the witnesses are still to be asked about.
 const uncheckedPrefix = "unconfirmed/"
+
+// recheckKey notes that too few witnesses answered in time, and when they were last asked again, in Unix seconds.
+// That is done with more patience, but only once in a recheckInterval, as a boat behind a gateway never reaches them.
+const (
+	recheckKey      = "unconfirmed-asked"
+	recheckInterval = time.Hour
+)
 
 // noteUnchecked comes before a station's entries are saved, or that could stall until there is no time left to ask.
 func (d *Directory) noteUnchecked(entries []Entry) error {
@@ -33,7 +41,16 @@ func (d *Directory) noteUnchecked(entries []Entry) error {
 			b.Set(uncheckedPrefix+e.Key, history.Marshal(e.Key))
 		}
 	}
+	if _, again, _ := d.x.Store.Meta(recheckKey); again {
+		b.Set(recheckKey, history.Marshal(0))
+	}
 	return d.x.Store.Apply(&b)
+}
+
+func (d *Directory) noteRecheck(asked int64) {
+	var b chunk.Batch
+	b.Set(recheckKey, history.Marshal(asked))
+	_ = d.x.Store.Apply(&b) // or they are asked sooner
 }
 
 // crossCheck asks the witnesses whether they hold the unchecked tags. Unless most do, it takes
@@ -48,13 +65,19 @@ func (d *Directory) crossCheck(ctx context.Context, from member.ID) {
 		}
 		return nil
 	})
-	if len(q.Known) == 0 {
+	asked, again, _ := history.ReadNote[int64](d.x.Store, recheckKey)
+	if len(q.Known) == 0 || time.Since(time.Unix(asked, 0)).Abs() < recheckInterval {
 		return
+	}
+	patience := d.checkPatience + 6*d.x.Node.RTT(from) // it has yet to dial them
+	if again {
+		d.noteRecheck(time.Now().Unix())
+		patience = max(patience, stationTimeout)
 	}
 	var mu sync.Mutex
 	var others []member.ID
 	witnesses := d.x.Book.Roster().Witnesses()
-	briefly, cancel := context.WithTimeout(ctx, d.checkPatience+6*d.x.Node.RTT(from)) // it has yet to dial them
+	briefly, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := d.poll(briefly, witnesses, majority(witnesses), 0, func(ctx context.Context, id member.ID) (holdsAll bool, err error) {
 		if id == from {
@@ -68,9 +91,13 @@ func (d *Directory) crossCheck(ctx context.Context, from member.ID) {
 		}
 		return holdsAll, err
 	})
-	if err == nil || len(others) == 0 && ctx.Err() == nil {
+	if err == nil {
+		checked.Delete(recheckKey)
 		_ = d.x.Store.Apply(&checked) // or they are checked again
 		return
+	}
+	if !again {
+		d.noteRecheck(0)
 	}
 	_ = d.poll(ctx, others, 0, stationTimeout, func(ctx context.Context, id member.ID) (bool, error) { return d.exchange(ctx, id) }) // it can't fail
 }
