@@ -206,12 +206,13 @@ func (f *flight) connect(sockets chan<- connected, failures chan<- dialResult) {
 }
 
 func (f *flight) handshake(c connected, results chan<- dialResult) {
-	if _, station := f.node.book.Roster().Station(f.to.ID); station && c.rtt >= farRTT {
+	_, station := f.node.book.Roster().Station(f.to.ID)
+	if station && c.rtt >= farRTT {
 		f.node.farAnswer.Store(new(time.Now()))
 	}
 	l := f.node.newSocket(c.socket)
 	secure, p, err := f.node.handshake(f.ctx, l, tls.Client, f.to.ID)
-	if other, ok := errors.AsType[otherStation](err); ok {
+	if other, ok := errors.AsType[otherStation](err); ok && station {
 		f.node.Alias(member.ID(other), f.to.Addr) // if all have traded addresses, the roster leads to none
 	}
 	r := dialResult{err: err}

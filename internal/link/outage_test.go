@@ -344,3 +344,13 @@ func TestStationsThatHaveTradedAddressesAreFound(t *testing.T) {
 		return errors.Join(callEcho(t.Context(), third, at(a)), callEcho(t.Context(), third, at(b))) == nil
 	})
 }
+
+// The boat may get that address back, and a swap with it would then be refused.
+func TestAStationThatAnswersWhereABoatWasDoesNotKeepThatAddress(t *testing.T) {
+	f := newFleet(t)
+	station, boat, neighbour := f.station(), f.node(member.Boat), f.node(member.Boat)
+	addr := serve(station)
+	if _, err := boat.Connect(t.Context(), Target{neighbour.self.ID(), addr}); err == nil || boat.IsStationAddress(addr) {
+		t.Errorf("the dial gave %v, and the address is a station's: %v", err, boat.IsStationAddress(addr))
+	}
+}
