@@ -72,10 +72,19 @@ func TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet(t *testing.T) {
 	stop(f.stations...)
 	spare := must(os.ReadFile(member.SparePath(s[0].self.ID())))
 	experiment.openAtRest()
-	experiment.settleFresh(1)
+	if result, err := experiment.Sync(hasty, SyncOptions{}); !errors.Is(err, ErrUnreachable) { // it may be a backup that was restored
+		t.Fatalf("one of two stations answered: %+v, %v", result, err)
+	}
+	if stations := experiment.book.Roster().Stations(); len(stations) != 1 {
+		t.Errorf("the copy lists %v", stations)
+	}
 	if !bytes.Equal(spare, must(os.ReadFile(member.SparePath(s[0].self.ID())))) {
 		t.Error("the copy has replaced the original's spare roster")
 	}
+	stop(experiment)
+	experiment.loseSpareRoster() // as with a CACHE_DIRECTORY of its own
+	experiment.openAtRest()
+	experiment.settleFresh(1)
 }
 
 // oneWitnessHasTheRoot returns three stations. The second is down, and alone has a fresh root with sighting 1, as the first has been restored.

@@ -52,13 +52,24 @@ So if a founder is moved by copying, grows, and is lost, the folder that it left
 
 The spare had also made the checker's drill `restored-founder` easier, as the founder no longer took itself for alone. The drill now removes it, and passes.
 
+## Beside its old folder
+
+One that was restored to another path, while its old folder was still there, took itself for alone too. It has the bytes and surroundings of a copy for an experiment, and must not take the spare's stations:
+it would call them under the founder's key, and trial commits would settle in the atlas for good.
+
+**Fix.** It takes from the spare only that there are others, and waits like a station that has lost its roster. It calls nobody. If it serves at the founder's address, the others call it.
+The original, whose store is the older, is not affected.
+
+**Tests.** `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` was the known bug's test. `TestACopyThatHasCompanyLeavesALoneFounderAlone` is the reverse.
+`TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` [demanded the false `fresh`](changed-tests.md), and is changed.
+
+**Cost.** An experiment with such a copy needs a `CACHE_DIRECTORY` of its own, as its error says. Without one its head can't be read, though a named root can.
+If the file system doesn't tell when a directory was made, or the old folder's store is the newer, the copy is recognised only the first time that it is opened.
+
 ## Still open
 
 On another machine, or with the whole machine restored, nothing at all differs from an only station that was restored. That one must answer, with nobody to ask.
 So it is wrong until a station, or a boat that knows of one, calls it (`TestKnownBugAFounderThatIsRestoredOnAnotherMachineTakesItselfForAlone`).
 [operations.md](../docs/operations.md#backup) says to restore the newest roster too.
-
-So is one that is restored to another path while its old folder is still there (`TestKnownBugAFounderThatIsRestoredBesideItsOldFolderTakesItselfForAlone`). It has the bytes and surroundings of a copy for an experiment.
-If it took the spare, such a copy would call the true stations under the founder's key, and its trial commits would settle in the atlas for good.
 
 To have every lone founder with a copied store wait for its operator's word was considered. It would miss a machine that is restored whole, and break the rule that an only station waits for nobody.

@@ -143,7 +143,7 @@ func enoughToRead(witnesses []member.ID) int { return len(witnesses) - majority(
 func (d *Directory) poll(ctx context.Context, stations []member.ID, need int, linger time.Duration, f func(context.Context, member.ID) (caughtUp bool, err error)) error {
 	roster := d.x.Book.Roster()
 	if d.x.Book.Lacks(roster) {
-		return op.Unreachable("this station has lost its roster, and doesn't know the witnesses; serve, so that they can call it")
+		return op.Unreachable("this station has lost its roster, or is a copy from before others joined, and doesn't know the witnesses; serve, so that they can call it")
 	}
 	witnesses := roster.Witnesses()
 	var wg sync.WaitGroup

@@ -59,6 +59,7 @@ func (b *Book) KeepSpare(self ID, home Home) error {
 
 // read takes the spare over, unless it is another folder's. A copy of a folder may be an experiment, so
 // it is not drawn into the original's fleet, nor the original into the copy's.
+// But it may also be a backup that was restored, so it doesn't take itself for alone if the original is not.
 func (s *spare) read(b *Book) error {
 	if text, _ := readFile(s.asidePath(s.home.Path)); s.wasAlone {
 		_, _, roster := parseSpare(text)
@@ -69,10 +70,17 @@ func (s *spare) read(b *Book) error {
 	text, _ := readFile(s.path)
 	path, made, roster := parseSpare(text)
 	here := path == s.home.Path
-	if roster == nil || !here && holdsPeer(path) {
+	isOriginal := !s.home.Copied && (s.home.Made < made || s.home.Made == 0)
+	if roster == nil {
 		return nil
 	}
-	if s.wasAlone && !here && !s.home.Copied && (s.home.Made < made || s.home.Made == 0) {
+	if !here && holdsPeer(path) {
+		if known, err := b.Roster().MergeEncoded(roster); err == nil && !isOriginal && len(known.Stations()) > 1 {
+			b.ExpectOthers(s.self)
+		}
+		return nil
+	}
+	if s.wasAlone && !here && isOriginal {
 		_ = os.Remove(s.path) // it is that of a copy, which is gone
 		return nil
 	}
@@ -117,9 +125,10 @@ func holdsPeer(dir string) bool {
 func (s *spare) asidePath(home string) string { return s.path + "-" + chunk.Sum([]byte(home)).Short() }
 
 // write replaces the spare. If that is another folder's, it is set aside, as only to look at a backup would otherwise destroy it.
+// That folder may be lost, and yet to be restored.
 func (s *spare) write(text []byte) error {
 	old, _ := readFile(s.path)
-	if path, _, roster := parseSpare(old); roster != nil && path != s.home.Path && holdsPeer(path) {
+	if path, _, roster := parseSpare(old); roster != nil && path != s.home.Path {
 		if err := writeFile(s.asidePath(path), old); err != nil {
 			return err
 		}

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"tidewater/internal/knownbug"
 )
 
 // foundersFolders returns the folder of a founder that has company, and a copy. isAlone opens either with the
@@ -21,7 +19,11 @@ func foundersFolders(t *testing.T) (original, copied string, isAlone func(dir st
 		_ = os.Remove(filepath.Join(dir, rosterFile))
 		b := must(OpenBook(dir, founder.Atlas()))
 		must(b.Merge(rosters[restored]))
-		if err := b.KeepSpare(founder.ID(), Home{Path: dir, Made: 1, Copied: dir == copied}); err != nil {
+		home := Home{Path: dir, Made: 1}
+		if dir == copied {
+			home.Made, home.Copied = 2, true
+		}
+		if err := b.KeepSpare(founder.ID(), home); err != nil {
 			t.Fatal(err)
 		}
 		return b.IsOnly(founder.ID())
@@ -40,10 +42,26 @@ func TestLookingAtABackupDoesNotCostTheOriginalItsSpareRoster(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFounderThatIsRestoredBesideItsOldFolderTakesItselfForAlone(t *testing.T) {
-	knownbug.Expect(t, "takes itself for alone", func(t *testing.T) {
-		if _, beside, isAlone := foundersFolders(t); isAlone(beside, true) {
-			t.Error("it takes itself for alone")
-		}
-	})
+func TestLookingAtABackupWhileTheFolderIsLostLeavesItItsSpareRoster(t *testing.T) {
+	original, backup, isAlone := foundersFolders(t)
+	if err := os.Remove(filepath.Join(original, identityFile)); err != nil {
+		t.Fatal(err)
+	}
+	if isAlone(backup, true); isAlone(original, true) {
+		t.Error("the founder, restored to before the other joined, takes itself for alone")
+	}
+}
+
+func TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone(t *testing.T) {
+	if _, beside, isAlone := foundersFolders(t); isAlone(beside, true) {
+		t.Error("it takes itself for alone")
+	}
+}
+
+func TestACopyThatHasCompanyLeavesALoneFounderAlone(t *testing.T) {
+	original, experiment, isAlone := foundersFolders(t)
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	if isAlone(experiment, false); !isAlone(original, true) {
+		t.Error("the original waits for the copy's stations")
+	}
 }

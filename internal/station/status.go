@@ -95,7 +95,8 @@ func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inb
 
 func (s *Station) whyNotCaughtUp() string {
 	if s.x.Book.Lacks(s.roster()) {
-		return "this station has lost its roster, and waits for another member to call; or stop it, and copy the roster file of any member into its folder"
+		return "this station has lost its roster, or is a copy from before others joined, and waits for another member to call; " +
+			"or stop it, and copy the roster file of any member into its folder. For an experiment, give it a CACHE_DIRECTORY of its own"
 	}
 	awaited := readWitness(s, (*quorum.Witness).Awaited)
 	if err := s.store.Room(); err != nil && len(peers.Up(s.x, awaited)) > 0 {
