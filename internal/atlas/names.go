@@ -101,6 +101,7 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 	if err != nil {
 		return err
 	}
+	var b chunk.Batch
 	if !known {
 		madeOf, err := db.shared(ctx, v)
 		if err != nil {
@@ -115,12 +116,33 @@ func (db *DB) nameMerge(ctx context.Context, root history.Root, v history.Versio
 			named.MadeOf = &madeOf
 		} else {
 			named.Hearsay = true
+			var under []chunk.Hash
+			for _, h := range madeOf.Bases {
+				under = append(append(under, h), db.underFork(h)...)
+			}
+			b.Set(underForkPrefix+root.Hash.String(), history.Marshal(under))
 		}
 	}
 	named.Time, named.Collected = time.Now().Unix(), false
-	var b chunk.Batch
 	db.names.Set(&b, named)
 	return db.persistFacts(&b)
+}
+
+// underForkPrefix and a hash name the note of the roots that such a root was merged from, and shares its other segments with.
+const underForkPrefix = "under-fork/"
+
+func (db *DB) underFork(root chunk.Hash) []chunk.Hash {
+	under, _, _ := history.ReadNote[[]chunk.Hash](db.store, underForkPrefix+root.String())
+	return under
+}
+
+// RootsUnderTag is RootsUnder, with the roots under a merge of both branches of a fork.
+func (db *DB) RootsUnderTag(named history.Named) []chunk.Hash {
+	roots := slices.Clone(RootsUnder(named))
+	for _, h := range RootsUnder(named) {
+		roots = append(roots, db.underFork(h)...)
+	}
+	return roots
 }
 
 // shared rewrites v in terms of roots that stations know.
@@ -205,6 +227,9 @@ func (db *DB) notedParent(ctx context.Context, ref string) (named history.Named,
 // it is retained until release is called, however soon the head moves on.
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
 	if ref != "" {
+		if tagged, _, _ := history.ReadNote[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
+			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
+		}
 		named, err := db.Resolve(ctx, ref)
 		if err == nil && !named.Version.IsSettled() {
 			named.Version, err = db.Trusted(ctx, named.Version)
