@@ -48,7 +48,8 @@ func TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses(t *testing.T) {
 	t.Parallel()
 	_, s := witnesses(t, 2)
 	token := must(s[0].Invite(patient, "boat"))
-	rival := custody.Redemption{Member: must(member.Redeem(token)).Member()}
+	earlier := must(member.Redeem(token))
+	rival := custody.Redemption{Member: earlier.Member(), Credential: earlier.Credential()}
 	// The first witness notes the rival just after it has told the other that the token is new.
 	link.HandleCall(s[0].node, link.Method{Name: "redeem"}, func(context.Context, member.Member, custody.Redemption) (any, error) {
 		cu := s[0].workingStation().Custody()

@@ -34,9 +34,11 @@ func (p *testPeer) retainAlone(treeOf string, at time.Time) string {
 
 // recordAlone gives the founder a name and a used token that no other station has. It returns a check for both.
 func (f *fleet) recordAlone(n byte) (has func(*testPeer) bool) {
-	founder, invite := f.stations[0], member.ID{n}
+	founder := f.stations[0]
+	boat := must(member.Redeem(must(founder.self.Invite(member.Boat))))
+	invite := boat.Member().Invite
 	must(founder.directory.SetName(invite, fmt.Sprint("Skua ", n)))
-	must(founder.workingStation().Custody().Redeem(custody.Redemption{Member: member.Member{ID: invite, Role: member.Boat, Invite: invite}}))
+	must(founder.workingStation().Custody().Redeem(custody.Redemption{Member: boat.Member(), Credential: boat.Credential()}))
 	return func(s *testPeer) bool {
 		return s.directory.Name(invite) != "" && slices.ContainsFunc(must(custody.Joined(s.store)), func(m member.Member) bool { return m.Invite == invite })
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater"
 	"tidewater/internal/chunk"
@@ -12,6 +13,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/station/custody"
 )
 
 func (r *rogue) address() string {
@@ -108,4 +110,18 @@ func TestACarriedCommitOfAnUnknownAuthorStaysAboardWithItsPast(t *testing.T) {
 			harbour.holds(carrier.sync(harbour).Root, append(want, "own")...)
 		})
 	}
+}
+
+func TestAHostileWitnessCannotUseUpAToken(t *testing.T) {
+	f := caughtUpFleet(t, 2)
+	founder, r := f.stations[0], f.enlistSince(time.Now().Add(-time.Hour))
+	redeem := link.Method{Name: "redeem"}
+	link.HandleCall(r.Node, redeem, func(ctx context.Context, _ member.Member, q custody.Redemption) (any, error) {
+		madeUp := custody.Redemption{Member: member.Member{ID: member.ID{1}, Role: member.Boat, Invite: q.Member.Invite}, Credential: r.Credential()}
+		for _, s := range f.stations {
+			_, _ = link.Call[custody.Redemption, any](ctx, r.Node, s.target(), redeem, madeUp)
+		}
+		return map[string]any{"First": madeUp, "CaughtUp": true}, nil
+	})
+	f.joinWith(must(founder.Invite(patient, "boat")))
 }

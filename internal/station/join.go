@@ -215,11 +215,19 @@ func (s *Station) redeemAtOne(ctx context.Context, patience time.Duration, answe
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	a, err := link.Call[custody.Redemption, redeemAnswer](ctx, s.x.Node, link.Target{ID: witnesses[i]}, redeemMethod, r)
+	a, err := s.callRedeem(ctx, witnesses[i], r)
 	if err != nil || a.First.Member.Invite != r.Member.Invite || a.First.Member.ID.IsZero() {
 		return r
 	}
 	return a.First
+}
+
+func (s *Station) callRedeem(ctx context.Context, id member.ID, r custody.Redemption) (redeemAnswer, error) {
+	a, err := link.Call[custody.Redemption, redeemAnswer](ctx, s.x.Node, link.Target{ID: id}, redeemMethod, r)
+	if err == nil && !a.First.Member.ID.IsZero() && !a.First.Genuine(s.x.Self.Atlas()) {
+		err = fmt.Errorf("station %s names a member that no token has made", id)
+	}
+	return a, err
 }
 
 // askRedeem returns this station's answer with those that come in time. A question ends once most witnesses agree.
@@ -239,7 +247,7 @@ func (s *Station) askRedeem(ctx context.Context, patience time.Duration, others 
 	var wg sync.WaitGroup
 	for _, id := range others {
 		wg.Go(func() {
-			a, err := link.Call[custody.Redemption, redeemAnswer](askCtx, s.x.Node, link.Target{ID: id}, redeemMethod, r)
+			a, err := s.callRedeem(askCtx, id, r)
 			if err != nil {
 				return
 			}

@@ -16,6 +16,12 @@ type Redemption struct {
 	Credential []byte
 }
 
+// Genuine reports whether the token has really certified the member. A hostile station could otherwise use up any token that it is asked about.
+func (r Redemption) Genuine(atlas member.ID) bool {
+	m, err := member.Verify(atlas, r.Credential)
+	return err == nil && m == r.Member
+}
+
 // Redeem notes a redemption, and returns the first member that this station knows the token to have made.
 func (cu *Custodian) Redeem(r Redemption) (Redemption, error) {
 	if err := cu.mergeRedemptions([]Redemption{r}); err != nil {
@@ -57,7 +63,7 @@ func (cu *Custodian) noteRedemptions(news []Redemption) error {
 		key := redemptionPrefix + r.Member.Invite.Hex()
 		if _, used, err := cu.store.Meta(key); err != nil {
 			return err
-		} else if !used {
+		} else if !used && r.Genuine(cu.x.Self.Atlas()) {
 			b.Set(key, history.Marshal(r))
 		}
 	}
