@@ -18,5 +18,15 @@ A hostile station that is first in line, and sends two or three heartbeats on ea
 
 ## Still open
 Such a station needs no trick. If it goes on saying that it leads, and does nothing, commits are handed over but none settles, and `sync` exits 3 (`TestKnownBugAHostileStationThatLeadsCanKeepCommitsFromSettling` in `internal/attack`).
-So a longer probation would gain nothing, and would keep an honest station out for longer after a pause. To depose a sequencer for lack of progress would not do either, as it can report progress, and a
-large epoch rightly takes minutes. Revoking it is the remedy, and works at once (`TestRevokingAStationThatLeadsAndDoesNothingLetsCommitsSettle`). Only time is lost.
+So a longer probation would gain nothing, and would keep an honest station out for longer after a pause.
+
+Deposing it was built and run. A station whose offers had had no answer of any kind for 6 s heeded no claim for that sequencer for a minute, and stood itself.
+
+| The hostile station | `sync --timeout 15s` |
+|---|---|
+| Only says that it leads | Fresh after 9 s, and the next ones at once |
+| Also says once a second that the other lane has moved | Exit 3 |
+| Says that the call's lane has moved | Still waiting when it was stopped, after 25 s |
+
+So one more message beats it. It also deposed honest sequencers that were only waiting, in the scenarios `stuck` and `trouble`, and was taken out.
+No limit on the whole wait would do instead, as a large epoch rightly takes minutes, and a station that has no job in it sees only those messages. Revoking it is the remedy, and works at once (`TestRevokingAStationThatLeadsAndDoesNothingLetsCommitsSettle`). Only time is lost.

@@ -9,3 +9,6 @@
 **Test.** `TestAStationThatHasLostItsRosterDoesNotSayThatThereIsNoSuchTagOrMember` in `internal/directory`.
 
 **Cost.** None.
+
+## Attempts to break it
+Its test fails without the fix. A founder that is [restored beside its old folder](restored-founder-believes-it-is-alone.md#beside-its-old-folder) is now in the same state. With real processes it caught up once it served.

@@ -9,3 +9,6 @@
 **Test.** `TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore`.
 
 **Cost.** One or two round trips for each name, or up to 2 s if the stations are silent.
+
+## Attempts to break it
+Its test fails without the fix. The rest was only read: a name that is given at sea can still lose to one that the folder has not heard of.

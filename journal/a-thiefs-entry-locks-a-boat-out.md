@@ -10,3 +10,6 @@ Every `sync` then exited 3, also after the token was revoked.
 **Test.** `TestABoatThatListsAThiefSyncsAgainOnceThatTokenIsRevoked` in `internal/attack`.
 
 **Cost.** None.
+
+## Attempts to break it
+Its test fails without the fix. The rest was only read. A thief gains nothing, as the entry of a revoked token that was never used passed already.

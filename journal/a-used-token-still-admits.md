@@ -90,3 +90,11 @@ The proof of a join changes nothing in the first of these. A token can't bind it
 In 144 random runs, fleets of two to seven had stations stopped, rebooted, wiped, restored, added and retired, while boats joined, swapped, shared tags, synced and were revoked. No root was falsely fresh,
 no tag moved, no used token joined, no revoked boat handed over, and every honest boat synced once the faults had ended.
 With real processes, boats of protocols 2 to 5 joined, synced, swapped and shared tags at stations of this build and of `d609c87`. `redeemAtOne`, vouchers and the signed lists were read again, and no fault was found.
+
+## Proofs, races, vouchers and signed lists
+- With real processes, a boat joined and was revoked while one station of three was down, and then showed its proof there, with the others down. It could read, like any member whose [revocation a station has missed](revoked-boat-writes-through-old-disk.md#still-open). Before proofs it could not.
+  Its commit was not handed over, and didn't settle when the others came back. A second `join` with its token was refused.
+- In 24 races, five `join`s of one token ran at five real stations, and in 16 of them one station was paused for over 2 s. Each had exactly one winner, whom all five stations then served.
+- [A hostile witness](a-hostile-witness-uses-up-tokens.md) could use up any new token, and [a hostile station](a-hostile-station-leaves-a-boat-too-much-to-send.md) could leave a boat a proof or lists that were too long. Both are fixed.
+- A swap gave a boat vouchers for a made-up root: a true one of another root, one under a station's name, a boat's own, and those of a station that was revoked before and after. `merge` gave the true root each time.
+- A station that was then revoked vouched that a boat's root held all later ones. The boat still carried what built on those, and each `sync` moved its head.

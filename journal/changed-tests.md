@@ -168,3 +168,14 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+
+## Tests of tokens, tags and the spare roster
+Each of the first three was run with its fix taken out, and failed.
+
+| Test | As strict as before? |
+|---|---|
+| `TestAStationThatMissedAJoinLetsThatMemberRead`, with a minute where the known bug had 4 s | Yes. The 4 s only bounded the wait for the failure, which comes after a minute too. The boat now also restarts. With real processes the read took 0.08 s |
+| `TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` | It has the old check, but gives the witnesses a minute, where a boat gives half a second. That hid [a bug](a-hostile-station-moves-a-shared-tag.md#a-boats-first-word-of-a-tag), which now has its own test |
+| `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes. The members that they plant now have credentials, as [stations demand](a-hostile-witness-uses-up-tokens.md). No check has changed |
+| `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` | The known bug's check. Its helper now gives the copy the later store, as a real one has |
+| `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` | **Changed.** It demanded a `fresh` root of the copy, which was that known bug. It now demands exit 3, that the copy lists no other station, and as before that the spare is untouched. Without the spare, the copy must settle as before |

@@ -74,7 +74,8 @@ An earlier run of seed 302 had one that took 14.9 s. A try can't be known to be 
 
 In the first pair, a `merge --timeout 3s` took 7 s, but had found its second root after 4.2 s. A `get --root` took 7.2 s for `5s`, and left no trace.
 
-`Stalled` and `standsStill` were only read. A plan that gets data now and then is seen to move for 200 ms each time, and the sequencer looks every 100 ms.
+`standsStill` was run in a scenario, with a job that pauses for 4 s and then works on, beside an owner that stays silent. Its work didn't count for 7 s, until that owner was passed over, and then did again.
+So a call with a shorter timeout may exit 3 there, which is the cost given above. `Stalled` was only read. A plan that gets data now and then is seen to move for 200 ms each time, and the sequencer looks every 100 ms.
 
 ## An epoch that had only waited counted as one that had worked
 Covers `late-syncs-after-total-loss`, and settles the renewal above.

@@ -58,12 +58,12 @@ One that was restored to another path, while its old folder was still there, too
 it would call them under the founder's key, and trial commits would settle in the atlas for good.
 
 **Fix.** It takes from the spare only that there are others, and waits like a station that has lost its roster. It calls nobody. If it serves at the founder's address, the others call it.
-The original, whose store is the older, is not affected.
+The original, whose store is the older, is not affected. With real processes, such a folder exited 3 until it served, and then had the newest root.
 
 **Tests.** `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` was the known bug's test. `TestACopyThatHasCompanyLeavesALoneFounderAlone` is the reverse.
 `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` [demanded the false `fresh`](changed-tests.md), and is changed.
 
-**Cost.** An experiment with such a copy needs a `CACHE_DIRECTORY` of its own, as its error says. Without one its head can't be read, though a named root can.
+**Cost.** An experiment with such a copy needs a `CACHE_DIRECTORY` of its own, as the error of a read says. Without one its head can't be read, though a named root can.
 If the file system doesn't tell when a directory was made, or the old folder's store is the newer, the copy is recognised only the first time that it is opened.
 
 ## Still open

@@ -11,3 +11,10 @@ Covers `stations-that-trade-addresses-are-not-found`.
 **Test.** `TestStationsThatHaveTradedAddressesAreFound` in `link`.
 
 **Cost.** One more failed dial. A fleet of only two that swap addresses still needs a boat's call or `sync --peer`, as each then dials itself.
+
+## Attempts to break it
+With real processes, three stations each took the next one's address, and a boat's call was fresh after 1.2 s. A station that advertised another's address held up none of six calls.
+Two that had swapped, with the third down, found each other only at a boat's call, as above.
+
+A station that answered where a *boat* was looked for got that address too. Once the boat had it back, `sync --peer` would take it for a station's, and refuse. Now only a dial of a station leaves an alias
+(`TestAStationThatAnswersWhereABoatWasDoesNotKeepThatAddress`). Such aliases last until the process ends, so that refusal can still meet a boat that gets an address at which stations had traded places.
