@@ -1,12 +1,13 @@
 package tidewater
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tidewater/internal/atlas"
-	"tidewater/internal/knownbug"
 )
 
 func TestATagOfAnothersMergeOutlivesThatPeer(t *testing.T) {
@@ -74,17 +75,72 @@ func TestATagOfAMergedForkKeepsTheRootsUnderIt(t *testing.T) {
 	}
 }
 
-func TestKnownBugATagOfAnothersMergeOfAForkNeedsThatPeer(t *testing.T) {
+// Nobody else knows what such a root was merged from, so a tag could hold it only while the merger does.
+func TestAnothersMergeOfAForkCannotBeTagged(t *testing.T) {
 	t.Parallel()
 	f, merger, merged := mergedFork(t)
 	merger.serve(ServeOptions{ManualSync: true})
 	eventually(t, "the boat attended", func() bool { return len(f.stations[0].node.Attending()) == 1 })
 	other := f.join("boat")
-	must(other.Tag(patient, "paper", merged))
+	if _, err := other.Tag(patient, "paper", merged); !errors.Is(err, ErrUnreachable) || len(must(other.db.Tags())) > 0 {
+		t.Fatalf("a tag was made that needs the merger: %v", err)
+	}
+	settled := merger.sync().Root
+	want := merger.all(settled)
+	must(other.Tag(patient, "paper", settled))
 	stop(merger)
-	knownbug.Expect(t, "the tag can't be read", func(t *testing.T) {
-		if _, err := other.ask(aWhile, Query{Root: "paper"}); err != nil {
-			t.Errorf("the tag can't be read: %v", err)
-		}
-	})
+	other.shows("paper", want)
+}
+
+// anothersMerge returns a serving boat, its merge, and a second boat that has tagged that.
+func anothersMerge(t *testing.T) (station, merger, tagger *testPeer, merged string) {
+	f := newFleet(t, 1, 5)
+	f.load(50)
+	station, merger, tagger = f.stations[0], f.join("boat").serve(ServeOptions{ManualSync: true}), f.join("boat")
+	merger.sync()
+	own := merger.commit(put(100))
+	station.commit(put(101))
+	merged = must(merger.Merge(patient, []string{own, station.sync().Root}))
+	eventually(t, "the boat attended", func() bool { return len(station.node.Attending()) == 1 })
+	must(tagger.Tag(patient, "paper", merged))
+	return station, merger, tagger, merged
+}
+
+func TestAMergeThatWasCollectedHereIsMadeAgainForATag(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(*testPeer, string){
+		"after a read":  func(p *testPeer, root string) { must(p.Get(patient, idOf(0), root)) },
+		"after a merge": func(p *testPeer, root string) { must(p.Merge(patient, []string{root})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, merger, boat, merged := anothersMerge(t)
+			want := merger.all(merged)
+			check(t, boat.Untag(patient, "paper"))
+			boat.reopen(Options{Retention: brief})
+			eventually(t, "the merge was collected", func() bool { boat.collect(); return boat.hasGivenUp(merged) })
+			boat.collect()
+			boat.restart()
+			use(boat, merged)
+			must(boat.Tag(patient, "paper", merged))
+			stop(merger)
+			if got, err := boat.ask(patient, Query{Root: "paper"}); err != nil || !slices.Equal(got, want) {
+				t.Errorf("the tag has %d records of %d: %v", len(got), len(want), err)
+			}
+		})
+	}
+}
+
+func TestAMergeCanBeSharedOnceTheStationsHaveSettledItToo(t *testing.T) {
+	t.Parallel()
+	station, merger, boat, merged := anothersMerge(t)
+	if _, err := boat.ShareTag(patient, "all", merged); !errors.Is(err, ErrBadInput) {
+		t.Fatalf("a root that only boats have was shared: %v", err)
+	}
+	if settled := merger.sync().Root; settled != merged {
+		t.Fatalf("the stations settled %s, and not %s", settled, merged)
+	}
+	station.commit(put(102))
+	station.sync()
+	must(boat.ShareTag(patient, "all", merged))
 }

@@ -74,7 +74,7 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if !named.Version.IsSettled() || named.MadeOf != nil {
+	if !named.Version.IsSettled() || named.MadeOf != nil && !p.db.SettledAshore(ctx, named.Hash) {
 		return "", op.BadInput("the stations have not settled root %s, so others may not be able to read it; sync, and share the root that that returns", named.Hash.Short())
 	}
 	if p.self.Role() < member.Boat {

@@ -54,7 +54,7 @@ func (db *DB) uncollected(ctx context.Context, v history.Version) error {
 		}
 		if err := said.refusal(h); err != nil {
 			return err
-		} else if db.cfg.Ashore { // only custody takes a root back on a station
+		} else if db.cfg.Ashore || named.MadeOf != nil { // only custody takes a root back on a station, and only a merge one that was merged
 			continue
 		}
 		var b chunk.Batch

@@ -106,11 +106,14 @@ func (db *DB) Tag(name string, root history.Named) error {
 	return db.persist(&b)
 }
 
-// MergeAgain makes a root here that another peer has merged, and returns this peer's name for it. No station keeps such a
+// MergeAgain makes a merged root here that only another peer has, and returns this peer's name for it. No station keeps such a
 // root, so a tag can hold only one that is made here. It leaves any other root as it is.
 func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Named, error) {
-	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || named.MadeOf == nil {
+	switch known, listed, err := db.names.Get(named.Hash); {
+	case err != nil || listed && (known.MadeOf == nil || !known.Collected):
 		return named, err
+	case named.MadeOf == nil:
+		return named, db.refuseMergedFork(ctx, named)
 	}
 	v, err := db.Trusted(ctx, *named.MadeOf)
 	if err != nil {
@@ -124,6 +127,21 @@ func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Name
 	}
 	named, _, err = db.names.Get(root.Hash)
 	return named, err
+}
+
+// refuseMergedFork fails if a root may be another peer's merge of both branches of a fork, which doesn't say what it is made of.
+func (db *DB) refuseMergedFork(ctx context.Context, named history.Named) error {
+	if !named.Hearsay || !named.Version.IsSettled() {
+		return nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+	if err != nil {
+		return err
+	}
+	if forked, err := root.Forked(ctx, db.reader); err != nil || !forked || db.SettledAshore(ctx, root.Hash) {
+		return err
+	}
+	return op.Unreachable("root %s has both histories of a forked writer, and no station in reach has settled it; tag the root that that peer's sync returns", root.Hash.Short())
 }
 
 // Untag removes a tag.

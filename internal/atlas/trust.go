@@ -77,16 +77,19 @@ func (db *DB) vouchBase(ctx context.Context, root history.Root) error {
 			doubted = true
 		}
 	}
-	if !doubted || slices.Contains(db.Head().Bases, root.Hash) {
+	if !doubted || slices.Contains(db.Head().Bases, root.Hash) || db.SettledAshore(ctx, root.Hash) {
 		return nil
 	}
-	if !db.reader.Alone() {
-		claims, _ := db.cfg.Network.Locate(op.Within(ctx, askPatience), root.Hash.String())
-		if slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root.Hash && !c.MergedHere() }) {
-			return nil
-		}
-	}
 	return op.Unreachable("root %s was merged on this peer, and no station in reach has settled it; sync, and try again", root.Hash.Short())
+}
+
+// SettledAshore reports whether a station in reach says that the shore has settled a root. It may have the same hash as a peer's merge.
+func (db *DB) SettledAshore(ctx context.Context, root chunk.Hash) bool {
+	if db.reader.Alone() {
+		return false
+	}
+	claims, _ := db.cfg.Network.Locate(op.Within(ctx, askPatience), root.String())
+	return slices.ContainsFunc(claims, func(c history.Named) bool { return c.Hash == root && !c.MergedHere() })
 }
 
 // vouchPatience bounds the wait for a station's word on a root that can't be done without. Nobody ever says that a root is made up.
@@ -115,6 +118,9 @@ func (db *DB) ResolveToMerge(ctx context.Context, ref string) (history.Version, 
 	named, release, err := db.ResolveToRead(ctx, ref)
 	if release(); err != nil || !named.Version.IsSettled() {
 		return named.Version, err
+	}
+	if named.Collected && named.MadeOf != nil { // its own nodes are gone from here, and no station keeps them
+		return db.Trusted(ctx, *named.MadeOf)
 	}
 	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || db.hasVoucher(named.Hash) {
 		return named.Version, err

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/op"
 	"tidewater/internal/prolly"
 	"tidewater/internal/station/peers"
+	"tidewater/internal/station/quorum"
 )
 
 // The shore is safe when all that it must keep is everywhere that it should be:
@@ -175,6 +176,8 @@ type handing struct {
 	// held is the runs that their custodians have been found to hold. A station may have so many that asking after all outlasts a timeout.
 	held      map[chunk.Hash]bool
 	rechecked int // the most of those that one pass has found again
+	// first is the runs that the first pass asked after. To find those that keep coming is no progress.
+	first map[chunk.Hash]bool
 }
 
 // HandOn waits until the other stations hold all that this one does, which must have retired.
@@ -277,6 +280,12 @@ const runsAskedAtOnce = 256
 
 // runsLeft counts the settled runs that a custodian lacks. It asks again after those that were held in an earlier pass only if nothing else is left.
 func (h *handing) runsLeft(runs []history.Info, last bool, confirm func([]history.Info) []history.Info) (left int) {
+	if h.first == nil {
+		h.first = map[chunk.Hash]bool{}
+		for _, run := range runs {
+			h.first[run.Hash] = true
+		}
+	}
 	var open, held []history.Info
 	for _, run := range runs {
 		if h.held[run.Hash] {
@@ -288,7 +297,7 @@ func (h *handing) runsLeft(runs []history.Info, last bool, confirm func([]histor
 	ask := func(batch []history.Info) (news bool) {
 		safe := confirm(batch)
 		for _, run := range safe {
-			news, h.held[run.Hash] = news || !h.held[run.Hash], true
+			news, h.held[run.Hash] = news || h.first[run.Hash] && !h.held[run.Hash], true
 		}
 		left += len(batch) - len(safe)
 		return news
@@ -334,7 +343,7 @@ func (cu *Custodian) handOnInbox(ctx context.Context) (left int, err error) {
 
 // handOnRoots counts the retained roots and the records that the remaining record keepers lack, and tells them of those roots.
 // One that has collected a root takes it back, unless most have collected it and it has no tag. This station then gives it up too.
-// A root that has come since this station was quiet is another's to spread, so it is enough that one of them has it.
+// A root that has come since this station was quiet is another's to spread, so it need only be as safe without this station as a fresh one is.
 func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (lacking, differing int, err error) {
 	roots, err := cu.shoreRoots()
 	if err != nil {
@@ -358,19 +367,18 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		}
 		var missed, collected []history.Named
 		for i, named := range batch {
-			before, isCollected := lacking, false
+			var holders []member.ID
+			isCollected := false
 			for _, id := range keepers {
-				if _, held := slices.BinarySearch(answers[id].Roots, i); !held {
-					lacking++
+				if _, held := slices.BinarySearch(answers[id].Roots, i); held {
+					holders = append(holders, id)
 				}
 				_, there := slices.BinarySearch(answers[id].Collected, i)
 				isCollected = isCollected || there
 			}
-			if h.early != nil && !h.early[named.Hash] && lacking-before < len(keepers) && !isCollected {
-				lacking = before
-			}
-			if lacking > before {
-				missed = append(missed, named)
+			isLate := h.early != nil && !h.early[named.Hash] && !isCollected
+			if len(holders) < len(keepers) && !(isLate && areEnough(holders, cu.roster().Witnesses())) {
+				lacking, missed = lacking+len(keepers)-len(holders), append(missed, named)
 			}
 			if isCollected {
 				collected = append(collected, named)
@@ -394,6 +402,12 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		}
 	}
 	return lacking, len(differs), nil
+}
+
+// areEnough reports whether a root's holders include most witnesses, and would still have it if one were lost.
+func areEnough(holders, witnesses []member.ID) bool {
+	lacking := slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return slices.Contains(holders, id) })
+	return len(holders) >= 2 && len(witnesses)-len(lacking) >= quorum.Majority(len(witnesses))
 }
 
 // offerRoots tells every station of the retained roots that most witnesses have not heard of, such as those that this one settled

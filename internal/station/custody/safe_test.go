@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/member"
 )
 
 func TestHandingOnManyRunsIsProgressButAskingAgainIsNot(t *testing.T) {
@@ -34,6 +35,38 @@ func TestHandingOnManyRunsIsProgressButAskingAgainIsNot(t *testing.T) {
 		})
 		if left != pass.left || asked != pass.asked || advances != pass.advances {
 			t.Errorf("pass %d left %d runs, asked after %d, and advanced %d times", i, left, asked, advances)
+		}
+	}
+}
+
+func TestFindingRunsThatKeepComingIsNoProgress(t *testing.T) {
+	var runs []history.Info
+	advances := 0
+	h := &handing{advanced: func() { advances++ }, held: map[chunk.Hash]bool{}}
+	for i := range byte(5) {
+		runs = append(runs, history.Info{Hash: chunk.Hash{i}})
+		h.runsLeft(runs, false, slices.Clone)
+	}
+	if advances != 1 {
+		t.Errorf("five passes that were held up by something else advanced %d times", advances)
+	}
+}
+
+func TestARootThatComesDuringARetirementMustBeOnMostWitnessesAndTwoDisks(t *testing.T) {
+	a, b, c, d, e := member.ID{1}, member.ID{2}, member.ID{3}, member.ID{4}, member.ID{5}
+	for _, k := range []struct {
+		holders, witnesses []member.ID
+		enough             bool
+	}{
+		{[]member.ID{a}, []member.ID{a}, false},
+		{[]member.ID{a}, []member.ID{a, b, c}, false},
+		{[]member.ID{a, d, e}, []member.ID{a, b, c}, false},
+		{[]member.ID{a, b}, []member.ID{a, b, c, d}, false},
+		{[]member.ID{a, c}, []member.ID{a, b, c}, true},
+		{[]member.ID{a, c, e}, []member.ID{a, b, c, d, e}, true},
+	} {
+		if areEnough(k.holders, k.witnesses) != k.enough {
+			t.Errorf("the holders %v, with the witnesses %v, are enough: %t", k.holders, k.witnesses, !k.enough)
 		}
 	}
 }
