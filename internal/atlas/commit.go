@@ -91,7 +91,7 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 	if collected {
 		head, release := db.holdHead()
 		defer release()
-		f.trusted, f.later = &head, true
+		f.trusted, f.later, f.absent = &head, true, map[string]bool{}
 	} else if parent != nil && !parent.IsSettled() && reads.Load() {
 		trusted, err := db.Trusted(ctx, *parent)
 		if f.trusted = &trusted; err != nil {

@@ -42,8 +42,9 @@ type folder struct {
 	unsure []unsureEdit
 	size   int // of unsure
 
-	mu     sync.Mutex // guards amends, and the input's counts
+	mu     sync.Mutex // guards what follows, and the input's counts
 	amends *sheet.Writer
+	absent map[string]bool // what is known of a collected parent's records
 }
 
 // An unsureEdit waits for the parent's state of its record.
@@ -202,7 +203,7 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	var absent map[string]bool
 	if err = cmp.Or(err, past.Err()); err == nil && len(doubted) > 0 {
-		absent, err = f.db.absentFrom(ctx, f.parent, doubted, maxSearched)
+		absent, err = f.absentFromParent(ctx, doubted)
 	}
 	if err != nil {
 		return err
@@ -223,6 +224,33 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		}
 	}
 	return nil
+}
+
+// absentFromParent is absentFrom, but asks only once about each id. Only other peers can
+// list a boat's settled commits, so it could not find out again while it holds writeMu.
+func (f *folder) absentFromParent(ctx context.Context, ids map[string]bool) (map[string]bool, error) {
+	absent, unknown := map[string]bool{}, map[string]bool{}
+	f.mu.Lock()
+	for id := range ids {
+		var known bool
+		if absent[id], known = f.absent[id]; !known {
+			unknown[id] = true
+		}
+	}
+	f.mu.Unlock()
+	if len(unknown) == 0 {
+		return absent, nil
+	}
+	found, err := f.db.absentFrom(ctx, f.parent, unknown, maxSearched)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id := range unknown {
+		absent[id], f.absent[id] = found[id], found[id]
+	}
+	return absent, nil
 }
 
 // holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.

@@ -20,10 +20,12 @@ import (
 // that would take two branches of a writer. The caller holds writeMu, and has sealed.
 func (db *DB) join(ctx context.Context, head, other history.Version) (history.Version, error) {
 	joined, err := history.Join(ctx, db.reader, head, other)
-	if err == nil {
+	if (err == nil || errors.Is(err, op.ErrUnreachable)) && joined.Equal(head) && db.buildsOn(ctx, head, other) {
+		return head, nil
+	} else if err == nil {
 		_, err = db.proveJoin(ctx, head, other, joined)
 	}
-	if err != nil && !(errors.Is(err, op.ErrUnreachable) && joined.Equal(head) && db.buildsOn(ctx, head, other)) {
+	if err != nil {
 		return head, fmt.Errorf("add that root to this peer's head: %w", err)
 	}
 	return joined, nil

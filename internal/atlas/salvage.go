@@ -262,12 +262,14 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 	if w, err = db.inspect(ctx, s, open); err != nil || w.isEmpty() {
 		return err
 	}
-	briefly, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := context.WithTimeout(ctx, patience)
 	notAshore := db.maybeElsewhere(ctx, w)
-	if len(notAshore) > 0 && !noStationHas(briefly, notAshore) {
+	if len(notAshore) > 0 && !noStationHas(asking, notAshore) {
 		notAshore = nil
 	}
 	cancel()
+	search := briefly(ctx)
+	db.fetchPatched(search, s.Head, w.stranded)
 
 	if ctx, err = db.importMu.Take(ctx); err != nil { // or an import under way would put the old log back
 		return err
@@ -297,7 +299,7 @@ func (db *DB) Salvage(ctx context.Context, noStationHas func(context.Context, []
 	}
 	next := db.state
 	next.Head, next.Carried, next.Own, next.Imports = w.head(next.Head), w.carried, own{}, own{}
-	again, err := db.commitAgain(ctx, w, next.Head)
+	again, err := db.commitAgain(ctx, search, w, next.Head)
 	if err != nil {
 		return err
 	}
@@ -409,6 +411,38 @@ func (db *DB) fetchLost(ctx context.Context, w *wreck) {
 	wg.Wait()
 }
 
+// fetchPatched gets what it can of the records that commitAgain will look for, so that writes need not wait meanwhile.
+func (db *DB) fetchPatched(ctx context.Context, head history.Version, stranded []history.Part) {
+	if db.cfg.Ashore || len(stranded) == 0 {
+		return
+	}
+	v, err := db.view(ctx, history.Version{Bases: head.Bases})
+	if err != nil {
+		return
+	}
+	defer v.close()
+	var keys prolly.Keys
+	fetch := func() (err error) {
+		_, err = v.priorPlaces(ctx, settle.SortKeys(keys))
+		keys = nil
+		return err
+	}
+	for _, p := range stranded {
+		_, _, err := db.shop.ReadRun(ctx, p.Info, func(_ record.Dot, e record.Edit) error {
+			if e.Op != record.Patch {
+				return nil
+			} else if keys = append(keys, index.DocKey(nil, e.ID)); len(keys) < lookupKeys {
+				return nil
+			}
+			return fetch()
+		})
+		if err != nil {
+			return
+		}
+	}
+	_ = fetch()
+}
+
 // A recommit is the copies of this peer's stranded runs.
 type recommit struct {
 	batch *chunk.Batch // shelves them, with their notes
@@ -422,7 +456,7 @@ type recommit struct {
 // commitAgain adds copies of this peer's stranded runs to the sound part of the head. A patch of a record that
 // a lost commit had put now needs that record's state in the base, without which no query could be answered.
 // If that is out of reach, the record's edits get commits of their own, to be carried ashore.
-func (db *DB) commitAgain(ctx context.Context, w *wreck, sound history.Version) (*recommit, error) {
+func (db *DB) commitAgain(ctx, search context.Context, w *wreck, sound history.Version) (*recommit, error) {
 	whole, err := db.copyStranded(ctx, w, sound, nil)
 	if err != nil || db.cfg.Ashore {
 		return whole, err
@@ -434,7 +468,7 @@ func (db *DB) commitAgain(ctx context.Context, w *wreck, sound history.Version) 
 		db.shelf.Add(&list, info)
 		db.shelf.Remove(&unlist, info)
 	}
-	if err = db.ShelveChecked(&list, nil); err == nil && db.fetchPriors(briefly(ctx), whole.head) != nil {
+	if err = db.ShelveChecked(&list, nil); err == nil && db.fetchPriors(search, whole.head) != nil {
 		lacked = db.unreadable(ctx, whole.head)
 	}
 	if err = cmp.Or(db.ShelveChecked(&unlist, nil), err); err == nil && len(lacked) == 0 {

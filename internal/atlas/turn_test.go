@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
@@ -123,5 +124,56 @@ func TestWhatIsCommittedOrSettledWhileAnImportFetchesStaysReadable(t *testing.T)
 	agrees(t, boat, station, west)
 	if got := must(boat.ask(boat.Head(), Query{Filter: west})); got["haul"] == "" || !strings.Contains(got[far], `"y":1`) {
 		t.Errorf("the records are %q and %q", got["haul"], got[far])
+	}
+}
+
+func TestACommitOnACollectedRootReadsItsCommitsWhilePutsGoOn(t *testing.T) {
+	station, boats := port(t, 1)
+	boat, old := boats[0], station.Head().Bases[0]
+	boat.offline.Store(false)
+	station.commit(put(idOf(1), `"n":2`), put("new", ""))
+	check(t, boat.Advance(ctx, station.settle()))
+	for _, p := range []*peer{station, boat} {
+		must(p.Expire(ctx, -time.Hour, nil))
+		must(p.Collect(ctx, Policy{Grace: -time.Hour, CacheBytes: 1 << 30}))
+	}
+	watchTurn(t, boat)
+	if _, err := boat.CommitOn(ctx, lines(patch("new", `"x":1`)), old.String(), ""); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("a patch of a later record gives %v", err)
+	}
+	must(boat.CommitOn(ctx, lines(patch(idOf(1), `"x":1`)), old.String(), ""))
+}
+
+func TestAtSeaASecondCommitOnAnOlderRootAsksNobodyWhileItLocksOutPuts(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	empty := station.Head()
+	station.commit(put("a", `"n":0`))
+	must(station.Commit(ctx, lines(put("beside", "")), &empty, ""))
+	old := must(station.Resolve(ctx, "")).Hash.String()
+	station.commit(put("c", ""))
+	check(t, boat.Advance(ctx, station.settle()))
+	must(boat.CommitOn(ctx, lines(put("a", `"n":1`)), old, ""))
+	boat.all(boat.Head())
+	boat.offline.Store(true)
+	watchTurn(t, boat)
+	must(boat.CommitOn(ctx, lines(put("c", `"n":2`)), old, ""))
+}
+
+func TestARepairFetchesTheRecordsOfLaterPatchesWhilePutsGoOn(t *testing.T) {
+	for _, atSea := range []bool{false, true} {
+		_, boats := port(t, 1)
+		boat := boats[0]
+		id := boat.farOff()
+		lost := boat.lastRun(boat.commit(put(id, "")))
+		boat.commit(patch(id, `"n":1`))
+		check(t, boat.Seal())
+		boat.loseBlocks(lost)
+		boat.offline.Store(atSea)
+		watchTurn(t, boat)
+		check(t, boat.Salvage(ctx, noAnswer))
+		if setApart := len(boat.Holdings().Carried) > 0; setApart != atSea {
+			t.Errorf("at sea (%t), the patch is set apart: %t", atSea, setApart)
+		}
 	}
 }
