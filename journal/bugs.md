@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Without a timeout, a slow link passed for none](a-slow-link-passes-for-none.md)
 - [On a slow link, work that was moving was cut off](a-long-block-is-no-progress.md)
-- [A moment of local work renews a timeout](calls-at-collected-roots-end-late.md)
+- [A moment of local work renewed a timeout](calls-at-collected-roots-end-late.md)
 - [Stations that had traded addresses were never found](stations-that-trade-addresses.md)
 - [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)

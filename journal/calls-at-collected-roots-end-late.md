@@ -1,13 +1,15 @@
-# A moment of local work renews a timeout
+# A moment of local work renewed a timeout
 
-This is still open.
+Covers `calls-at-collected-roots-end-late` and `queries-at-sea-end-late`.
 
-**How it shows.** In the smaller half of a split, `commit --root --timeout 3s` on a collected base exited 3 after 12 s. A `revert` at sea took 5.8 s. Their traces show waits that each had a whole timeout, with nothing from any peer between.
-Four queries at collected roots ended 2 to 4 s late in the same runs, and left no trace.
+**How it showed.** In the smaller half of a split, `commit --root --timeout 3s` on a collected base exited 3 after 12 s. At sea, a `revert` took 5.8 s, and so did a query at a named root.
+Their traces show waits that each had a whole timeout, with nothing from any peer between.
 
-**Cause,** from those traces and the code. Work that is counted makes a command's timeout whole again (`op.Report`). A commit counts the lines that it reads and the records that it checks, and does both between its waits, even if there is only one.
+**Cause,** from those traces and the code. Work that is counted made a command's timeout whole again (`op.Report`). A commit counts the lines that it reads, and any read the pending edits that it sorts.
+Both do so between their waits, even if there is only one.
 
-**No fix was tried.** One would be to give back only as much time as the work took. But a command that has waited in vain for something that it can do without would then have 0.75 s for what it needs, even after an import's worth of input.
-On a slow link that fails commands which succeed now, where this bug only delays one that fails. `TestProgressMakesTheTimeoutOfACommandWholeAgain` pins the present rule.
+**Fix.** Such work counts only if half a second passes between the wait that failed and the next. So a long input, or a long sort, still makes the timeout whole.
 
-**Test.** `TestKnownBugAMomentOfLocalWorkRenewsATimeout` in `op`.
+**Test.** `TestAMomentOfLocalWorkDoesNotRenewATimeout` in `op`. It was expected to fail, and has the same checks.
+
+**Cost.** A small commit that has waited in vain for something that it can do without has only the rest of its timeout for what it needs, and at least 0.75 s. A read with no pending edits always had just that.

@@ -12,7 +12,7 @@ But any command could take its timeout once for each step, and for its turn at t
 | | |
 |---|---|
 | Adds to the debt | A wait that fails or is cut short, a queue behind one, the wait for the folder, the search for a station. Waits side by side count once |
-| Clears it | Data that is new, a lookup that is answered, counted work, an edit that `history` has found before any parent was silent |
+| Clears it | Data that is new, a lookup that is answered, counted work [of over a moment](calls-at-collected-roots-end-late.md), an edit that `history` has found before any parent was silent |
 | Neither | Other local work, and a timer that fires late |
 
 A wait has the timeout less the debt, of which 0.5 s is forgiven. Once that is spent, 0.75 s is left for trying another way or asking why, and after that waits fail at once.

@@ -19,3 +19,18 @@ func TestOnlyMoreThanEverOfALongThingRenewsAWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitOnAFastLinkDoesNotRememberEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, wait := Wait(WithTimeout(t.Context(), time.Second))
+		defer wait.End()
+		for node := range 10000 {
+			time.Sleep(time.Millisecond)
+			Arriving(ctx, node, 1)
+			wait.Advanced()
+		}
+		if n := len(wait.arrived.reached); n > 100 {
+			t.Errorf("it remembers %d nodes", n)
+		}
+	})
+}

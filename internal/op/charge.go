@@ -17,6 +17,8 @@ const (
 	lastWord = 750 * time.Millisecond
 	// overrun bounds those two together.
 	overrun = grace + lastWord
+	// moment is the least time between two waits in which counted work makes up for the first having failed.
+	moment = 500 * time.Millisecond
 )
 
 // A debt is one command's. The methods of a nil debt do nothing.
@@ -26,6 +28,9 @@ type debt struct {
 	mu    sync.Mutex
 	lost  time.Duration
 	moved time.Time // when the command last got somewhere
+
+	failed  time.Time // when its last vain wait ended
+	counted bool      // it has done some work since then, but so far only for a moment
 }
 
 // Begin marks the start of a command, unless ctx is already that of one. Its waits then share its timeout, also
@@ -97,7 +102,26 @@ func (t timeout) next() (limit, lost time.Duration) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.credit()
+	d.counted = false
 	return min(t.left(), d.allows()), d.lost
+}
+
+// count notes work that is counted. A moment of it between two vain waits is no progress.
+func (d *debt) count() {
+	if d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.counted = true
+		d.credit()
+	}
+}
+
+// credit clears the debt if counted work has had more than a moment. d.mu must be held.
+func (d *debt) credit() {
+	if d.counted && time.Since(d.failed) >= moment {
+		d.lost, d.moved, d.counted = 0, time.Now(), false
+	}
 }
 
 func (d *debt) clear() {
@@ -125,4 +149,5 @@ func (d *debt) addVain(s start) {
 		s = start{at: d.moved, limit: d.timeout}
 	}
 	d.lost = max(d.lost, s.lost+min(time.Since(s.at), s.limit))
+	d.failed, d.counted = time.Now(), false
 }

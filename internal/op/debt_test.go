@@ -130,3 +130,20 @@ func TestAStepHasItsWholeLimitAgainOnceItMoves(t *testing.T) {
 		}
 	})
 }
+
+// A commit reads its input and sorts its parent's edits between its waits, and reports each.
+func TestAMomentOfLocalWorkDoesNotRenewATimeout(t *testing.T) {
+	const timeout = 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		ctx, began := Begin(WithTimeout(t.Context(), timeout)), time.Now()
+		for _, stage := range []string{"reading", "checking", "saving"} {
+			waiting, wait := Wait(ctx)
+			<-waiting.Done()
+			wait.End()
+			Report(ctx, Progress{Stage: stage, Unit: "records", Done: 1})
+		}
+		if took := time.Since(began); took > timeout+1500*time.Millisecond {
+			t.Errorf("a command that got nothing from its peers took %v", took)
+		}
+	})
+}

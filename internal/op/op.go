@@ -50,10 +50,10 @@ func WithProgress(ctx context.Context, f func(Progress)) context.Context {
 	return context.WithValue(ctx, progressKey{}, f)
 }
 
-// Report passes p to the context's listener, if it has one. Work that is counted has Moved.
+// Report passes p to the context's listener, if it has one. Work that is counted has Moved, unless it takes only a moment.
 func Report(ctx context.Context, p Progress) {
 	if p.Done > 0 {
-		Moved(ctx)
+		debtOf(ctx).count()
 	}
 	if f, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		f(p)
@@ -111,6 +111,7 @@ type Patience struct {
 	start    start
 	ctx      context.Context
 	arrived  Furthest[any]
+	advanced atomic.Int64 // when Advanced was last called, as a time since its start; or 0
 }
 
 type waitKey struct{}
@@ -143,19 +144,31 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 	return context.WithValue(ctx, waitKey{}, p), p
 }
 
+// justNow is how long after an advance the parts that arrive need not be noted. A fast link brings millions.
+const justNow = 100 * time.Millisecond
+
 // Arriving notes that a part of something long has come, for which the context's innermost wait is waiting. On a slow link the
-// whole may take longer than the timeout. Only more of it than ever before is progress, and Arriving reports whether it was.
+// whole may take longer than the timeout. Only more of it than ever before is progress, and Arriving reports whether the wait is advancing.
 func Arriving(ctx context.Context, what any, part int64) bool {
 	p, _ := ctx.Value(waitKey{}).(*Patience)
-	if p == nil || !p.arrived.Passes(what, part) {
+	if p == nil {
+		return false
+	} else if last := time.Duration(p.advanced.Load()); last > 0 && time.Since(p.start.at)-last < justNow {
+		return true
+	} else if !p.arrived.Passes(what, part) {
 		return false
 	}
-	p.Advanced()
+	p.renew()
 	return true
 }
 
 // Advanced notes that the wait got somewhere.
 func (p *Patience) Advanced() {
+	p.advanced.Store(int64(time.Since(p.start.at)))
+	p.renew()
+}
+
+func (p *Patience) renew() {
 	p.owed.clear()
 	if !p.ended.Load() {
 		p.timer.Reset(p.limit)
