@@ -9,3 +9,10 @@
 **Test.** `TestEveryReadOfRecordsAtACollectedRootEndsOnceAllHaveDeniedThem`.
 
 **Cost.** `history` reads its record once more, from the cache.
+
+## Attempts to break it
+**Broken, and fixed.** Explained conflicts also read the parents of their values, to find the value before. If one of those was collected, the whole read was marked as a last chance.
+The rest of the list, at a root that is retained, would then not have waited for a segment that was being made again, and would have failed with "collected", naming that parent.
+The value before now has a mark of its own. Test: `TestACollectedParentOfAConflictIsNotTakenForTheRootThatIsRead` in `internal/atlas`, which shows the mark and not the failure.
+
+`history` and `resolve` were only read. The read that `history` now makes first is one that it had to make anyway, and failed on before.

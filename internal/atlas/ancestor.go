@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/index"
 	"tidewater/internal/op"
@@ -24,6 +25,7 @@ func ValueBefore(ctx context.Context, db *DB, id string, c record.Conflict) (bef
 	if len(c.Values) > maxTraced || slices.ContainsFunc(c.Values, func(v record.Value) bool { return v.Displaced }) {
 		return nil
 	}
+	ctx = fetch.OnALastChance(ctx, nil) // that a parent is collected says nothing of the caller's root
 	if spare := op.Spare(ctx, importTimeout); spare > 0 {
 		ctx = op.WithTimeout(ctx, spare)
 	} else {

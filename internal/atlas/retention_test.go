@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 )
 
@@ -60,5 +61,21 @@ func TestRunsStayShelvedWhileOthersAreFetched(t *testing.T) {
 	}
 	if check(t, p.Unshelve(own)); p.shelf.Has(own[0]) {
 		t.Error("the run can't be given up afterwards either")
+	}
+}
+
+func TestACollectedParentOfAConflictIsNotTakenForTheRootThatIsRead(t *testing.T) {
+	sea := newSea(t, 4)
+	station, boat := sea.add(), sea.add()
+	station.commit(put("a", `"n":0`))
+	parent := history.Settled(station.settle().Hash)
+	must(station.Commit(ctx, lines(patch("a", `"n":1`)), &parent, ""))
+	must(station.Commit(ctx, lines(patch("a", `"n":2`)), &parent, ""))
+	check(t, boat.Advance(ctx, station.settle()))
+	must(station.Expire(ctx, -time.Hour, nil))
+	reading := fetch.ForTrees(ctx)
+	ValueBefore(reading, boat.DB, "a", must(boat.Get(reading, boat.Head(), "a")).Conflicts()[0])
+	if fetch.SettleDoubts(reading); fetch.LastChance(reading) != nil {
+		t.Errorf("the rest of the read at the head would fail with: %v", fetch.LastChance(reading))
 	}
 }
