@@ -19,3 +19,11 @@ A refresh that fails while the prefetch moves is run again once that has ended.
 Twenty commands were run with no timeout, `10s` and `4s`, over emulated links: those two, 2 Mbit/s at 0.9 s, and 1 Mbit/s at 0.6 s with 8% loss each way. No short answer exited 0.
 A timeout must still cover the time to connect and to carry some 32 KiB, and whatever the command's other requests have put on the link before those: `4s` is too short at 64 kbit/s.
 At 1.8 s, connecting takes 4 s and a full queue 6 more, so `10s` is too short there for a large `sync`, and often for reads. Even without a timeout, one `keep` there got nothing in its first 15 s.
+
+Each caller of `op.Arriving` was then read for bytes that could count again and again. None was found but a hostile station's. Two other things broke, and are fixed.
+
+- **A wait remembered a node for every 16 KiB that it fetched,** until it ended. It now notes no part that comes within 0.1 s of other progress. If that node is sent again, it may renew the timeout once more. Test: `TestAWaitOnAFastLinkDoesNotRememberEveryNode` in `op`.
+- **A resumed upload was cut off while it moved.** A boat took an upload for had once it had written all of it, though it might still lie in buffers. If the link then broke, no step of a later attempt counted.
+  Now those of the same station do, where they go further than before. Test: `TestAnUploadThatWasAllSentButCutOffGetsFurtherWhenItResumes` in `internal/attack`.
+
+The tests in `op` and `boat` each fail with their rule taken out, in either direction. No test fails if `handOver` doesn't call `beside`.

@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,5 +81,47 @@ func TestNewsOfAnUploadIsNoProgressOnceItIsHandedOver(t *testing.T) {
 	defer cancel()
 	if _, err := boat.Sync(ctx, tidewater.SyncOptions{Peer: entry.Addr}); !errors.Is(err, tidewater.ErrUnreachable) || ctx.Err() != nil {
 		t.Errorf("the sync ended with: %v", err)
+	}
+}
+
+// A lastAccepted is a listener that remembers its latest connection.
+type lastAccepted struct {
+	net.Listener
+	conn atomic.Pointer[net.Conn]
+}
+
+func (l *lastAccepted) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err == nil {
+		l.conn.Store(&c)
+	}
+	return c, err
+}
+
+// An upload can lie whole in buffers when its link breaks, on a slow link or before a slow disk.
+func TestAnUploadThatWasAllSentButCutOffGetsFurtherWhenItResumes(t *testing.T) {
+	f := newFleet(t, 1)
+	boat, r, l := f.join("boat"), f.rogue("station"), &lastAccepted{Listener: testnet.Listen()}
+	boat.put("own")
+	check(t, f.stations[0].Close())
+	go r.Node.Serve(l)
+	var attempts atomic.Int32
+	r.Node.Handle(exchange.SyncMethod, func(ctx context.Context, s *link.Stream) error {
+		err := errors.Join(s.Send(exchange.Notice{Held: new(exchange.Held)}), swallow(ctx, s))
+		if err == nil && attempts.Add(1) == 1 {
+			_ = op.Sleep(ctx, 100*time.Millisecond)
+			return (*l.conn.Load()).Close()
+		}
+		for steps := int64(1); err == nil; steps++ {
+			err = errors.Join(s.Send(exchange.Notice{Working: true, Steps: steps}), op.Sleep(ctx, 10*time.Millisecond))
+		}
+		return err
+	})
+	ctx, cancel := context.WithTimeout(patient, time.Minute)
+	defer cancel()
+	var advanced atomic.Bool
+	_, err := boat.Sync(op.WithAdvances(ctx, func() { advanced.Store(true); cancel() }), tidewater.SyncOptions{Peer: l.Addr().String()})
+	if !advanced.Load() || attempts.Load() < 2 {
+		t.Errorf("the sync got nowhere in %d attempts: %v", attempts.Load(), err)
 	}
 }

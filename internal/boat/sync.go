@@ -55,6 +55,7 @@ type call struct {
 	more       bool           // other runs are left for later calls
 	hello      exchange.Hello
 	uploaded   atomic.Bool // to some station
+	cutAt      member.ID   // that station, if the link then broke, so that it may not have read it all
 	last       member.ID   // the station of the last attempt
 	handedOver bool
 	lost       bool              // no station has some commits of the bases
@@ -125,6 +126,7 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 			}
 		}
 		c.last = report.Station
+		repeated := c.uploaded.Load()
 		report.Result, err = c.attempt(ctx, report.Station, resuming, advanced)
 		if err == nil || exchange.IsRefusal(err) || errors.Is(err, op.ErrBadInput) {
 			return true, err
@@ -133,6 +135,8 @@ func (c *call) run(ctx context.Context, first member.ID, resuming bool) (report 
 		if _, answered := errors.AsType[*link.RemoteError](err); answered || errors.Is(err, errStuck) || errors.Is(err, errDeserted) || errors.Is(err, errIgnored) || errors.Is(err, errGarbled) {
 			c.X.Health.Failed(report.Station)
 			c.setBack()
+		} else if !repeated && c.uploaded.Load() {
+			c.cutAt = report.Station
 		}
 		if resuming = true; first != c.X.Self.ID() {
 			first = member.ID{}
@@ -357,7 +361,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		return exchange.Result{}, err
 	}
 	up := newUpload(c.DB, stream, c.parts)
-	repeated := c.uploaded.Load()
+	repeated, resumed := c.uploaded.Load(), station == c.cutAt && !c.handedOver
 	uploading.Go(func() {
 		switch err := up.run(ctx, hello, resuming || station == c.X.Self.ID()); {
 		case err == nil:
@@ -428,7 +432,7 @@ func (c *call) attempt(ctx context.Context, station member.ID, resuming bool, ad
 		// that has not failed so far, or a call that can't settle would never end.
 		// Steps are those of the upload, so news of them that comes after the hand-over is old.
 		further := n.Steps == 0 || c.furthest.Passes(uploadTo{station, len(up.heldSoFar().settledRuns)}, n.Steps)
-		if n.Working && further && (settling && n.Steps == 0 || !settling && !repeated) && c.setbacks < MaxSetbacks {
+		if n.Working && further && (settling && n.Steps == 0 || !settling && (!repeated || resumed && n.Steps > 0)) && c.setbacks < MaxSetbacks {
 			advanced()
 			c.hopeful = true
 		}
