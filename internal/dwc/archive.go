@@ -263,7 +263,8 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	}
 	split := newSplitter(decodeBOM(bufio.NewReader(text)), name, t.dialect())
 	width := t.width()
-	for left := int64(t.HeaderLines); left > 0; {
+	uncounted := t.HeaderLines // the rows that may still be headings, if empty lines were not counted
+	for left := int64(t.HeaderLines); left > 0; uncounted-- {
 		before := split.at.n
 		headings, at, err := split.next()
 		if err == io.EOF {
@@ -272,7 +273,7 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 			return err
 		}
 		// Empty lines count, but not every publisher has counted them.
-		if left -= at.n - before; left < 0 && !slices.ContainsFunc(headings, t.isHeading) {
+		if left -= at.n - before; left < 0 && !t.areHeadings(headings) {
 			return op.BadInput("%v: this may be a record or the headings, as meta.xml may count the empty lines before it; remove those, and correct ignoreHeaderLines", at)
 		}
 		width = max(width, len(headings))
@@ -284,6 +285,9 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	link := cmp.Or(t.ID, t.CoreID, &metaField{})
 	var r row
 	return eachRow(split, width, t.HeaderLines > 0, nil, sum, func(cells []string, at place) error {
+		if uncounted--; uncounted >= 0 && t.areHeadings(cells) {
+			return nil
+		}
 		r = row{at: at, link: toUTF8(link.of(cells)), fields: r.fields[:0]}
 		for i, col := range cols {
 			if err := col.add(&r, t.Fields[i].of(cells), split.delimiter == ";", sum); err != nil {
@@ -294,8 +298,14 @@ func (t archiveTable) eachOf(file string, sum *Summary, f func(row) error) error
 	})
 }
 
-func (t archiveTable) isHeading(cell string) bool {
-	return filled(cell) && slices.Contains(t.names(), standardName(strings.TrimSpace(cell)))
+// areHeadings reports whether a cell has the name of its own column. That of another is no sign: a rank may be "genus".
+func (t archiveTable) areHeadings(cells []string) bool {
+	for i, name := range t.names() {
+		if cell := (metaField{Index: t.Fields[i].Index}).of(cells); cell != "" && standardName(cell) == name {
+			return true
+		}
+	}
+	return false
 }
 
 func (t archiveTable) dialect() dialect {

@@ -27,6 +27,8 @@ type row struct {
 	idDate string // the nearest eventDate of its events, which goes into a made id even if the row keeps a date of its own
 	// misread has the fields that earlier builds read otherwise, as they did. Made ids go by those, so that none changes.
 	misread object
+	// inherited is all of its fields as earlier builds joined them, if they could not read a part of its date or of an event's.
+	inherited object
 }
 
 // A place is where a row came from.
@@ -49,6 +51,7 @@ type column struct {
 type renamer struct {
 	mapping map[string]string
 	used    map[string]bool
+	named   map[string]bool // the fields that tables have columns for
 }
 
 func (r *renamer) lookup(name string) (to string, ok bool) {
@@ -80,7 +83,7 @@ func (r *renamer) columns(file string, headings []string, sum *Summary) ([]colum
 				sum.note(renamedColumn, fmt.Sprintf("%s: %q is now %q", file, heading, name))
 			}
 		}
-		cols[i] = column{name, kindOf(name)}
+		cols[i], r.named[name] = column{name, kindOf(name)}, true
 	}
 	return cols, nil
 }

@@ -20,6 +20,7 @@ type identifier struct {
 	fileName string // the data set's name of last resort
 	scratch  *scratch
 	sum      *Summary
+	found    map[string]bool // for each of the options' IDColumns that was looked for, whether any row had it
 }
 
 // identify returns the row's id, and whether that had to be numbered. key is the publisher's own key for the row, if any.
@@ -66,6 +67,7 @@ func (d *identifier) make(r row, key string) (string, error) {
 		parts := make([]string, len(d.options.IDColumns))
 		for i, name := range d.options.IDColumns {
 			parts[i] = cmp.Or(o.text(name), o.text(standardName(name)))
+			d.found[name] = d.found[name] || o.has(name) || o.has(standardName(name))
 		}
 		if strings.Join(parts, "") == "" {
 			return "", op.BadInput("%v: nothing in %s to make an id from", r.at, strings.Join(d.options.IDColumns, ", "))
@@ -79,6 +81,18 @@ func (d *identifier) make(r row, key string) (string, error) {
 	id := scope + ":" + fingerprint(o, r.idDate)
 	d.sum.noteAt(hashedID, r.at, idField, id)
 	return id, nil
+}
+
+// checkColumns refuses ids that were made of a field which no row has, and no heading names.
+// It is probably misspelt, and rows that it was to tell apart would replace each other.
+func (d *identifier) checkColumns(file string, named map[string]bool) error {
+	for _, name := range d.options.IDColumns {
+		if found, sought := d.found[name]; sought && !found && name != "" && !named[name] && !named[standardName(name)] {
+			return op.BadInput("--id-columns: %s has no column %q; if it was imported like this before, "+
+				"leave out that name but keep its comma, so that the ids stay the same", file, name)
+		}
+	}
+	return nil
 }
 
 // fingerprint hashes what was seen and on which occasion, and nothing else, so

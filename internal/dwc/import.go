@@ -151,7 +151,7 @@ func open(ctx context.Context, path string, o *Options) (*input, error) {
 		return nil, err
 	}
 	src.sheet = o.Sheet
-	rename := &renamer{mapping: o.Map, used: map[string]bool{}}
+	rename := &renamer{mapping: o.Map, used: map[string]bool{}, named: map[string]bool{}}
 	exported, err := src.exportedCredit(path)
 	if err != nil {
 		return nil, errors.Join(err, src.Close())
@@ -183,7 +183,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	defer memory.close()
 	out := &recordWriter{
 		ctx: ctx, w: bufio.NewWriterSize(w, 256<<10), sum: sum,
-		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path), o.Name != ""), scratch: memory, sum: sum},
+		ids:      identifier{options: o, metadata: data.name, fileName: nameFromPath(cmp.Or(o.Name, path), o.Name != ""), scratch: memory, sum: sum, found: map[string]bool{}},
 		verbatim: src.format == formatNDJSON, keyed: data.occurrenceCore,
 	}
 	var orphan func(row) error
@@ -198,6 +198,9 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 		if !rename.used[from] {
 			return op.BadInput("--map: %s has no column %q", src.name, from)
 		}
+	}
+	if err := out.ids.checkColumns(src.name, rename.named); err != nil {
+		return err
 	}
 	return out.w.Flush()
 }
@@ -241,7 +244,11 @@ type recordWriter struct {
 func (rw *recordWriter) occurrence(r row) error {
 	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
 	if r.fields.text(idField) == "" {
-		if was := rw.ids.options.madeDate(r.fields, rw.sum.Format, strconv.Atoi); was != date {
+		earlier := r.fields
+		if r.inherited != nil {
+			earlier, r.misread = r.inherited, slices.Concat(r.misread, r.inherited)
+		}
+		if was := rw.ids.options.madeDate(earlier, rw.sum.Format, strconv.Atoi); was != date {
 			r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(was)})
 		}
 	}

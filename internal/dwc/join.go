@@ -202,12 +202,18 @@ func (j *join) complete(r *row, owner, link string) error {
 	if j.events != nil && !j.occurrenceCore && (len(j.lineage) == 0 || j.lineage[0].fields == nil) {
 		j.sum.noteAt(unknownEvent, r.at, "eventID", link)
 	}
+	if hasDecimalPart(r.fields) || slices.ContainsFunc(j.lineage, func(e event) bool { return hasDecimalPart(e.fields) }) {
+		r.inherited = slices.Clone(r.fields)
+		for generation, e := range j.lineage {
+			r.inherited = inherit(r.inherited, e.fields, generation > 0, strconv.Atoi)
+		}
+	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
 		if r.idDate == "" && !r.fields.has("eventDate") {
 			r.idDate = e.fields.text("eventDate")
 		}
-		r.fields = inherit(r.fields, e.fields, generation > 0)
+		r.fields = inherit(r.fields, e.fields, generation > 0, wholeNumber)
 		owners = append(owners, ownedByEvent+e.link)
 	}
 	size := 0
@@ -281,10 +287,10 @@ func (j *join) trace(link string, at place) error {
 // inherit gives o the fields of an event that it lacks. A place, a date or a
 // depth is taken whole or not at all: a sample's latitude with its cruise's
 // longitude would be a place that nobody visited.
-func inherit(o, from object, ancestor bool) object {
+func inherit(o, from object, ancestor bool, read func(string) (int, error)) object {
 	var has [groups]bool
 	has[placeGroup] = o.has("decimalLatitude") || o.has("decimalLongitude")
-	has[dateGroup] = o.has("eventDate") || !sameDate(o, from)
+	has[dateGroup] = o.has("eventDate") || !sameDate(o, from, read)
 	has[depthGroup] = o.has("minimumDepthInMeters") || o.has("maximumDepthInMeters")
 	taken := o.names()
 	for _, f := range from {
@@ -297,15 +303,15 @@ func inherit(o, from object, ancestor bool) object {
 }
 
 // sameDate reports whether an event's date agrees with as much of year, month and day as o has.
-func sameDate(o, event object) bool {
+func sameDate(o, event object, read func(string) (int, error)) bool {
 	date := event.text("eventDate")
 	start, end, interval := strings.Cut(date, "/")
 	for i, name := range []string{"year", "month", "day"} {
-		own, err := wholeNumber(o.text(name))
+		own, err := read(o.text(name))
 		if err != nil {
 			continue
 		}
-		if n, err := wholeNumber(event.text(name)); err == nil && n != own {
+		if n, err := read(event.text(name)); err == nil && n != own {
 			return false
 		}
 		// A day is never traded for a date that is vaguer, such as a cruise's weeks.
@@ -315,6 +321,10 @@ func sameDate(o, event object) bool {
 		}
 	}
 	return true
+}
+
+func hasDecimalPart(o object) bool {
+	return strings.Contains(o.get("year")+o.get("month")+o.get("day"), ".")
 }
 
 var calendarDate = regexp.MustCompile(`^(\d{4})(?:-?(\d\d)(?:-?(\d\d))?)?(?:\D|$)`)

@@ -1,0 +1,66 @@
+package dwc
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"tidewater/internal/knownbug"
+	"tidewater/internal/op"
+)
+
+// idsMadeOfDates returns the ids that rows of the events "cruise" and "haul" get from their species and dates.
+func idsMadeOfDates(t *testing.T, rows string) string {
+	events := writeFile(t, "events.csv", "eventID,eventDate,year,month,day\ncruise,2020-03-01/2020-03-20,,,\nhaul,,2020,4.0,9\n")
+	records, _ := converted(t, writeFile(t, "log.csv", "eventID,scientificName,year,month,day\n"+rows), Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}})
+	for i, record := range records {
+		records[i] = parseObject(nil, record).text(idField)
+	}
+	return strings.Join(records, " ")
+}
+
+func TestAnIDThatWasMadeOfAnEventsDateStays(t *testing.T) {
+	const earlier = "log:Cod:2020-03-01/2020-03-20 log:Sole:2020-03-01/2020-03-20 log:Ling:2020-03-09"
+	if got := idsMadeOfDates(t, "cruise,Cod,2020,3.0,4.0\ncruise,Sole,2020.0,4.0,\nhaul,Ling,,3,\n"); got != earlier {
+		t.Errorf("the ids are %s, and were %s", got, earlier)
+	}
+}
+
+func TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges(t *testing.T) {
+	knownbug.Expect(t, "the id is log:Cod:2020-03-04", func(t *testing.T) {
+		if got := idsMadeOfDates(t, "cruise,Cod,2020,3,4\n"); got != "log:Cod:2020-03-01/2020-03-20" {
+			t.Errorf("the id is %s", got)
+		}
+	})
+}
+
+func TestAnIDColumnThatTheFileLacksIsRefused(t *testing.T) {
+	table := writeFile(t, "log.csv", "scientificName,eventID,haul,tray\nCod,e,1,\n")
+	events := writeFile(t, "events.csv", "eventID,station,year\ne,7,2020\n")
+	list := writeFile(t, "log.json", `[{"haul":1},{"haul":2,"tray":"x"}]`)
+	for _, c := range []struct{ path, columns, id string }{
+		{table, "haul,statoin", ""}, {list, "haul,trey", ""},
+		{table, "haul,station", "log:1:7"}, {table, "haul,tray", "log:1:"}, {table, "haul,", "log:1:"},
+		{table, "haul,scientificname,eventDate", "log:1:Cod:2020"}, {list, "haul,tray", "log:1:"},
+		{writeFile(t, "log.csv", "occurrenceID\na\n"), "haul,tray", `"a"`},
+	} {
+		var got strings.Builder
+		_, err := Convert(t.Context(), c.path, Options{Events: events, IDColumns: strings.Split(c.columns, ",")}, &got)
+		if errors.Is(err, op.ErrBadInput) != (c.id == "") || !strings.Contains(got.String(), c.id) {
+			t.Errorf("%s gives %s, %v", c.columns, &got, err)
+		}
+	}
+}
+
+func TestEmptyLinesNeitherHideARecordNorMakeOneOfTheHeadings(t *testing.T) {
+	archive := func(table string) string {
+		return writeFile(t, "a.zip", zipped(t, map[string]string{"o.txt": table, "meta.xml": `<archive><core rowType="Occurrence" ignoreHeaderLines="2">` +
+			`<files><location>o.txt</location></files><field index="0" term="occurrenceID"/><field index="1" term="genus"/><field index="2" term="taxonRank"/></core></archive>`}))
+	}
+	if _, err := Convert(t.Context(), archive("occurrenceID,genus,taxonRank\n\na,Gadus,genus\nb,Molva,genus\n"), Options{}, io.Discard); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("a record of the rank genus passes for headings: %v", err)
+	}
+	got, _ := converted(t, archive("\nSurvey\noccurrenceID,genus,taxonRank\na,Gadus,genus\n"), Options{})
+	wantRecords(t, got, `{"occurrenceID":"a","genus":"Gadus","taxonRank":"genus"}`)
+}
