@@ -1,7 +1,7 @@
 // Who did what: this boat's pending edits, the atlas's latest commits with their undoing, and the members.
 // No request here names a timeout, so that at sea the peer answers at once from what is aboard.
 import * as api from './api.js';
-import { $, ask, author, busy, count, el, link, more, notify, panel, table, unseen, when } from './dom.js';
+import { $, age, ask, author, busy, count, el, link, more, notify, panel, table, unseen, when } from './dom.js';
 import { plain } from './exact.js';
 
 const limit = 200;
@@ -39,7 +39,7 @@ export class Activity {
       const tags = Object.entries({ ...this.status.tags, ...this.status.shared_tags });
       const mayWrite = this.status.role !== 'reader';
       const row = c => [when(c.time), author(c), count(c.edits, 'edit'), c.message?.split('\n')[0] ?? '', mayWrite && c.edits ? action('Undo', () => this.#revert(c)) : ''];
-      return [unseen(answer), table(['When', 'By', 'Size', 'Message', ''], answer.commits.map(row)),
+      return [unseen(answer), age(answer), table(['When', 'By', 'Size', 'Message', ''], answer.commits.map(row)),
         el('p', {}, tags.length ? `Named snapshots: ${tags.map(([name]) => name).join(', ')}. ` : '', mayWrite ? action('Name this snapshot', () => this.#tag()) : '')];
     });
   }

@@ -1,6 +1,6 @@
 // Conflicts: their count in the header, and a dialog with the values side by side.
 import * as api from './api.js';
-import { $, author, busy, count, el, unseen, when } from './dom.js';
+import { $, age, author, busy, count, el, unseen, when } from './dom.js';
 import { plain } from './exact.js';
 import { isMeasurements, measurementTable } from './measurements.js';
 
@@ -9,6 +9,7 @@ const pageSize = 20;
 export class Conflicts {
   onResolved = () => {};
   #latest = 0; // of the requests, which may be answered out of order
+  #latestList = 0; // of those that redraw the dialog
 
   constructor() {
     $('#show-conflicts').onclick = () => {
@@ -20,12 +21,13 @@ export class Conflicts {
   /** An open dialog is redrawn only on request, so that no button moves from under a finger. */
   async refresh({ redraw = false } = {}) {
     const request = ++this.#latest;
+    if (redraw) this.#latestList = request;
     const button = $('#show-conflicts');
     try {
       const answer = await api.get('conflicts', { limit: redraw ? pageSize : 1, partial: true });
       const label = !answer.unseen ? count(answer.count, 'conflict') : answer.count ? `At least ${count(answer.count, 'conflict')}` : 'Conflicts unknown';
       if (request === this.#latest) Object.assign(button, { hidden: !answer.count && !answer.unseen, textContent: label });
-      if (redraw) await this.#list(answer);
+      if (redraw) await this.#list(answer, request);
     } catch (error) {
       // Not knowing must not look like having none.
       if (request === this.#latest) Object.assign(button, { hidden: false, textContent: 'Conflicts unknown' });
@@ -33,14 +35,15 @@ export class Conflicts {
     }
   }
 
-  async #list(answer) {
+  async #list(answer, request) {
     // Only the conflicts of one record come with the value before them, and with their edits combined.
     const detailed = conflict => api.get('conflicts', { id: conflict.id })
       .then(one => one.conflicts.find(({ field }) => field === conflict.field) ?? conflict, () => conflict);
     const [conflicts, total] = [await Promise.all(answer.conflicts.map(detailed)), answer.count];
+    if (request !== this.#latestList) return;
     const rest = total - conflicts.length;
     $('#conflicts .error').textContent = '';
-    $('#conflict-list').replaceChildren(unseen(answer), ...conflicts.map(conflict => this.#card(conflict)),
+    $('#conflict-list').replaceChildren(unseen(answer), age(answer), ...conflicts.map(conflict => this.#card(conflict)),
       ...!total || rest ? [el('p', { className: 'conflict' }, total ? `${count(rest, 'more conflict')} will follow.` : answer.unseen ? 'No record aboard has a conflict.' : 'No conflicts are left.')] : []);
   }
 

@@ -34,11 +34,20 @@ export const busy = (button, work, report = error => notify(error.message, true)
   try {
     await work();
   } catch (error) {
+    if (error.name === 'AbortError') return; // a new search has overtaken it
+    if (!button.getClientRects().length) notify(`“${button.textContent}” did not finish: ${error.message}`, true); // its form has been closed, and so has the place for errors
     report(error);
   } finally {
     button.disabled = false;
   }
 };
+
+// By the second half of a double click, another conflict or another question may be under the pointer.
+addEventListener('click', event => {
+  if (event.detail < 2 || !event.target.closest('dialog button')) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
 
 let lastQuestion = Promise.resolve(); // There is one dialog, so each waits for the answer to the one before.
 
@@ -74,6 +83,8 @@ export const author = ({ yours, name, peer }) => yours ? 'You' : name ?? (peer ?
 
 /** Says what an answer from at sea may lack. */
 export const unseen = answer => answer.unseen ? el('p', { className: 'advice' }, answer.unseen) : '';
+
+export const age = answer => answer.stale ? el('p', { className: 'id' }, `This computer was ${describeStale(answer.stale)}: “Sync now” brings what is newer.`) : '';
 
 /** Opens a dialog, and fills it with the elements that `content` resolves to. */
 export async function panel(title, content) {

@@ -3,7 +3,7 @@
 // meanwhile merges, or becomes a conflict, and is never overwritten unseen.
 import * as api from './api.js';
 import { degrees } from './degrees.js';
-import { $, ask, author, busy, el, notify, unseen, when } from './dom.js';
+import { $, age, ask, author, busy, el, notify, unseen, when } from './dom.js';
 import { Exact, isNumeral, parse, plain } from './exact.js';
 import { isMeasurements, MeasurementEditor, measurementTable } from './measurements.js';
 
@@ -57,7 +57,8 @@ export class Editor {
   async #write(work) {
     if (this.#writing) return;
     this.#turn++;
-    await (this.#writing = work().finally(() => { this.#writing = undefined; }));
+    $('#editor-body').inert = true; // what was typed from now on would not be saved
+    await (this.#writing = work().finally(() => { [this.#writing, $('#editor-body').inert] = [undefined, false]; }));
   }
 
   // If a write fails or is called off, the form stays, with what was typed.
@@ -71,6 +72,7 @@ export class Editor {
     });
     this.#edit('Add a record');
     this.chart.pickWith((lon, lat) => {
+      if (this.#writing) return;
       this.#inputs.get('decimalLongitude').value = lon;
       this.#inputs.get('decimalLatitude').value = lat;
       this.#markPosition();
@@ -193,7 +195,7 @@ export class Editor {
     if (doc !== this.#doc) return;
     $('#history ol').replaceChildren(...answer.changes.map(change => el('li', {}, el('div', { className: 'id' }, `${author(change)}, ${when(change.time)}`),
       describeEdit(change), change.message ? ` (${change.message.split('\n')[0]})` : '')),
-    el('li', {}, unseen(answer)));
+    el('li', {}, unseen(answer), age(answer)));
     $('#history').scrollIntoView({ block: 'nearest' });
   }
 }

@@ -20,7 +20,7 @@ export class Importer {
     this.#form.onchange = () => this.#preview();
     this.#form.onsubmit = event => event.preventDefault();
     $('#importer .close').onclick = () => $('#importer').close();
-    this.#go.onclick = busy(this.#go, () => this.#import(), error => this.#complain(error));
+    this.#go.onclick = busy(this.#go, () => this.#import());
   }
 
   /** Returns a function that sends the form as it is now. */
@@ -68,10 +68,12 @@ export class Importer {
 
   async #import() {
     const message = `Import ${this.#form.file.files[0].name}`;
-    const send = this.#sender();
-    const result = await api.askingFirst('Import anyway', options => send({ message, ...options }));
+    const [send, run] = [this.#sender(), this.#run];
+    const stillShown = () => run === this.#run && $('#importer').open;
+    const result = await api.askingFirst('Import anyway', options => send({ message, ...options }))
+      .catch(error => stillShown() ? this.#complain(error) : notify(`“${message}” did not finish: ${error.message}`, true));
     if (!result) return;
-    $('#importer').close();
+    if (stillShown()) $('#importer').close();
     notify(`Imported ${describe(result)} “Changes” can undo it.`);
     this.onImported();
   }

@@ -79,10 +79,12 @@ export class Peer {
 
   async #sync(options) {
     const result = await this.#doing('Syncing…', () => api.post('sync', options));
+    const warnings = [...result.lost ?? [], ...(result.late_tags ?? []).map(name => `the tag ${name} came too late, as the stations had collected its root`)];
     notify([result.edits ? `Synced: ${count(result.edits, 'edit')} handed over.` : 'Synced.',
       result.conflicts ? `${count(result.conflicts, 'record')} now in conflict.` : '',
       result.fresh ? '' : 'Some stations were out of reach, so the newest records may be missing.',
-      result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : ''].join(' '));
+      result.prefetch_error ? `The search could not be fetched whole: ${result.prefetch_error}.` : '',
+      ...warnings.map(text => `Warning: ${text}.`)].join(' '), warnings.length > 0);
     this.onSynced(options?.filter);
   }
 

@@ -247,26 +247,33 @@ test('conflicts that are not aboard are unknown, until the link is back', { skip
   await shows(page, '#show-conflicts', /^1 conflict/);
 });
 
+function gate() {
+  const ends = {};
+  ends.promise = new Promise(resolve => { ends.resolve = resolve; });
+  return ends;
+}
+
+// It holds the page's requests that match, from the first that the action makes until the function that it returns is called.
+const holding = async (page, pattern, action) => {
+  let resolve;
+  const promise = new Promise(r => { resolve = r; });
+  await page.route(pattern, route => promise.then(() => route.fallback()));
+  await Promise.all([page.waitForRequest(pattern), action()]);
+  return async () => {
+    const answered = page.waitForResponse(pattern);
+    resolve();
+    await (await answered).finished();
+    await page.evaluate(() => fetch('api/status').then(answer => answer.text())); // by when the page has read that answer
+  };
+};
+const row = (page, id) => page.locator(`#rows td[title="${id}"]`).click();
+
 test('the page does what was asked of it while the peer is slow to answer', { skip }, async t => {
   const { station, open } = await shore(t);
   const docs = ['a', 'b'].map(id => ({ occurrenceID: id, ...cod, measurements: [{}, ...measured(41.5, 700)] }));
   docs.forEach((doc, i) => station.run(['put', JSON.stringify(doc), '-m', `put ${i}`]));
   await station.serve();
   const stored = id => JSON.parse(station.run(['get', id]));
-  // It holds the page's requests that match, from the first that the action makes until the function that it returns is called.
-  const holding = async (page, pattern, action) => {
-    let resolve;
-    const promise = new Promise(r => { resolve = r; });
-    await page.route(pattern, route => promise.then(() => route.fallback()));
-    await Promise.all([page.waitForRequest(pattern), action()]);
-    return async () => {
-      const answered = page.waitForResponse(pattern);
-      resolve();
-      await (await answered).finished();
-      await page.evaluate(() => fetch('api/status').then(answer => answer.text())); // by when the page has read that answer
-    };
-  };
-  const row = (page, id) => page.locator(`#rows td[title="${id}"]`).click();
 
   await t.test('a correction changes only its field, even if the next record is begun before it is saved', async () => {
     const page = await open(station.url, laptop);
@@ -350,5 +357,141 @@ test('the page does what was asked of it while the peer is slow to answer', { sk
     await page.locator('#question .primary').click();
     await shows(page, '#notice', 'Saved');
     assert.equal(station.run(['query', '--species', cod.scientificName, '--fields', 'occurrenceID']), '{"occurrenceID":"a"}\n{"occurrenceID":"b"}');
+  });
+});
+
+test('the page loses nothing to a second click or a late answer', { skip }, async t => {
+  const { station, open, boat } = await shore(t);
+  const ids = ['a', 'b', 'c', 'd', 'e'];
+  const base = station.commit(...ids.map(id => ({ op: 'put', doc: { occurrenceID: id, ...cod, individualCount: 1 } })));
+  await station.serve();
+  station.run(['sync']);
+  const skua = await boat('Skua');
+  [station, skua].forEach((peer, i) => peer.commit(...ids.map(id => ({ op: 'patch', id, set: { individualCount: 2 + i } }))));
+  [station, skua].forEach(peer => peer.run(['sync']));
+  skua.run(['keep']);
+  const inConflict = () => skua.run(['conflicts']).split('\n').map(line => JSON.parse(line).id);
+  const choice = (page, n) => page.locator('.conflict').nth(n).getByRole('button').first();
+  const cards = (page, n) => page.waitForFunction(n => document.querySelectorAll('section.conflict').length === n, n);
+  const secondClick = async (page, button) => {
+    await button.hover();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+  };
+  const refusing = (page, pattern) => page.route(pattern, route => route.fulfill({ status: 500, json: { code: 'failed', description: 'the disk is full' } }));
+  const part = (name, run) => t.test(name, async () => {
+    const page = await open(skua.url, laptop);
+    await shows(page, '#summary', /^\d records/);
+    await run(page).finally(() => page.close());
+  });
+
+  await part('a double click ends one conflict, and not the next too', async page => {
+    await press(page, '5 conflicts');
+    await choice(page, 0).click();
+    await cards(page, 4);
+    await page.route(/api\/resolve/, () => {}); // so that a button that was pressed stays disabled
+    await secondClick(page, choice(page, 0));
+    assert.ok(await choice(page, 0).isEnabled());
+  });
+
+  await part('a double click agrees to one question, and not to the next too', async page => {
+    await page.route(/api\/revert/, route => route.fulfill({ status: 409, json: { code: 'confirm', description: 'this deletes 12 records' } }));
+    await press(page, 'Changes');
+    await page.locator('#panel tr button').first().click();
+    await page.locator('#question .primary').click();
+    await shows(page, '#question', 'this deletes 12 records');
+    await secondClick(page, page.locator('#question .primary'));
+    assert.equal(await page.locator('#question').getAttribute('open'), '');
+    assert.equal(await page.locator('#question').evaluate(dialog => dialog.returnValue), '');
+  });
+
+  await part('a list of conflicts that arrives late does not bring back one that has ended', async page => {
+    await page.locator('#show-conflicts').click();
+    await shows(page, '.conflict', 'Choose this');
+    const n = await page.locator('section.conflict').count();
+    const [fetched, released] = [gate(), gate()];
+    await page.route(/api\/conflicts\?limit=20/, async route => {
+      const response = await route.fetch();
+      fetched.resolve();
+      await released.promise;
+      await route.fulfill({ response });
+    }, { times: 1 });
+    const first = await choice(page, 0).elementHandle();
+    await first.click();
+    await fetched.promise;
+    await choice(page, 1).click();
+    await cards(page, n - 2);
+    released.resolve();
+    await page.waitForFunction(button => !button.disabled, first);
+    assert.equal(await page.locator('section.conflict').count(), inConflict().length);
+  });
+
+  await part('nothing can be typed into a form that is being saved', async page => {
+    await row(page, 'a');
+    await press(page, 'Edit');
+    await page.getByLabel('Remarks').fill('thin');
+    const release = await holding(page, /api\/commit/, () => page.keyboard.press('Enter'));
+    await page.locator('[name=occurrenceRemarks]').click({ force: true });
+    await page.keyboard.type(' and pale');
+    const shown = await page.locator('[name=occurrenceRemarks]').inputValue();
+    await release();
+    await shows(page, '#notice', 'Saved');
+    assert.equal(JSON.parse(skua.run(['get', 'a'])).occurrenceRemarks, shown);
+  });
+
+  await part('a save or an undo that fails after its form was closed says so', async page => {
+    await refusing(page, /api\/(commit|revert)/);
+    await row(page, 'b');
+    await press(page, 'Edit');
+    await page.getByLabel('Remarks').fill('thin');
+    let release = await holding(page, /api\/commit/, () => press(page, 'Save'));
+    await press(page, 'Cancel');
+    await release();
+    await shows(page, '#notice', /Save.*the disk is full/);
+    await press(page, 'Changes');
+    await page.locator('#panel tr button').first().click();
+    release = await holding(page, /api\/revert/, () => page.locator('#question .primary').click());
+    await press(page, 'Close');
+    await release();
+    await shows(page, '#notice', /Undo.*the disk is full/);
+  });
+
+  await part('the end of one import is not taken for that of the next', async page => {
+    const choose = async id => {
+      await page.locator('[name=file]').setInputFiles({ name: `${id}.csv`, mimeType: 'text/csv', buffer: Buffer.from(`occurrenceID,scientificName\n${id},Molva\n`) });
+      await shows(page, '#preview', id);
+    };
+    await press(page, 'Import');
+    await choose('first');
+    let release = await holding(page, /ask=true/, () => press(page, 'Import these records'));
+    await choose('second');
+    await release();
+    await shows(page, '#notice', 'Imported');
+    assert.ok(await page.locator('#importer').isVisible(), 'the second file seems to have been imported');
+    await refusing(page, /ask=true/);
+    release = await holding(page, /ask=true/, () => press(page, 'Import these records'));
+    await choose('third');
+    await release();
+    await shows(page, '#notice', /second.csv.*the disk is full/);
+    await shows(page, '#preview', 'third');
+  });
+
+  await part('a sort that a new search has overtaken is no failure', async page => {
+    await page.route(/sort=/, () => {});
+    await Promise.all([page.waitForRequest(/sort=/), press(page, 'Latitude')]);
+    await press(page, 'Search');
+    await page.locator('[data-sort=decimalLatitude] button:enabled').waitFor();
+    assert.ok(await page.locator('#notice').isHidden());
+  });
+
+  await part('a sync says what is lost, and the changes and conflicts how old they are', async page => {
+    await page.route(/api\/sync/, route => route.fulfill({ json: { root: base, fresh: true, lost: ['a commit is gone'], late_tags: ['paper'] } }));
+    await press(page, 'Sync now');
+    await shows(page, '#notice.bad', /a commit is gone.*paper/);
+    await press(page, 'Changes');
+    await shows(page, '#panel', 'last synced');
+    await press(page, 'Close');
+    await page.locator('#show-conflicts').click();
+    await shows(page, '#conflict-list', 'last synced');
   });
 });
