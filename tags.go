@@ -42,6 +42,9 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if shared, ok := p.directory.Tags()[name]; ok && shared != named.Hash {
 		return "", op.BadInput("the shared tag %q names another root; choose another name", name)
 	}
+	if err := p.db.CheckHidesNoRoot(ctx, name, named.Hash); err != nil {
+		return "", err
+	}
 	if named, err = p.db.MergeAgain(ctx, named); err != nil {
 		return "", fmt.Errorf("another peer merged that root, and a tag can hold it only once it is merged here too: %w", err)
 	}

@@ -5,8 +5,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -72,26 +75,8 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	if answer.Credits.Incomplete {
 		return op.Unreachable("some commits are out of reach, so a data set's credit may be missing, and nothing was saved; export again in port, or to - to have the records anyway")
 	}
-	target := followLinks(path)
-	err = replaceFile(target, func(f *os.File) error {
-		lines := answer.Credits.Lines()
-		if err := answer.Write(f, layout); err != nil || format != dwc.NDJSON || len(lines) == 0 || !isFile(target) {
-			return err // and an earlier export keeps its own credits
-		}
-		return replaceFile(path+dwc.CreditsSuffix, func(f *os.File) error {
-			_, err := fmt.Fprintln(f, strings.Join(lines, "\n"))
-			return err
-		})
-	})
-	if err != nil {
+	if err := saveExport(path, answer, format, layout); err != nil {
 		return err
-	}
-	if format == dwc.NDJSON && len(answer.Credits.Lines()) == 0 { // an import would take those of an earlier export for these records'
-		if info, err := os.Stat(path + dwc.CreditsSuffix); err == nil && info.Mode().IsRegular() {
-			if err := os.Remove(path + dwc.CreditsSuffix); err != nil {
-				return err
-			}
-		}
 	}
 	a.explainNothing(q.Filter, answer.Records)
 	a.noteStale(answer.Stale)
@@ -99,6 +84,65 @@ func (a *app) export(path, formatName string, q tidewater.Query) (err error) {
 	a.hint("Saved %s in %s.", count(answer.Records, "record"), path)
 	return a.reportLine(object{"root": answer.Root, "records": answer.Records, "file": path, "format": format, "credits": answer.Credits}, "%s", answer.Root)
 }
+
+// saveExport writes an answer's file, and for NDJSON its credits: beside both names, if path is a link.
+func saveExport(path string, answer *dwc.Answer, format dwc.Format, layout dwc.Layout) error {
+	target, lines := followLinks(path), answer.Credits.Lines()
+	var credits []string
+	if format == dwc.NDJSON && isFile(target) {
+		credits = slices.Compact([]string{target + dwc.CreditsSuffix, path + dwc.CreditsSuffix})
+	}
+	defer tidyIfStopped(append([]string{target}, credits...))()
+	err := replaceFile(target, func(f *os.File) error {
+		err := answer.Write(f, layout) // if that fails, an earlier export keeps its own credits
+		for _, name := range credits {
+			if err == nil && len(lines) > 0 {
+				err = replaceFile(name, func(f *os.File) error {
+					_, err := fmt.Fprintln(f, strings.Join(lines, "\n"))
+					return err
+				})
+			}
+		}
+		return err
+	})
+	for _, name := range credits { // an import would take those of an earlier export for these records'
+		if info, missing := os.Stat(name); err == nil && len(lines) == 0 && missing == nil && info.Mode().IsRegular() {
+			err = os.Remove(name)
+		}
+	}
+	return err
+}
+
+// tidyIfStopped has a signal remove what replaceFile has begun for these paths, before it ends the process.
+func tidyIfStopped(paths []string) (done func()) {
+	signals, ended := make(chan os.Signal, 1), make(chan struct{})
+	for _, s := range []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP} {
+		if !signal.Ignored(s) {
+			signal.Notify(signals, s)
+		}
+	}
+	go func() {
+		s, stopped := <-signals
+		if !stopped {
+			close(ended)
+			return
+		}
+		for _, path := range paths {
+			os.Remove(partialName(path))
+		}
+		signal.Stop(signals)
+		if self, err := os.FindProcess(os.Getpid()); err != nil || self.Signal(s) != nil { // a shell ends its loop only if the command dies of it
+			os.Exit(exitFailed)
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+		<-ended
+	}
+}
+
+func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path, os.Getpid()) }
 
 // answer holds a query's whole answer, and has let go of the folder.
 func (a *app) answer(q tidewater.Query, format dwc.Format) (*dwc.Answer, error) {
@@ -121,7 +165,7 @@ func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (ti
 // replaceFile gives a file its name only once it is whole. A device or a pipe
 // is written in place, as renaming would replace it.
 func replaceFile(path string, write func(*os.File) error) error {
-	partial := fmt.Sprintf("%s.%d.partial", path, os.Getpid())
+	partial := partialName(path)
 	if !isFile(path) {
 		partial = path
 	}
@@ -150,6 +194,9 @@ func isFile(path string) bool {
 // followLinks returns the name that a symbolic link stands for, whether or not there is such a file yet.
 // It stops at the likes of /dev/stdout, which stand for what is open already.
 func followLinks(path string) string {
+	if _, err := os.Stat(path); os.IsPermission(err) { // the system won't follow it, as with another user's link in /tmp
+		return path
+	}
 	const maxLinks = 40
 	for range maxLinks {
 		target, err := os.Readlink(path)

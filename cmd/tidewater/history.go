@@ -31,7 +31,7 @@ says so on stderr, and as "truncated" with --json, and exits 3.
 			if err = a.orPart(err); err != nil {
 				return err
 			}
-			return a.report(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated}), func(w io.Writer) {
+			return a.report(a.withStale(a.withUnseen(object{"id": args[0], "changes": list(h.Changes), "truncated": h.Truncated})), func(w io.Writer) {
 				for _, c := range h.Changes {
 					fmt.Fprintf(w, "%s\n    %s\n", describeCommit(c.CommitInfo), c.Edit)
 				}

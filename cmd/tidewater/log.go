@@ -43,7 +43,7 @@ func (a *app) logCommand() *cobra.Command {
 			if err = a.orPart(err); err != nil {
 				return err
 			}
-			return a.report(a.withUnseen(object{"commits": list(commits)}), func(w io.Writer) {
+			return a.report(a.withStale(a.withUnseen(object{"commits": list(commits)})), func(w io.Writer) {
 				for _, c := range commits {
 					fmt.Fprintln(w, describeCommit(c))
 				}
@@ -59,12 +59,13 @@ func (a *app) logCommand() *cobra.Command {
 
 func (a *app) logWriters(root string) error {
 	tips, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.WriterTip, error) {
+		a.checkStale(ctx, db, root)
 		return db.Writers(ctx, root)
 	})
 	if err != nil {
 		return err
 	}
-	return a.report(object{"writers": list(tips)}, func(w io.Writer) {
+	return a.report(a.withStale(object{"writers": list(tips)}), func(w io.Writer) {
 		for _, t := range tips {
 			fmt.Fprintf(w, "%s  commit %d of writer %s\n", short(t.Root), t.Seq, t.Writer)
 		}

@@ -24,7 +24,7 @@ const (
 	exitUnreachable = 3
 )
 
-// main catches no signals: a folder survives being killed at any moment, and a
+// main catches no signals (but see tidyIfStopped): a folder survives being killed at any moment, and a
 // serving peer cancels the call of a command that has gone.
 func main() {
 	limitMemory()

@@ -20,12 +20,20 @@ func (a *app) noteStale(s *tidewater.Stale) {
 }
 
 // checkStale has the command end with noteStale, unless it names its root.
-// That is for people: scripts take anything on the stderr of these commands for a sign that the answer is a part.
+// That is for people, and with --json: scripts take anything on the stderr of these commands for a sign that the answer is a part.
 func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) {
-	if root == "" && isTerminal(a.stderr) {
+	if root == "" && (a.json || isTerminal(a.stderr)) {
 		status, _ := db.Status(ctx) // the read itself will say what is wrong
 		a.stale = status.Stale
 	}
+}
+
+// withStale says in a JSON report what checkStale found, and then not on stderr.
+func (a *app) withStale(report object) object {
+	if a.json && a.stale != nil {
+		report["stale"], a.stale = a.stale, nil
+	}
+	return report
 }
 
 func describeStale(s *tidewater.Stale) string {

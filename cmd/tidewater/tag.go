@@ -21,8 +21,9 @@ func (a *app) tagCommand() *cobra.Command {
 		Long: `Tag names ROOT, or the head, on this peer, and prints its hash. A tagged root is
 never collected, here or ashore, where the next sync takes a tag made offline.
 If the stations have collected the root by then, sync and status say so.
-Without arguments, tag lists the tags. A tag that is also six or more digits of
-another root that this peer knows is refused as ambiguous wherever it is used.
+Without arguments, tag lists the tags. A new name can't be the start of another
+root that this peer knows, unless it is a year. If such a root comes later, a tag
+of six or more digits is refused as ambiguous wherever it is used.
 
 With --share, every member knows a settled root by that name, and the stations keep
 it even if this member is revoked. That needs a station. The name can never mean

@@ -91,6 +91,21 @@ func CheckTagName(name string, shared bool) error {
 	return nil
 }
 
+// CheckHidesNoRoot refuses a new tag for root whose name has so far meant another root. A year is taken to mean none.
+func (db *DB) CheckHidesNoRoot(ctx context.Context, name string, root chunk.Hash) error {
+	_, exists, _ := history.ReadNote[tag](db.store, tagPrefix+name)
+	if isYear, _ := regexp.MatchString(`^(19|20)\d\d$`, name); exists || isYear || !isHashPrefix(strings.ToLower(name)) {
+		return nil
+	}
+	alike, _ := db.Known(ctx, strings.ToLower(name)) // the tag needs none of what may be unreadable
+	for _, other := range alike {
+		if other.Hash != root {
+			return op.BadInput("%q is the start of root %s, so it can't name another; to tag that root, give a name and then the root", name, other.Hash)
+		}
+	}
+	return nil
+}
+
 // Tag gives a root a name on this peer.
 func (db *DB) Tag(name string, root history.Named) error {
 	if err := CheckTagName(name, false); err != nil {
