@@ -60,3 +60,12 @@ order and the pages are the same as ever. On a boat or reader, a plan or read of
 **Attempts to break it.** With real processes, three or four stations collected a root of 3,000 records, with conflicts and deletes. Boats kept all of it, or half of the ids each, or one area and the last years.
 Fresh readers and a station then asked 42 queries by place, time, species, taxon, ids, conditions and `--limit`. The 37 whose matches some boat had were right, in 3.4 s at most. The other five said "collected", and printed nothing.
 At first, a sound query that ended while that `locate` was on its way left its station marked as down for 8 s. `TestAQuestionThatAReadOutrunsIsNotHeldAgainstItsStation` in `internal/exchange`.
+
+**A second attempt.** Twelve fleets collected a root of 1,500 records with conflicts and deletes, of which a boat kept all, or parts in different ranges. Readers, stations and boats, half of those with 150 pending edits,
+then asked 164 random queries by place, time, species, taxon and ids, whole or in pages of 40 or 150. Each of the 136 answers was that of an earlier scan, with nothing doubled or missing. The other 28 said "collected",
+all in fleets whose boat didn't keep every record. Two costs were measured on real processes, against the build before:
+
+| | Before | Now |
+|---|---|---|
+| A query by place, time and species that nobody can answer says "collected" | After 0.1 s | After 4.2 s, also with `--timeout 2s`. For each range, a boat listens for neighbours for a second |
+| A kept query that takes over a second | Sends nothing | Dials a station, also at sea, and sends 2 to 5 KB. It ends no later |
