@@ -132,7 +132,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Without a timeout, a slow link passed for none](a-slow-link-passes-for-none.md)
 - [On a slow link, work that was moving was cut off](a-long-block-is-no-progress.md)
-- [A moment of local work renews a timeout](calls-at-collected-roots-end-late.md)
+- [A moment of local work renewed a timeout](calls-at-collected-roots-end-late.md)
 - [Stations that had traded addresses were never found](stations-that-trade-addresses.md)
 - [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
@@ -166,6 +166,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Stations kept wrong notes of tokens, or had none](a-failed-join-leaves-a-wrong-holder.md)
 - [One author that a harbour didn't know kept all of a boat's commits aboard](an-unknown-author-stops-a-call.md)
 - [A thief's entry locked a boat out for good](a-thiefs-entry-locks-a-boat-out.md)
+- [A hostile witness could use up every new token](a-hostile-witness-uses-up-tokens.md)
+- [A hostile station left a boat with too much to send](a-hostile-station-leaves-a-boat-too-much-to-send.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
