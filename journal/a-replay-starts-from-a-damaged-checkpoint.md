@@ -15,3 +15,6 @@ The replay waited 20 s for it and failed. Each later pass, and each turn beside 
 ## Attempts to break it
 Three more fleets were damaged in the same way, more heavily and again every half minute or so. Nothing was lost. The longest `repair` took 46 s, and without one `all_copies` took up to 84 s, as damage is found only when it is read.
 Two fleets of the old build did not meet the long stall again, so only the test shows the difference. A replay still fails once if its base has damage that nobody has read yet.
+
+After a change of the roster, a station lacks the new part of its share of the checkpoint. By reading, that doesn't count as lost while any station that is up has it, and otherwise only the short cut is left out.
+[Runs that emptied a disk just after a retirement](retire-stalls-on-a-busy-fleet.md#attempts-to-break-it) all came back to `all_copies` within a minute.

@@ -159,7 +159,8 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `replayInTime` | `TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout` |
 | `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
 | `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
-| `TrimIDs` (twice), `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
+| `TrimIDs`, in the sequencer | `TestAnAnswerListsNoMoreIDsOfConflictsThanFit` |
+| `TrimIDs` in a job, `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
 
 ## Changes after 56b416f, by reading
 | Test | As strict as before? |
@@ -168,3 +169,12 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+
+## The shore's changes, checked by another reader
+| Test | As strict as before? |
+|---|---|
+| The excuse for rejected rows in `TestNoCommandMakesAValueVanish` | Stricter. It excused every rejected row, and now only those among them that the conflict had before and one side has left out |
+| The scenario `vain-epochs` | Yes. It fails if a wait counts as work, and also if moves never count |
+| `TestAFilterIsAnsweredAtACollectedRoot…` | Yes, unchanged. Its 2.2 s are two timers: 0.75 s before it doubts the root, and 1 s of listening for neighbours. They fall in different waits, each of which has over 1.5 s to spare |
+| `TestAStationRetiresWhileRootsKeepComing` | **Changed, and not yet checked by anyone else.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others |
+| `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable |

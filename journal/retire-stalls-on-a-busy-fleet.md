@@ -17,9 +17,22 @@ So the station kept making segments that were on its disk alone, and `retire` ri
 
 **Cause.** The newest roots have always reached some stations and not others, and each pass counted those. It also wanted the station's two heads to be equal just then.
 
-**Fix.** Once the station has no commits in its inbox and no epoch of its own, a root that comes later is another's to spread: it is enough that one remaining station retains it. All earlier ones must be on all, as before.
-The one head need only hold the other. Each 256 runs that are found with their custodians are progress. Those are asked after again only once nothing else is left, so the last pass still checks everything.
+**Fix.** Once the station has no commits in its inbox and no epoch of its own, a root that comes later is another's to spread: it is enough that most of the remaining witnesses retain it, and two stations at least. All earlier ones must be on all, as before.
+The one head need only hold the other. Each 256 runs that are found with their custodians are progress, if the first pass had them. Those are asked after again only once nothing else is left, so the last pass still checks everything.
 
 **Tests.** `TestAStationRetiresWhileRootsKeepComing`, and `TestHandingOnManyRunsIsProgressButAskingAgainIsNot` in `custody`. Sixteen retirements under that load then took 1 to 5 s each.
 
 **Cost.** `retire` may exit 0 while a root that others settled during it has yet to reach every station. `all_copies` still waits for that.
+
+## Attempts to break it
+In 20 runs on real processes, three to eight stations had links delayed by up to 70 ms each way. Three boats called without a pause, and tagged every third root, half of those shared. One station retired, or two at once, often the sequencer,
+and some just after a split. Its folder was deleted the moment that `retire` exited 0. In some runs another station's disk was then emptied, or all untagged roots were collected. Every returned root, or every tagged one, was then read by a scan and by an index.
+Nothing was lost. Two things were changed all the same.
+
+| What was wrong | Fix and test |
+|---|---|
+| A later root counted as handed on once one station had it. Without the retirement it would have been on two | It must be as safe without this station as a fresh root is (`areEnough`). `TestARootThatComesDuringARetirementMustBeOnMostWitnessesAndTwoDisks`. Four retirements under load took 3.2 to 7.5 s, and 3.0 to 6.4 s before |
+| **`retire --timeout 10s` had not ended after 200 s,** in two runs. The station kept making commits of its own, so it rightly waited. But each new run that it found ashore renewed its timeout | Only the runs of the first pass count. Both cases now exit 3. `TestFindingRunsThatKeepComingIsNoProgress` |
+
+**What is left.** All stations' tags must be equal in one pass, as before. While boats make several tags a second, `retire` can exit 3 several times. On an overloaded machine three of six had not got through after five tries of `--timeout 5s`.
+Stop the station's own writers before it retires.
