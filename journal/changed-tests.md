@@ -159,7 +159,8 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `replayInTime` | `TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout` |
 | `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
 | `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
-| `TrimIDs` (twice), `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
+| `TrimIDs`, in the sequencer | `TestAnAnswerListsNoMoreIDsOfConflictsThanFit` |
+| `TrimIDs` in a job, `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
 
 ## Changes after 56b416f, by reading
 | Test | As strict as before? |
@@ -179,3 +180,12 @@ Each of the first three was run with its fix taken out, and failed.
 | `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes. The members that they plant now have credentials, as [stations demand](a-hostile-witness-uses-up-tokens.md). No check has changed |
 | `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` | The known bug's check. Its helper now gives the copy the later store, as a real one has |
 | `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` | **Changed.** It demanded a `fresh` root of the copy, which was that known bug. It now demands exit 3, that the copy lists no other station, and as before that the spare is untouched. Without the spare, the copy must settle as before |
+
+## The shore's changes, checked by another reader
+| Test | As strict as before? |
+|---|---|
+| The excuse for rejected rows in `TestNoCommandMakesAValueVanish` | Stricter. It excused every rejected row, and now only those among them that the conflict had before and one side has left out |
+| The scenario `vain-epochs` | Yes. It fails if a wait counts as work, and also if moves never count |
+| `TestAFilterIsAnsweredAtACollectedRoot…` | Yes, unchanged. Its 2.2 s are two timers: 0.75 s before it doubts the root, and 1 s of listening for neighbours. They fall in different waits, each of which has over 1.5 s to spare |
+| `TestAStationRetiresWhileRootsKeepComing` | **Changed, and not yet checked by anyone else.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others |
+| `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable |
