@@ -13,3 +13,7 @@
 **Tests.** `TestAStationsWrongNoteOfATokenIsPutRightWithoutACallOfItsMember` in `internal/attack`, and `TestAStationOfALargeFleetAsksOneWitnessForNewTokens` in `internal/station/custody`. With the fix, the 27 processes took that call.
 
 **Cost.** In a large fleet, each station fetches all used tokens from one witness at its first inventory after a join: some 300 bytes a member. The sum in `stock` has changed (shore 5).
+
+## Attempts to break it
+In a fleet of 27 real stations, a boat with no proof joined, and all five witnesses were killed 5.5 minutes later. Three of ten other stations served it, and from the rest it moved on to one that did.
+Inventories are 5 to 7.5 minutes apart. In a build with 10 s between them, all ten served it. The first test fails without `checkTokens`.
