@@ -12,3 +12,13 @@ Random records with odd names and values were exported in every format, imported
 The Go tests are in `internal/dwc`.
 
 **Cost.** Misspelt columns have another place in an export. An export through a link needs leave to write in its target's folder.
+
+## Attempts to break it
+The case of the empty list fails without its fix.
+
+NDJSON that was exported through a link left the target's own file of credits as it was, so an import by that name gave the new records the old licence. Credits are now written, or removed, beside both names (`links.txtar`).
+
+Following a link by hand also passed over Linux's refusal to follow another user's link in `/tmp`. The system is now asked first. That was found by reading, and has no test, as it takes two users and a setting of the kernel.
+
+Ctrl-C left `FILE.PID.partial` behind. That, `SIGTERM` and `SIGHUP` now remove it, and then end the command as before (`TestAnExportThatIsStoppedLeavesNoPartialFile`).
+`SIGKILL` can't be caught, and Windows doesn't remove a file that is open. What is left then never has the export's name.

@@ -168,3 +168,6 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+| The known bug of an author in one case, again | As strict. Its old check is word for word in `TestAWordThatDoesNotEndLikeAnEpithet…`, which fails without the list of endings |
+| `shortDB` in `internal/api/part_test.go`, and `own/part.txtar` | As strict. The first gained a method, and the second is as it was |
+| `holding` and `row` in `web/test/season.test.js` | Moved out of one test unchanged, so that two can use them |

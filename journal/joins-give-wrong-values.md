@@ -17,3 +17,8 @@ occurrence.
 
 ## Attempts to break it
 Hauls and occurrences with their own year, month or day, under a cruise across New Year, a time with a zone and an overnight interval, got dates that agree with their own parts, and the ids of `d609c87`.
+
+## Still open
+That holds for hashed ids. If `--id-columns` names `eventDate`, or a part of the date that was inherited, `d609c87` put the cruise's date into the id of a haul that has its own, and later builds put the haul's.
+The same file with the same flags has thus had two ids, and the reader sees only the file, so one of them has to change. The haul's date stays: with the cruise's, hauls of different days get one id, and a later file replaces their records.
+`TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` shows it.

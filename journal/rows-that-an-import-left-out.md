@@ -12,3 +12,13 @@ The first four tests are in `internal/dwc`.
 
 **Cost.** `--event-records` reads the events once more. Importing such a file again adds the events that were left out.
 An archive that has an empty line before its headings, doesn't count it, and names no term in them, must now be corrected.
+
+## Attempts to break it
+| How it showed | Fix | Test |
+|---|---|---|
+| After an empty line, a first record whose `taxonRank` was `genus` passed for the headings, and was still lost | Headings must name the very column that they are in | `TestEmptyLinesNeitherHideARecordNorMakeOneOfTheHeadings` |
+| With an empty line that `meta.xml` didn't count and a title before the headings, those became a record. `56b416f` read such a file right | Headings are still skipped among the first `ignoreHeaderLines` rows | the same |
+| Of a zip with an archive in each of several folders, only the first was imported | It is refused, and so is such a folder | `TestAZipOfSeveralArchivesIsRefused` |
+| A misspelt name among several `--id-columns` counted as empty, so rows that it was to tell apart got one id | It is refused if no heading names it and no row has it | `TestAnIDColumnThatTheFileLacksIsRefused` |
+
+**Cost.** Such imports must be corrected. The errors say how to keep the ids that they had: an empty name, as in `--id-columns haul,`, stands for the misspelt one.

@@ -16,4 +16,11 @@ Each exited 0, or was status 200.
 
 **Cost.** What is now refused used to be answered, wrongly. Those four endpoints, and the commands on a terminal, read the peer's status first, whose message on the socket has one more field.
 
-Away from a terminal, those four commands still say nothing of the head's age. That was tried, and broke a script that takes anything on their stderr for a sign of a part. A script can read `stale` in `status --json`.
+## Still open
+Away from a terminal and without `--json`, those four commands say nothing of the head's age. That was tried, and broke a script that takes anything on their stderr for a sign of a part; their stdout has no place for it.
+`TestKnownBugInAScriptCommitsAndConflictsDoNotSayThatTheHeadIsOld` shows it.
+
+## Attempts to break it
+With `--json`, `log` and `history` now have `stale`, and `diff` and `conflicts`, whose lines are records, say it on stderr. `log --writers` had been left out altogether (`TestCommitsAndConflictsOfAnOldHeadSaySoWithJSON`).
+
+Each of the two lines of `--dry-run` fails without its check. A boat that had kept `--where 'sex!= male'` with `56b416f` could still sync, query, collect and release it, with either build.

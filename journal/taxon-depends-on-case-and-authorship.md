@@ -47,3 +47,6 @@ and a kept taxon that had become doubtful stopped neither `sync`, `status` nor `
 The warning for `solea solea quensel` had gone, although that case is still open. It is back where nothing matches (`TestAThirdWordInOneCaseIsExplainedIfNothingMatches`).
 
 Each of the sample data's 1,169 names was asked for as it is, in lower case, in capitals, in title case and with an author and year. All five agreed, except for `spec.`, above.
+
+The list of endings was tried with 23 names of viruses, hybrids, strains, clades and unidentified animals. None that a record had was refused. Those in lower case that only shared a first word with a record,
+such as `unidentified fish` beside `unidentified crab`, or `podophthalmus vigil`, are refused where they were empty; with a first capital they are not.

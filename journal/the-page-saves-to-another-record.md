@@ -19,3 +19,23 @@ Questions wait their turn, and an import is sent again as it was first sent. Row
 **Test.** "the page does what was asked of it while the peer is slow to answer" in `web/test/season.test.js`. Each of its six parts fails without the fix.
 
 **Cost.** The next form opens only once the save has been answered.
+
+## Attempts to break it
+Every handler that awaits was read for what the user can do meanwhile, and the doubtful ones were run in Chromium. Each of these was seen, and is a part of
+"the page loses nothing to a second click or a late answer" in `web/test/season.test.js` that failed before its fix.
+
+| How it showed | Fix |
+|---|---|
+| A double click on **Choose this** ended the next conflict too, unread, as that had moved under the pointer. One on **Undo** also agreed to "this deletes 12 records", and it would to any question in the queue | A dialog's buttons ignore all but the first click of a series |
+| What was typed while a save was under way was dropped, under "Saved" | The form takes no input until the save has ended |
+| A save, an undo, a revocation or a choice that failed after its form was closed said so only in that form | It is said at the foot of the page too |
+| The end of one import closed the preview of the next file, as if that had been imported. Its error replaced that preview | It touches only its own preview, and an error names its file |
+| A list of conflicts that arrived late brought back one that had been ended | Only the latest list is drawn |
+| **Sync now** said "Synced." where the command warns of lost commits and late tags. Changes, conflicts and histories didn't say how old they were | They say so |
+| A token that was pasted with typesetter's quotes was kept, and from then on the page said that Tidewater wasn't running | It is sent as UTF-8, refused, and asked for again |
+| A sort that a new search overtook was reported as a failure | It is dropped |
+
+Two tabs then corrected one field, corrected and deleted one record in both orders, chose different sides of one conflict, and undid one commit, in port and with the station frozen.
+Each clash became a conflict, and the second undo changed nothing.
+
+**Cost.** Two clicks on one spot of a dialog must be as far apart as the system's double click.

@@ -53,6 +53,10 @@ type metaField struct {
 func openArchive(name string, files fs.FS, rename *renamer) (dataset, error) {
 	found, _ := fs.Glob(files, "meta.xml") // fails only on a bad pattern
 	nested, _ := fs.Glob(files, "*/meta.xml")
+	if len(found) == 0 && len(nested) > 1 {
+		return dataset{}, op.BadInput("%s holds %d archives; import each folder by itself (if the first, %q, was imported like this before "+
+			"and got ids made, give their part before the colon as --dataset)", name, len(nested), clip(path.Dir(nested[0]), 80))
+	}
 	if found = append(found, nested...); len(found) == 0 {
 		return openBareArchive(name, files, rename)
 	}

@@ -64,3 +64,19 @@ func TestEmptyLinesNeitherHideARecordNorMakeOneOfTheHeadings(t *testing.T) {
 	got, _ := converted(t, archive("\nSurvey\noccurrenceID,genus,taxonRank\na,Gadus,genus\n"), Options{})
 	wantRecords(t, got, `{"occurrenceID":"a","genus":"Gadus","taxonRank":"genus"}`)
 }
+
+func TestAZipOfSeveralArchivesIsRefused(t *testing.T) {
+	const meta = `<archive><core rowType="Occurrence"><files><location>o.txt</location></files><field index="0" term="occurrenceID"/></core></archive>`
+	for _, c := range []struct {
+		files   map[string]string
+		refused bool
+	}{
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n", "2021/meta.xml": meta, "2021/o.txt": "b\n"}, true},
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n"}, false},
+		{map[string]string{"meta.xml": meta, "o.txt": "a\n", "old/meta.xml": meta, "older/meta.xml": meta}, false},
+	} {
+		if _, err := Convert(t.Context(), writeFile(t, "a.zip", zipped(t, c.files)), Options{}, io.Discard); errors.Is(err, op.ErrBadInput) != c.refused {
+			t.Errorf("%q: %v", c.files, err)
+		}
+	}
+}

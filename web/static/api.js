@@ -14,7 +14,7 @@ export function queryString(params) {
 
 async function send(path, params, init) {
   const token = localStorage.getItem('token');
-  const headers = { ...init.headers, ...token && { Authorization: `Bearer ${token}` } };
+  const headers = { ...init.headers, ...token && { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` } }; // a header is bytes
   const response = await fetch(`api/${path}?${queryString(params)}`, { ...init, headers }).catch(error => {
     throw error.name === 'AbortError' ? error : new Error('Tidewater is not answering. Is "tidewater serve" still running?');
   });

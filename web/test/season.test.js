@@ -484,6 +484,18 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     assert.ok(await page.locator('#notice').isHidden());
   });
 
+  await part('a token with any character can be corrected', async page => {
+    await page.route(/api\/members/, route => route.request().headers().authorization === 'Bearer right'
+      ? route.fallback() : route.fulfill({ status: 401, json: { code: 'unauthorized' } }));
+    await press(page, 'Members');
+    await page.getByLabel('Token').fill('“right”');
+    await press(page, 'Continue');
+    await shows(page, '#question', 'That token was refused');
+    await page.getByLabel('Token').fill('right');
+    await press(page, 'Continue');
+    await shows(page, '#panel', 'Skua (you)');
+  });
+
   await part('a sync says what is lost, and the changes and conflicts how old they are', async page => {
     await page.route(/api\/sync/, route => route.fulfill({ json: { root: base, fresh: true, lost: ['a commit is gone'], late_tags: ['paper'] } }));
     await press(page, 'Sync now');
