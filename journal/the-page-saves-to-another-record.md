@@ -27,6 +27,7 @@ Every handler that awaits was read for what the user can do meanwhile, and the d
 | How it showed | Fix |
 |---|---|
 | A double click on **Choose this** ended the next conflict too, unread, as that had moved under the pointer. One on **Undo** also agreed to "this deletes 12 records", and it would to any question in the queue | A dialog's buttons ignore all but the first click of a series |
+| A double click on a question's **Cancel** reached the map, and replaced the position that had been typed for a new record | So does whatever was under the dialog |
 | What was typed while a save was under way was dropped, under "Saved" | The form takes no input until the save has ended |
 | A save, an undo, a revocation or a choice that failed after its form was closed said so only in that form | It is said at the foot of the page too |
 | The end of one import closed the preview of the next file, as if that had been imported. Its error replaced that preview | It touches only its own preview, and an error names its file |

@@ -31,6 +31,13 @@ type row struct {
 	inherited object
 }
 
+func (r row) joinedAsBefore() object {
+	if r.inherited != nil {
+		return r.inherited
+	}
+	return r.fields
+}
+
 // A place is where a row came from.
 type place struct {
 	file string

@@ -27,6 +27,15 @@ func TestAnIDThatWasMadeOfAnEventsDateStays(t *testing.T) {
 	}
 }
 
+// Earlier builds could not read the row's month, so the row took the haul's date, and no year from its parent.
+func TestAnIDGetsNoPartOfADateThatItDidNotHave(t *testing.T) {
+	events := writeFile(t, "events.csv", "eventID,parentEventID,eventDate,year,month\ncruise,,,2020,\nhaul,cruise,2020-04-09,,\n")
+	got, _ := converted(t, writeFile(t, "log.csv", "eventID,scientificName,month\nhaul,Cod,3.0\n"), Options{Events: events, IDColumns: []string{"month", "year"}})
+	if id := parseObject(nil, got[0]).text(idField); id != "log:3.0:" {
+		t.Errorf("the id is %s", id)
+	}
+}
+
 func TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges(t *testing.T) {
 	knownbug.Expect(t, "the id is log:Cod:2020-03-04", func(t *testing.T) {
 		if got := idsMadeOfDates(t, "cruise,Cod,2020,3,4\n"); got != "log:Cod:2020-03-01/2020-03-20" {

@@ -54,7 +54,7 @@ func (d *identifier) unique(id string) string {
 // make builds an id from the data set's name and the steadiest thing that the
 // row has. Row numbers are never used: one inserted row would shift them all.
 func (d *identifier) make(r row, key string) (string, error) {
-	o := r.fields
+	o := r.joinedAsBefore()
 	if len(r.misread) > 0 {
 		o = slices.Concat(r.misread, o) // the first of a name counts
 	}

@@ -244,11 +244,10 @@ type recordWriter struct {
 func (rw *recordWriter) occurrence(r row) error {
 	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
 	if r.fields.text(idField) == "" {
-		earlier := r.fields
-		if r.inherited != nil {
-			earlier, r.misread = r.inherited, slices.Concat(r.misread, r.inherited)
-		}
-		if was := rw.ids.options.madeDate(earlier, rw.sum.Format, strconv.Atoi); was != date {
+		switch was := rw.ids.options.madeDate(r.joinedAsBefore(), rw.sum.Format, strconv.Atoi); {
+		case r.inherited != nil && was != "":
+			r.inherited = r.inherited.set("eventDate", quoted(was))
+		case r.inherited == nil && was != date:
 			r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(was)})
 		}
 	}

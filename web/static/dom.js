@@ -42,9 +42,12 @@ export const busy = (button, work, report = error => notify(error.message, true)
   }
 };
 
-// By the second half of a double click, another conflict or another question may be under the pointer.
+// By the second half of a double click, another conflict, another question or the map may be under the pointer.
+let beganInDialog;
 addEventListener('click', event => {
-  if (event.detail < 2 || !event.target.closest('dialog button')) return;
+  const inDialog = event.target.closest('dialog button');
+  if (event.detail < 2) beganInDialog = inDialog;
+  if (event.detail < 2 || !inDialog && !beganInDialog) return;
   event.preventDefault();
   event.stopPropagation();
 }, { capture: true });

@@ -405,6 +405,17 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     assert.equal(await page.locator('#question').evaluate(dialog => dialog.returnValue), '');
   });
 
+  await part('a double click that closes a question does not set a position on the map under it', async page => {
+    await press(page, 'Add a record');
+    const values = { Species: 'Orcinus orca', Latitude: '65.5', Longitude: '3', Count: '-3' };
+    for (const [label, text] of Object.entries(values)) await page.locator('#editor').getByLabel(label, { exact: true }).fill(text);
+    await press(page, 'Save');
+    await page.locator('#question [value=""]').click();
+    await page.locator('#save:enabled').waitFor();
+    await secondClick(page, page.locator('#map'));
+    assert.equal(await page.locator('[name=decimalLatitude]').inputValue(), '65.5');
+  });
+
   await part('a list of conflicts that arrives late does not bring back one that has ended', async page => {
     await page.locator('#show-conflicts').click();
     await shows(page, '.conflict', 'Choose this');
