@@ -38,3 +38,14 @@ func TestOfSeveralInitsAtOnceOneMakesAWholeFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestInitSparesAFileWithTheNameOfItsLock(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	intact := plant(t, dir, "identity.lock")
+	p, err := Init(dir, 0, Options{})
+	check(t, err)
+	if check(t, p.Close()); !intact() {
+		t.Error("the file is gone")
+	}
+}

@@ -116,6 +116,9 @@ func createAlone(dir string, segmentBits int) (*member.Identity, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, "identity.lock")
+	for info, err := os.Lstat(path); err == nil && (info.Size() > 0 || !info.Mode().IsRegular()); info, err = os.Lstat(path) {
+		path += "~" // that file is someone else's, and to lock it would empty it
+	}
 	lock, err := vfs.Default.Lock(path)
 	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
 		return nil, err
@@ -216,7 +219,7 @@ func Open(dir string, o Options) (*Peer, error) {
 func open(dir string, self *member.Identity, o Options) (_ *Peer, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	p := &Peer{options: o, log: o.Log, self: self, wrote: make(chan struct{}, 1)}
-	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.disk, Small: !p.isStation(), Log: o.Log})
+	p.store, err = chunk.Open(filepath.Join(dir, "store"), chunk.Options{FS: o.disk, Small: !p.isStation(), Log: o.Log, Volatile: atlas.VolatileDir()})
 	if errors.Is(err, chunk.ErrLocked) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrBusy)
 	} else if err != nil {

@@ -15,7 +15,7 @@ the import log fails without a change (`Store.Steadily`). Plain reads still turn
 **Tests.** `TestAMomentOfReadErrorsAtSeaLeavesNoTrace` and `TestAViewThatCannotBeMadeIsNotReturned` in `internal/atlas`.
 
 **Cost.** A read that fails takes up to 21 tries, where it took three. A peer whose disk fails all reads doesn't collect or import.
-A sector that keeps failing while others can be read still counts as lost: a collection then drops the kept nodes under it, and `repair` fetches them in port.
+A sector that keeps failing while others can be read still counts as lost, but [a collection waits a day for it](a-bad-sector-during-gc-drops-kept-data.md).
 
 ## Attempts to break it
 The same bursts were run again under commit, four kinds of import, revert, keep, release, `gc`, sync, a query and the opening, at sea and in port, with 300 imported rows and other members' edits to them.

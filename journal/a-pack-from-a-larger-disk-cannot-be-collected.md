@@ -17,7 +17,7 @@ syncs that, and truncates the pack. The index is saved first, as it must not tak
 `TestAPowerCutWhileAPackIsShortenedLosesNothing` cuts the power at each step, and opens the store with its index and without.
 `TestAChunkThatWasMovedOffAnEndIntoABadSectorIsFoundOnceItCanBeRead` adds a bad sector.
 
-**Cost.** Two fsyncs and the piece's notes for each step. A cut may take the marks that covered the rest of the pack. If the process ends just then, the index is lost before the next collection,
+**Cost.** Four fsyncs, a gap and the piece's notes for each step. A cut takes the marks that covered the rest of the pack, and a new one follows at once. If the process ends between the two, the index is lost before the next collection,
 and that rest is damaged too, the damage passes for a torn write. A damaged pack is not shortened, nor one with a record that the free room can't hold.
 
 ## Attempts to break it

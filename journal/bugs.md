@@ -10,6 +10,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
+- [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
+- [A rebuild of the index during a collection lost a chunk that had been saved](a-rebuild-during-a-rewrite-loses-a-chunk.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
 - [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
@@ -20,6 +22,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
+- [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
+- [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
 - [Two `init`s at once spoilt their folder](two-inits-at-once.md)
 

@@ -33,7 +33,7 @@ and the next opening drops that entry. The error says that a change could not be
 **Open.** After a reboot that note is gone. The disk then has the same bytes as if the fsync had worked, the root had been returned and the power had gone, and in that case promise 1 demands the commit.
 A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
 Counting only the entries that the journal's mirror has too, which gets them after the fsync, was tried. That test then passed, but `TestEveryReturnedRootSurvivesEveryFault` lost confirmed commits.
-A large commit has no such note. Another user, who can't see the note, could open the folder and build on that commit, and taking it back after that would strand saved ones.
+A large commit [has a note of its own](#a-large-commit-came-back-after-a-restart).
 
 ### Attempts to break it
 By reading only, no way was found for the note or the zeros to take a commit that had returned its root. A commit that fails has used up its writer's claim, so no later one, in this folder or a copy, gets its hash.
@@ -41,3 +41,17 @@ The note drops only a journal's last entry, and the zeros cover only the bytes o
 
 On a real disk [the zeros were never written](a-full-disk-takes-part-of-a-write.md). With that mended, 4,800 commands ran with random system calls failing, once or up to 40 times in a row.
 Three failed commits came back, all large ones, and each error had said that it might.
+
+## A large commit came back after a restart
+**How it showed.** The fsync of its batch failed, and the disk then refused the batch that was to take it back. The kernel still showed the first to the next process.
+
+**Fix.** The store notes the batch's place in volatile storage, under the pack's name and size (`doubt.go`). The next opening zeroes that record's header, and so makes a torn write of it, as a power cut might have.
+That can't take anything that was confirmed. The note is made only while records wait in the buffer, so a later fsync has made the pack longer, and the note no longer names it.
+Another user, who can't see the note, confirms the batch by opening the folder: the pack gets a mark, and the receipt lists the batch. It then stays, with all that was built on it.
+The note is used once, so a commit that one opening has shown doesn't go at the next. It serves every `Save`: an import, a revert, `keep`, `release` and tags.
+
+**Test.** `TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart` in `internal/atlas`. The tests' peers now give the store their folder of notes.
+
+**Cost.** A look for the note at each opening. No format changes.
+
+**Open,** beside the reboot: if the disk took a part of the undoing, as when it fills just then, the pack's size is not the note's, and the commit stays. Its error says that it may.

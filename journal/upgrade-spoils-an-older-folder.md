@@ -15,4 +15,4 @@ If any fails, the folder is refused, and stays as it was.
 
 ## Attempts to break it
 Boats of three earlier builds, with sealed and unsealed commits, a tag and a kept area, were first opened on a full disk, and with each fsync, rename and write failing or killing the process.
-All 104 then had their records and their tag, and synced. With no block free the opening fails until there is one.
+All 104 then had their records and their tag, and synced. With no block free the opening [failed until there was one](an-older-folder-on-a-full-disk.md).

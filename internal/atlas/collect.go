@@ -68,10 +68,42 @@ func (db *DB) collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
 		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
-			return db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p)
+			before := db.store.ReadErrors()
+			if err := db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p); err != nil {
+				return err
+			}
+			return db.awaitDisk(db.store.ReadErrors() != before)
 		},
 	})
 }
+
+const (
+	misreadKey = "upkeep/misread" // when collections began to meet read errors, in Unix seconds
+	// misreadPatience is how long they wait for those to pass. A sector that is gone for good must not stop them for ever.
+	misreadPatience = 24 * time.Hour
+)
+
+// awaitDisk fails a collection whose marking has met a read error: it has missed all under that
+// chunk, which may yet be read. A full disk can't wait, and nor can any for longer than misreadPatience.
+func (db *DB) awaitDisk(misread bool) error {
+	var b chunk.Batch
+	since, noted, _ := history.ReadNote[int64](db.store, misreadKey)
+	switch now := db.cfg.Now(); {
+	case !misread && !noted:
+		return nil
+	case !misread:
+		b.Delete(misreadKey)
+		return db.store.Apply(&b)
+	case db.store.Room() != nil, noted && now.Sub(time.Unix(since, 0)).Abs() > misreadPatience:
+		return nil
+	case !noted:
+		b.Set(misreadKey, history.Marshal(now.Unix()))
+	}
+	return errors.Join(errMisread, db.store.Apply(&b))
+}
+
+var errMisread = errors.New("the disk has failed a read, so nothing was dropped; check it, and run repair in reach of a station: " +
+	"after a day, or once the disk is full, gc goes on without what it can't read")
 
 func (db *DB) mark(ctx context.Context, m Marker, p Policy) error {
 	shore, own, err := db.markRoots(ctx, m)

@@ -116,3 +116,44 @@ func TestASmallCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart(t *testing.T) {
+	for _, first := range []string{"its user", "another user"} { // to open the folder again
+		var doomed, dead atomic.Bool
+		s := newSea(t, 4)
+		s.add()
+		boat := s.unstarted(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if doomed.Load() && o.Kind == errorfs.OpFileSyncData && strings.HasSuffix(o.Path, ".pack") {
+				dead.Store(true)
+			}
+			if dead.Load() && o.Kind != errorfs.OpFileClose {
+				return &fs.PathError{Op: "use", Path: o.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		notes, large := t.TempDir(), `"x":"`+strings.Repeat("x", smallCommitBytes)+`"`
+		boat.cfg.NoteDir = notes
+		check(t, boat.start())
+		boat.commit(put("saved", large))
+		doomed.Store(true)
+		if _, err := boat.Commit(ctx, lines(put("failed", large)), nil, ""); err == nil {
+			t.Fatal("the disk did not fail")
+		}
+		boat.stop()
+		doomed.Store(false)
+		dead.Store(false)
+		want := 1
+		if first == "another user" { // who sees the commit, and builds on it
+			boat.cfg.NoteDir, want = t.TempDir(), 3
+			boat.restart()
+			boat.commit(put("later", ""))
+		}
+		for i, notes := range []string{notes, t.TempDir()} { // a restart, and then a reboot
+			boat.cfg.NoteDir = notes
+			if boat.restart(); len(boat.all(boat.Head())) != want+i || len(boat.store.Lost()) > 0 {
+				t.Errorf("opened by %s, the head has %d records, and the losses are %q", first, len(boat.all(boat.Head())), boat.store.Lost())
+			}
+			boat.commit(put("next", large))
+		}
+	}
+}

@@ -129,7 +129,7 @@ func (s *sea) unstarted(disk vfs.FS) *peer {
 }
 
 func (p *peer) start() error {
-	store, err := chunk.Open("/peer", chunk.Options{FS: p.disk, Small: true, Log: slog.New(slog.DiscardHandler)})
+	store, err := chunk.Open("/peer", chunk.Options{FS: p.disk, Small: true, Log: slog.New(slog.DiscardHandler), Volatile: p.cfg.NoteDir})
 	if err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func (db *DB) splitHeld(ctx context.Context, base history.Root, keys prolly.Keys
 
 // locator returns rows from document key to index key, for what is kept or pinned in base.
 func (db *DB) locator(ctx context.Context, base history.Root, kept []index.Selection, pins []chunk.Hash) (*sheet.Set, func(), error) {
-	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins, db.refreshes.Load()})), func() (*sheet.Set, error) {
+	return db.locators.acquire(chunk.Sum(history.Marshal([]any{base.Hash, kept, pins, db.refreshes.Load(), db.store.Revivals()})), func() (*sheet.Set, error) {
 		set := db.cfg.Space.NewSet()
 		w := set.NewWriter()
 		err := db.store.Steadily(func() error { return db.eachPlace(ctx, base, kept, pins, w.Add) })

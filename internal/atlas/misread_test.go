@@ -2,13 +2,17 @@ package atlas
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -119,4 +123,55 @@ func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
 	if v, err := boat.view(ctx, boat.Head()); err == nil || v != nil {
 		t.Errorf("without its commit, the head has a view: %v", err)
 	}
+}
+
+// Each chunk that a collection reads is in turn on a sector that stays bad, while the rest of the disk answers.
+func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
+	intact := vfs.NewCrashableMem()
+	_, boat := boatWithAPatch(t, intact)
+	boat.offline.Store(true)
+	want, _ := boat.ask(boat.Head(), Query{Filter: keptArea})
+	boat.stop()
+	var now, bad atomic.Int64
+	boat.cfg.Now = func() time.Time { return time.Unix(now.Load(), 0) }
+	var read sync.Map // offsets
+	startWithout := func(offset int64) {
+		bad.Store(-1)
+		disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		boat.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if o.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(o.Path, ".pack") {
+				return nil
+			} else if read.Store(o.Offset, true); o.Offset == bad.Load() {
+				return &fs.PathError{Op: "read", Path: o.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		boat.restart()
+		bad.Store(offset)
+	}
+	startWithout(-1)
+	must(boat.Collect(ctx, Policy{}))
+	var offsets []int64
+	read.Range(func(offset, _ any) bool { offsets = append(offsets, offset.(int64)); return true })
+	slices.Sort(offsets)
+	waitedFor := int64(-1)
+	for _, offset := range offsets {
+		startWithout(offset)
+		for range 2 {
+			if _, err := boat.Collect(ctx, Policy{}); errors.Is(err, errMisread) {
+				waitedFor = offset
+			}
+		}
+		bad.Store(-1)
+		must(boat.Collect(ctx, Policy{}))
+		if got, _ := boat.ask(boat.Head(), Query{Filter: keptArea}); len(got) != len(want) {
+			t.Fatalf("after a collection without offset %d, the kept area has %d records, not %d", offset, len(got), len(want))
+		}
+	}
+	startWithout(waitedFor)
+	if _, err := boat.Collect(ctx, Policy{}); !errors.Is(err, errMisread) {
+		t.Fatalf("the first collection gave %v", err)
+	}
+	now.Add(int64(misreadPatience.Seconds()) + 1)
+	must(boat.Collect(ctx, Policy{}))
 }

@@ -1,7 +1,6 @@
 package chunk
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -220,7 +219,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	a.unindexed.Store(false)
 	a.receipt.confirm(a.pack.id, ordinal)
 	if !a.torn {
-		a.buffer(appendRecord(nil, kindSynced, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(size)), a.ordinal)))
+		a.buffer(newMark(size, a.ordinal))
 		_ = a.flush() // nothing waits for the mark; it stays in the buffer if this fails
 	}
 	return nil

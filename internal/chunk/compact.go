@@ -11,7 +11,8 @@ import (
 // dropped, if not nil, saves looking up frames that are known not to be current.
 func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, location) bool, pause func()) (moved int64, err error) {
 	// Neither the appender nor the checkpoint may be left in a pack that is removed.
-	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
+	var rebuilds int
+	if err := s.shared(func() error { rebuilds = s.rebuilds; return s.out.roll(p) }); err != nil {
 		return 0, err
 	}
 	if s.savedIn.Load() <= p.id {
@@ -35,7 +36,7 @@ func (s *Store) rewritePack(ctx context.Context, p *pack, dropped func(key, loca
 			return moved, nil
 		}
 	}
-	return moved, s.removePack(p)
+	return moved, s.removePack(p, rebuilds)
 }
 
 // hasChunksIn reports whether the index refers to a pack. It goes through all rows.
@@ -117,12 +118,16 @@ func (s *Store) move(p *pack, sc *scanner, dropped func(key, location) bool) (mo
 	return moved, err
 }
 
-// removePack deletes a pack once all that was moved out of it is durable.
-func (s *Store) removePack(p *pack) error {
+// removePack deletes a pack once all that was moved out of it is durable. It leaves the pack if the
+// index has been rebuilt meanwhile: that brings back dropped chunks there, which a Put then takes for held.
+func (s *Store) removePack(p *pack, rebuilds int) error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
 	err := s.exclusive(func() error {
+		if s.rebuilds != rebuilds {
+			return nil
+		}
 		if err := s.out.receipt.unlist(p.id); err != nil {
 			return err
 		}

@@ -99,7 +99,7 @@ func (s *Store) indexSpan(p *pack, part span) (whole bool, err error) {
 				defer s.out.mu.Unlock()
 				e, err := s.index.get(keyOf(f.Hash))
 				// It may be listed where it was before a collection moved it.
-				if old := s.shelf.get(e.pack); err == nil && (old == nil || old.id < p.id && int64(e.offset) >= old.size.Load()) {
+				if old := s.shelf.get(e.pack); err == nil && (old == nil || old.id < p.id && int64(e.offset)+int64(e.size) > old.size.Load()) {
 					s.index.set(keyOf(f.Hash), entry{location: location{p.id, uint32(sv.offset), uint32(sv.size)}, putAt: s.now(), base: keyOf(f.Base)})
 					s.mustSave.Store(true)
 				}

@@ -93,6 +93,7 @@ func (s *Store) Save(b *Batch) error {
 	_ = s.shared(func() error { s.endSave(applied, err != nil); return nil }) // it fails only once the store is closed
 	// If it can be helped, what failed must not come back after a restart.
 	if err != nil && s.Sync() != nil && len(applied) > 0 && s.out.mayHaveWritten(at) {
+		s.noteDoubt(at)
 		return InDoubt(err)
 	}
 	return err

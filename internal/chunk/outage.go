@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var errOutage = errors.New("the disk failed all reads for a moment, so nothing was changed; check it, and try again")
@@ -43,10 +45,26 @@ func (s *Store) answersElsewhere(in *pack, part span) bool {
 			if size == 0 || p == in && part.from/sectorSize <= at/sectorSize && at/sectorSize <= (part.to-1)/sectorSize {
 				continue
 			}
-			if tried = true; readFull(p, make([]byte, 1), at) == nil {
+			if tried = true; s.answers(p, at) {
 				return true
 			}
 		}
 	}
 	return !tried
+}
+
+// A cachingFS is a file system that can read past its cache, which a vfs.FS can't.
+type cachingFS interface {
+	ReadPastCache(path string, at int64) error
+}
+
+// answers reports whether the disk can read a place. The kernel's cache mostly has the ends of a pack, whether the disk is there or not.
+func (s *Store) answers(p *pack, at int64) bool {
+	var err error
+	if c, ok := s.disk.(cachingFS); ok {
+		err = c.ReadPastCache(p.path, at)
+	} else if s.disk == vfs.Default {
+		err = readPastCache(p.path, at)
+	}
+	return !errors.Is(err, syscall.EIO) && readFull(p, make([]byte, 1), at) == nil
 }

@@ -59,6 +59,7 @@ func (s *Store) revive(k key) bool {
 	for _, r := range rows {
 		if e, err := s.index.get(r.key); err == nil && e.damaged && e.location == r.location {
 			e.damaged = false
+			s.revivals.Add(1)
 			s.index.set(r.key, e)
 			s.mustSave.Store(true)
 		}
@@ -276,7 +277,9 @@ func (s *Store) readFrame(buf *buffer, r row) (Frame, error) {
 		return Frame{}, err // says nothing about the record
 	}
 	if err != nil {
-		s.readErrors.Add(1)
+		if s.readErrors.Add(1); errors.Is(err, syscall.EIO) {
+			s.ioErrors.Add(1)
+		}
 		s.misreadAt.Store(new(time.Now()))
 		return Frame{}, errDamaged
 	}

@@ -3,6 +3,7 @@ package chunk
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -133,4 +134,21 @@ func TestAnIndexThatCannotBeReadCountsAsADiskThatIsAway(t *testing.T) {
 	}
 	away.Store(false)
 	mustGet(t, s, c)
+}
+
+// An awayFS has lost its disk, and still serves what its cache has.
+type awayFS struct{ vfs.FS }
+
+func (awayFS) ReadPastCache(string, int64) error { return syscall.EIO }
+
+func TestTheCacheDoesNotPassForADiskThatAnswers(t *testing.T) {
+	var away atomic.Bool
+	mem, r := vfs.NewMem(), seeded(7)
+	s, c := mustOpen(t, mem, roomy), New(noise(r, 100))
+	check(t, errors.Join(s.Put(New(noise(r, 2*sectorSize)), Chunk{}), s.Put(c, Chunk{}), s.Put(New(noise(r, 2*sectorSize)), Chunk{}), s.Close()))
+	s = mustOpen(t, awayFS{withBadSector(mem, &away, s.out.pack.path, 2*sectorSize)}, roomy)
+	away.Store(true)
+	if err := s.Steadily(func() error { _, _ = GetOne(t.Context(), s, c.Hash); return nil }); err != errOutage {
+		t.Errorf("the chunk passes for lost: %v", err)
+	}
 }

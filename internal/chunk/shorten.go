@@ -4,7 +4,9 @@ package chunk
 // another program has eaten into the reserve. The pack is then emptied from its end, a piece at a time.
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"os"
 	"slices"
 
@@ -40,13 +42,19 @@ func (c *collection) shorten(ctx context.Context, p *pack, fits func(moved int64
 	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {
 		return 0, err
 	}
-	var cuts []int64
-	last, sv := int64(0), p.survey(0)
-	for sv.next() {
-		if sv.rec == nil && !sv.torn {
+	var cuts []position
+	last, ordinal, sv := int64(0), uint64(0), p.survey(0)
+	for sv.next() && !sv.torn {
+		if sv.rec == nil {
 			return 0, nil
-		} else if sv.rec != nil && !sv.torn && sv.offset > last && sv.offset+sv.size-last > piece {
-			cuts, last = append(cuts, sv.offset), sv.offset
+		}
+		before := ordinal
+		if sv.kind() == kindMeta {
+			ordinal, _ = binary.Uvarint(sv.payload())
+		}
+		attached := sv.kind() == kindGap || sv.kind() == kindMeta && ordinal == before // a second copy stays with the first
+		if !attached && sv.offset > last && sv.offset+sv.size-last > piece {
+			cuts, last = append(cuts, position{p.id, sv.offset, before}), sv.offset
 		}
 	}
 	if sv.err != nil || sv.unread {
@@ -57,32 +65,58 @@ func (c *collection) shorten(ctx context.Context, p *pack, fits func(moved int64
 		return 0, err
 	}
 	for _, cut := range slices.Backward(cuts) {
-		if size := p.size.Load() - cut; fits(moved) || size+size/4 > s.Free() {
+		size := p.size.Load()
+		if piece := size - cut.offset; fits(moved) || piece+piece/4 > s.Free() {
 			break
 		}
-		sv := p.survey(cut)
+		sv := p.survey(cut.offset)
 		n, err := s.evacuate(ctx, p, sv, c.dropped, c.pause)
 		if moved += n; err != nil || sv.unread {
 			return moved, err
 		}
-		if err := s.Sync(); err != nil {
+		if n > 0 { // the next piece may have the spare of a chunk in this one
+			err = s.EndSector()
+		}
+		rebuilt := false
+		if err = cmp.Or(err, s.Sync()); err == nil {
+			err = s.exclusive(func() error {
+				if rebuilt = s.rebuilds != c.rebuilds; rebuilt { // that has brought dropped chunks back
+					return nil
+				}
+				return s.cut(p, cut, truncate)
+			})
+		}
+		if err != nil || rebuilt {
 			return moved, err
 		}
-		if err := s.exclusive(func() error {
-			if s.rebuilds != c.rebuilds { // that has brought dropped chunks back
-				return nil
-			}
-			err := s.out.receipt.unlist(p.id)
-			if err == nil {
-				err = writeError(p.path, truncate(p.path, cut))
-			}
-			if err == nil {
-				c.stats.BytesFreed += p.size.Swap(cut) - cut - n
-			}
-			return err
-		}); err != nil || p.size.Load() != cut {
-			return moved, err
-		}
+		c.stats.BytesFreed += size - p.size.Load() - n
 	}
 	return moved, nil
+}
+
+// cut ends p at a position, with a mark: without one, damage to the rest would pass for a torn write. It runs alone.
+func (s *Store) cut(p *pack, at position, truncate func(string, int64) error) error {
+	if err := s.out.receipt.unlist(p.id); err != nil {
+		return err
+	}
+	p.close()
+	if err := truncate(p.path, at.offset); err != nil {
+		return writeError(p.path, err)
+	}
+	p.size.Store(at.offset)
+	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return writeError(p.path, err)
+	}
+	defer f.Close()
+	mark := newMark(at.offset, at.ordinal)
+	seal(mark, p.salt, at.offset)
+	if err = f.Sync(); err == nil { // or a power cut could leave the mark in the middle of a record
+		_, err = f.WriteAt(mark, at.offset)
+	}
+	if err = cmp.Or(err, f.SyncData()); err == nil {
+		p.size.Add(int64(len(mark)))
+		s.out.receipt.confirm(p.id, at.ordinal)
+	}
+	return writeError(p.path, err)
 }

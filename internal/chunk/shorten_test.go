@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -120,4 +121,86 @@ func TestAChunkThatWasMovedOffAnEndIntoABadSectorIsFoundOnceItCanBeRead(t *testi
 	for _, c := range kept {
 		mustGet(t, s, c)
 	}
+}
+
+// halfShortened returns the disk as it is before the second cut of a pack whose only marks were at its end, and the chunks that count.
+func halfShortened(t *testing.T) (after *vfs.MemFS, pack string, kept []Chunk) {
+	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
+	s := mustOpen(t, disk, roomy)
+	for n := range 12 {
+		kept = append(kept, New(noise(r, 20<<10)))
+		check(t, errors.Join(s.Put(New(noise(r, 20<<10)), Chunk{}), s.Put(kept[n], Chunk{}), setMeta(s, fmt.Sprint(n), "saved")))
+	}
+	check(t, s.Sync())
+	pack = s.out.pack.path
+	cuts, hasRoom := 0, disk.before
+	disk.before = func(op, path string) error {
+		if op == "truncate" {
+			if cuts++; cuts == 2 {
+				after = disk.crash(0, 0)
+			}
+		}
+		return hasRoom(op, path)
+	}
+	disk.size.Store(disk.used() + 160<<10)
+	_, err := s.Collect(t.Context(), 0, keepOnly(kept...))
+	check(t, err)
+	return after, pack, kept
+}
+
+func TestDamageToAShortenedPackDoesNotPassForATornWrite(t *testing.T) {
+	disk, pack, kept := halfShortened(t)
+	alter(t, disk, pack, func(b []byte) { clear(b[sectorSize : 2*sectorSize]) }) // of a chunk that was dropped
+	dropIndex(t, disk)
+	s := mustOpen(t, disk, roomy)
+	for _, c := range kept {
+		mustGet(t, s, c)
+	}
+	if meta := allMeta(t, s); len(meta) != len(kept) || len(s.Lost()) > 0 {
+		t.Errorf("the notes are %q, and the losses %q", meta, s.Lost())
+	}
+	if weak, err := lacksCopies(s.shelf.get(1)); weak || err != nil {
+		t.Errorf("a batch lacks a copy: %v", err)
+	}
+}
+
+func TestACutBetweenAChunkAndItsSpareKeepsThemApart(t *testing.T) {
+	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
+	s, spare, original := mustOpen(t, disk, roomy), New(noise(r, 100)), New(noise(r, 30<<10))
+	kept := []Chunk{spare, original}
+	for range 8 {
+		kept = append(kept, New(noise(r, 38<<10)))
+		check(t, errors.Join(s.Put(kept[len(kept)-1], Chunk{}), s.Put(New(noise(r, 38<<10)), Chunk{})))
+	}
+	check(t, errors.Join(s.Put(New(noise(r, 20<<10)), Chunk{}), s.Put(spare, Chunk{}), s.EndSector(), s.Put(original, Chunk{}), s.Sync()))
+	disk.size.Store(disk.used() + 170<<10)
+	_, err := s.Collect(t.Context(), 0, keepOnly(kept...))
+	check(t, err)
+	a, _ := s.index.get(keyOf(original.Hash))
+	b, _ := s.index.get(keyOf(spare.Hash))
+	if a.pack == b.pack && a.offset/sectorSize <= (b.offset+b.size-1)/sectorSize && b.offset/sectorSize <= (a.offset+a.size-1)/sectorSize {
+		t.Errorf("the chunk at %+v shares a sector with its spare at %+v", a.location, b.location)
+	}
+}
+
+// The rebuild brings back a dropped chunk that the rewrite has already passed, so that to put it again writes nothing.
+func TestAChunkThatIsPutAfterARebuildOutlivesTheRewriteOfItsPack(t *testing.T) {
+	r := seeded(1)
+	s, again, kept := mustOpen(t, vfs.NewMem(), roomy), New(noise(r, 9000)), New(noise(r, 100))
+	check(t, errors.Join(s.Put(again, Chunk{}), s.Put(kept, Chunk{})))
+	records := -1 // that the rewrite has come to
+	_, err := s.Sweep(t.Context(), Sweep{
+		Since: time.Now().Add(time.Hour), Dropped: func() { records = 0 },
+		Mark: func(keep, _ func(Hash) bool) error { keep(kept.Hash); return nil },
+		Pause: func() {
+			if records < 0 {
+				return
+			} else if records++; records == 2 {
+				check(t, errors.Join(s.rebuildAfter(0, errIndex), s.Put(again, Chunk{}), s.Sync()))
+			}
+		},
+	})
+	check(t, err)
+	mustGet(t, s, again)
+	mustGet(t, s, kept)
 }

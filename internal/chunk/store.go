@@ -18,6 +18,8 @@ type Options struct {
 	FS    vfs.FS       // nil for the disk
 	Small bool         // keep little in memory, as a boat must
 	Log   *slog.Logger // nil for slog's default
+	// Volatile, unless it is empty, is a folder in memory that outlasts a process; see noteDoubt.
+	Volatile string
 }
 
 type limits struct {
@@ -45,6 +47,8 @@ type Store struct {
 	lock   io.Closer
 	opened time.Time
 
+	volatile string
+
 	// Locks are taken in this order: maintenance, gate, saving, the appender's, the index's.
 	maintenance sync.Mutex // held by Collect and Scrub, so packs don't vanish under either
 	// gate is shared by reads and writes. It is exclusive while chunks and
@@ -66,7 +70,7 @@ type Store struct {
 	savedAt  int64         // and its offset
 	mustSave atomic.Bool   // the index knows something that a replay would not find
 
-	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors atomic.Int64
+	chunksRead, chunksWritten, bytesRead, damaged, metaLost, readErrors, ioErrors, revivals atomic.Int64
 
 	outages atomic.Int64 // read errors while no other place could be read either, and lookups that failed
 
@@ -101,7 +105,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if o.Log == nil {
 		o.Log = slog.Default()
 	}
-	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now(), before: map[string][]byte{}}
+	s = &Store{disk: o.FS, dir: dir, log: o.Log, limits: l, opened: time.Now(), volatile: o.Volatile, before: map[string][]byte{}}
 	if err := s.disk.MkdirAll(dir, 0o700); err != nil {
 		return nil, writeError(dir, err)
 	}
@@ -115,6 +119,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
+	s.eraseDoubts()
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}
@@ -182,6 +187,12 @@ func (s *Store) Misreads() bool {
 	at := s.misreadAt.Load()
 	return at != nil && time.Since(*at) < misreadMemory
 }
+
+// ReadErrors counts the reads of chunks that the disk has failed with an I/O error, which may pass.
+func (s *Store) ReadErrors() int64 { return s.ioErrors.Load() }
+
+// Revivals counts the chunks that could be read after all. What was worked out without them may be incomplete.
+func (s *Store) Revivals() int64 { return s.revivals.Load() }
 
 // Losses counts the damage found so far, to which any read may add. Unlike Stats, it looks at no file.
 func (s *Store) Losses() int64 { return s.damaged.Load() + s.metaLost.Load() }

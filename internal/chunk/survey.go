@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"encoding/binary"
 	"errors"
 	"syscall"
 
@@ -58,6 +59,11 @@ func (sv *survey) noteMark(sc *scanner) {
 		offset, _ := decodeMark(sc.payload())
 		sv.synced = max(sv.synced, min(offset, sc.offset))
 	}
+}
+
+// newMark returns an unsealed mark.
+func newMark(offset int64, ordinal uint64) []byte {
+	return appendRecord(nil, kindSynced, binary.AppendUvarint(binary.AppendUvarint(nil, uint64(offset)), ordinal))
 }
 
 // decodeMark returns the offset that was synced, and the ordinal of the last batch before the mark.

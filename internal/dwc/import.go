@@ -80,8 +80,10 @@ type Result struct {
 }
 
 // Import adds the records of a file to db: all of them, or none if it fails.
-func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (Result, error) {
-	var res Result
+func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
+	failure := new(misread)
+	ctx = context.WithValue(ctx, misreadKey{}, failure)
+	defer func() { err = failure.or(err) }()
 	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err

@@ -45,7 +45,7 @@ type source struct {
 // format is guessed. A name, if given, is that of the file that stdin holds.
 func openSource(ctx context.Context, path, name, format string, stdin io.Reader) (*source, error) {
 	s := &source{ctx: ctx, name: path}
-	in := &meter{Reader: stdin, ctx: ctx, progress: op.Progress{Stage: "reading", Unit: "bytes"}}
+	in := &meter{Reader: stdin, ctx: ctx, misread: misreadOf(ctx), progress: op.Progress{Stage: "reading", Unit: "bytes"}}
 	if path == "-" {
 		s.name, path = cmp.Or(name, "stdin"), cmp.Or(name, path)
 	} else {
@@ -81,10 +81,11 @@ type meter struct {
 	ctx      context.Context
 	progress op.Progress
 	on       bool
+	misread  *misread
 }
 
 func (m *meter) Read(b []byte) (int, error) {
-	n, err := m.Reader.Read(b)
+	n, err := m.misread.read(func() (int, error) { return m.Reader.Read(b) })
 	if m.progress.Done += int64(n); m.on {
 		op.Report(m.ctx, m.progress)
 	}
@@ -135,7 +136,7 @@ func (s *source) seekable() (*io.SectionReader, error) {
 		if err != nil {
 			return nil, err
 		}
-		return io.NewSectionReader(s.file, 0, info.Size()), nil
+		return io.NewSectionReader(watchedFile{s.file, misreadOf(s.ctx)}, 0, info.Size()), nil
 	}
 	held := new(Spool)
 	s.close = append(s.close, held.Close)

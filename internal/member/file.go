@@ -33,6 +33,23 @@ func writeFile(path string, data []byte) error {
 	return syncDir(dir)
 }
 
+// overwriteFile is writeFile in place, which needs no room. It reports false unless the file keeps
+// its size, and fits in the least sector of any disk, so that a power cut leaves all of the old or of the new.
+func overwriteFile(path string, data []byte) bool {
+	const leastSector = 512
+	sum := chunk.Sum(data)
+	data = slices.Concat(data, sum[:])
+	if info, err := os.Stat(path); err != nil || info.Size() != int64(len(data)) || len(data) > leastSector {
+		return false
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close()) == nil
+}
+
 func syncDir(dir string) error {
 	if runtime.GOOS == "windows" {
 		return nil // folders can't be synced there

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/op"
 	"tidewater/internal/version"
 	"tidewater/internal/wire"
@@ -140,9 +141,15 @@ func (i *Identity) Save(dir string) error {
 func (i *Identity) FolderVersion() int { return i.folder }
 
 // MarkFolder writes the identity with this build's folder version, which shuts out builds of earlier ones.
-func (i *Identity) MarkFolder(dir string) error {
-	mark := fmt.Appendf(nil, "%s%d\n", folderMark, version.Folder)
-	return writeFile(filepath.Join(dir, identityFile), append(mark, i.encode()...))
+func (i *Identity) MarkFolder(dir string) error { return i.markFolder(dir, writeFile) }
+
+func (i *Identity) markFolder(dir string, replace func(path string, data []byte) error) error {
+	path, data := filepath.Join(dir, identityFile), append(fmt.Appendf(nil, "%s%d\n", folderMark, version.Folder), i.encode()...)
+	err := replace(path, data)
+	if chunk.IsNoSpace(err) && overwriteFile(path, data) { // a full disk must open, to be read and to hand over
+		return nil
+	}
+	return err
 }
 
 func (i *Identity) encode() []byte {

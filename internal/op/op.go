@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -24,9 +25,13 @@ type classed struct{ class, cause error }
 func (e classed) Error() string   { return e.cause.Error() }
 func (e classed) Unwrap() []error { return []error{e.class, e.cause} }
 
-// BadInput formats an error that matches ErrBadInput.
+// BadInput formats an error that matches ErrBadInput, unless it wraps an I/O error: input that a disk fails to deliver may be sound.
 func BadInput(format string, args ...any) error {
-	return classed{ErrBadInput, fmt.Errorf(format, args...)}
+	err := fmt.Errorf(format, args...)
+	if errors.Is(err, syscall.EIO) {
+		return err
+	}
+	return classed{ErrBadInput, err}
 }
 
 // Unreachable formats an error that matches ErrUnreachable.

@@ -1,0 +1,61 @@
+package chunk
+
+// If a Save's fsync fails and the disk then takes no more writes, the kernel still shows the batch to the next
+// process. So its place is noted off the disk, and the next opening erases it, as a power cut might have.
+//
+// The note is named by the pack and its size. It is made only while records wait in the buffer, so any later
+// fsync that works has changed that size. Another user can't see the note, but leaves a mark and a receipt.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func (s *Store) doubtPath(p *pack) string {
+	return filepath.Join(s.volatile, fmt.Sprintf(packName+"-%d.failed", p.id, p.salt, p.size.Load()))
+}
+
+// noteDoubt does what it can to note a batch that could not be taken back.
+func (s *Store) noteDoubt(at position) {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	if s.volatile == "" || s.out.pack.id != at.pack || len(s.out.buf) == 0 || os.MkdirAll(s.volatile, 0o700) != nil {
+		return
+	}
+	if f, err := os.OpenFile(s.doubtPath(s.out.pack), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		_, _ = fmt.Fprintln(f, at.offset, at.ordinal)
+		_ = f.Close()
+	}
+}
+
+// eraseDoubts makes a torn write of the batches that noteDoubt has noted. It tries only once:
+// a batch that this opening shows must stay, as someone may go by it.
+func (s *Store) eraseDoubts() {
+	p := s.shelf.get(s.shelf.newest.Load())
+	if s.volatile == "" || p == nil {
+		return
+	}
+	notes, err := os.ReadFile(s.doubtPath(p))
+	if err != nil || os.Remove(s.doubtPath(p)) != nil {
+		return
+	}
+	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	for line := range strings.Lines(string(notes)) {
+		var at position
+		if _, err := fmt.Sscan(line, &at.offset, &at.ordinal); err != nil || at.offset < 0 || s.out.receipt.ordinals[p.id] > at.ordinal {
+			continue
+		}
+		if sc := p.scan(at.offset, p.size.Load()); sc.next() && sc.rec != nil && sc.kind() == kindMeta {
+			_, _ = f.WriteAt(make([]byte, headerSize), at.offset)
+		}
+	}
+	_ = f.SyncData()
+}

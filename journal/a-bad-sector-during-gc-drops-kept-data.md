@@ -1,0 +1,17 @@
+# A collection dropped all under a sector that stayed bad while it ran
+
+**How it showed.** A boat at sea ran `gc` while one place of a pack gave I/O errors, and the rest of the disk answered. It succeeded. Once that place could be read again, the kept area could not (promise 75).
+
+**Causes.**
+- A node that can't be read counts as missing, and marking passes over all under it. [The earlier fix](a-moment-of-read-errors-drops-kept-data.md) stops a collection only if the whole disk is away.
+- On a real disk it would hardly see that either. It reads the ends of a few packs, and the kernel's cache mostly has those.
+- The list of where the kept records are is cached. One that was made without a chunk outlived the error, and a later collection went by it.
+
+**Fix.** A collection whose marking meets an I/O error drops nothing, and says to run `repair`. It notes the time (`upkeep/misread`), and goes on without the chunk after a day of that, or if the disk is full.
+On Linux the probe reads with `O_DIRECT`. The cached list is made again when a chunk turns out to be readable after all.
+
+**Tests.** `TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead` in `internal/atlas`, and `TestTheCacheDoesNotPassForADiskThatAnswers` in `internal/chunk`.
+
+**Cost.** With a sector that is gone for good, `gc` exits 1 until the chunk has been fetched again, for up to a day. Wrong bytes don't make it wait.
+A sector that comes back after over a day, or on a full disk, has still cost what was under it, until `repair` in port. No rule can tell it from one that never will, and for that one a collection must go on.
+The note needs no step in an upgrade, and an older build would pass over it.
