@@ -91,6 +91,21 @@ func CheckTagName(name string, shared bool) error {
 	return nil
 }
 
+// CheckHidesNoRoot refuses a new tag for root whose name has so far meant another root. A year is taken to mean none.
+func (db *DB) CheckHidesNoRoot(ctx context.Context, name string, root chunk.Hash) error {
+	_, exists, _ := history.ReadNote[tag](db.store, tagPrefix+name)
+	if isYear, _ := regexp.MatchString(`^(19|20)\d\d$`, name); exists || isYear || !isHashPrefix(strings.ToLower(name)) {
+		return nil
+	}
+	alike, _ := db.Known(ctx, strings.ToLower(name)) // the tag needs none of what may be unreadable
+	for _, other := range alike {
+		if other.Hash != root {
+			return op.BadInput("%q is the start of root %s, so it can't name another; to tag that root, give a name and then the root", name, other.Hash)
+		}
+	}
+	return nil
+}
+
 // Tag gives a root a name on this peer.
 func (db *DB) Tag(name string, root history.Named) error {
 	if err := CheckTagName(name, false); err != nil {
@@ -106,11 +121,14 @@ func (db *DB) Tag(name string, root history.Named) error {
 	return db.persist(&b)
 }
 
-// MergeAgain makes a root here that another peer has merged, and returns this peer's name for it. No station keeps such a
+// MergeAgain makes a merged root here that only another peer has, and returns this peer's name for it. No station keeps such a
 // root, so a tag can hold only one that is made here. It leaves any other root as it is.
 func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Named, error) {
-	if _, listed, err := db.names.Get(named.Hash); err != nil || listed || named.MadeOf == nil {
+	switch known, listed, err := db.names.Get(named.Hash); {
+	case err != nil || listed && (known.MadeOf == nil || !known.Collected):
 		return named, err
+	case named.MadeOf == nil:
+		return named, db.refuseMergedFork(ctx, named)
 	}
 	v, err := db.Trusted(ctx, *named.MadeOf)
 	if err != nil {
@@ -124,6 +142,21 @@ func (db *DB) MergeAgain(ctx context.Context, named history.Named) (history.Name
 	}
 	named, _, err = db.names.Get(root.Hash)
 	return named, err
+}
+
+// refuseMergedFork fails if a root may be another peer's merge of both branches of a fork, which doesn't say what it is made of.
+func (db *DB) refuseMergedFork(ctx context.Context, named history.Named) error {
+	if !named.Hearsay || !named.Version.IsSettled() {
+		return nil
+	}
+	root, err := history.LoadRoot(ctx, db.reader, named.Hash)
+	if err != nil {
+		return err
+	}
+	if forked, err := root.Forked(ctx, db.reader); err != nil || !forked || db.SettledAshore(ctx, root.Hash) {
+		return err
+	}
+	return op.Unreachable("root %s has both histories of a forked writer, and no station in reach has settled it; tag the root that that peer's sync returns", root.Hash.Short())
 }
 
 // Untag removes a tag.
@@ -173,7 +206,7 @@ func (db *DB) TagClaims() (roots map[string][]chunk.Hash, withdrawn []string, er
 	defer db.tagMu.Unlock()
 	roots = map[string][]chunk.Hash{}
 	err = history.ScanNotes(db.store, tagPrefix, func(_ string, t tag) error {
-		roots[t.ID] = RootsUnder(t.Named)
+		roots[t.ID] = db.RootsUnderTag(t.Named)
 		return nil
 	})
 	if err != nil {
