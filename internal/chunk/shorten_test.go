@@ -204,3 +204,19 @@ func TestAChunkThatIsPutAfterARebuildOutlivesTheRewriteOfItsPack(t *testing.T) {
 	mustGet(t, s, again)
 	mustGet(t, s, kept)
 }
+
+// The other tests' disks bring their own ways to cut a file, and to read past the cache.
+func TestAPackOnARealDiskIsCutAndProbed(t *testing.T) {
+	s, err := Open(t.TempDir(), Options{})
+	check(t, err)
+	defer s.Close()
+	kept, truncate := New(noise(seeded(1), 5000)), truncaterOf(s.disk)
+	check(t, s.Put(kept, Chunk{}))
+	at, p := s.out.end(), s.out.pack
+	check(t, errors.Join(s.Put(New(noise(seeded(2), 5000)), Chunk{}), s.out.roll(p)))
+	check(t, s.exclusive(func() error { return s.cut(p, at, truncate) }))
+	size := int64(len(readAll(t, s.disk, p.path)))
+	if mustGet(t, s, kept); size != at.offset+int64(len(newMark(at.offset, 0))) || !s.answers(p, size-1) {
+		t.Errorf("a pack that was cut at %d has %d bytes, or its end does not answer", at.offset, size)
+	}
+}

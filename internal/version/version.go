@@ -31,7 +31,7 @@
 //	                        Witnesses keep the roots of commands that wrote nothing. Only most witnesses give a shared tag another root.
 //	2027-01-05  socket 5    A call names its user.
 //	2027-01-05  folder 4    Entries of the import log have the row before. Notes of how far that log has caught up, of forgotten lists of conflicts,
-//	                        of the proof of a join, of shared tags that are yet to be checked, and of the roots under a merged fork.
+//	                        of the proof of a join, of shared tags that are yet to be checked, of the roots under a merged fork, and of when collections began to meet read errors.
 //	2027-01-05  protocol 5  A join ends with a proof, which a boat shows to stations. Swaps pass on the roots of commands that wrote nothing.
 //	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
 //	2027-01-05  socket 6    The status says whether the head is stale.
