@@ -16,3 +16,5 @@ The index should be a third copy of the notes. But they are the last thing that 
 The same voyage with real processes: after `gc`, and after further commits, no sector cost more than one large commit. If the sector has the base root's own chunk, reads wait for a station, as they do without a collection.
 
 Four more voyages, with imports, patches and a tag, had 8 KiB of noise written at each sector, or their pack cut off there. That can take both copies. Every loss was reported, and `repair` and `sync` then succeeded in port.
+
+A pack that is [emptied from its end](a-pack-from-a-larger-disk-cannot-be-collected.md#attempts-to-break-it) could still put a chunk beside its spare. That is mended.

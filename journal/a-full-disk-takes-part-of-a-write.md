@@ -17,3 +17,5 @@ Some 5,000 commands ran on tmpfs and ext4 with 0 bytes to 3 MiB free: put, patch
 serving and not, with `kill -9` in between. After each, a query was compared with a model. No command that failed changed a record, and each folder synced and verified in the end.
 
 Some 1,600 more ran on an ext4 whose device ran out of room under it, so that real fsyncs failed and the file system turned read-only. In 445 power cuts, made by copying the device, no saved commit was lost and no loss was reported.
+
+The test was seen to fail with the count of `WriteAt` put back.

@@ -23,3 +23,6 @@ After a repeat of what had failed, a collection and a restart, the records, thei
 
 With bursts that failed every operation, on the index too, one case was left: `Has` says no if the index can't be read, and the list of kept records was short again. That now counts as a disk that is away.
 The test is `TestAnIndexThatCannotBeReadCountsAsADiskThatIsAway` in `internal/chunk`.
+
+On a real ext4 whose device was cut to 4 KiB for a moment, the store took the disk for present, as its probe was answered from the kernel's cache. [That is mended](a-bad-sector-during-gc-drops-kept-data.md), and the same run now fails without a change.
+By reading, one bad sector can't pass for an outage, as the probe avoids the record's own sectors, and an index that can't be read is rebuilt at the next use.

@@ -23,3 +23,13 @@ and that rest is damaged too, the damage passes for a torn write. A damaged pack
 ## Attempts to break it
 A station's 19 MB pack was collected on a tmpfs with 3 MB free. Its records were the same, and it verified, also after its index was deleted.
 The [random model](chunks-behind-a-bad-sector-are-not-found-again.md) was run with 140 KiB free during each collection, 600 times with failing writes and power cuts and 600 with bad sectors.
+
+A second attempt broke it twice, and both are mended. It also found [an older loss in the rewriting of a pack](a-rebuild-during-a-rewrite-loses-a-chunk.md).
+- A cut took the pack's only marks. With the index gone, one bad sector in the rest then cost all chunks and notes after it, and no loss was reported. The pack now gets a new mark, and is back on the receipt.
+  No cut parts the two copies of a batch. Test: `TestDamageToAShortenedPackDoesNotPassForATornWrite`.
+- A cut between a chunk and its spare put them in one sector. Each piece now ends a sector. Test: `TestACutBetweenAChunkAndItsSpareKeepsThemApart`.
+- No test had the guard against a rebuild, or cut a real file. `TestAChunkThatIsPutAfterARebuildIsNotCutOff` and `TestAPackOnARealDiskIsCutAndProbed` do.
+
+Some 1,000 collections ran on tmpfs and ext4 with 0.3 to 2 MiB free, of packs with deltas, notes and deletions. Most had two readers beside them, and a writer that put dropped chunks again, saved notes and now and then rebuilt the index.
+All was there afterwards, after a restart, and without the index. All 150 that ran alone succeeded. A rebuild makes that collection fail, and so can a writer that uses up the last room.
+In 182 power cuts on ext4, made by copying its device during a collection or just after a cut, nothing was lost or reported.

@@ -15,3 +15,5 @@ It then asked for every chunk, note and journal entry that had been confirmed. W
 ## Attempts to break it
 The model was run again after the fixes, 3,000 times with bad sectors and 4,000 with failing writes and power cuts, each of 120 steps. It lost no chunk or note, and no journal entry before a `Reset`.
 Once, after a `Reset` had failed and the power was cut during the next, the mirror brought back the first of the old entries. A peer resets only entries that it has sealed, so nothing is lost by that.
+
+The test of a bad last sector was seen to fail without the hidden end, and without the new pack after a rebuild. [A rebuild during a rewrite](a-rebuild-during-a-rewrite-loses-a-chunk.md) still lost a chunk.

@@ -55,3 +55,7 @@ The note is used once, so a commit that one opening has shown doesn't go at the 
 **Cost.** A look for the note at each opening. No format changes.
 
 **Open,** beside the reboot: if the disk took a part of the undoing, as when it fills just then, the pack's size is not the note's, and the commit stays. Its error says that it may.
+
+### Attempts to break it
+Real processes made 40 large commits while each fsync of the pack failed, and each write after a random one. Before the fix, 20 of the 27 that exited 1 were there afterwards. With it, none of 33 was, also after a further commit and the loss of the index.
+All that exited 0 were there.

@@ -10,3 +10,7 @@ A little later in the same command, such errors deleted the import log.
 **Test.** `TestRepairGivesUpNoCommitForAMomentOfReadErrors` in `internal/atlas` starts 3, 9 and 60 errors at each read in turn.
 
 **Cost.** One more fsync in a `repair` that gives something up. A sector that fails throughout still counts as lost.
+
+## Attempts to break it
+A boat with a zeroed sector in a large commit ran `repair` on a tmpfs with 40, 64 and 600 KiB free. Each time it gave that commit up, and kept the later one.
+With 0 or 8 KiB, `repair` fails earlier, as it can't save the index, and works once there is room. The test fails if the second look is taken out.

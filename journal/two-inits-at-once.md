@@ -13,3 +13,5 @@
 ## Attempts to break it
 Each `fsync`, `fdatasync`, `rename`, `pwrite`, `mkdir` and `unlink` of `init` and `join` was failed in turn, once and for good, or the process killed there. Each `join` worked when it was repeated, with the same token.
 An `init` left a folder that works, one in which it can be repeated, or [a key to move away](init-destroys-atlas-key-and-files.md).
+
+The lock emptied and removed a user's own file named `identity.lock`. `init` now locks another name if that file has any bytes, or is no plain file. The test is `TestInitSparesAFileWithTheNameOfItsLock`.

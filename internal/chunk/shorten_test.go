@@ -220,3 +220,31 @@ func TestAPackOnARealDiskIsCutAndProbed(t *testing.T) {
 		t.Errorf("a pack that was cut at %d has %d bytes, or its end does not answer", at.offset, size)
 	}
 }
+
+func TestAChunkThatIsPutAfterARebuildIsNotCutOff(t *testing.T) {
+	disk, r := cuttingFS{newSmallFS(1 << 30)}, seeded(1)
+	s, again := mustOpen(t, disk, roomy), New(noise(r, 100))
+	var kept []Chunk
+	for n := range 12 {
+		kept = append(kept, New(noise(r, 20<<10)))
+		check(t, errors.Join(s.Put(New(noise(r, 20<<10)), Chunk{}), s.Put(kept[n], Chunk{})))
+	}
+	check(t, errors.Join(s.Put(again, Chunk{}), s.Put(New(noise(r, 100)), Chunk{}), s.Sync()))
+	disk.size.Store(disk.used() + 160<<10)
+	records := -1 // of the last piece: a kept chunk, again, and one more
+	_, err := s.Sweep(t.Context(), Sweep{
+		Since: time.Now().Add(time.Hour), Dropped: func() { records = 0 },
+		Mark: func(keep, _ func(Hash) bool) error { return keepOnly(kept...)(keep) },
+		Pause: func() {
+			if records < 0 {
+				return
+			} else if records++; records == 3 {
+				check(t, errors.Join(s.rebuildAfter(0, errIndex), s.Put(again, Chunk{}), s.Sync()))
+			}
+		},
+	})
+	if !errors.Is(err, ErrDiskFull) {
+		t.Errorf("the collection gave %v", err)
+	}
+	mustGet(t, s, again)
+}
