@@ -14,4 +14,5 @@ On Linux the probe reads with `O_DIRECT`. The cached list is made again when a c
 
 **Cost.** With a sector that is gone for good, `gc` exits 1 until the chunk has been fetched again, for up to a day. Wrong bytes don't make it wait.
 A sector that comes back after over a day, or on a full disk, has still cost what was under it, until `repair` in port. No rule can tell it from one that never will, and for that one a collection must go on.
+`TestKnownBugASectorThatComesBackAfterADayHasCostTheKeptDataUnderIt` shows that.
 The note needs no step in an upgrade, and an older build would pass over it.

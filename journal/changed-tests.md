@@ -168,3 +168,9 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+
+## The store's changed test, by a second reader
+| Test | As strict as before? |
+|---|---|
+| `TestAFullDiskCollectsAPackFromALargerOne`, for its known bug | Stricter. It has the same sizes and steps, and asks for the exact room freed and every kept chunk, where any room did. Only its disk is new, and cuts files in its own way, so `TestAPackOnARealDiskIsCutAndProbed` now runs the real one's |
+| The peers of `internal/atlas`'s tests | They now give the store their folder of notes, as a real peer does. No check changed |

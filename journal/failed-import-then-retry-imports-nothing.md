@@ -50,11 +50,11 @@ That can't take anything that was confirmed. The note is made only while records
 Another user, who can't see the note, confirms the batch by opening the folder: the pack gets a mark, and the receipt lists the batch. It then stays, with all that was built on it.
 The note is used once, so a commit that one opening has shown doesn't go at the next. It serves every `Save`: an import, a revert, `keep`, `release` and tags.
 
-**Test.** `TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart` in `internal/atlas`. The tests' peers now give the store their folder of notes.
+**Test.** `TestALargeCommitThatADeadDiskFailedIsGoneAfterARestart` in `internal/atlas`, and `TestASaveThatCouldBeOnlyPartlyTakenBackIsGoneAfterARestart` in `internal/chunk`. The tests' peers now give the store their folder of notes.
 
 **Cost.** A look for the note at each opening. No format changes.
 
-**Open,** beside the reboot: if the disk took a part of the undoing, as when it fills just then, the pack's size is not the note's, and the commit stays. Its error says that it may.
+What stays open is as for a small commit: a reboot, another user, or a system with no volatile storage. The opening then sees only the disk.
 
 ### Attempts to break it
 Real processes made 40 large commits while each fsync of the pack failed, and each write after a random one. Before the fix, 20 of the 27 that exited 1 were there afterwards. With it, none of 33 was, also after a further commit and the loss of the index.

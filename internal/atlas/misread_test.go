@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/prolly"
 )
 
@@ -125,8 +126,17 @@ func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
 	}
 }
 
-// Each chunk that a collection reads is in turn on a sector that stays bad, while the rest of the disk answers.
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
+	collectTwiceWithoutEachSector(t, misreadPatience)
+}
+
+// See journal/a-bad-sector-during-gc-drops-kept-data.md.
+func TestKnownBugASectorThatComesBackAfterADayHasCostTheKeptDataUnderIt(t *testing.T) {
+	knownbug.Expect(t, "the kept area has", func(t *testing.T) { collectTwiceWithoutEachSector(t, misreadPatience+time.Second) })
+}
+
+// Each chunk that a collection reads is in turn on a sector that stays bad for so long, while the rest of the disk answers.
+func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration) {
 	intact := vfs.NewCrashableMem()
 	_, boat := boatWithAPatch(t, intact)
 	boat.offline.Store(true)
@@ -161,6 +171,7 @@ func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testin
 			if _, err := boat.Collect(ctx, Policy{}); errors.Is(err, errMisread) {
 				waitedFor = offset
 			}
+			now.Add(int64(apart.Seconds()))
 		}
 		bad.Store(-1)
 		must(boat.Collect(ctx, Policy{}))

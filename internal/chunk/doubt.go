@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (s *Store) doubtPath(p *pack) string {
-	return filepath.Join(s.volatile, fmt.Sprintf(packName+"-%d.failed", p.id, p.salt, p.size.Load()))
+func (s *Store) doubtPath(p *pack, size int64) string {
+	return filepath.Join(s.volatile, fmt.Sprintf(packName+"-%d.failed", p.id, p.salt, size))
 }
 
 // noteDoubt does what it can to note a batch that could not be taken back.
@@ -26,7 +26,11 @@ func (s *Store) noteDoubt(at position) {
 	if s.volatile == "" || s.out.pack.id != at.pack || len(s.out.buf) == 0 || os.MkdirAll(s.volatile, 0o700) != nil {
 		return
 	}
-	if f, err := os.OpenFile(s.doubtPath(s.out.pack), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+	size := s.out.pack.size.Load()
+	if info, err := s.disk.Stat(s.out.pack.path); err == nil && info.Size() < s.out.end().offset {
+		size = info.Size() // with what a full disk has taken of the buffer
+	}
+	if f, err := os.OpenFile(s.doubtPath(s.out.pack, size), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
 		_, _ = fmt.Fprintln(f, at.offset, at.ordinal)
 		_ = f.Close()
 	}
@@ -39,8 +43,9 @@ func (s *Store) eraseDoubts() {
 	if s.volatile == "" || p == nil {
 		return
 	}
-	notes, err := os.ReadFile(s.doubtPath(p))
-	if err != nil || os.Remove(s.doubtPath(p)) != nil {
+	path := s.doubtPath(p, p.size.Load())
+	notes, err := os.ReadFile(path)
+	if err != nil || os.Remove(path) != nil {
 		return
 	}
 	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)

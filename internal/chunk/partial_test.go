@@ -2,12 +2,14 @@ package chunk
 
 import (
 	"errors"
+	"log/slog"
 	"math"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // A mumFS lets no file grow past a limit. Like os.File, it reports 0 bytes of a write that it has taken in part.
@@ -65,5 +67,31 @@ func TestWhatAFullDiskTookWithoutSayingSoDoesNotComeBack(t *testing.T) {
 	}
 	if head := allMeta(t, s)["head"]; head != "saved" || len(s.Lost()) > 0 {
 		t.Errorf("the head is %.10q, and the losses are %q", head, s.Lost())
+	}
+}
+
+// The fsync fails, and the disk then has room for only a part of the batch that takes the first back.
+func TestASaveThatCouldBeOnlyPartlyTakenBackIsGoneAfterARestart(t *testing.T) {
+	mem, volatile := vfs.NewMem(), t.TempDir()
+	filling, failing := &mumFS{mem, math.MaxInt64}, false
+	s, err := open(testDir, Options{Volatile: volatile, FS: errorfs.Wrap(filling, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if !failing || o.Kind != errorfs.OpFileSyncData {
+			return nil
+		}
+		info, err := mem.Stat(o.Path)
+		check(t, err)
+		filling.limit = info.Size() + 20
+		return syscall.ENOSPC
+	}))}, unhurried)
+	check(t, err)
+	check(t, saveMeta(s, "head", "saved"))
+	if failing = true; saveMeta(s, "head", "failed") == nil || s.Close() == nil {
+		t.Fatal("the disk did not fail")
+	}
+	s, err = open(testDir, Options{Volatile: volatile, FS: mem, Log: slog.New(slog.DiscardHandler)}, unhurried)
+	check(t, err)
+	defer s.Close()
+	if head := allMeta(t, s)["head"]; head != "saved" || len(s.Lost()) > 0 {
+		t.Errorf("the head is %q, and the losses are %q", head, s.Lost())
 	}
 }
