@@ -192,3 +192,8 @@ Each of the first three was run with its fix taken out, and failed.
 | `TestAFilterIsAnsweredAtACollectedRoot…` | Yes, unchanged. Its 2.2 s are two timers: 0.75 s before it doubts the root, and 1 s of listening for neighbours. They fall in different waits, each of which has over 1.5 s to spare |
 | `TestAStationRetiresWhileRootsKeepComing` | **Changed, and not yet checked by anyone else.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others |
 | `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable |
+
+## The store's changed test, by a second reader
+|---|---|
+| `TestAFullDiskCollectsAPackFromALargerOne`, for its known bug | Stricter. It has the same sizes and steps, and asks for the exact room freed and every kept chunk, where any room did. Only its disk is new, and cuts files in its own way, so `TestAPackOnARealDiskIsCutAndProbed` now runs the real one's |
+| The peers of `internal/atlas`'s tests | They now give the store their folder of notes, as a real peer does. No check changed |
