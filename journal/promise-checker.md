@@ -902,7 +902,7 @@ They hold 153,041 calls, and 10.1 million records were compared. The fixes that 
 | H | 14? | Reads on a folder that two users shared, with no peer serving it, ended 2.0 to 3.5 s late. They may have got somewhere in between |
 
 ### The judge
-The five rules that had failed calls which the promises allow were replaced. Nobody else has reviewed that yet. The judge catches its 11 lies, and 8 new ones for these rules and the new requests.
+The five rules that had failed calls which the promises allow were replaced. A second reader has [checked them](#a-second-reading-of-the-judge). The judge catches its 11 lies, and 8 new ones for these rules and the new requests.
 
 | Seed | The rule now |
 |---|---|
@@ -973,3 +973,75 @@ B was traced in seed 507, and is inferred in the later ones, where a commit on a
 | | Three stories for C, at `847b369` | 88-100 | Held |
 
 Nothing here was aimed at promises 28, 35, 36, 43, 44, 45, 48, 51, 54, 55, 62, 63 or 65. Clocks, real loss of power, memory and hostile members were left to the two campaign seeds and the drills.
+
+## A second reading of the judge
+
+By someone who wrote neither the product nor the recorder. The histories of seeds 402 to 411 are gone, so those cases were read from their reports.
+
+| Rule | Was the old one wrong? | Verdict on the new one |
+|---|---|---|
+| Imports and reverts in causal order (402) | Yes: a call can see one that began later | As strict |
+| Progress of a boat that has other boats in reach (406) | Yes, by the contract. Whether that call had any is unknown, as the old rule never looked | As strict, and the slack of 1.5 s is stricter |
+| A swap's exit 1 (409) | Yes: the boat answered, and failed | Stricter |
+| What a killed command printed (410) | Yes | Stricter |
+| An import over a deleted record (411) | Yes: the contract allows conflicts in place of a refusal | As strict |
+| Learning a root is progress (410, 411) | In part. To learn a root is progress, but nothing showed when those calls learned theirs | **Too loose.** It counted the *end* of any look-up that didn't expire, even one that was given up, learned nothing new, or went on waiting for silent peers. Now only the first word of a root or run counts, when it came, as does each further station's word that a root is collected. So V is undecided at f6bf300. The same seeds didn't show it at 59fb43e |
+| Puts while catching up; a killed query; a paused peer | Yes | As strict |
+| CSV and GeoJSON of a kept query needn't work offline | No, and the change was not listed | **Too loose.** Taken out |
+| A second user's HTTP call may break | New | **Too loose:** any fault of that peer would do, even a pause or a cut. Now only one that stops it or mangles its packets |
+| Exit 1 for a folder that another command has open | New | **Too loose:** it was not timed, and its write could have been made. Both are now checked |
+| "Failed its check" while reads fail | New | **Too loose:** any station would do. Each problem must now name the failing one. No run has met this yet |
+| Exit 2 for "a merge that no station has made" | New | **Too loose:** now it also fails for a root that a `sync` had returned |
+| Exit 3 while the peer's own reads fail | New | **Too loose** for a put, which needs no peer. Right for reads |
+| A reader's roots, deleted tags, and rows after a mixed restore | New | As strict as the contract. Those rows are not judged |
+
+Seeds 512, 514, 524 and 526 were judged again from their histories, which lack the traces of waits. Times aside, the stricter rules found nothing new. The judge still catches all 19 lies, on seed 528 below.
+
+One more rule was wrong, since [a restored folder learns of its later imports](restored-importer-skips-rows.md#the-log-catches-up). The model demanded that such a folder write those rows again, where promise 33 says that the same file changes nothing.
+It now demands that it doesn't, once the head holds that import. Rows that were reverted or imported again meanwhile, and those of fleets with older builds, are not judged. **Nobody else has checked that change.**
+
+## The promises that were left, at 8d05f9c and 59fb43e (2027-01-05)
+
+Each has a story with real processes and known answers, which the recorder's `check` now runs. They read and damage packs by [storage.md](../docs/storage.md), and some use a build with deliberate bugs. The load was 14 to 111, on 32 cores.
+**No answer was wrong, and nothing was lost. Promises 14 and 64 broke, which cost only time and work.** Seed 600 ran at 8d05f9c, and the others at 59fb43e.
+
+| Promise | What was done | Seeds and verdicts |
+|---|---|---|
+| 28 | Seven or eight stations in uneven sites, through a crash, a join, a change of site, a retirement and an empty disk. Then two whole sites lost their disks | Held in 601 and 603. Every chunk of the head and of a tagged root was in three sites, each site alone answered, and no station had over 57%. 600 failed: the story waited for `all_copies` under load, which is not promised |
+| 35 | The checksums of every record, and the hashes of raw and zstd chunks, after crashes and collections | Held in 601. Deltas, packed rows and trees were not decoded |
+| 35 | `strace` of a serving station and boat on small disks, for rules 3 and 6 and a part of 5 | Held in 606: 27 new packs, 24 removed or cut, 42 renames. 603 failed: the story demanded an fsync in `/dev/shm` |
+| 36 | A query, a refresh and an upload, each broken at 60% by a kill, an interrupt, a cut and the loss of its station | Held in 600 and 603: 1.01 to 1.39 times the bytes, where starting again takes 1.6. A killed upload of 9 MB sends 3.5 MB twice |
+| 43 | Four boats that had never met, with 10% loss, a crash and a new port | Held in 600: they met within 7 s |
+| 44 | A cache of 500 kB, with whole queries amid collections, crashes in them, and deleted indexes | Held in 600 and 603. Kept areas and pending records were right at sea |
+| 44 | A cache of 1 kB, with carried commits, an import, a revert and a commit on an old root | Held in 602. The bound was measured only after `gc` |
+| 45 | One wrong copy, 16 times; then all three; then a boat's own, 12 times. Half had good checksums | Held in 600 and 603. Five times `verify` passed, and the station had found and mended the copy by then |
+| 45, 54 | All stations drop or alter entries where the sums can't see it, or cut nodes wrongly: five wrong roots | Held in 601. All eight ways to `verify` exited 1 for each. `recompute` moved every peer to a right root, one station being down meanwhile |
+| 48 | 40 chunks rot on a station. A builder sends wrong leaves with good checksums | Held in 600, and in 601 and 603: found unread within 13 s and 4 s |
+| 48 | A third of a station's chunks rot, and after its scrub both others lose their disks. A fifth of what a boat keeps rots | Both held in 602: all 533 and all 42 were found, and no rebuild was needed |
+| 51 | Every station loses all runs, all blocks, or one block. Boats come back that can't be dialled, or sync by hand | Held in 601 and 602. `all_copies` was false until then. 600 failed: the story compared two members' logs with their field `yours` |
+| 51 | All stations are restored, and three boats with interleaved commits come back one at a time, amid crashes | Held in 600 and 603 |
+| 54 | One of four stations drops entries as it builds, amid calls | Held in 601: four refusals, and all 15 roots were right |
+| 55 | Small calls beside 120,000 and 600,000 edits, while the sequencer or another station is killed and loses its disk | Held in 600 and 602: no small call took over 1.4 s. The large ones took under 4 s, so this is weak, and how much was built twice was not counted |
+| 62 | The sequencer and others are paused or cut off under load | Held in 600: down after 4.8 s at most, and no `sync` took over 6.1 s. Not tried with 100 stations, or with a job that stops moving |
+| 63 | A merge and four queries, at 5,000 and 155,000 records | Held in 600 and 603: at most 11 kB more. 602 failed by a mistake in the story's own filter |
+| 64 | Twelve stations stop cleanly as a call returns, and start within about 60 ms | **Broken** in 601, 603 and 606: 11 of 14 restarts searched for segments, or replayed commits, although no disk had been lost. At 56b416f (604, 605), 4 of 10 did. Two more restarts each in 603 and 604 were behind a cut that healed unevenly, and did so too |
+| 65 | Seven stations, three times killed as a call returns. Then two can't hear the sequencer | Held in 600: each had every node of the top tree that could be decoded |
+
+| Seed | Recorder | Commit | Calls | Verdict |
+|---|---|---|---|---|
+| 526 | hunt, old, retention | 8d05f9c | 4,668 | Failed: a `merge` took 6.0 s with a timeout of 2. The stricter judge also flags a `diff`, but that run's trace lacks what it now needs |
+| 528 | hunt, old, retention | 8d05f9c | 4,594 | Failed: F, in two queries at sea that got nothing from any peer, and took 5.0 and 5.8 s with a timeout of 3; G; and the judge's mistake about a restored importer |
+| 526 | hunt, old, retention | 59fb43e | 4,727 | Passed |
+| 410 | odd, churn | 59fb43e | 5,539 | Passed |
+| 411 | loss | 59fb43e | 2,644 | Failed: a `merge` exited 3 after 7.9 s with a timeout of 5, on a station's word that a chunk was missing. It left no trace, so whether it had got anywhere is unknown |
+| 516 | hunt, restore | 59fb43e | | Stopped halfway, to free the machine. Not judged |
+
+Of the earlier finds, at 8d05f9c:
+
+| Find | Now |
+|---|---|
+| B | The patch and the delete are refused. The root of a commit on a collected one still can't be read, which is a known issue, so its story still fails |
+| C | Gone, in three stories |
+| D | Gone, in both stories |
+| E | Gone |
+| F | Still there. Its story held, as it always has, but seed 528 shows it for plain queries, which the known issue doesn't name |
