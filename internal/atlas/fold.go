@@ -42,8 +42,9 @@ type folder struct {
 	unsure []unsureEdit
 	size   int // of unsure
 
-	mu     sync.Mutex // guards amends, and the input's counts
+	mu     sync.Mutex // guards what follows, and the input's counts
 	amends *sheet.Writer
+	absent map[string]bool // what is known of a collected parent's records
 }
 
 // An unsureEdit waits for the parent's state of its record.
@@ -185,24 +186,28 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		keys[i] = e.key
 	}
 	// No state is kept, as it may be far larger than its edit.
-	priors := make([]struct{ live, doubted, outgrown, crowded bool }, len(edits))
+	priors := make([]struct{ live, doubted, outgrown, crowded, deleted bool }, len(edits))
 	past := history.NewPast(ctx, f.db.reader, f.parent)
 	err = v.visit(ctx, keys, func(i int, state record.State) {
 		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
 		if f.later && !tellsOfPast(state, past) {
-			priors[i].live, priors[i].doubted = true, true
+			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
 		}
 		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
 	})
 	doubted := map[string]bool{}
 	for i, prior := range priors {
+		if err == nil && prior.crowded && prior.deleted {
+			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past)
+			priors[i].live = prior.doubted
+		}
 		if prior.doubted {
 			doubted[string(edits[i].ID)] = true
 		}
 	}
 	var absent map[string]bool
 	if err = cmp.Or(err, past.Err()); err == nil && len(doubted) > 0 {
-		absent, err = f.db.absentFrom(ctx, f.parent, doubted, maxSearched)
+		absent, err = f.absentFromParent(ctx, doubted)
 	}
 	if err != nil {
 		return err
@@ -223,6 +228,33 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 		}
 	}
 	return nil
+}
+
+// absentFromParent is absentFrom, but asks only once about each id. Only other peers can
+// list a boat's settled commits, so it could not find out again while it holds writeMu.
+func (f *folder) absentFromParent(ctx context.Context, ids map[string]bool) (map[string]bool, error) {
+	absent, unknown := map[string]bool{}, map[string]bool{}
+	f.mu.Lock()
+	for id := range ids {
+		var known bool
+		if absent[id], known = f.absent[id]; !known {
+			unknown[id] = true
+		}
+	}
+	f.mu.Unlock()
+	if len(unknown) == 0 {
+		return absent, nil
+	}
+	found, err := f.db.absentFrom(ctx, f.parent, unknown, maxSearched)
+	if err != nil {
+		return nil, err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id := range unknown {
+		absent[id], f.absent[id] = found[id], found[id]
+	}
+	return absent, nil
 }
 
 // holdShares fetches a crowded record's shares, without which the root of a patch to it could not be read.
