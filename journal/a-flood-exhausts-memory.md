@@ -29,15 +29,29 @@ loses the connection on which more comes. Four uploads and an attendance fill on
 ## Many members together
 **How it showed.** 24 readers, each within its 48 MiB, made a station hold 1.5 GiB. Sixteen that each sent all but the end of one large request made it hold nearly 1 GiB.
 
-**Fix.** Beyond 320 MiB in all, the connection with the most is closed, whoever's it is. That is not the one which happens to be sending, or a flood that stays put would cut every honest upload.
+**Fix.** Beyond 320 MiB in all, the connection with the most is closed, if its member has more than one upload's 8 MiB. That is not the one which happens to be sending, or a flood that stays put would cut every honest upload.
 And once handlers hold 192 MiB of messages, a member that would hold over 8 MiB is refused, as it was at 128.
 
 **Test.** `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory`, which was expected to fail, and has the same checks; and `TestSomeMembersRequestsThatWaitForTheirEndsDoNotFillAStationsMemory`.
 
-**Cost.** If over forty boats each get 8 MiB ahead of a slow disk, some are cut, and send again what the station had not read. Two hostile members can have others' messages of over 4 MiB refused.
+**Cost.** Two hostile members can have others' messages of over 4 MiB refused.
+
+**An attempt to break that** succeeded. At first the largest was closed whoever's it was. Honest boats, each a process with 7 MB to hand over, called together at a station that was made to store 12 MB/s.
+
+| Boats | Who is cut | Exit 3 | Sent by each | The station's peak |
+|---|---|---|---|---|
+| 100, with `--timeout 30s` | Anybody | 33 | | 1.1 GB |
+| | Anybody, but [a resumed upload's steps count](a-long-block-is-no-progress.md#attempts-to-break-it) | 0 | 12 MB | 1.0 GB |
+| 200 | The same | 7 | 32 MB | 3.4 GB |
+| | Nobody | 0 | 7 MB | 1.7 GB |
+| | Only those with more than one upload | 0 | 7 MB | 1.6 GB |
+
+A boat that is cut calls again at once, while its first handler still waits for the disk and holds its block. So the cut made the station hold more. Test: `TestAHerdWithOneUploadEachIsNotCutOff` in `internal/link`.
+No upload of the last run was refused for the 192 MiB. Neither bound applies to a station's requests. Each flood's test fails without its bound, at 1,530 and 918 MiB.
 
 ## Still open
 - A hundred or more members, each with a request of 4 MiB (`TestKnownBugHundredsOfMembersRequestsThatWaitFillAStationsMemory`). With less for each, two hostile members could have every upload refused.
+  As many honest boats with large uploads do the same to a station whose disk is slower than they are, until those have ended.
 - By its source, net/http gives a window back twice if a handler reads on after a reset, which would lower the count. That was not tried.
 - What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; and stations, which are trusted with more. Beside one that answered with endless noise,
   a station of the checker's seed 70301 reached 697 MiB. That was not looked into further.

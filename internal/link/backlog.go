@@ -10,11 +10,13 @@ import (
 
 // Once boats and readers together have sent maxBacklog bytes that no handler has read, one that has sent more
 // than fairBacklog of them loses its connection. An honest one has at most four uploads and its attendance under way.
-// Many may each keep within that. So beyond mostBacklog, the connection with the largest share is closed, whoever's it is.
+// Many may each keep within that. So beyond mostBacklog, the connection with the largest share is closed,
+// if its member has more than oneUpload. A herd with one each before a slow disk would only come again, and the station would then hold more.
 const (
 	mostBacklog = 320 << 20
 	maxBacklog  = 192 << 20
 	fairBacklog = 6 * streamWindow
+	oneUpload   = streamWindow + streamWindow/16
 )
 
 var errBacklog = errors.New("it has sent too much that is still waiting to be read")
@@ -24,7 +26,7 @@ type backlogs struct {
 	mu    sync.Mutex
 	of    map[member.ID]int
 	total int
-	conns map[*backlog]bool // those with any
+	conns map[*backlog]bool // those with any, whose member had more than oneUpload when that last changed
 }
 
 // A backlog is one connection's: the data that has come, less the window that has been given back. It is nil if there is no limit.
@@ -95,11 +97,13 @@ func (b *backlog) add(n int, end bool) (tooMuch bool) {
 		n = -b.bytes
 	}
 	b.bytes, all.total = b.bytes+n, all.total+n
-	if all.conns[b] = true; b.bytes == 0 {
-		delete(all.conns, b)
-	}
 	if all.of[b.caller] += n; all.of[b.caller] == 0 {
 		delete(all.of, b.caller)
+	}
+	if b.bytes > 0 && all.of[b.caller] > oneUpload {
+		all.conns[b] = true
+	} else {
+		delete(all.conns, b)
 	}
 	return all.total > maxBacklog && all.of[b.caller] > fairBacklog
 }

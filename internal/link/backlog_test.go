@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -58,5 +59,27 @@ func TestWhatIsReadOrDroppedLeavesNoBacklog(t *testing.T) {
 		eventually(t, "the bytes wait", func() bool { return backlog() > 1<<19 })
 		end(s)
 		eventually(t, "they no longer count", func() bool { return backlog() < frameSize })
+	}
+}
+
+// They would only come again, while the handlers that wait for the disk still hold what they had.
+func TestAHerdWithOneUploadEachIsNotCutOff(t *testing.T) {
+	all := &backlogs{of: map[member.ID]int{}, conns: map[*backlog]bool{}}
+	frame := append([]byte{0, frameSize >> 8, 0, 0, 0, 0, 0, 0, 1}, make([]byte, frameSize)...)
+	var cut []byte
+	fill := func(boat byte, bytes int) {
+		b := all.open(member.ID{boat}, func(error) { cut = append(cut, boat) })
+		check(t, b.received(make([]byte, prefaceSize)))
+		for range bytes / frameSize {
+			check(t, b.received(frame))
+		}
+	}
+	for boat := range byte(100) {
+		fill(boat, streamWindow+frameSize)
+	}
+	fill(100, 2*streamWindow)
+	fill(101, streamWindow)
+	if fill(101, streamWindow); !slices.Equal(cut, []byte{100, 101}) {
+		t.Errorf("only boats 100 and 101 had more than one stream's window, but these were cut: %v", cut)
 	}
 }
