@@ -38,5 +38,6 @@ After one gap of 2 s between a station's notices, or before its first, a check w
 
 A caller can't tell that from a verdict that is 2 s late, and only the verdict names the damage. A fixed second was tried first, and lost such verdicts [in four runs of five](tests-fail-on-a-busy-machine.md).
 Leaving out the gap before the first notice was tried too: it gives up on a link whose gaps are all 2 s. Having the station end earlier would cut off a check that is moving.
+So was ending a second's silence once the timeout is 1.25 s past. The known bug's test then passes, but `TestASilenceIsJudgedByTheGapsBeforeIt` fails: after gaps of 0.8 s it waits only 1.05 s, which is the fixed second again.
 
 What is left to try is a notice that names damage as soon as it is found, so that the caller needn't wait for the verdict. That needs a new field, and would lose the station's account of what it couldn't read. It was not tried.

@@ -168,3 +168,12 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+
+## The changed tests of waits, with faults planted
+| Test | As strict as before? |
+|---|---|
+| `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` | Yes. It has the known bug's flood and limit, and fails at 1,530 MiB without the bound. What is left has its own known bug |
+| `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | Yes, for the bug. With the probe ended at 2 s, none of its tries succeeded in 100 s. Nothing more needs a known bug: a station that takes 60 s is beyond every command's first 15, and a link that brings nothing for 2 s must count as none, or no boat at sea could answer at once |
+| `TestAMomentOfLocalWorkDoesNotRenewATimeout` | It was a known bug, and has the same steps and limit. `TestProgressMakesTheTimeoutOfACommandWholeAgain` is unchanged |
+
+`TestHandingOnManyRunsIsProgressButAskingAgainIsNot` is new. It fails if no batch counts, if every batch does, if a second check counts again, and if there is no second check.

@@ -6,6 +6,9 @@
 
 **Fix.** To those in the queue, every try but the first is only a wait (`op.Repeating`).
 
-**Test.** `TestACollectionThatAsksTheSameWitnessesAgainDoesNotKeepAnotherInItsQueue` in `custody`. The recorded run was not repeated.
+**Test.** `TestACollectionThatAsksTheSameWitnessesAgainDoesNotKeepAnotherInItsQueue` in `custody`.
 
 **Cost.** A `gc` may exit 3 behind one whose second try is slow, and succeeds. The first answers to the first try still count.
+
+## Attempts to break it
+Seed 418 was run again, with 78 `gc` commands, and broke no promise. Two of them exited 3, after 1.0 and 2.2 s for `1s`; the second's peer was paused. The test fails without `op.Repeating`: the second collection then waits the first one's minute.

@@ -90,3 +90,9 @@ Covers `late-syncs-after-total-loss`, and settles the renewal above.
 **Cost.** After two failures, a sound epoch must move for a second before it renews timeouts, however long it has waited.
 
 Other renewals that were read in that run came from hand-overs, and from large epochs and replays that were building. A station's own `sync` is also renewed once, half a second after its hand-over, which is within the promise.
+
+## Seed 302 once more, and another try at the first two
+With that fix, one `sync` of seed 302 was still late: 15 s for `5s`, with four renewals, the last at 10 s, while its side of a split had lost its other stations. Their reasons were not logged. That is the three timeouts of the known bug.
+
+An epoch was put in doubt after one failure, in place of two. The known bug's test then passes, and `vain-epochs` fails where the first try after a failure moves. That is the usual sound case, and its callers would get no renewal until it had worked for a second.
+A call that has just spent most of its timeout on the failure would exit 3 although its epoch is moving. At its first move, a try that will fail looks the same as one that won't. So that was taken out again.

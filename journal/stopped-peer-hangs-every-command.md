@@ -22,5 +22,8 @@ on a peer that shared one core with six busy loops.
 Covers `a-stopped-peers-write-exits-1`. A peer commits only what it has read to its end. So a command that gives up before it has sent that end withholds it for good, says that nothing was changed, and exits 3.
 Test: `TestAWriteWhoseInputAStoppedPeerHasNotTakenIsUnreachable`. It costs nothing.
 
+**An attempt to break that** failed. A real peer was paused at a random moment in each of 254 writes of 1 to 20,000 records: `put`, `commit`, and `import` of NDJSON, CSV, gzip, JSON and a zip, some from a pipe that closed just as the command gave up.
+It was resumed after each. Of the 95 that said that nothing was changed, none had been made. The test fails if the end is never withheld, or is sent all the same.
+
 **Still open** once all has been sent, as a small write is at once (`TestKnownBugAWriteToAStoppedPeerExits1`). No exchange of messages can close that. Whatever the last one before the commit is, the peer may stop
 just before it writes, or just after, and the command sees the same silence. Exit 3 would be false in the second case, and a script that trusts it would commit twice.

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -204,4 +205,45 @@ func TestAHistoryThatLearnsLateOfACollectionHasTimeToSearch(t *testing.T) {
 	if changes, whole, err := reader.History(op.WithTimeout(ctx, 10*time.Second), root, "a"); err != nil || !whole || len(changes) != 3 {
 		t.Errorf("history has %d of 3 edits: %v", len(changes), err)
 	}
+}
+
+// A splitLink is a station's in the smaller half of a split. Word that a root is collected doesn't end its search, nor prove it.
+type splitLink struct {
+	link
+	search, waited time.Duration
+}
+
+func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named, error) {
+	wait := op.AtMost(ctx, l.search)
+	if l.waited == 0 {
+		time.Sleep(wait)
+	}
+	l.waited += wait
+	found, err := l.link.Locate(ctx, prefix)
+	for i := range found {
+		found[i].Hearsay = found[i].Version.IsSettled()
+	}
+	return found, err
+}
+
+func TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout(t *testing.T) {
+	knownbug.Expect(t, "for silent stations", func(t *testing.T) {
+		const timeout = 3 * time.Second
+		sea := newSea(t, 4)
+		station, other := sea.add(), sea.add()
+		split := &splitLink{link: link{other}, search: timeout - 200*time.Millisecond}
+		other.cfg.Network = split
+		other.restart()
+		station.commit(put("a", ""))
+		station.settle()
+		root := station.commit(put("b", ""))
+		station.settle()
+		must(station.Expire(ctx, -time.Hour, nil))
+		_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
+		if !errors.Is(err, op.ErrUnreachable) {
+			t.Fatalf("it ended with: %v", err)
+		} else if split.waited > timeout+1500*time.Millisecond {
+			t.Errorf("it waited %v for silent stations", split.waited)
+		}
+	})
 }
