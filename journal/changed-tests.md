@@ -197,3 +197,11 @@ Each of the first three was run with its fix taken out, and failed.
 |---|---|
 | `TestAFullDiskCollectsAPackFromALargerOne`, for its known bug | Stricter. It has the same sizes and steps, and asks for the exact room freed and every kept chunk, where any room did. Only its disk is new, and cuts files in its own way, so `TestAPackOnARealDiskIsCutAndProbed` now runs the real one's |
 | The peers of `internal/atlas`'s tests | They now give the store their folder of notes, as a real peer does. No check changed |
+
+## The changed tests of waits, with faults planted
+|---|---|
+| `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` | Yes. It has the known bug's flood and limit, and fails at 1,530 MiB without the bound. What is left has its own known bug |
+| `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | Yes, for the bug. With the probe ended at 2 s, none of its tries succeeded in 100 s. Nothing more needs a known bug: a station that takes 60 s is beyond every command's first 15, and a link that brings nothing for 2 s must count as none, or no boat at sea could answer at once |
+| `TestAMomentOfLocalWorkDoesNotRenewATimeout` | It was a known bug, and has the same steps and limit. `TestProgressMakesTheTimeoutOfACommandWholeAgain` is unchanged |
+
+`TestHandingOnManyRunsIsProgressButAskingAgainIsNot` is new. It fails if no batch counts, if every batch does, if a second check counts again, and if there is no second check.
