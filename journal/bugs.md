@@ -10,6 +10,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
+- [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
+- [A rebuild of the index during a collection lost a chunk that had been saved](a-rebuild-during-a-rewrite-loses-a-chunk.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
 - [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
@@ -20,6 +22,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
+- [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
+- [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
 - [Two `init`s at once spoilt their folder](two-inits-at-once.md)
 
@@ -120,6 +124,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
+- [After a restart of all stations, segments that exist are made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
 - [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
@@ -133,7 +138,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Sending the same bytes again counted as progress](repeated-transfers-count-as-progress.md)
 - [Without a timeout, a slow link passed for none](a-slow-link-passes-for-none.md)
 - [On a slow link, work that was moving was cut off](a-long-block-is-no-progress.md)
-- [A moment of local work renews a timeout](calls-at-collected-roots-end-late.md)
+- [A moment of local work renewed a timeout](calls-at-collected-roots-end-late.md)
 - [Stations that had traded addresses were never found](stations-that-trade-addresses.md)
 - [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
@@ -167,6 +172,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Stations kept wrong notes of tokens, or had none](a-failed-join-leaves-a-wrong-holder.md)
 - [One author that a harbour didn't know kept all of a boat's commits aboard](an-unknown-author-stops-a-call.md)
 - [A thief's entry locked a boat out for good](a-thiefs-entry-locks-a-boat-out.md)
+- [A hostile witness could use up every new token](a-hostile-witness-uses-up-tokens.md)
+- [A hostile station left a boat with too much to send](a-hostile-station-leaves-a-boat-too-much-to-send.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
