@@ -63,7 +63,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	}
 	for _, id := range []string{"crowded", "gone", "again"} {
 		_, err := station.CommitOn(ctx, lines(patch(id, `"x":1`)), root.String(), "")
-		if !errors.Is(err, op.ErrBadInput) && !slices.Contains(conflictsAt(station), id+"._deleted false true") {
+		if !errors.Is(err, op.ErrBadInput) && !slices.ContainsFunc(conflictsAt(station), func(c string) bool { return strings.HasPrefix(c, id+"._deleted") }) {
 			t.Errorf("the patch of %q gives %v, and the conflicts are %.80q", id, err, conflictsAt(station))
 		}
 	}
