@@ -15,4 +15,4 @@ And once a correction of a like row had been undone, the file before it could be
 A throw-away random test imported eight files of one to four like rows, in port and at sea, and reverted over half of them, before or after the sync. Of 600 seasons, a revert left other records than there had been in 32,
 and the file before it changed them in 74. Since the fix that is none of 1,000, and 2. The one of those that was read removed a copy that its file doesn't have. No row of a file was ever missing, also with restores.
 In 3% of the seasons an import had a needless conflict with the member's own earlier value, as the log names only a row's last revert or removal. With restores that was 17%.
-That is [no bug](the-usual-file-after-an-undone-import.md#attempts-to-break-it). The code that brings copies back was read once more, for later imports, deletes and concurrent edits of them, and nothing was found.
+That is [no bug](the-usual-file-after-an-undone-import.md#attempts-to-break-it). In 500 more seasons, reverts were undone too, and another member deleted copies. No row of a file was missing, and no revert brought such a copy back.

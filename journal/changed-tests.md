@@ -169,7 +169,7 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
-| The known bugs of the end of a long list, an older build's rescue and a restored folder at sea, read a second time | Yes. The first now demands bad input where any error would do, and that a new list lets the user go on. The others have their old lines without the wrapper |
+| The known bugs of the end of a long list, an older build's rescue and a restored folder at sea, read a second time | Yes. The first now demands bad input where any error would do, and that a new list lets the user go on. The others have their old lines without the wrapper. The first and the last were run with their fixes taken out, and failed |
 | The known bug of an import at sea that wrote nothing, which now swaps before that import | It shows the case of the proof, and expects the same failure. Its old order is the first check of `TestASwapTellsOfAnImportThatWroteNothing`, which demands bad input |
 | The known bug of the root of a commit on a collected one | Narrower: it is read on another peer. Its old case is `TestThePeerThatCommitsOnACollectedRootCanReadTheResult`, which resolves the root as reads do, and checks the records too |
 | The known bug of an author in one case, again | As strict. Its old check is word for word in `TestAWordThatDoesNotEndLikeAnEpithet…`, which fails without the list of endings |

@@ -66,3 +66,6 @@ A restored folder does write a row again that it imported only after the backup,
 
 **The log's catching up** was played in 2,000 throw-away seasons of 40 steps, in which a boat's disk was copied and put back at random, with and without a reboot, and with imports in port and at sea.
 One row was left out, which is the case under "Still open". A backup from before the folder's first import has no log, and doesn't catch up, so that a boat which never imports asks about nobody.
+
+**Two live copies** of a folder took turns in 2,500 seasons. Undoing in one a revert that the other had made [left a row out](rows-left-out-after-a-revert-or-repair.md), which is fixed.
+Folders of `d609c87` and `56b416f`, with a corrected import, were opened by this build as processes. The same file changed nothing, and after its revert both versions were imported, with no conflict.
