@@ -25,7 +25,7 @@ The one head need only hold the other. Each 256 runs that are found with their c
 **Cost.** `retire` may exit 0 while a root that others settled during it has yet to reach every station. `all_copies` still waits for that.
 
 ## Attempts to break it
-In 20 runs on real processes, three to eight stations had links delayed by up to 70 ms each way. Three boats called without a pause, and tagged every third root, half of those shared. One station retired, or two at once, often the sequencer,
+In over 20 runs on real processes, three to eight stations had links delayed by up to 70 ms each way. Three boats called without a pause, and tagged every third root, half of those shared. One station retired, or two at once, often the sequencer,
 and some just after a split. Its folder was deleted the moment that `retire` exited 0. In some runs another station's disk was then emptied, or all untagged roots were collected. Every returned root, or every tagged one, was then read by a scan and by an index.
 Nothing was lost. Two things were changed all the same.
 
