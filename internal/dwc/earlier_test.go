@@ -27,6 +27,15 @@ func TestAnIDThatWasMadeOfAnEventsDateStays(t *testing.T) {
 	}
 }
 
+// Earlier builds could not read the row's month, so the row took the haul's date, and no year from its parent.
+func TestAnIDGetsNoPartOfADateThatItDidNotHave(t *testing.T) {
+	events := writeFile(t, "events.csv", "eventID,parentEventID,eventDate,year,month\ncruise,,,2020,\nhaul,cruise,2020-04-09,,\n")
+	got, _ := converted(t, writeFile(t, "log.csv", "eventID,scientificName,month\nhaul,Cod,3.0\n"), Options{Events: events, IDColumns: []string{"month", "year"}})
+	if id := parseObject(nil, got[0]).text(idField); id != "log:3.0:" {
+		t.Errorf("the id is %s", id)
+	}
+}
+
 func TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges(t *testing.T) {
 	knownbug.Expect(t, "the id is log:Cod:2020-03-04", func(t *testing.T) {
 		if got := idsMadeOfDates(t, "cruise,Cod,2020,3,4\n"); got != "log:Cod:2020-03-01/2020-03-20" {
@@ -63,4 +72,20 @@ func TestEmptyLinesNeitherHideARecordNorMakeOneOfTheHeadings(t *testing.T) {
 	}
 	got, _ := converted(t, archive("\nSurvey\noccurrenceID,genus,taxonRank\na,Gadus,genus\n"), Options{})
 	wantRecords(t, got, `{"occurrenceID":"a","genus":"Gadus","taxonRank":"genus"}`)
+}
+
+func TestAZipOfSeveralArchivesIsRefused(t *testing.T) {
+	const meta = `<archive><core rowType="Occurrence"><files><location>o.txt</location></files><field index="0" term="occurrenceID"/></core></archive>`
+	for _, c := range []struct {
+		files   map[string]string
+		refused bool
+	}{
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n", "2021/meta.xml": meta, "2021/o.txt": "b\n"}, true},
+		{map[string]string{"2020/meta.xml": meta, "2020/o.txt": "a\n"}, false},
+		{map[string]string{"meta.xml": meta, "o.txt": "a\n", "old/meta.xml": meta, "older/meta.xml": meta}, false},
+	} {
+		if _, err := Convert(t.Context(), writeFile(t, "a.zip", zipped(t, c.files)), Options{}, io.Discard); errors.Is(err, op.ErrBadInput) != c.refused {
+			t.Errorf("%q: %v", c.files, err)
+		}
+	}
 }

@@ -405,6 +405,17 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     assert.equal(await page.locator('#question').evaluate(dialog => dialog.returnValue), '');
   });
 
+  await part('a double click that closes a question does not set a position on the map under it', async page => {
+    await press(page, 'Add a record');
+    const values = { Species: 'Orcinus orca', Latitude: '65.5', Longitude: '3', Count: '-3' };
+    for (const [label, text] of Object.entries(values)) await page.locator('#editor').getByLabel(label, { exact: true }).fill(text);
+    await press(page, 'Save');
+    await page.locator('#question [value=""]').click();
+    await page.locator('#save:enabled').waitFor();
+    await secondClick(page, page.locator('#map'));
+    assert.equal(await page.locator('[name=decimalLatitude]').inputValue(), '65.5');
+  });
+
   await part('a list of conflicts that arrives late does not bring back one that has ended', async page => {
     await page.locator('#show-conflicts').click();
     await shows(page, '.conflict', 'Choose this');
@@ -482,6 +493,18 @@ test('the page loses nothing to a second click or a late answer', { skip }, asyn
     await press(page, 'Search');
     await page.locator('[data-sort=decimalLatitude] button:enabled').waitFor();
     assert.ok(await page.locator('#notice').isHidden());
+  });
+
+  await part('a token with any character can be corrected', async page => {
+    await page.route(/api\/members/, route => route.request().headers().authorization === 'Bearer right'
+      ? route.fallback() : route.fulfill({ status: 401, json: { code: 'unauthorized' } }));
+    await press(page, 'Members');
+    await page.getByLabel('Token').fill('“right”');
+    await press(page, 'Continue');
+    await shows(page, '#question', 'That token was refused');
+    await page.getByLabel('Token').fill('right');
+    await press(page, 'Continue');
+    await shows(page, '#panel', 'Skua (you)');
   });
 
   await part('a sync says what is lost, and the changes and conflicts how old they are', async page => {
