@@ -167,8 +167,8 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration) {
 	waitedFor := int64(-1)
 	for _, offset := range offsets {
 		startWithout(offset)
-		for range 2 {
-			if _, err := boat.Collect(ctx, Policy{}); errors.Is(err, errMisread) {
+		for try := range 2 {
+			if _, err := boat.Collect(ctx, Policy{}); try == 0 && errors.Is(err, errMisread) {
 				waitedFor = offset
 			}
 			now.Add(int64(apart.Seconds()))
