@@ -1003,7 +1003,8 @@ It now demands that it doesn't, once the head holds that import. Rows that were 
 ## The promises that were left, at 8d05f9c and 59fb43e (2027-01-05)
 
 Each has a story with real processes and known answers, which the recorder's `check` now runs. They read and damage packs by [storage.md](../docs/storage.md), and some use a build with deliberate bugs. The load was 14 to 111, on 32 cores.
-**No answer was wrong, and nothing was lost. Promises 14 and 64 broke, which cost only time and work.** Seed 600 ran at 8d05f9c, and the others at 59fb43e.
+**No answer was wrong. Promises 48 and 58 broke in [a later run](#the-same-at-18aa490), and two chunks then lost their last copy. Promises 14 and 64 broke too, which cost only time and work.**
+In this table, seed 600 ran at 8d05f9c, and the others at 59fb43e.
 
 | Promise | What was done | Seeds and verdicts |
 |---|---|---|
@@ -1017,7 +1018,7 @@ Each has a story with real processes and known answers, which the recorder's `ch
 | 45 | One wrong copy, 16 times; then all three; then a boat's own, 12 times. Half had good checksums | Held in 600 and 603. Five times `verify` passed, and the station had found and mended the copy by then |
 | 45, 54 | All stations drop or alter entries where the sums can't see it, or cut nodes wrongly: five wrong roots | Held in 601. All eight ways to `verify` exited 1 for each. `recompute` moved every peer to a right root, one station being down meanwhile |
 | 48 | 40 chunks rot on a station. A builder sends wrong leaves with good checksums | Held in 600, and in 601 and 603: found unread within 13 s and 4 s |
-| 48 | A third of a station's chunks rot, and after its scrub both others lose their disks. A fifth of what a boat keeps rots | Both held in 602: all 533 and all 42 were found, and no rebuild was needed |
+| 48 | A third of a station's chunks rot, and after its scrub both others lose their disks. A fifth of what a boat keeps rots | Both held in 602: all 533 and all 42 were found, and no rebuild was needed. The first **broke** later, in 610 |
 | 51 | Every station loses all runs, all blocks, or one block. Boats come back that can't be dialled, or sync by hand | Held in 601 and 602. `all_copies` was false until then. 600 failed: the story compared two members' logs with their field `yours` |
 | 51 | All stations are restored, and three boats with interleaved commits come back one at a time, amid crashes | Held in 600 and 603 |
 | 54 | One of four stations drops entries as it builds, amid calls | Held in 601: four refusals, and all 15 roots were right |
@@ -1045,3 +1046,17 @@ Of the earlier finds, at 8d05f9c:
 | D | Gone, in both stories |
 | E | Gone |
 | F | Still there. Its story held, as it always has, but seed 528 shows it for plain queries, which the known issue doesn't name |
+
+### The same at 18aa490
+All 22 stories ran again with seed 610, under a load of 20 to 142. Twenty held. That for promise 64 failed as before, in 5 of 8 restarts.
+
+**A wrong chunk counted as a good copy** (48, 58). A station found all of its 423 rotten chunks, but never fetched two of them again, and every station said `all_copies`. The other two disks were then emptied.
+Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), which was not looked into. The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
+whose wrong bytes it didn't copy. That takes wrong bytes under good checksums. A small test shows it every time. With a trial fix, that test and the package passed, and the story held in 610, 611 and 612, which says little, as it fails only by chance.
+
+| Seed | Recorder | Calls | Verdict |
+|---|---|---|---|
+| 618 | odd, voyage | 4,263 | Failed: A, twice |
+| 623 | hunt, disk | 6,421 | Failed: G, with 12.4 s for a timeout of 5 |
+| 627 | hunt, restore | 5,885 | Passed |
+| 630 | hunt, old, retention | 4,227 | Failed: H. A `delete --root` at sea waited 1.6 s for its folder, and then its whole 3 s for peers, with no progress |
