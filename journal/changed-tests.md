@@ -159,7 +159,8 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `replayInTime` | `TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout` |
 | `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
 | `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
-| `TrimIDs` (twice), `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
+| `TrimIDs`, in the sequencer | `TestAnAnswerListsNoMoreIDsOfConflictsThanFit` |
+| `TrimIDs` in a job, `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
 
 ## Changes after 56b416f, by reading
 | Test | As strict as before? |
@@ -168,3 +169,39 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | **Milder, with a reason.** The station takes 4 s where it took 60, and the call is tried again. The old figure only made the failure certain, and is beyond the 15 s that any first answer has. Every try is still slower than the old limit, and it now demands success |
 | The scenario `vain-epochs` | Stricter. One move after a long wait is no progress, and four in a row are |
 | The known bugs of an import at sea that wrote nothing, and of an author in one case | Narrower. What they showed before is now checked by `TestASwapTellsOfAnImportThatWroteNothing` and `TestAWordThatDoesNotEndLikeAnEpithet…` |
+| The known bug of an author in one case, again | As strict. Its old check is word for word in `TestAWordThatDoesNotEndLikeAnEpithet…`, which fails without the list of endings |
+| `shortDB` in `internal/api/part_test.go`, and `own/part.txtar` | As strict. The first gained a method, and the second is as it was |
+| `holding` and `row` in `web/test/season.test.js` | Moved out of one test unchanged, so that two can use them |
+
+## Tests of tokens, tags and the spare roster
+Each of the first three was run with its fix taken out, and failed.
+
+| Test | As strict as before? |
+|---|---|
+| `TestAStationThatMissedAJoinLetsThatMemberRead`, with a minute where the known bug had 4 s | Yes. The 4 s only bounded the wait for the failure, which comes after a minute too. The boat now also restarts. With real processes the read took 0.08 s |
+| `TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` | It has the old check, but gives the witnesses a minute, where a boat gives half a second. That hid [a bug](a-hostile-station-moves-a-shared-tag.md#a-boats-first-word-of-a-tag), which now has its own test |
+| `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes. The members that they plant now have credentials, as [stations demand](a-hostile-witness-uses-up-tokens.md). No check has changed |
+| `TestAFounderThatIsRestoredBesideItsOldFolderDoesNotTakeItselfForAlone` | The known bug's check. Its helper now gives the copy the later store, as a real one has |
+| `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` | **Changed.** It demanded a `fresh` root of the copy, which was that known bug. It now demands exit 3, that the copy lists no other station, and as before that the spare is untouched. Without the spare, the copy must settle as before |
+
+## The shore's changes, checked by another reader
+| Test | As strict as before? |
+|---|---|
+| The excuse for rejected rows in `TestNoCommandMakesAValueVanish` | Stricter. It excused every rejected row, and now only those among them that the conflict had before and one side has left out |
+| The scenario `vain-epochs` | Yes. It fails if a wait counts as work, and also if moves never count |
+| `TestAFilterIsAnsweredAtACollectedRoot…` | Yes, unchanged. Its 2.2 s are two timers: 0.75 s before it doubts the root, and 1 s of listening for neighbours. They fall in different waits, each of which has over 1.5 s to spare |
+| `TestAStationRetiresWhileRootsKeepComing` | **Changed, and not yet checked by anyone else.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others |
+| `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable |
+
+## The store's changed test, by a second reader
+|---|---|
+| `TestAFullDiskCollectsAPackFromALargerOne`, for its known bug | Stricter. It has the same sizes and steps, and asks for the exact room freed and every kept chunk, where any room did. Only its disk is new, and cuts files in its own way, so `TestAPackOnARealDiskIsCutAndProbed` now runs the real one's |
+| The peers of `internal/atlas`'s tests | They now give the store their folder of notes, as a real peer does. No check changed |
+
+## The changed tests of waits, with faults planted
+|---|---|
+| `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` | Yes. It has the known bug's flood and limit, and fails at 1,530 MiB without the bound. What is left has its own known bug |
+| `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | Yes, for the bug. With the probe ended at 2 s, none of its tries succeeded in 100 s. Nothing more needs a known bug: a station that takes 60 s is beyond every command's first 15, and a link that brings nothing for 2 s must count as none, or no boat at sea could answer at once |
+| `TestAMomentOfLocalWorkDoesNotRenewATimeout` | It was a known bug, and has the same steps and limit. `TestProgressMakesTheTimeoutOfACommandWholeAgain` is unchanged |
+
+`TestHandingOnManyRunsIsProgressButAskingAgainIsNot` is new. It fails if no batch counts, if every batch does, if a second check counts again, and if there is no second check.

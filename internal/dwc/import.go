@@ -80,8 +80,10 @@ type Result struct {
 }
 
 // Import adds the records of a file to db: all of them, or none if it fails.
-func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (Result, error) {
-	var res Result
+func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.ImportOptions, o Options) (res Result, err error) {
+	failure := new(misread)
+	ctx = context.WithValue(ctx, misreadKey{}, failure)
+	defer func() { err = failure.or(err) }()
 	src, err := open(ctx, path, &o)
 	if err != nil {
 		return res, err
@@ -244,11 +246,10 @@ type recordWriter struct {
 func (rw *recordWriter) occurrence(r row) error {
 	date := rw.ids.options.madeDate(r.fields, rw.sum.Format, wholeNumber)
 	if r.fields.text(idField) == "" {
-		earlier := r.fields
-		if r.inherited != nil {
-			earlier, r.misread = r.inherited, slices.Concat(r.misread, r.inherited)
-		}
-		if was := rw.ids.options.madeDate(earlier, rw.sum.Format, strconv.Atoi); was != date {
+		switch was := rw.ids.options.madeDate(r.joinedAsBefore(), rw.sum.Format, strconv.Atoi); {
+		case r.inherited != nil && was != "":
+			r.inherited = r.inherited.set("eventDate", quoted(was))
+		case r.inherited == nil && was != date:
 			r.misread = append(slices.Clip(r.misread), field{"eventDate", quoted(was)})
 		}
 	}
