@@ -1048,7 +1048,7 @@ Of the earlier finds, at 8d05f9c:
 | F | Still there. Its story held, as it always has, but seed 528 shows it for plain queries, which the known issue doesn't name |
 
 ### The same at 18aa490
-All 22 stories ran again with seed 610, under a load of 20 to 142. Twenty held. That for promise 64 failed as before, in 5 of 8 restarts.
+All 23 stories ran again with seed 610, under a load of 20 to 142, and 21 held. That for promise 64 failed as before, in 5 of 8 restarts.
 
 **A wrong chunk counted as a good copy** (48, 58). A station found all of its 423 rotten chunks, but never fetched two of them again, and every station said `all_copies`. The other two disks were then emptied.
 Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), which was not looked into. The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
