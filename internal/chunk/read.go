@@ -48,16 +48,21 @@ func (s *Store) revive(k key) bool {
 	buf := borrow()
 	defer buf.release()
 	errorsBefore := s.readErrors.Load()
-	if _, c, err := s.decodeChain(buf, rows, nil); err != nil || c.sum() != c.Hash {
-		if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
-			s.wrong.Store(rows[0].location, true)
+	for i, r := range rows {
+		if i > 0 && !r.damaged { // a delta's hash doesn't vouch for the bytes of its base that it leaves out
+			continue
 		}
-		return false
+		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || c.sum() != c.Hash {
+			if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
+				s.wrong.Store(rows[0].location, true)
+			}
+			return false
+		}
 	}
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
 	for _, r := range rows {
-		if e, err := s.index.get(r.key); err == nil && e.damaged && e.location == r.location {
+		if e, err := s.index.get(r.key); err == nil && r.damaged && e.damaged && e.location == r.location {
 			e.damaged = false
 			s.revivals.Add(1)
 			s.index.set(r.key, e)
