@@ -33,3 +33,4 @@ A second attempt broke it twice, and both are mended. It also found [an older lo
 Some 1,000 collections ran on tmpfs and ext4 with 0.3 to 2 MiB free, of packs with deltas, notes and deletions. Most had two readers beside them, and a writer that put dropped chunks again, saved notes and now and then rebuilt the index.
 All was there afterwards, after a restart, and without the index. All 150 that ran alone succeeded. A rebuild makes that collection fail, and so can a writer that uses up the last room.
 In 182 power cuts on ext4, made by copying its device during a collection or just after a cut, nothing was lost or reported.
+A real `gc` on a tmpfs with 2.5 MiB free was killed 343 times, 190 of them with its pack partly cut. The next `gc` always succeeded, and the folder had its records and verified without its index.
