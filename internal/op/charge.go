@@ -29,7 +29,7 @@ type debt struct {
 	lost  time.Duration
 	moved time.Time // when the command last got somewhere
 
-	failed  time.Time // when its last vain wait ended
+	failed  time.Time // when it last lost time
 	counted bool      // it has done some work since then, but so far only for a moment
 }
 
@@ -72,10 +72,12 @@ func Afresh(ctx context.Context) context.Context {
 // Charge adds to a command's debt some time that it has lost outside a Wait. It begins the command if need be.
 func Charge(ctx context.Context, lost time.Duration) context.Context {
 	ctx = Begin(ctx)
-	if d := debtOf(ctx); d != nil {
+	if d := debtOf(ctx); d != nil && lost > 0 {
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		d.credit()
 		d.lost += min(lost, d.allows())
+		d.failed, d.counted = time.Now(), false
 	}
 	return ctx
 }

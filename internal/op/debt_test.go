@@ -147,3 +147,12 @@ func TestAMomentOfLocalWorkDoesNotRenewATimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestAMomentOfLocalWorkDoesNotMakeUpForTheWaitForAFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := Charge(WithTimeout(t.Context(), 3*time.Second), 2*time.Second)
+		if Report(ctx, Progress{Stage: "reading", Done: 1}); Timeout(ctx) != time.Second+grace {
+			t.Errorf("%v are left", Timeout(ctx))
+		}
+	})
+}
