@@ -15,7 +15,7 @@ the import log fails without a change (`Store.Steadily`). Plain reads still turn
 **Tests.** `TestAMomentOfReadErrorsAtSeaLeavesNoTrace` and `TestAViewThatCannotBeMadeIsNotReturned` in `internal/atlas`.
 
 **Cost.** A read that fails takes up to 21 tries, where it took three. A peer whose disk fails all reads doesn't collect or import.
-A sector that keeps failing while others can be read still counts as lost: a collection then drops the kept nodes under it, and `repair` fetches them in port.
+A sector that keeps failing while others can be read still counts as lost, but [a collection waits a day for it](a-bad-sector-during-gc-drops-kept-data.md).
 
 ## Attempts to break it
 The same bursts were run again under commit, four kinds of import, revert, keep, release, `gc`, sync, a query and the opening, at sea and in port, with 300 imported rows and other members' edits to them.
@@ -23,3 +23,6 @@ After a repeat of what had failed, a collection and a restart, the records, thei
 
 With bursts that failed every operation, on the index too, one case was left: `Has` says no if the index can't be read, and the list of kept records was short again. That now counts as a disk that is away.
 The test is `TestAnIndexThatCannotBeReadCountsAsADiskThatIsAway` in `internal/chunk`.
+
+On a real ext4 whose device was cut to 4 KiB for a moment, the store took the disk for present, as its probe was answered from the kernel's cache. [That is mended](a-bad-sector-during-gc-drops-kept-data.md), and the same run now fails without a change.
+By reading, one bad sector can't pass for an outage, as the probe avoids the record's own sectors, and an index that can't be read is rebuilt at the next use.

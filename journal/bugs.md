@@ -10,6 +10,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
+- [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
+- [A rebuild of the index during a collection lost a chunk that had been saved](a-rebuild-during-a-rewrite-loses-a-chunk.md)
 - [A collection deleted a chunk that it could not read just then](collection-drops-an-unreadable-chunk.md)
 - [Chunks that could be read again were lost all the same](chunks-behind-a-bad-sector-are-not-found-again.md)
 - [After a collection, one sector could take a boat's head, or many commits](a-collection-puts-both-copies-in-one-sector.md)
@@ -20,6 +22,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
+- [An older folder could not be opened while no block was free](an-older-folder-on-a-full-disk.md)
+- [An I/O error on the input passed for bad input](an-io-error-on-the-input-exits-2.md)
 - [`init` replaced a key, and deleted a user's files](init-destroys-atlas-key-and-files.md)
 - [Two `init`s at once spoilt their folder](two-inits-at-once.md)
 
@@ -68,6 +72,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Revert undid another commit than the one meant](revert-undoes-another-commit.md)
 - [After any revert, the same file again erased corrections](revert-makes-import-forget.md)
 - [After a wrong import was undone, the usual file displaced corrections](the-usual-file-after-an-undone-import.md)
+- [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
@@ -119,6 +124,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
+- [After a restart of all stations, segments that exist are made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
 - [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
