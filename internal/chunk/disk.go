@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"runtime"
 	"syscall"
 
@@ -39,6 +40,12 @@ func IsNoSpace(err error) bool {
 		return true
 	}
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsLinked reports whether a file on the real disk has another name. That may be a backup's, so it must not be changed in place.
+func IsLinked(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && (info.Mode()&fs.ModeSymlink != 0 || hardLinks(info) > 1)
 }
 
 // reserveOf returns the space that is kept for the index, for metadata and for Collect.

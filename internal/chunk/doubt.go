@@ -19,11 +19,14 @@ func (s *Store) doubtPath(p *pack, size int64) string {
 	return filepath.Join(s.volatile, fmt.Sprintf(packName+"-%d.failed", p.id, p.salt, size))
 }
 
-// noteDoubt does what it can to note a batch that could not be taken back.
+// noteDoubt does what it can to note a batch that could not be taken back. It makes no note if
+// another caller's fsync has covered the batch: what that confirmed would be erased with it.
 func (s *Store) noteDoubt(at position) {
+	s.out.syncing.Lock()
+	defer s.out.syncing.Unlock()
 	s.out.mu.Lock()
 	defer s.out.mu.Unlock()
-	if s.volatile == "" || s.out.pack.id != at.pack || len(s.out.buf) == 0 || os.MkdirAll(s.volatile, 0o700) != nil {
+	if s.volatile == "" || s.out.pack.id != at.pack || s.out.synced > at.offset || len(s.out.buf) == 0 || os.MkdirAll(s.volatile, 0o700) != nil {
 		return
 	}
 	size := s.out.pack.size.Load()
@@ -45,7 +48,7 @@ func (s *Store) eraseDoubts() {
 	}
 	path := s.doubtPath(p, p.size.Load())
 	notes, err := os.ReadFile(path)
-	if err != nil || os.Remove(path) != nil {
+	if err != nil || os.Remove(path) != nil || len(s.out.receipt.ordinals) == 0 { // a receipt that is lost may have confirmed them
 		return
 	}
 	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
@@ -58,7 +61,7 @@ func (s *Store) eraseDoubts() {
 		if _, err := fmt.Sscan(line, &at.offset, &at.ordinal); err != nil || at.offset < 0 || s.out.receipt.ordinals[p.id] > at.ordinal {
 			continue
 		}
-		if sc := p.scan(at.offset, p.size.Load()); sc.next() && sc.rec != nil && sc.kind() == kindMeta {
+		if sv := p.survey(at.offset); sv.next() && sv.rec != nil && sv.kind() == kindMeta && !sv.confirmed() && sv.err == nil && !sv.unread {
 			_, _ = f.WriteAt(make([]byte, headerSize), at.offset)
 		}
 	}

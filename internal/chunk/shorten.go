@@ -31,12 +31,12 @@ func truncaterOf(disk vfs.FS) func(string, int64) error {
 	return nil
 }
 
-// shorten cuts pieces off p until fits says that the rest can be rewritten, or it can't go on. It leaves a damaged pack alone.
+// shorten cuts pieces off p until fits says that the rest can be rewritten, or it can't go on. It leaves a damaged or linked pack alone.
 // fits is given the bytes of chunks that have been moved, which shorten also returns. The caller holds maintenance.
 func (c *collection) shorten(ctx context.Context, p *pack, fits func(moved int64) bool) (moved int64, err error) {
 	s := c.store
 	truncate, piece := truncaterOf(s.disk), s.Free()/4
-	if truncate == nil || piece < leastPiece || len(p.hidden()) > 0 {
+	if truncate == nil || piece < leastPiece || len(p.hidden()) > 0 || IsLinked(p.path) {
 		return 0, nil
 	}
 	if err := s.shared(func() error { return s.out.roll(p) }); err != nil {

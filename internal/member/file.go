@@ -33,13 +33,13 @@ func writeFile(path string, data []byte) error {
 	return syncDir(dir)
 }
 
-// overwriteFile is writeFile in place, which needs no room. It reports false unless the file keeps
-// its size, and fits in the least sector of any disk, so that a power cut leaves all of the old or of the new.
+// overwriteFile is writeFile in place, which needs no room. It reports false unless the file has no other name,
+// keeps its size, and fits in the least sector of any disk, so that a power cut leaves all of the old or of the new.
 func overwriteFile(path string, data []byte) bool {
 	const leastSector = 512
 	sum := chunk.Sum(data)
 	data = slices.Concat(data, sum[:])
-	if info, err := os.Stat(path); err != nil || info.Size() != int64(len(data)) || len(data) > leastSector {
+	if info, err := os.Stat(path); err != nil || info.Size() != int64(len(data)) || len(data) > leastSector || chunk.IsLinked(path) {
 		return false
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)
