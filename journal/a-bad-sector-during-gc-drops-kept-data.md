@@ -16,3 +16,8 @@ On Linux the probe reads with `O_DIRECT`. The cached list is made again when a c
 A sector that comes back after over a day, or on a full disk, has still cost what was under it, until `repair` in port. No rule can tell it from one that never will, and for that one a collection must go on.
 `TestKnownBugASectorThatComesBackAfterADayHasCostTheKeptDataUnderIt` shows that.
 The note needs no step in an upgrade, and an older build would pass over it.
+
+## Attempts to break it
+A real boat with two pending imports ran `gc` 42 times, with bursts of 7 to 400 failed reads at different points. The next `gc` always worked, and all records were there.
+A full disk and a clock that went back end the wait, and a collection without errors starts it anew (`TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack`).
+The day counts from the first error, and only a collection without one ends it. So two passing errors, in two collections in a row that are over a day apart, count as one that lasts.

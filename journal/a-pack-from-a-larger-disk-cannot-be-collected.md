@@ -33,3 +33,6 @@ A second attempt broke it twice, and both are mended. It also found [an older lo
 Some 1,000 collections ran on tmpfs and ext4 with 0.3 to 2 MiB free, of packs with deltas, notes and deletions. Most had two readers beside them, and a writer that put dropped chunks again, saved notes and now and then rebuilt the index.
 All was there afterwards, after a restart, and without the index. All 150 that ran alone succeeded. A rebuild makes that collection fail, and so can a writer that uses up the last room.
 In 182 power cuts on ext4, made by copying its device during a collection or just after a cut, nothing was lost or reported.
+
+A third attempt found that a cut also took the chunks from a backup that shared the pack by a hard link, as tools that save room make. A pack that is a link is no longer cut, so that collection fails for want of room, as it used to.
+The test is `TestAPackThatABackupSharesIsNotCut`. On Windows only symbolic links are seen.

@@ -46,7 +46,7 @@ Three failed commits came back, all large ones, and each error had said that it 
 **How it showed.** The fsync of its batch failed, and the disk then refused the batch that was to take it back. The kernel still showed the first to the next process.
 
 **Fix.** The store notes the batch's place in volatile storage, under the pack's name and size (`doubt.go`). The next opening zeroes that record's header, and so makes a torn write of it, as a power cut might have.
-That can't take anything that was confirmed. The note is made only while records wait in the buffer, so a later fsync has made the pack longer, and the note no longer names it.
+That must take nothing that was confirmed. The note is made only if no fsync has covered the batch, and while records wait in the buffer, so a later fsync has made the pack longer, and the note no longer names it.
 Another user, who can't see the note, confirms the batch by opening the folder: the pack gets a mark, and the receipt lists the batch. It then stays, with all that was built on it.
 The note is used once, so a commit that one opening has shown doesn't go at the next. It serves every `Save`: an import, a revert, `keep`, `release` and tags.
 
@@ -59,3 +59,12 @@ What stays open is as for a small commit: a reboot, another user, or a system wi
 ### Attempts to break it
 Real processes made 40 large commits while each fsync of the pack failed, and each write after a random one. Before the fix, 20 of the 27 that exited 1 were there afterwards. With it, none of 33 was, also after a further commit and the loss of the index.
 All that exited 0 were there.
+
+A second attempt made the erasing take what was confirmed, in three ways. All are mended, and each test, in `internal/chunk`, failed first.
+- One save's fsync failed, another caller's then worked, and the disk died before the mark and the receipt. The note erased both saves. There is now no note after such an fsync, so that failed save can come back, as its error says.
+  Test: `TestASaveThatWorkedIsNotErasedWithOneThatFailedBeforeIt`.
+- A planted note, with the pack's name and size, erased batches that a mark confirmed. A mark now overrules it. Test: `TestANoteErasesNothingThatAMarkConfirms`.
+- A pack with a torn end gets no mark, so only the receipt said that another user had confirmed the batch. Without a receipt, nothing is erased now. Test: `TestANoteErasesNothingWithoutTheReceipt`.
+
+With real processes, a boat's import failed at the pack's fsync, and at each write from the first to the sixth on. It was gone each time. It was then repeated, and a copy of the failed folder was opened without the note and built on.
+With the old note put back, both kept all their records, and verified. By reading, an erased commit has used up its writer's claim, so its dots are not used again.

@@ -186,3 +186,24 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration) {
 	now.Add(int64(misreadPatience.Seconds()) + 1)
 	must(boat.Collect(ctx, Policy{}))
 }
+
+func TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack(t *testing.T) {
+	disk, now := &fillingDisk{FS: vfs.NewMem()}, time.Now()
+	p := newSea(t, 4).unstarted(disk)
+	p.cfg.Now = func() time.Time { return now }
+	check(t, p.start())
+	waits := func() bool { return errors.Is(p.awaitDisk(true), errMisread) }
+	if !waits() || !waits() {
+		t.Error("it does not wait")
+	}
+	if disk.full.Store(true); waits() {
+		t.Error("it waits on a full disk")
+	}
+	disk.full.Store(false)
+	if now = now.Add(-2 * misreadPatience); waits() {
+		t.Error("it waits for the clock")
+	}
+	if check(t, p.awaitDisk(false)); !waits() {
+		t.Error("after a collection without errors, it does not wait again")
+	}
+}
