@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,8 @@ func TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet(t *testing.T) {
 	experiment.openAtRest()
 	if result, err := experiment.Sync(hasty, SyncOptions{}); !errors.Is(err, ErrUnreachable) { // it may be a backup that was restored
 		t.Fatalf("one of two stations answered: %+v, %v", result, err)
+	} else if !strings.Contains(err.Error(), "CACHE_DIRECTORY") {
+		t.Errorf("it is not told how to go on: %v", err)
 	}
 	if stations := experiment.book.Roster().Stations(); len(stations) != 1 {
 		t.Errorf("the copy lists %v", stations)

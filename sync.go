@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station"
 )
 
 // A syncer lets one sync run at a time. One that a user asks for never waits for an automatic one.
@@ -81,6 +82,8 @@ func (p *Peer) Sync(ctx context.Context, o SyncOptions) (SyncResult, error) {
 		result.Lost = p.lost()
 	} else if _, stranded := p.db.Stranded(p.ctx); stranded {
 		err = fmt.Errorf("%w; %v", err, atlas.ErrStranded)
+	} else if p.book.Lacks(p.book.Roster()) && p.workingStation() == nil {
+		err = fmt.Errorf("%w; %s", err, station.LacksRoster)
 	}
 	return result, err
 }

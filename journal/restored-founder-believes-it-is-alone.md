@@ -64,7 +64,16 @@ The original, whose store is the older, is not affected. With real processes, su
 `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` [demanded the false `fresh`](changed-tests.md), and is changed.
 
 **Cost.** An experiment with such a copy needs a `CACHE_DIRECTORY` of its own, as the error of a read says. Without one its head can't be read, though a named root can.
-If the file system doesn't tell when a directory was made, or the old folder's store is the newer, the copy is recognised only the first time that it is opened.
+
+### Attempts to break it
+With real processes, a lone founder was copied, moved, opened beside a copy, and made anew in a copy's place, and one with company was restored in place. None of those waited.
+Once the original had a second station, its older copies did. They went on again when that station had retired. Three things were wrong.
+
+| What broke | Fix | Test |
+|---|---|---|
+| The founder had retired to one other station. Its backup counted one station in the spare, took itself for that, and **called its old root `fresh`** | Any station but itself is company | `TestACopyOfAFounderThatHasRetiredDoesNotTakeItselfForAlone` |
+| If the file system doesn't tell when a directory was made, or the old folder's store is the newer, a copy was recognised only at its first opening | That is noted in a small file beside the spare | `TestACopyOfAFounderIsStillKnownForOneWhenItIsOpenedAgain` |
+| The `sync` of a waiting copy told its user to join a station | It gives the same advice as a read | `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` |
 
 ## Still open
 

@@ -48,13 +48,17 @@ func (b *Book) KeepSpare(self ID, home Home) error {
 	if s.path == "" {
 		return nil
 	}
-	s.wasAlone = !slices.ContainsFunc(b.Roster().Stations(), func(e Entry) bool { return e.ID != self })
+	s.wasAlone = !s.hasCompany(b.Roster())
 	if err := s.read(b); err != nil {
 		return err
 	}
 	b.spare = s
 	b.RenewSpare()
 	return nil
+}
+
+func (s *spare) hasCompany(r *Roster) bool {
+	return slices.ContainsFunc(r.Stations(), func(e Entry) bool { return e.ID != s.self })
 }
 
 // read takes the spare over, unless it is another folder's. A copy of a folder may be an experiment, so
@@ -70,13 +74,19 @@ func (s *spare) read(b *Book) error {
 	text, _ := readFile(s.path)
 	path, made, roster := parseSpare(text)
 	here := path == s.home.Path
-	isOriginal := !s.home.Copied && (s.home.Made < made || s.home.Made == 0)
 	if roster == nil {
 		return nil
 	}
+	// Only its first opening finds that a store has been copied, so that is noted beside the spare.
+	markPath, mark := s.asidePath(s.home.Path)+"-copy", binary.AppendVarint(nil, s.home.Made)
+	marked, _ := readFile(markPath)
+	isOriginal := !s.home.Copied && !bytes.Equal(marked, mark) && (s.home.Made < made || s.home.Made == 0)
 	if !here && holdsPeer(path) {
-		if known, err := b.Roster().MergeEncoded(roster); err == nil && !isOriginal && len(known.Stations()) > 1 {
+		if known, err := b.Roster().MergeEncoded(roster); err == nil && !isOriginal && s.hasCompany(known) {
 			b.ExpectOthers(s.self)
+			if s.wasAlone && s.home.Copied {
+				_ = writeFile(markPath, mark)
+			}
 		}
 		return nil
 	}

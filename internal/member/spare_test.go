@@ -65,3 +65,46 @@ func TestACopyThatHasCompanyLeavesALoneFounderAlone(t *testing.T) {
 		t.Error("the original waits for the copy's stations")
 	}
 }
+
+func TestACopyOfAFounderThatHasRetiredDoesNotTakeItselfForAlone(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	original := t.TempDir()
+	founder := must(Create(original, 4))
+	alone := must(NewRoster(founder.Atlas()).WithStation(founder, "", "", time.Unix(1, 0)))
+	replaced := must(alone.WithStation(must(Redeem(must(founder.Invite(Station)))), "", "", time.Unix(2, 0)))
+	b := openWithSpare(t, founder, alone, Home{Path: original, Made: 1})
+	must(b.Merge(replaced))
+	must(b.Merge(must(replaced.WithRetired(founder, founder.ID()))))
+	if openWithSpare(t, founder, alone, Home{Path: t.TempDir(), Made: 2, Copied: true}).IsOnly(founder.ID()) {
+		t.Error("it takes itself for alone, though another station has taken over")
+	}
+}
+
+func openWithSpare(t *testing.T, founder *Identity, roster *Roster, home Home) *Book {
+	b := must(OpenBook(home.Path, founder.Atlas()))
+	must(b.Merge(roster))
+	if err := b.KeepSpare(founder.ID(), home); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+// Only its first opening finds that a store has been copied. Its time of birth may be unknown, or before that of the folder with the spare.
+func TestACopyOfAFounderIsStillKnownForOneWhenItIsOpenedAgain(t *testing.T) {
+	for made := range int64(2) {
+		t.Setenv("CACHE_DIRECTORY", t.TempDir())
+		original, beside := t.TempDir(), t.TempDir()
+		founder := must(Create(original, 4))
+		alone := must(NewRoster(founder.Atlas()).WithStation(founder, "", "", time.Unix(1, 0)))
+		company := must(alone.WithStation(must(Redeem(must(founder.Invite(Station)))), "", "", time.Unix(2, 0)))
+		openWithSpare(t, founder, company, Home{Path: original, Made: 2 * made})
+		for i, when := range []string{"at first", "the second time", "once the original is gone"} {
+			if i == 2 {
+				_ = os.RemoveAll(original)
+			}
+			if openWithSpare(t, founder, alone, Home{Path: beside, Made: made, Copied: i == 0}).IsOnly(founder.ID()) {
+				t.Errorf("born at %d, it takes itself for alone %s", made, when)
+			}
+		}
+	}
+}

@@ -93,10 +93,13 @@ func (s *Station) Status(ctx context.Context) Status {
 // Custody goes by the head, so it doesn't see to the runs of the other heads, nor to those in the inbox.
 func (s *Station) restIsCopied() bool { return len(s.heads.list()) == 1 && s.inbox.IsCopied() }
 
+// LacksRoster says why a station that knows of no other does not take itself for alone, and what to do.
+const LacksRoster = "this station has lost its roster, or is a copy from before others joined, and waits for another member to call; " +
+	"or stop it, and copy the roster file of any member into its folder. For an experiment, give it a CACHE_DIRECTORY of its own"
+
 func (s *Station) whyNotCaughtUp() string {
 	if s.x.Book.Lacks(s.roster()) {
-		return "this station has lost its roster, or is a copy from before others joined, and waits for another member to call; " +
-			"or stop it, and copy the roster file of any member into its folder. For an experiment, give it a CACHE_DIRECTORY of its own"
+		return LacksRoster
 	}
 	awaited := readWitness(s, (*quorum.Witness).Awaited)
 	if err := s.store.Room(); err != nil && len(peers.Up(s.x, awaited)) > 0 {
