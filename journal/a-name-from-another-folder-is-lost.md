@@ -11,4 +11,7 @@
 **Cost.** One or two round trips for each name, or up to 2 s if the stations are silent.
 
 ## Attempts to break it
-Its test fails without the fix. The rest was only read: a name that is given at sea can still lose to one that the folder has not heard of.
+Its test fails without the fix. A name that was given at sea still lost to an earlier one that the folder had not heard of.
+
+**Fix.** A name's version is at least the Unix time in seconds, so the later one stands (`TestANameThatIsGivenAtSeaReplacesEarlierOnesThatItHasNotHeardOf`). Older builds take such versions, and count on from them.
+Of two names that don't know of each other one must lose. Within a few seconds, with a wrong clock, or if an older build gives it, that can still be the later.

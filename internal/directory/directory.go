@@ -41,7 +41,7 @@ const (
 type Entry struct {
 	Key, Value string    // a deleted tag's value has deletedMark or, if an older build deleted it, is empty
 	Owner      member.ID // who shared a tag
-	Version    uint64    // one more than that of the entry which it replaces
+	Version    uint64    // more than that of the entry which it replaces; a name's is at least the Unix time in seconds
 	Time       int64     // Unix milliseconds
 	Credential []byte    // of the station
 	Signature  []byte
@@ -52,7 +52,7 @@ func (e Entry) message() []byte {
 	return binary.AppendVarint(binary.AppendUvarint(append(b, e.Owner[:]...), e.Version), e.Time)
 }
 
-// beats orders the entries of one key. Of two that were made without knowing of each other, the earlier stands.
+// beats orders the entries of one key. Of two with one version, the earlier stands.
 func (e Entry) beats(o Entry) bool {
 	return cmp.Or(cmp.Compare(e.Version, o.Version), cmp.Compare(o.Time, e.Time), bytes.Compare(e.Signature, o.Signature)) > 0
 }
@@ -65,7 +65,7 @@ func (e Entry) moves(held Entry) bool {
 	return strings.HasPrefix(held.Key, tagPrefix) && held.root() != "" && e.root() != held.root()
 }
 
-// leavesRoom reports whether e can have a successor. True versions are small,
+// leavesRoom reports whether e can have a successor. True versions are far below it,
 // and the limit rises with the time, so that not even a hostile station has the last word.
 func (e Entry) leavesRoom() bool { return e.Version <= 1<<32+uint64(max(time.Now().UnixMilli(), 0)) }
 
@@ -270,6 +270,7 @@ func (d *Directory) SetName(invite member.ID, name string) (e Entry, err error) 
 		return e, op.BadInput("the name %q has been given already; choose another, or revoke it first", name)
 	}
 	e = d.successor(namePrefix+invite.Hex(), name)
+	e.Version = max(e.Version, uint64(max(e.Time/1000, 0))) // so that it also replaces those that this peer has not heard of
 	if e.Signature, err = d.x.Self.SignAsAtlas("name a member", e.message()); err == nil {
 		_, err = d.merge(e)
 	}

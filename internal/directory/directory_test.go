@@ -3,6 +3,8 @@ package directory
 import (
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
@@ -53,5 +55,20 @@ func TestTheEarlierOfTwoEntriesOfATagStandsInEitherOrder(t *testing.T) {
 		if tags := New(d.x).Tags(); tags["paper"] != root {
 			t.Errorf("the tags are %v", tags)
 		}
+	}
+}
+
+func TestANameThatIsGivenAtSeaReplacesEarlierOnesThatItHasNotHeardOf(t *testing.T) {
+	founder := must(member.Create(t.TempDir(), 4))
+	ashore, atSea, invite := open(t, founder), open(t, founder), member.ID{1}
+	var late Entry
+	synctest.Test(t, func(*testing.T) {
+		must(ashore.SetName(invite, "Skua"))
+		must(ashore.SetName(invite, "Tern"))
+		time.Sleep(time.Minute)
+		late = must(atSea.SetName(invite, "Fulmar"))
+	})
+	if must(ashore.merge(late)); ashore.Name(invite) != "Fulmar" {
+		t.Errorf("the name is %q", ashore.Name(invite))
 	}
 }
