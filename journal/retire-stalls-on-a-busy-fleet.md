@@ -34,5 +34,16 @@ Nothing was lost. Two things were changed all the same.
 | A later root counted as handed on once one station had it. Without the retirement it would have been on two | It must be as safe without this station as a fresh root is (`areEnough`). `TestARootThatComesDuringARetirementMustBeOnMostWitnessesAndTwoDisks`. Four retirements under load took 3.2 to 7.5 s, and 3.0 to 6.4 s before |
 | **`retire --timeout 10s` had not ended after 200 s,** in two runs. The station kept making commits of its own, so it rightly waited. But each new run that it found ashore renewed its timeout | Only the runs of the first pass count. Both cases now exit 3. `TestFindingRunsThatKeepComingIsNoProgress` |
 
-**What is left.** All stations' tags must be equal in one pass, as before. While boats make several tags a second, `retire` can exit 3 several times. On an overloaded machine three of six had not got through after five tries of `--timeout 5s`.
 Stop the station's own writers before it retires.
+
+## New tags held it up too
+**How it showed.** While three boats made about ten tags a second at seven stations, two of three retirements exited 3 at first, with nothing left but stations that "differ in tags, names or used tokens".
+
+**Cause.** Nobody tells a retired station of a new tag. It fetched the others' records as a pass began, and compared them only later, when there were newer ones.
+
+**Fix.** If no root is lacking, it fetches from each station that differs and compares at once, up to three times. The records must be equal just as before.
+
+**Test.** `TestARetiringStationComparesRecordsAgainJustAfterFetchingThem` in `custody` shows the tries, and not the race. Under that load, ten of ten retirements then exited 0, in 0.8 to 2.6 s.
+
+**Cost.** Up to nine more calls to each such station in a pass. Tags that keep coming faster than those calls return can still make it exit 3. That answer is true, as equal sums are
+its only proof that no record is on its disk alone, and the station goes on serving.

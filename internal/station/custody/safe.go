@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/chunk"
@@ -356,13 +358,13 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 		}
 	}
 	keepers := slices.DeleteFunc(peers.RecordKeepers(cu.x), func(id member.ID) bool { e, _ := cu.roster().Station(id); return e.Retired })
-	differs := map[member.ID]bool{}
+	differs := map[member.ID]bool{} // and whether it has answered
 	for start := 0; start == 0 || start < len(roots); start += holdsBatch {
 		batch := roots[start:min(start+holdsBatch, len(roots))]
 		answers := cu.askKeeps(ctx, keepers, keepsRequest{Roots: hashesOf(batch)})
 		for _, id := range keepers {
 			if a, answered := answers[id]; !answered || !cu.Compare(id, a.Records) {
-				differs[id] = true
+				differs[id] = answered
 			}
 		}
 		var missed, collected []history.Named
@@ -401,7 +403,34 @@ func (cu *Custodian) handOnRoots(ctx context.Context, h *handing, quiet bool) (l
 			cu.askKeeps(ctx, keepers, keepsRequest{Take: take})
 		}
 	}
-	return lacking, len(differs), nil
+	if lacking > 0 {
+		return lacking, len(differs), nil
+	}
+	return 0, stillDiffering(differs, func(id member.ID) bool {
+		cu.askRecords(ctx, id)
+		a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{})[id]
+		return answered && cu.Compare(id, a.Records)
+	}), nil
+}
+
+// stillDiffering gives those that have answered a few more tries. A retired station is not told of new tags,
+// so on a busy fleet its records are the same as another's only just after it has fetched them.
+func stillDiffering(answered map[member.ID]bool, fetchAndCompare func(member.ID) bool) int {
+	const tries = 3
+	var agreeing atomic.Int64
+	var wg sync.WaitGroup
+	for id, isUp := range answered {
+		wg.Go(func() {
+			for i := 0; i < tries && isUp; i++ {
+				if fetchAndCompare(id) {
+					agreeing.Add(1)
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return len(answered) - int(agreeing.Load())
 }
 
 // areEnough reports whether a root's holders include most witnesses, and would still have it if one were lost.
