@@ -69,3 +69,6 @@ all in fleets whose boat didn't keep every record. Two costs were measured on re
 |---|---|---|
 | A query by place, time and species that nobody can answer says "collected" | After 0.1 s | After 4.2 s, also with `--timeout 2s`. For each range, a boat listens for neighbours for a second |
 | A kept query that takes over a second | Sends nothing | Dials a station, also at sea, and sends 2 to 5 KB. It ends no later |
+
+The first is mended. A last chance doesn't listen again within a second of its last search, and still asks the neighbours that that found (`TestALastChanceDoesNotListenForNeighboursAgainAtOnce` in `fetch`).
+On real processes such a query took 2.8 s before, and 1.1 s after, which is as long as a scan takes to say so.

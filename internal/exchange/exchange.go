@@ -127,11 +127,13 @@ func (x *Exchange) Meet(boat link.Target) {
 
 // Neighbours lists the boats met lately, after listening on the LAN for more.
 func (x *Exchange) Neighbours(ctx context.Context) []link.Target {
-	for _, t := range x.Node.Neighbours(ctx) {
-		if _, station := x.Book.Roster().Station(t.ID); !station {
-			x.Meet(t)
+	fetch.Listen(ctx, func() {
+		for _, t := range x.Node.Neighbours(ctx) {
+			if _, station := x.Book.Roster().Station(t.ID); !station {
+				x.Meet(t)
+			}
 		}
-	}
+	})
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	return x.neighbours

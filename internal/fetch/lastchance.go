@@ -19,6 +19,8 @@ type lastChanceKey struct{}
 type lastChance struct {
 	why    atomic.Pointer[error]
 	doubts sync.Map // by root, a func that finds out whether it is collected, until it has
+
+	listened atomic.Pointer[time.Time] // when it last ended a search for neighbours
 }
 
 func lastChanceOf(ctx context.Context) *lastChance {
@@ -67,6 +69,18 @@ func Doubt(ctx context.Context, root chunk.Hash, findOut func(context.Context) (
 func SettleDoubts(ctx context.Context) {
 	if c := lastChanceOf(ctx); c != nil && LastChance(ctx) == nil {
 		c.doubts.Range(func(_, findOut any) bool { findOut.(func(context.Context))(ctx); return true })
+	}
+}
+
+// Listen runs a search for neighbours, unless a last chance has just ended one. Such a read may try several ranges in a row.
+func Listen(ctx context.Context, search func()) {
+	c := lastChanceOf(ctx)
+	if c == nil {
+		search()
+	} else if at := c.listened.Load(); at == nil || LastChance(ctx) == nil || time.Since(*at) >= time.Second {
+		if search(); ctx.Err() == nil {
+			c.listened.Store(new(time.Now()))
+		}
 	}
 }
 
