@@ -10,3 +10,7 @@
 With real processes, founders of `d609c87` and of the two builds after it were upgraded, and retired to a new station. That still refused their used tokens.
 
 **Cost.** Two signatures are checked for each new note, and for each answer that names a member.
+
+## Attempts to break it
+Fleets of `d609c87` and `56b416f`, with boats, a reader and a revoked boat, were upgraded, and then all their stations were replaced. The new ones took every old token's note.
+Each member could sync, the revoked boat could not, and `verify --all-copies` passed.

@@ -22,3 +22,6 @@ A real boat carried such a commit to a harbour with two of four stations down. T
 **Tests.** `TestACarriedCommitOfAnUnknownAuthorStaysAboardWithItsPast` in `internal/attack`, and `TestTheWitnessesAreAskedAboutAllAuthorsAtOnce` in `internal/station/inbox`.
 
 **Cost.** In that state, `--no-wait` takes as long as a `sync`.
+
+With real processes, a boat carried the commits of 40 others to stations that had just restarted. With one of three up, `sync --no-wait` exited 3. With two up and one paused,
+it said `handed_over` in 0.1 s. The boat's folder was deleted at once, and all 41 records settled.

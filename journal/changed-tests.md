@@ -193,8 +193,8 @@ Each of the first three was run with its fix taken out, and failed.
 | The excuse for rejected rows in `TestNoCommandMakesAValueVanish` | Stricter. It excused every rejected row, and now only those among them that the conflict had before and one side has left out |
 | The scenario `vain-epochs` | Yes. It fails if a wait counts as work, and also if moves never count |
 | `TestAFilterIsAnsweredAtACollectedRoot…` | Yes, unchanged. Its 2.2 s are two timers: 0.75 s before it doubts the root, and 1 s of listening for neighbours. They fall in different waits, each of which has over 1.5 s to spare |
-| `TestAStationRetiresWhileRootsKeepComing` | **Changed, and not yet checked by anyone else.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others |
-| `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable |
+| `TestAStationRetiresWhileRootsKeepComing` | **Changed, and checked by a third reader.** It demanded that `retire` end while new roots were on one other station, which is no longer safe enough. They are now on two of three others. It still fails if no root counts as late. It asks for less haste only where the code now asks for more safety, which has its own test |
+| `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable. Either way no tag is lost, and it fails without the refusal |
 
 ## The store's changed test, by a second reader
 |---|---|
@@ -208,3 +208,12 @@ Each of the first three was run with its fix taken out, and failed.
 | `TestAMomentOfLocalWorkDoesNotRenewATimeout` | It was a known bug, and has the same steps and limit. `TestProgressMakesTheTimeoutOfACommandWholeAgain` is unchanged |
 
 `TestHandingOnManyRunsIsProgressButAskingAgainIsNot` is new. It fails if no batch counts, if every batch does, if a second check counts again, and if there is no second check.
+
+## The later changes to tests of trust and of collected roots, by a second reader
+| Test | As strict as before? |
+|---|---|
+| `TestACopyOfALoneFounderIsNotDrawnIntoTheOriginalsFleet` | Yes. It fails if the copy takes the spare's stations, and now also if it takes itself for alone. Its old check remains, for a copy without the spare |
+| The helper `foundersFolders` | Yes. With equal times of birth the original would now pass for a copy and wait, which would hide a spare that is lost. The test of a restore beside the old folder fails without its fix |
+| `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes, by reading. Without credentials their members would not be noted at all |
+| `TestAMomentOfLocalWorkDoesNotRenewATimeout` | Yes. It fails at 9 s without its fix |
+| `TestThePeerThatCommitsOnACollectedRootCanReadTheResult`, for its known bug | Stricter, by reading. It compares all records, on a station and on a boat, before and after settling. A third peer's read stays a known bug |

@@ -33,3 +33,5 @@ A build was made to log every request and wait of the goroutines that held the w
 **Cost.** Such a repair may fetch the leaves of some patches that turn out not to need them.
 
 **What is left.** The fourth to sixth tries, as above. And if the disk fails to read a commit that `repair` has just read, it asks other peers for it under the turn.
+
+The join that skips its proof was tried with 360 `put --root` on one older root, at sea. They took 12.7 s, and 12.4 s at `56b416f`, and all settled.
