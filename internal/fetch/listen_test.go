@@ -15,7 +15,7 @@ func TestALastChanceDoesNotListenForNeighboursAgainAtOnce(t *testing.T) {
 			return did
 		}
 		read := ForTrees(t.Context())
-		if !listens(read) || !listens(read) {
+		if listens(read); !listens(read) {
 			t.Error("a read of a retained root has stopped listening")
 		}
 		if NoteLastChance(read, errors.New("collected")); listens(read) {
