@@ -10,3 +10,12 @@ But a delta need not copy the bytes that are wrong. The base then counted as hel
 **Test.** `TestASoundDeltaDoesNotReviveAWrongBase` in `internal/chunk`.
 
 **Cost.** One more read for each marked base. Such a delta counts as damaged until its base is mended.
+
+## Why nothing was rebuilt
+The audit found the segment sound, so it kept its mark, and the station told the others that it had it. Nothing is replayed or rebuilt while a station says so.
+There is no second cause. Twelve chunks were spoilt on one of three stations, half of them under good checksums, and the other two disks were emptied.
+If only old roots had those chunks, they were rebuilt, and `all_copies` came after 35 and 41 s. If the head had them, they were replayed, and it came after 28 s. Every root then read right, and passed `verify --all-copies`.
+
+## Attempts to break it
+**Broken, and [fixed](damage-that-was-found-passes-for-held.md):** a damaged delta on a damaged base, a crash, and a rebuild of the index.
+By reading only: a collection's move keeps the mark, and a put of a marked chunk writes it again.

@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [A sound delta made its wrong base pass for held](a-sound-delta-revives-a-wrong-base.md)
+- [`repair` said `whole`, and left chunks that it had found damaged](damage-that-was-found-passes-for-held.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
 - [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)

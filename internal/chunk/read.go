@@ -3,6 +3,7 @@ package chunk
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -42,19 +43,19 @@ func (s *Store) revive(k key) bool {
 	if err != nil {
 		return false
 	}
-	if _, known := s.wrong.Load(rows[0].location); known {
-		return false
-	}
 	buf := borrow()
 	defer buf.release()
 	errorsBefore := s.readErrors.Load()
-	for i, r := range rows {
+	for i, r := range slices.Backward(rows) {
 		if i > 0 && !r.damaged { // a delta's hash doesn't vouch for the bytes of its base that it leaves out
 			continue
 		}
+		if _, known := s.wrong.Load(placesOf(rows[i:])); known {
+			return false
+		}
 		if _, c, err := s.decodeChain(buf, rows[i:], nil); err != nil || c.sum() != c.Hash {
 			if (err == nil || err == errDamaged) && s.readErrors.Load() == errorsBefore {
-				s.wrong.Store(rows[0].location, true)
+				s.wrong.Store(placesOf(rows[i:]), true)
 			}
 			return false
 		}
@@ -70,6 +71,15 @@ func (s *Store) revive(k key) bool {
 		}
 	}
 	return true
+}
+
+// placesOf names the records of a chain, so that a delta is tried again once its base has been mended.
+func placesOf(rows []row) string {
+	var b []byte
+	for _, r := range rows {
+		b = binary.BigEndian.AppendUint64(b, uint64(r.pack)<<32|uint64(r.offset))
+	}
+	return string(b)
 }
 
 // follow is chain, going by the index alone.

@@ -166,6 +166,7 @@ func (s *Store) rebuildAfter(rebuilds int, cause error) error {
 		s.out.tail, s.out.buf = r.tail, nil
 		s.out.mu.Unlock()
 	}
+	s.keepFound(nil)
 	if err := s.checkpoint(); err != nil {
 		s.log.Warn("the rebuilt index stays in memory for now", "err", err)
 	}

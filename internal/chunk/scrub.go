@@ -38,6 +38,8 @@ func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged
 	}
 	buf := borrow()
 	defer buf.release()
+	var found []key
+	defer func() { _ = s.shared(func() error { s.keepFound(found); return nil }) }()
 	for limit > 0 {
 		if rows, err = s.pageAfter(ctx, rows); err != nil {
 			return nil, err
@@ -51,7 +53,9 @@ func (s *Store) ScrubPart(ctx context.Context, from []byte, limit int64, damaged
 				return err
 			})
 			if limit -= int64(r.size); err == errDamaged {
-				damaged(h)
+				if damaged(h); len(found) < maxFound {
+					found = append(found, r.key)
+				}
 			} else if err != nil && err != errAbsent {
 				return nil, err
 			}
@@ -69,11 +73,25 @@ func (s *Store) verify(buf *buffer, k key) (Hash, error) {
 	if err != errDamaged {
 		return Hash{}, err
 	}
-	e, err := s.index.get(k)
+	e, err := s.suspect(k)
 	if err != nil {
 		return Hash{}, err
 	}
 	return s.salvageHash(row{k, e}), errDamaged
+}
+
+// suspect marks a delta that can't be checked while its base is damaged. It may be damaged
+// too, so it must be read before it counts as held again.
+func (s *Store) suspect(k key) (entry, error) {
+	s.out.mu.Lock()
+	defer s.out.mu.Unlock()
+	e, err := s.index.get(k)
+	if err == nil && e.isDelta() && !e.damaged {
+		e.damaged = true
+		s.index.set(k, e)
+		s.mustSave.Store(true)
+	}
+	return e, err
 }
 
 // salvageHash returns the hash of a damaged record's data if that is what

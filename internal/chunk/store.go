@@ -77,7 +77,7 @@ type Store struct {
 	misreadAt atomic.Pointer[time.Time] // when the last of those read errors was
 
 	losses losses
-	wrong  sync.Map // the locations of chunks that revive has read in vain
+	wrong  sync.Map // the places of chains that revive has read in vain
 }
 
 // Stats describes a Store. All but Bytes count from Open.
@@ -123,6 +123,7 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
 	}
+	s.keepFound(nil)
 	return s, nil
 }
 
