@@ -34,3 +34,6 @@ Some 1,000 collections ran on tmpfs and ext4 with 0.3 to 2 MiB free, of packs wi
 All was there afterwards, after a restart, and without the index. All 150 that ran alone succeeded. A rebuild makes that collection fail, and so can a writer that uses up the last room.
 In 182 power cuts on ext4, made by copying its device during a collection or just after a cut, nothing was lost or reported.
 A real `gc` on a tmpfs with 2.5 MiB free was killed 343 times, 190 of them with its pack partly cut. The next `gc` always succeeded, and the folder had its records and verified without its index.
+
+A third attempt found that a cut also took the chunks from a backup that shared the pack by a hard link, as tools that save room make. A pack that is a link is no longer cut, so that collection fails for want of room, as it used to.
+The test is `TestAPackThatABackupSharesIsNotCut`. On Windows only symbolic links are seen.
