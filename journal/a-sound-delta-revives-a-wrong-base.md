@@ -18,4 +18,5 @@ If only old roots had those chunks, they were rebuilt, and `all_copies` came aft
 
 ## Attempts to break it
 **Broken, and [fixed](damage-that-was-found-passes-for-held.md):** a damaged delta on a damaged base, a crash, and a rebuild of the index.
+The story that first showed it failed once more without the fixes, and held in six runs with them, on five seeds.
 By reading only: a collection's move keeps the mark, and a put of a marked chunk writes it again.

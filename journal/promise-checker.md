@@ -998,7 +998,10 @@ By someone who wrote neither the product nor the recorder. The histories of seed
 Seeds 512, 514, 524 and 526 were judged again from their histories, which lack the traces of waits. Times aside, the stricter rules found nothing new. The judge still catches all 19 lies, on seed 528 below.
 
 One more rule was wrong, since [a restored folder learns of its later imports](restored-importer-skips-rows.md#the-log-catches-up). The model demanded that such a folder write those rows again, where promise 33 says that the same file changes nothing.
-It now demands that it doesn't, once the head holds that import. Rows that were reverted or imported again meanwhile, and those of fleets with older builds, are not judged. **Nobody else has checked that change.**
+It now demands that it doesn't, once the head holds that import. Rows that were reverted or imported again meanwhile, and those of fleets with older builds, are not judged.
+A second reader accepts that change. It does nothing for a folder that was never restored or emptied, and otherwise demands what promise 33 does. Seven histories were judged with it and without: no verdict changed, and 5 of 587 imports were no longer judged.
+The history that showed the mistake was not kept, so none of them shows the new demand at work. It is **looser** for a row that the member reverted after the backup, which only the stories and `TestARestoredFolderCatchesUpWithItsMembersImportsAndReverts` now check.
+It is **stricter than the product** for an emptied folder, or a backup from before its first import: those have no log, and don't catch up before their next import. That can only fail a run wrongly.
 
 ## The promises that were left, at 8d05f9c and 59fb43e (2027-01-05)
 
@@ -1051,7 +1054,7 @@ Of the earlier finds, at 8d05f9c:
 All 23 stories ran again with seed 610, under a load of 20 to 142, and 21 held. That for promise 64 failed as before, in 5 of 8 restarts.
 
 **A wrong chunk counted as a good copy** (48, 58). A station found all of its 423 rotten chunks, but never fetched two of them again, and every station said `all_copies`. The other two disks were then emptied.
-Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), which was not looked into. The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
+Retained roots lacked those chunks until the story ended, 2.5 minutes later, and nothing was replayed or rebuilt (37), as the station [vouched for those segments](a-sound-delta-revives-a-wrong-base.md#why-nothing-was-rebuilt). The cause is in `revive`, in `internal/chunk`: a delta that read right cleared the mark of its damaged base,
 whose wrong bytes it didn't copy. That takes wrong bytes under good checksums. A small test shows it every time. With a trial fix, that test and the package passed, and the story held in 610, 611 and 612, which says little, as it fails only by chance.
 
 | Seed | Recorder | Calls | Verdict |
