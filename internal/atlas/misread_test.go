@@ -193,7 +193,7 @@ func TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack(t *testin
 	p.cfg.Now = func() time.Time { return now }
 	check(t, p.start())
 	waits := func() bool { return errors.Is(p.awaitDisk(true), errMisread) }
-	if !waits() || !waits() {
+	if first, second := waits(), waits(); !first || !second {
 		t.Error("it does not wait")
 	}
 	if disk.full.Store(true); waits() {
