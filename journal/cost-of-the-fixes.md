@@ -57,3 +57,24 @@ which fits two or three more between stations. The same boat got either with eit
 |---|---|---|
 | As above | 1.19, 1.50 | 1.49, 1.04 |
 | With `--small 8 --boats 1 --edits 2000 --results 2000 --loss 0 --station-rtt 150ms` | 1.23, 1.18 | 1.10, 1.00 |
+
+## The fixes after a fresh search
+From `56b416f` to `dd814fc`, measured in the same way. The machine's host was busier during the runs of the new build, whose cores waited 83 to 157 s in all, against 6 to 91 s.
+
+| Median, and range | Before | After |
+|---|---|---|
+| The wave of calls, s | 19.6 (19.6 to 19.6) | 19.7 (19.6 to 20.6) |
+| The middle small call's `sync`, s | 1.57 (1.48 to 1.72) | 1.77 (1.72 to 1.94) |
+| The middle small boat's `keep`, s | 1.17 (1.00 to 1.29) | 1.48 (1.03 to 1.60) |
+| The stations' CPU, s | 75.0 (73.5 to 83.3) | 84.8 (76.0 to 91.1) |
+
+So a small call and the stations' CPU may be an eighth dearer. These runs can't tell that from the host's doing.
+
+- In port, undoing another member's commit needs most witnesses, or `--anyway` ([reverts](revert-undoes-another-commit.md)).
+- After a read error, `gc` drops nothing for up to a day, unless the disk is full ([bad sectors](a-bad-sector-during-gc-drops-kept-data.md)).
+- A copy of a lone founder whose original has since got company exits 3 until it is called. An experiment needs a `CACHE_DIRECTORY` of its own ([restores](restored-founder-believes-it-is-alone.md)).
+- Tagging another peer's merge takes as long as the merge, and can exit 3. A new tag can't be the start of another root.
+- A read without `--timeout` may wait 10 s for a distant machine that takes connections and then says nothing, where it waited 2 ([slow links](a-slow-link-passes-for-none.md)).
+- A folder that has had to forget a list of conflicts refuses a `resolve` that has neither a list before it nor `--root`.
+- More doubtful files, conditions and taxa are refused with exit 2.
+- Folder 4, protocol 5, shore 5 and socket 6. Boats of protocols 2 to 4 are still served, and no root has changed.
