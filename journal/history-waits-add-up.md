@@ -48,6 +48,15 @@ With these, all eight such histories ended well.
 
 **Their cost.** A command that succeeds may wait up to 4 s more for a claim that gets no answer. With a timeout under 6 s, `conflicts` leaves out `before` sooner.
 
+## Parents that nobody vouches for
+**How it showed.** With stations cut off, a `history --root` took 3.3 s for `--timeout 1s`. Its trace has two searches for roots, each with a whole timeout.
+
+**Cause.** A parent that no station vouches for is worked out from commits. It didn't count as silent, so the next edit that was aboard cleared the debt.
+
+**Fix.** It does. **Test.** `TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout`, which waited 12 s for 2. **Cost.** After such a parent, only answers and data renew the timeout.
+
+Another took 4.0 s for `2s`. By the code, a station told it between its two waits that a parent was collected. That answer is progress on purpose (the last row above).
+
 ## A long run
 Three serving boats and four stations took about 3,600 commands of sixteen kinds with `--timeout 2s`, a quarter of them killed half-way, while stations were paused and cut off. None exited 1, none exited 3 after over 4.5 s,
 and no scan was short. Afterwards no peer had more goroutines than its connections and its index need, and no heap had grown by more than 2 MiB.

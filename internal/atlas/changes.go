@@ -196,17 +196,19 @@ type stop struct {
 	state   record.State
 	dots    []record.Dot
 	missed  bool // it is a commit's parent, and can't be read
-	silent  bool // as nobody has answered for it
+	silent  bool // nobody has answered for it
 }
 
 func (db *DB) visit(ctx context.Context, s *stop, id string, parent, askFirst bool) (err error) {
 	if parent {
+		bases := s.version.Bases
 		if s.version, err = db.Trusted(ctx, s.version); errors.Is(err, op.ErrUnreachable) {
 			s.missed, s.silent = true, true
 			return nil
 		} else if err != nil {
 			return err
 		}
+		s.silent = !slices.Equal(s.version.Bases, bases) // it has a stand-in, as no station has vouched for it
 	}
 	s.state, err = db.getUnlessCollected(ctx, s.version, id, parent, askFirst)
 	if s.missed = parent && (errors.Is(err, ErrCollected) || errors.Is(err, errPastMissing) || notAboard(ctx, err)); s.missed {

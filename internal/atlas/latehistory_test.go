@@ -247,3 +247,28 @@ func TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
+	const timeout, slack = 2 * time.Second, 1500 * time.Millisecond
+	sea := newSea(t, 4)
+	station, reader := sea.add(), sea.add()
+	station.commit(put("a", ""))
+	var parents []history.Root
+	for i := range 6 {
+		parents = append(parents, station.settle())
+		station.commit(patch("a", fmt.Sprintf(`"n":%d`, i)))
+	}
+	check(t, reader.Advance(ctx, station.settle()))
+	must(reader.Get(ctx, reader.Head(), "a"))
+	for _, parent := range parents { // each can then be worked out aboard
+		must(reader.Get(ctx, must(reader.standIn(ctx, parent.Hash)), "a"))
+	}
+	check(t, reader.fetchLogged(ctx, history.RunsOf(must(reader.allParts(ctx, reader.Head()))), 0))
+	dead := deadLink{link{reader}, new(atomic.Int64)}
+	reader.cfg.Network = dead
+	reader.restart()
+	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
+	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack || len(changes) != 7 {
+		t.Errorf("history waited %v with no progress, on a timeout of %v, and has %d edits of 7: %v", waited, timeout, len(changes), err)
+	}
+}
