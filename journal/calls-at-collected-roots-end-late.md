@@ -20,5 +20,6 @@ But on stations in the smaller half of a split, a `get --root` took 9.5 s for `5
 
 The root is a commit on a collected base. The word that it is collected doesn't end a search, which so waits up to 5 s for the silent stations. It has found the root, so only a quarter of the timeout is charged.
 A second search then asks who retains the base. `TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout` in `internal/atlas` shows it.
+A query at a boat's merge also took 8.2 s for `5s`, on a station with two others cut off. It left no trace, and probably made the same two searches.
 
 To charge all of the first search would leave the second 0.75 s, which is less than the second that a retainer is given before a root is called collected. That would risk a wrong answer to save time, so it was not done.

@@ -1,9 +1,13 @@
 package directory
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
+	"tidewater/internal/knownbug"
+	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
@@ -27,4 +31,21 @@ func TestABoatPassesOverAStationWhoseDiskFails(t *testing.T) {
 	if err := boatThere().Share(patient, "cited", first); err != nil || stations[0].Tags()["cited"] != first {
 		t.Errorf("sharing a tag: %v", err)
 	}
+}
+
+func TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked(t *testing.T) {
+	t.Parallel()
+	stations := stationsOf(t, 3)
+	silent, boat := stations[2], stations[0].newBoat(t)
+	link.HandleCall(silent.x.Node, membersMethod, func(ctx context.Context, _ member.Member, _ membersQuestion) ([]Call, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	must(boat.x.Node.Nearest(patient, func(id member.ID) bool { return id != silent.x.Self.ID() }))
+	knownbug.Expect(t, "though two of three stations answer", func(t *testing.T) {
+		asked := context.WithValue(op.WithTimeout(patient, 2*time.Second), reachedKey{}, silent.x.Self.ID())
+		if _, err := boat.Members(asked); err != nil {
+			t.Errorf("it fails, though two of three stations answer: %v", err)
+		}
+	})
 }
