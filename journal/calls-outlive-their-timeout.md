@@ -41,3 +41,7 @@ Leaving out the gap before the first notice was tried too: it gives up on a link
 So was ending a second's silence once the timeout is 1.25 s past. The known bug's test then passes, but `TestASilenceIsJudgedByTheGapsBeforeIt` fails: after gaps of 0.8 s it waits only 1.05 s, which is the fixed second again.
 
 What is left to try is a notice that names damage as soon as it is found, so that the caller needn't wait for the verdict. That needs a new field, and would lose the station's account of what it couldn't read. It was not tried.
+
+## Two late ends that are no bug
+The traces of two calls in [the check of the promises](promise-checker.md) show a wait that succeeded, and then a whole timeout. A `merge` had a lookup answered after 1.5 s, and exited 3 at 5.0 s for `3s`.
+A `tag --share` got through its first step ashore after 2.7 s, and exited 3 at 5.7 s. A timeout runs from the last progress, and each ended within 0.6 s of that.
