@@ -14,7 +14,7 @@ import (
 // Verify implements DB.
 func (p *Peer) Verify(ctx context.Context, root string, o VerifyOptions) (VerifyResult, error) {
 	ctx = op.Begin(ctx)
-	named, release, err := p.db.ResolveToRead(ctx, root)
+	named, release, err := p.db.ResolveToVerify(ctx, root)
 	defer release()
 	if err != nil {
 		return VerifyResult{}, err

@@ -237,3 +237,24 @@ func TestVerifyCommitsNoticesAMadeUpRoot(t *testing.T) {
 		t.Errorf("from a newer root: %v", err)
 	}
 }
+
+func TestVerifyDoesNotPassARootThatIsReadFromItsCommits(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	writer := f.join("boat")
+	writer.sync()
+	old := writer.rewrite(20, 1)
+	writer.rewrite(20, 2)
+	check(t, writer.Close())
+	f.reopen(Options{Retention: brief})
+	f.awaitCollected(old)
+	station := f.stations[0]
+	root := must(station.Commit(patient, strings.NewReader(patch(0, `"x":1`)), CommitOptions{Parent: old})).Root
+	if n := len(station.all(root)); n != 20 {
+		t.Errorf("the root has %d records", n)
+	}
+	if result, err := station.Verify(patient, root, VerifyOptions{}); result.OK || !errors.Is(err, ErrCollected) {
+		t.Errorf("verify gives %+v, %v", result, err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -113,6 +114,9 @@ func saveExport(path string, answer *dwc.Answer, format dwc.Format, layout dwc.L
 	return err
 }
 
+// beginning keeps a partial file from being made between the tidying and the end of the process.
+var beginning sync.Mutex
+
 // tidyIfStopped has a signal remove what replaceFile has begun for these paths, before it ends the process.
 func tidyIfStopped(paths []string) (done func()) {
 	signals, ended := make(chan os.Signal, 1), make(chan struct{})
@@ -127,6 +131,7 @@ func tidyIfStopped(paths []string) (done func()) {
 			close(ended)
 			return
 		}
+		beginning.Lock() // for good
 		for _, path := range paths {
 			os.Remove(partialName(path))
 		}
@@ -140,6 +145,12 @@ func tidyIfStopped(paths []string) (done func()) {
 		close(signals)
 		<-ended
 	}
+}
+
+func createPartial(name string) (*os.File, error) {
+	beginning.Lock()
+	defer beginning.Unlock()
+	return os.Create(name)
 }
 
 func partialName(path string) string { return fmt.Sprintf("%s.%d.partial", path, os.Getpid()) }
@@ -165,11 +176,11 @@ func (a *app) print(q tidewater.Query, format dwc.Format, layout dwc.Layout) (ti
 // replaceFile gives a file its name only once it is whole. A device or a pipe
 // is written in place, as renaming would replace it.
 func replaceFile(path string, write func(*os.File) error) error {
-	partial := partialName(path)
+	partial, create := partialName(path), createPartial
 	if !isFile(path) {
-		partial = path
+		partial, create = path, os.Create // which waits for a pipe's reader
 	}
-	f, err := os.Create(partial)
+	f, err := create(partial)
 	if err != nil {
 		return op.BadInput("%w", err)
 	}

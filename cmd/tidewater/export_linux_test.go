@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -49,5 +51,27 @@ func TestAnExportThatIsStoppedLeavesNoPartialFile(t *testing.T) {
 		if _, err := os.Stat(out); err == nil {
 			t.Fatal("it saved its file")
 		}
+	}
+}
+
+// A closed folder stands in for the system's refusal of another user's link, which a test can't switch on.
+func TestAnExportFollowsNoLinkThatTheSystemWouldNot(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	link, target := filepath.Join(dir, "link"), filepath.Join(dir, "closed", "cod.csv")
+	if err := cmp.Or(os.Mkdir(filepath.Dir(target), 0), os.Symlink(target, link)); err != nil {
+		t.Fatal(err)
+	}
+	defer os.Remove(filepath.Dir(target))
+	got := make(chan string)
+	go func() {
+		runtime.LockOSThread() // for good, as the thread gives up what lets root into any folder
+		if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]); err != nil && os.Geteuid() == 0 {
+			t.Error(err)
+		}
+		got <- followLinks(link)
+	}()
+	if name := <-got; name != link {
+		t.Errorf("the export would go to %s", name)
 	}
 }

@@ -226,12 +226,21 @@ func (db *DB) notedParent(ctx context.Context, ref string) (named history.Named,
 // ResolveToRead is Resolve for a root that is about to be read. If that is the head,
 // it is retained until release is called, however soon the head moves on.
 func (db *DB) ResolveToRead(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
+	return db.resolveToRead(ctx, ref, true)
+}
+
+// ResolveToVerify is ResolveToRead, but lets no other root's trees stand in for those that were collected.
+func (db *DB) ResolveToVerify(ctx context.Context, ref string) (_ history.Named, release func(), err error) {
+	return db.resolveToRead(ctx, ref, false)
+}
+
+func (db *DB) resolveToRead(ctx context.Context, ref string, orFromCommits bool) (_ history.Named, release func(), err error) {
 	if ref != "" {
 		if tagged, _, _ := history.ReadNote[tag](db.store, tagPrefix+ref); tagged.MadeOf != nil {
 			_, _ = db.MergeAgain(ctx, tagged.Named) // older builds didn't as they tagged; if this fails, the other peer may still have it
 		}
 		named, err := db.Resolve(ctx, ref)
-		if err == nil || errors.Is(err, ErrCollected) {
+		if orFromCommits && (err == nil || errors.Is(err, ErrCollected)) {
 			if v, ok := db.fromCommits(ctx, named); ok {
 				named.Version = v
 				return named, func() {}, nil

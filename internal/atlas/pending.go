@@ -123,10 +123,10 @@ func (v *view) isPlain(ctx context.Context, key []byte, steps []settle.Step, pas
 		return true, nil
 	}
 	// A revert patches a record that is deleted, and a repair may have given up the commit that put it.
-	// If the record isn't aboard, a later put has made that patch needless.
+	// Lines with a side do for any record, so also for one that isn't aboard.
 	prior, err := v.db.baseStates(Offline(ctx), v.base, prolly.Keys{key})
 	if errors.Is(err, op.ErrUnreachable) {
-		return true, nil
+		return false, nil
 	}
 	return err == nil && prior[0].Live(), err
 }

@@ -602,3 +602,42 @@ func TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut(t *testing.T) {
 		t.Errorf("committing %s gives %v", edits, err)
 	}
 }
+
+// rescuesWithoutABase has a boat at sea put a record, edit it, and lose the put. The station then commits what is pending there.
+func rescuesWithoutABase(t *testing.T, records int, after ...string) {
+	l := newLedger(t)
+	station := l.sea.peers[0]
+	station.commit(put("old", ""))
+	base := station.settle()
+	check(t, l.Advance(ctx, base))
+	l.offline.Store(true)
+	lost := l.commit(put("h", `"x":1`))
+	check(t, l.sealInTurn(ctx))
+	for _, edit := range after {
+		l.commit(edit)
+	}
+	l.commit(put("other", ""))
+	l.lose(lost)
+	if _, err := l.Get(ctx, history.Settled(base.Hash), "h"); !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("the boat has its base: %v", err)
+	}
+	var edits []string
+	check(t, EachPending(ctx, l.DB, func(r PendingRecord) error {
+		for _, e := range r.Edits {
+			edits = append(edits, string(e))
+		}
+		return nil
+	}))
+	if _, err := station.Commit(ctx, lines(edits...), new(station.Head()), ""); err != nil || len(station.all(station.Head())) != records {
+		t.Errorf("committing %s gives %v", edits, err)
+	}
+}
+
+func TestARescueTakesSuchADeleteFromABoatThatLacksItsBase(t *testing.T) {
+	rescuesWithoutABase(t, 2, remove("h"))
+	rescuesWithoutABase(t, 3, remove("h"), put("h", `"x":3`))
+}
+
+func TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside(t *testing.T) {
+	knownbug.Expect(t, `no record "h"`, func(t *testing.T) { rescuesWithoutABase(t, 2, patch("h", `"x":2`), remove("h")) })
+}
