@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A pending commit was lost in silence, or took the others with it](lost-commit-is-not-reported.md)
 - [One read error made an intact chunk unreadable for good](one-read-error-condemns-intact-commit.md)
 - [A sound delta made its wrong base pass for held](a-sound-delta-revives-a-wrong-base.md)
+- [`repair` said `whole`, and left chunks that it had found damaged](damage-that-was-found-passes-for-held.md)
 - [`repair` gave up intact commits for a moment of read errors](repair-gives-up-an-intact-commit.md)
 - [A moment of read errors made a boat drop what it needs at sea](a-moment-of-read-errors-drops-kept-data.md)
 - [A collection dropped all under a sector that stayed bad while it ran](a-bad-sector-during-gc-drops-kept-data.md)
@@ -124,6 +125,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A tenth of the stations down can stop work](a-tenth-down-stops-work.md)
 - [A station that nobody saw join stops the others after a power cut](a-station-that-nobody-saw-join.md)
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
+- [A btrfs with no room for its own metadata opens no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [After a restart of all stations, segments that exist are made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
