@@ -18,7 +18,9 @@ The case of the empty list fails without its fix.
 
 NDJSON that was exported through a link left the target's own file of credits as it was, so an import by that name gave the new records the old licence. Credits are now written, or removed, beside both names (`links.txtar`).
 
-Following a link by hand also passed over Linux's refusal to follow another user's link in `/tmp`. The system is now asked first. That was found by reading, and has no test, as it takes two users and a setting of the kernel.
+Following a link by hand also passed over Linux's refusal to follow another user's link in `/tmp`. The system is now asked first. That was found by reading. It takes two users and a setting of the kernel, so `TestAnExportFollowsNoLinkThatTheSystemWouldNot` has a closed folder refuse instead.
 
 Ctrl-C left `FILE.PID.partial` behind. That, `SIGTERM` and `SIGHUP` now remove it, and then end the command as before (`TestAnExportThatIsStoppedLeavesNoPartialFile`).
 `SIGKILL` can't be caught, and Windows doesn't remove a file that is open. What is left then never has the export's name.
+
+A signal could still leave a partial file, if the export began one between the tidying and its end: 13 of 87 exports that were stopped at random did. None can be begun then any more, and 0 of 76 did. No test has that, as it is a race of microseconds.

@@ -217,3 +217,9 @@ Each of the first three was run with its fix taken out, and failed.
 | `TestJoinsThatRaceWithOneTokenDoNotSplitTheWitnesses`, and the helper `recordAlone` | Yes, by reading. Without credentials their members would not be noted at all |
 | `TestAMomentOfLocalWorkDoesNotRenewATimeout` | Yes. It fails at 9 s without its fix |
 | `TestThePeerThatCommitsOnACollectedRootCanReadTheResult`, for its known bug | Stricter, by reading. It compares all records, on a station and on a boat, before and after settling. A third peer's read stays a known bug |
+
+## The changed test of collected roots, by a second reader
+| Test | As strict as before? |
+|---|---|
+| `TestThePeerThatCommitsOnACollectedRootCanReadTheResult`, for `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead` | Stricter. It asked for any record without an error, on a station. It now asks for the exact records, on a boat too, before and after they settle, and fails without `fromCommits`. It calls `ResolveToRead`, as every read does; `Resolve`, which it called before, still says that the root was collected |
+| `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` | Yes. It has those checks on a third peer, and expects the same error. The other half of the README's line, a root of over 250,000 edits, has no test |

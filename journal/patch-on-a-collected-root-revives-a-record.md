@@ -27,7 +27,13 @@ So does the peer that made it, if it would have to read over 250,000 edits, or R
 Its shares are now read (`TestAPatchOnALargeCollectedRootRevivesNothingInSilence`).
 
 **The root that is returned** can now be read on the peer that made it. That notes the root, and reads it as pending commits over the newest retained root under it (`TestThePeerThatCommitsOnACollectedRootCanReadTheResult`).
-With processes, `query`, `get`, `diff`, `history` and `conflicts` then worked on a boat and a station, also after `sync` and `gc`. It can't be tagged, reverted or committed on.
-**Cost:** a note like those of parents, and up to 250,000 edits for each such read. `verify` of it counts only the records of that retained root.
+With processes, `query`, `get`, `diff`, `history` and `conflicts` then worked on a boat and a station, also after `sync` and `gc`. It can't be tagged, verified, reverted or given to `commit --root`.
+**Cost:** a note like those of parents, and up to 250,000 edits for each such read.
 
 A boat whose head is older than R must sync first: its commit on R exits 3.
+
+**Broken, and fixed.** `verify` of such a root checked the trees of the retained root under it, which may be the empty one, and said `ok` with 0 records. It says again that the root was collected (`TestVerifyDoesNotPassARootThatIsReadFromItsCommits`).
+
+**Held.** In 177 random histories of three peers, with imports, deletes and commits on older roots, the root was read from its commits, 81 times over a tagged root. A fourth peer had read it from its real trees before the collection.
+Queries, records, conflicts, histories, a diff and the log were the same, and a merge gave the same hash. The raw states of deleted records and of imported ones may differ; `Get` says of the latter that it may lack their conflicts.
+With processes, `query`, `get`, `conflicts`, `history` and a CSV export with its credit agreed with a twin that had collected nothing, and `resolve --root` worked.

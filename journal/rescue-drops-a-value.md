@@ -22,4 +22,9 @@ A commit needs only its parent's log, and logs are never collected. So `commit` 
 Forked writers were only read, not run: a head has one line of each writer's pending commits, and those on another base are listed with their root.
 
 **Broken, and fixed.** If `repair` had given up the commit that put a record, and a later one deleted it, the whole rescue was refused, as the base has no such record. That delete is now listed with a side
-(`TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut`). If the boat doesn't have that part of its base, it can't tell, and the line that `commit` names must be taken out by hand.
+(`TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut`).
+A boat that lacked that part of its base still listed a plain delete, in the belief that a later put made up for it, which `commit` doesn't accept. It now lists lines with a side, which do for any record (`TestARescueTakesSuchADeleteFromABoatThatLacksItsBase`).
+
+## Still open
+If the lost put was followed by a patch, a repair at sea sets that record's edits aside, and `pending --edits` lists them as they were. `commit` then exits 2, saves nothing, and names the line (`TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside`).
+Take that record's lines out, or make a put of them. No fix was tried: a patch with a side would be taken, but would make a record of its few fields alone.

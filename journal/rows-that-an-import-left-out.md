@@ -22,3 +22,6 @@ An archive that has an empty line before its headings, doesn't count it, and nam
 | A misspelt name among several `--id-columns` counted as empty, so rows that it was to tell apart got one id | It is refused if no heading names it and no row has it | `TestAnIDColumnThatTheFileLacksIsRefused` |
 
 **Cost.** Such imports must be corrected. The errors say how to keep the ids that they had: an empty name, as in `--id-columns haul,`, stands for the misspelt one.
+
+**Held.** 96 random pairs of files for `--events`, with nested events, dates in parts such as `3.0`, and `--id-columns`, `--event-records` or `--no-made-dates`, got the same ids as from `56b416f`.
+An empty column and an empty name are taken. A field that is `null` in every row of NDJSON, and a name with a space before it, are refused like a misspelt one; `56b416f` took both for empty.
