@@ -197,11 +197,13 @@ Each of the first three was run with its fix taken out, and failed.
 | `TestAnothersMergeOfAForkCannotBeTagged` | **Changed, likewise.** As a known bug it demanded that such a tag stay readable. It now demands that none is made, and that a tag of the merger's next `sync` stays readable. Either way no tag is lost, and it fails without the refusal |
 
 ## The store's changed test, by a second reader
+| Test | As strict as before? |
 |---|---|
 | `TestAFullDiskCollectsAPackFromALargerOne`, for its known bug | Stricter. It has the same sizes and steps, and asks for the exact room freed and every kept chunk, where any room did. Only its disk is new, and cuts files in its own way, so `TestAPackOnARealDiskIsCutAndProbed` now runs the real one's |
 | The peers of `internal/atlas`'s tests | They now give the store their folder of notes, as a real peer does. No check changed |
 
 ## The changed tests of waits, with faults planted
+| Test | As strict as before? |
 |---|---|
 | `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` | Yes. It has the known bug's flood and limit, and fails at 1,530 MiB without the bound. What is left has its own known bug |
 | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` | Yes, for the bug. With the probe ended at 2 s, none of its tries succeeded in 100 s. Nothing more needs a known bug: a station that takes 60 s is beyond every command's first 15, and a link that brings nothing for 2 s must count as none, or no boat at sea could answer at once |
@@ -223,3 +225,18 @@ Each of the first three was run with its fix taken out, and failed.
 |---|---|
 | `TestThePeerThatCommitsOnACollectedRootCanReadTheResult`, for `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeRead` | Stricter. It asked for any record without an error, on a station. It now asks for the exact records, on a boat too, before and after they settle, and fails without `fromCommits`. It calls `ResolveToRead`, as every read does; `Resolve`, which it called before, still says that the root was collected |
 | `TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere` | Yes. It has those checks on a third peer, and expects the same error. The other half of the README's line, a root of over 250,000 edits, has no test |
+
+## The names of 56b416f that are gone
+All nine were known bugs, and start with `TestKnownBug`. The verdicts are above.
+
+| Was | Is |
+|---|---|
+| `…ABoatThatFirstHearsOfATagFromAHostileStationBelievesIt` | `TestABoatThatFirstHearsOfATagFromAHostileStationAsksTheWitnesses` |
+| `…AFilterFailsAtACollectedRootWhoseRecordsABoatKeeps` | `TestAFilterIsAnsweredAtACollectedRootWhoseRecordsABoatKeeps` |
+| `…AFullDiskCannotCollectAPackFromALargerOne` | `TestAFullDiskCollectsAPackFromALargerOne` |
+| `…ARestoredFolderAtSeaLeavesOutRowsThatAnotherWriterCorrected` | `TestARestoredFolderAtSeaImportsRowsThatAnotherWriterCorrected` |
+| `…AStationThatMissedAJoinLetsThatMemberReadNothingByItself` | `TestAStationThatMissedAJoinLetsThatMemberRead` |
+| `…AfterManyOtherUsersListsTheEndOfALongOneGuardsNothing` | `TestAfterManyOtherUsersListsTheEndOfALongOneIsStillGuarded` |
+| `…AnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict` | `TestTheSameFileChangesNothingAfterAnOlderBuildsRescueOfOnesOwnImport` |
+| `…ManyMembersRequestsThatWaitFillAStationsMemory` | `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` |
+| `…WithoutATimeoutASlowLinkPassesForNone` | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` |

@@ -425,7 +425,7 @@ Each ran on virtual machines of 8 cores, with `f704318` as the older build.
 |---|---|---|---|
 | The first epochs | 36 | 4 | None |
 | Just before `168df6f` | 51000 to 51035 | 4 | 51018 and 51027: `gc` did not end in time. The first is explained above, and the second was not looked into |
-| `bc7a19e` | 52000 to 52063, and those two and 51021 again | 52100 to 52109 | 52056, 52061 and 52062, which were the checker's fault; 52017, where [a hostile station held up calls](attacking-the-epochs.md#a-rogue-that-breaks-its-stream-at-every-order) |
+| `bc7a19e` | 52000 to 52063, and those two and 51021 again | 52100 to 52109 | 52056, 52061 and 52062, which were the checker's fault; 52017, where [a hostile station held up calls](attacking-the-epochs.md#hostile-messages) |
 | `9506a4f` | 54000 to 54063, with 2,845 faults, and those four again | 54100 to 54109, with 221 faults | **None** |
 
 No seed had a wrong answer or lost a commit. A seed does not replay exactly, and the fault of 52017 showed once in 64, so the last row is weak evidence that it is cured.
