@@ -177,7 +177,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A thief's entry locked a boat out for good](a-thiefs-entry-locks-a-boat-out.md)
 - [A hostile witness could use up every new token](a-hostile-witness-uses-up-tokens.md)
 - [A hostile station left a boat with too much to send](a-hostile-station-leaves-a-boat-too-much-to-send.md)
-- [`members` waits for the one station that it has asked](members-waits-for-one-station.md)
+- [`members` waited for the one station that it had asked](members-waits-for-one-station.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)

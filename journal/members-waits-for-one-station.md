@@ -1,8 +1,15 @@
-# `members` waits for the one station that it has asked
+# `members` waited for the one station that it had asked
 
 **How it showed.** In [the check of the promises](promise-checker.md), two of six stations were cut off just after a boat began `members --timeout 3s`. It exited 3, with a true list of those that the boat knew.
 
 **Cause,** by the code, as that run has no trace. `Directory.Ashore` tries another station only once the first has failed, and a cut can take longer than such a timeout to notice.
 
-**Still open.** `TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked` shows it with a station that doesn't answer. No fix was tried. One would ask a second station beside the first,
-but only for a read, as `Ashore` also serves requests that write.
+**Fix.** If nothing has come after half the timeout, a boat asks another station beside the first, and one more after each further eighth. It takes the first list.
+Each of them needs enough witnesses, as before. Only `members` does this, as `Ashore` also serves requests that write.
+
+**Test.** `TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked` in `internal/directory`. It is the known bug's test with the same check, and fails without the fix.
+Its timeout is 20 s instead of 2 s, so that a busy machine can't fail it. With 2 s and six stations, the list came after 1.2 s if one was silent, and after 1.4 s if two were. The recording was not made again.
+
+**Cost.** Up to four more requests while a station is silent. They linger a quarter as long, so they may lack the last calls that a slow station took.
+
+**Limits.** If the station falls silent after a part of the list has come, the boat may still wait until the link notices.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/history"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
+	"tidewater/internal/op"
 )
 
 // Each station notes only the calls that it took. They are gathered when the list of members is asked for.
@@ -62,9 +63,9 @@ func (d *Directory) Known(more ...Call) ([]Call, error) {
 
 // Members asks the stations for everyone who has joined. A boat or reader keeps the answer for Known.
 func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
+	ctx, stalled := op.Watch(ctx)
 	err = d.Ashore(ctx, "list the members", func(ctx context.Context, id member.ID) (err error) {
-		q := membersQuestion{Gather: true, Joined: true, Linger: d.LingerFor(ctx, id)}
-		calls, err = link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+		calls, err = d.askMembers(ctx, id, stalled)
 		return err
 	})
 	if err != nil {
@@ -72,6 +73,41 @@ func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
 	}
 	if calls, err = d.Known(calls...); err == nil && d.x.Self.Role() != member.Station {
 		noteCalls(d.x.Store, calls...)
+	}
+	return calls, err
+}
+
+// askMembers asks a station. If nothing has come after half the timeout, a boat asks others beside it, and takes
+// the first list. That is later than a station lingers, so a long list seldom comes twice over a slow link.
+func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func() bool) ([]Call, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ask := func(id member.ID, linger time.Duration) ([]Call, error) {
+		q := membersQuestion{Gather: true, Joined: true, Linger: linger}
+		return link.Call[membersQuestion, []Call](ctx, d.x.Node, link.Target{ID: id}, membersMethod, q)
+	}
+	var wg sync.WaitGroup
+	spare := make(chan []Call, 1)
+	wg.Go(func() {
+		timeout, asked := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout), []member.ID{id}
+		for wait := timeout / 2; id != d.x.Self.ID() && op.Sleep(ctx, wait) == nil && stalled(); wait = timeout / 8 {
+			other, err := d.x.Node.Nearest(ctx, func(id member.ID) bool { return slices.Contains(asked, id) })
+			if err != nil {
+				return
+			}
+			asked = append(asked, other)
+			wg.Go(func() {
+				if calls, err := ask(other, d.LingerFor(ctx, other)/4); err == nil {
+					offer(spare, calls)
+					cancel()
+				}
+			})
+		}
+	})
+	calls, err := ask(id, d.LingerFor(ctx, id))
+	cancel()
+	if wg.Wait(); err != nil && len(spare) > 0 {
+		return <-spare, nil
 	}
 	return calls, err
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -33,7 +32,7 @@ func TestABoatPassesOverAStationWhoseDiskFails(t *testing.T) {
 	}
 }
 
-func TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked(t *testing.T) {
+func TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked(t *testing.T) {
 	t.Parallel()
 	stations := stationsOf(t, 3)
 	silent, boat := stations[2], stations[0].newBoat(t)
@@ -42,10 +41,9 @@ func TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked(t *testing.T) {
 		return nil, ctx.Err()
 	})
 	must(boat.x.Node.Nearest(patient, func(id member.ID) bool { return id != silent.x.Self.ID() }))
-	knownbug.Expect(t, "though two of three stations answer", func(t *testing.T) {
-		asked := context.WithValue(op.WithTimeout(patient, 2*time.Second), reachedKey{}, silent.x.Self.ID())
-		if _, err := boat.Members(asked); err != nil {
-			t.Errorf("it fails, though two of three stations answer: %v", err)
-		}
-	})
+	// The station is silent for good, so any timeout shows it. This one leaves a busy machine ten seconds.
+	asked := context.WithValue(op.WithTimeout(patient, 20*time.Second), reachedKey{}, silent.x.Self.ID())
+	if _, err := boat.Members(asked); err != nil {
+		t.Errorf("it fails, though two of three stations answer: %v", err)
+	}
 }
