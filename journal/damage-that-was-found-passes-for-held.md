@@ -26,3 +26,11 @@ But `verify --all-copies` failed, and 81 more records were then found damaged. T
 **Cost.** One `stat` at each opening. While there is damage, a file of 16 bytes for each chunk, which older builds ignore.
 
 **Limits.** The list has at most 16,384 chunks, and a full disk may not take it. What only a read has found is listed when the scrub gets there. A mark that is lost before then is made again by the next read or scrub, as for damage that nobody has met.
+
+## Attempts to break it
+**Nothing broke** in 5,000 random runs on a chain of five chunks, with a wrong base or a wrong first delta. Up to five steps came before the mending, and up to five after it:
+scrubs, collections that kept only the last delta, restarts, crashes, lost and rebuilt indexes, and read errors in all packs during a scrub, a collection or an opening.
+Others filled `damaged` with sound keys, zeros and noise, or failed its reads, writes, renames and removal. The store always opened unless its packs were unreadable, and every sound delta came back.
+In 1,557 of the collections a pack was rewritten while that delta was marked.
+
+By reading only: a collection doesn't count marked chunks as used, though it moves them. So it may rewrite their pack needlessly, and expects to need less room for that than it does. The pack stays if the rewrite fails.
