@@ -146,6 +146,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Some reads waited out their timeout to say "collected"](collected-is-said-after-two-minutes.md)
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
+- [Late exits that are left](late-exits-that-are-left.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
