@@ -240,3 +240,7 @@ All nine were known bugs, and start with `TestKnownBug`. The verdicts are above.
 | `…AnOlderBuildsRescueOfOnesOwnImportMakesTheSameFileConflict` | `TestTheSameFileChangesNothingAfterAnOlderBuildsRescueOfOnesOwnImport` |
 | `…ManyMembersRequestsThatWaitFillAStationsMemory` | `TestManyMembersRequestsThatWaitDoNotFillAStationsMemory` |
 | `…WithoutATimeoutASlowLinkPassesForNone` | `TestWithoutATimeoutASlowLinkDoesNotPassForNone` |
+
+## The list of members, by a second reader
+`TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked` became `TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked`, and **was looser**: its timeout had gone from 2 s to 20 s.
+It now checks both, the short one in up to eight tries. With a fixed wait of 3 s planted before the second station is asked, the long one passed, and all eight tries failed.

@@ -46,4 +46,12 @@ func TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked(t *testing.T) {
 	if _, err := boat.Members(asked); err != nil {
 		t.Errorf("it fails, though two of three stations answer: %v", err)
 	}
+	// A short one must do too. That leaves under a second, for which a busy machine may stand still.
+	var err error
+	for range 8 {
+		if _, err = boat.Members(op.WithTimeout(context.WithValue(patient, reachedKey{}, silent.x.Self.ID()), 2*time.Second)); err == nil {
+			return
+		}
+	}
+	t.Errorf("it fails in 2 s every time: %v", err)
 }
