@@ -36,7 +36,7 @@ The rest may have been segments that were really read, [the known allowance for 
 
 **Test.** `TestKnownBugACheckThatStartsAgainCountsTheSameWorkAsProgress` in `exchange`.
 
-Other checks, in seeds 714, 716, 723, 748, 814 and 818, ended 1.7 to 2.2 s after their timeout, with the station's own word of what was missing. Those on boats are not decided either, as the station's reading before that wait is progress,
+Other checks, in seeds 714, 716, 723, 748, 814 and 818, some on the builds just before and after, ended 1.7 to 2.2 s after their timeout, with the station's own word of what was missing. Those on boats are not decided either, as the station's reading before that wait is progress,
 and its time was not recorded. One on a station took 8.1 s for 3 s, and its trace has progress at 7.1 s.
 
 ## `gc`: not decided
