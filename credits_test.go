@@ -112,3 +112,19 @@ func TestARevertOfVeryManyDataSetsKeepsAllTheirCredits(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitOnANewerRootBringsTheCreditsOfWhatIsKept(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat := f.join("boat")
+	must(boat.Keep(patient, west))
+	must(f.stations[0].Import(patient, sightings(20, 200), ImportOptions{Message: Credit{Licence: "CC-BY-4.0"}.Message("")}))
+	f.stations[0].sync()
+	newer := must(f.stations[0].Status(patient)).Root
+	must(boat.Commit(patient, strings.NewReader(putA(`"x":1`)), CommitOptions{Parent: newer}))
+	f.cutOff(true)
+	if got := must(boat.Query(hasty, Query{Filter: west, Credits: true}, io.Discard)).Credits; got.Incomplete || len(got.Datasets) != 1 {
+		t.Errorf("at sea, the credits are %+v", got)
+	}
+}

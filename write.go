@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/atlas"
 	"tidewater/internal/history"
@@ -19,7 +20,10 @@ func (p *Peer) Commit(ctx context.Context, edits io.Reader, o CommitOptions) (Co
 	if ctx = askIf(ctx, o.Ask); o.Parent == "" {
 		w, err = p.db.Commit(ctx, edits, nil, o.Message)
 	} else {
-		w, err = p.db.CommitOn(ctx, edits, o.Parent, o.Message)
+		bases := p.db.Head().Bases
+		if w, err = p.db.CommitOn(ctx, edits, o.Parent, o.Message); err == nil && !slices.Equal(bases, p.db.Head().Bases) {
+			p.noteKeptCredits(ctx, false) // the kept areas have moved to that root
+		}
 	}
 	if err != nil {
 		return CommitResult{}, err

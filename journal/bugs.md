@@ -116,6 +116,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Years disagreed with filters](years-disagree-with-filters.md)
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
+- [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
