@@ -1063,3 +1063,112 @@ whose wrong bytes it didn't copy. That takes wrong bytes under good checksums. A
 | 623 | hunt, disk | 6,421 | Failed: G, with 12.4 s for a timeout of 5 |
 | 627 | hunt, restore | 5,885 | Passed |
 | 630 | hunt, old, retention | 4,227 | Failed: H. A `delete --root` at sea waited 1.6 s for its folder, and then its whole 3 s for peers, with no progress |
+
+## The check again, at b00021d to 12ededd (2027-01-05)
+
+Run by someone who wrote neither the product nor the recorder, under a load of 7 to 132 on 32 cores. The judge was not changed, no known bug was excused, and no seed was repeated.
+**No query gave wrong records, and no saved commit was lost. Promises 14, 15, 50, 59, 64, 74 and 75 broke.** Of 64 recordings, with 301,919 calls, 33 failed, most of them only by ending late.
+The whole check ran at 4b437f8, where 12 of 24 failed. Nothing later than 12ededd was checked.
+
+| Find | Promise | What happened | In the README at 12ededd? |
+|---|---|---|---|
+| A | 59 | Another peer reverted the root of an import that wrote nothing, before the importer's next `sync`, and so [undid the commit before it](revert-undoes-another-commit.md) | Yes |
+| K | 75 | After a commit with `--root` had moved the head's base, an export of a kept area exited 3 at sea, [for want of credits](a-commit-moves-kept-areas-without-their-credits.md) | Fixed since, and not seen again |
+| M | 15, 50 | A boat's [`members`](members-waits-for-one-station.md) exited 3 with four of six stations up | Fixed since, and not seen again |
+| W | 74 | A write to a peer that was paused just then exited 1 | Yes |
+| N | 74 | A station's join exited 1, as the station that it asked couldn't write. The next try joined | No |
+| S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](calls-at-collected-roots-end-late.md#still-open) | Yes |
+| V | 14 | `verify --all-copies` exited 3 up to 5.1 s late, and once 8.8 s. Its progress ashore is not traced | Yes |
+| L | 14 | Other late exits with status 3. Seed 710's cause has been fixed. In the two shares, the merge and seed 716, a step had ended between the waits, which may count as progress. The others were not traced | [In part](late-exits-that-are-left.md) |
+| P | 14? | A `sync`, `recompute` or query exited 3 within its timeout of its last progress, but that came later than the judge allows. The worst took 35 s for 10, after the loss of four disks | Only after a loss |
+| T | 14 | A `tag` on a boat with no link exited 0 after 7.0 s, with a timeout of 3. The cause was not traced | No |
+
+Three more flags look like gaps in the judge. They still count as failures, and nobody else has checked this reading.
+
+- **J1 (74).** `verify --ashore` exited 1, and named a station whose reads were made to fail. The docs say that it does, and the judge allows it only with `--all-copies`.
+- **J2 (50).** `members` exited 3 in a fleet of three stations. In 723 two were paused. In 821 one was down, and another had not caught up after a fault of its disk.
+- **J3 (59).** A revert left a field alone, and listed it, where the import had written the very value that another member's edit had there. The judge allows that only if the two values differ.
+
+| Commit | Seed | Recorder | Verdict |
+|---|---|---|---|
+| b00021d | 700 | mixed | Failed: L (`tag --share`, 5.7 s for 3) |
+| b00021d | 701 | retention | Failed: L (`merge`, 5.0 s for 3) |
+| b00021d | 702 | churn | Passed |
+| b00021d | 703 | loss | Failed: L (`tag --share`, 6.7 s for 5; a query, 26 s for 20) |
+| b00021d | 705 | odd, builds | Failed: two late queries of `d609c87` itself |
+| b00021d | 706 | odd, churn, retention | Passed |
+| b00021d | 707 | odd, voyage, retention | Passed |
+| b00021d | 708 | odd, voyage | Passed |
+| b00021d | 709 | odd, churn | Passed |
+| b00021d | 710 | churn, retention | Failed: L (`history`, 3.3 s for 1) |
+| b00021d | 713 | hunt, disk | Passed |
+| b00021d | 714 | hunt, disk, retention | Failed: V twice; J1 |
+| b00021d | 715 | hunt, machine | Passed |
+| b00021d | 716 | hunt, machine, retention | Failed: L (`history`, 4.0 s for 2), S, V |
+| b00021d | 717 | hunt, restore | Passed |
+| b00021d | 718 | hunt, restore, retention | Failed: S, M |
+| b00021d | 719 | hunt, old | Passed |
+| b00021d | 720 | hunt, old, retention | Failed: S |
+| b00021d | 721 | odd, churn, retention, 3 | Passed |
+| b00021d | 722 | hunt, disk, retention, 3 | Passed |
+| b00021d | 723 | hunt, restore, retention, 3 | Failed: V; J2 |
+| dd814fc | 734 | large | Passed |
+| dd814fc | 736 | odd, churn, retention | Failed: S, L (`revert`, 7.0 s for 2) |
+| dd814fc | 738 | odd, voyage | Failed: K |
+| dd814fc | 741 | hunt, net | Failed: L (`gc`, 5.6 s for 2; `log`, 5.5 s for 3), V twice (11.8 s for 3) |
+| dd814fc | 742 | hunt, net, retention | Failed: L (a query, 8.8 s for 5) |
+| dd814fc | 744 | hunt, disk, retention | Failed: S; J3 |
+| dd814fc | 748 | hunt, restore, retention | Failed: V |
+| 4b437f8 | 800 | mixed | Passed |
+| 4b437f8 | 801 | retention | Failed: S, P |
+| 4b437f8 | 802 | churn | Failed: A |
+| 4b437f8 | 803 | loss | Failed: P, L (a query, 4.9 s for 3) |
+| 4b437f8 | 804 | large | Passed |
+| 4b437f8 | 805 | odd, builds | Failed: a late commit of `3d70ca8`, and two `pending` of `d609c87` that needed a link |
+| 4b437f8 | 806 | odd, churn, retention | Passed |
+| 4b437f8 | 807 | odd, voyage, retention | Passed |
+| 4b437f8 | 808 | odd, voyage | Passed |
+| 4b437f8 | 809 | odd, churn | Passed |
+| 4b437f8 | 810 | churn, retention | Failed: M, W |
+| 4b437f8 | 811 | hunt, net | Failed: V three times, P |
+| 4b437f8 | 812 | hunt, net, retention | Failed: V five times, P |
+| 4b437f8 | 813 | hunt, disk | Failed: V twice |
+| 4b437f8 | 814 | hunt, disk, retention | Failed: V three times |
+| 4b437f8 | 815 | hunt, machine | Passed |
+| 4b437f8 | 816 | hunt, machine, retention | Failed: V |
+| 4b437f8 | 817 | hunt, restore | Passed |
+| 4b437f8 | 818 | hunt, restore, retention | Failed: V twice |
+| 4b437f8 | 819 | hunt, old | Passed |
+| 4b437f8 | 820 | hunt, old, retention | Passed |
+| 4b437f8 | 821 | odd, churn, retention, 3 | Failed: J2, three times |
+| 4b437f8 | 822 | hunt, disk, retention, 3 | Passed |
+| 4b437f8 | 823 | hunt, restore, retention, 3 | Passed |
+| 12ededd | 830 | mixed | Passed |
+| 12ededd | 831 | retention | Passed |
+| 12ededd | 832 | churn | Failed: P twice |
+| 12ededd | 836 | odd, churn, retention | Passed |
+| 12ededd | 837 | odd, voyage, retention | Failed: A |
+| 12ededd | 838 | odd, voyage | Passed |
+| 12ededd | 839 | odd, churn | Passed |
+| 12ededd | 840 | churn, retention | Failed: N |
+| 12ededd | 844 | hunt, disk, retention | Failed: V |
+| 12ededd | 848 | hunt, restore, retention | Passed |
+| 12ededd | 849 | hunt, old | Failed: T |
+| 12ededd | 850 | hunt, old, retention | Passed |
+
+| Commit | Seeds | Run | Verdict |
+|---|---|---|---|
+| b00021d | | 28 of the 43 stories | 27 held. `neighbours_root` failed as before, with 8.6 to 8.8 s where it allows 7 |
+| b00021d | 700 | 20 of the 23 stories of single promises | Held |
+| dd814fc | | The other 15 stories | Held |
+| dd814fc | 730 | Those for promises 55, 63 and 64, and the last copy of 48 | 64 broke in 5 of 8 restarts, a [known issue](a-restart-of-all-replays-segments.md). The others held |
+| dd814fc | 754 | Four writers at once on each of three peers | Held |
+| dd814fc | 71230 | Campaign, from `d609c87` | Passed: 75 faults, 2,008 commits merged |
+| 4b437f8 | 71300, 71301 | Campaign, from `d609c87` | Passed: 125 faults, 4,746 commits merged |
+| 4b437f8 | 800 | All 26 drills | Passed |
+| 4b437f8 | | All 43 stories | 42 held. `neighbours_root` failed in the same way |
+| 4b437f8 | 800 | All 23 stories of single promises | 22 held. 64 broke in 4 of 8 restarts |
+| 4b437f8 | 824, 825 | Four writers at once on each of three peers | Held |
+| 4b437f8 | | 104 stations through restarts of all; one look at 24, 32, 47, 56, 86 and 87 | Held |
+
+At 12ededd only those twelve recordings ran, without `loss` and `large`. The judge's test with lies was not repeated.
