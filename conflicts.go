@@ -229,11 +229,15 @@ func (p *Peer) Resolve(ctx context.Context, r Resolution) (CommitResult, error) 
 	if err := newEncoder(&line).Encode(edit); err != nil {
 		return CommitResult{}, op.BadInput("the value is not JSON: %w", err)
 	}
+	bases := p.db.Head().Bases
 	w, err := p.db.Commit(ctx, &line, &parent, fmt.Sprintf("Resolve %.200s of %.200s", r.Field, r.ID))
 	if err != nil {
 		return CommitResult{}, err
 	}
 	p.db.NoteParent(named)
+	if !slices.Equal(bases, p.db.Head().Bases) {
+		p.noteKeptCredits(ctx, false) // the kept areas have moved to that root
+	}
 	p.noteWrite()
 	p.noteShown(op.User(ctx), shownConflicts{{Field: shownKeyOf(r.ID, r.Field)}}, chunk.Hash{}, false)
 	return CommitResult{Root: w.Root.String(), Edits: w.Edits}, nil

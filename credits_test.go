@@ -128,3 +128,23 @@ func TestACommitOnANewerRootBringsTheCreditsOfWhatIsKept(t *testing.T) {
 		t.Errorf("at sea, the credits are %+v", got)
 	}
 }
+
+func TestAResolveOnANewerRootBringsTheCreditsOfWhatIsKept(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(20)
+	boat, station := f.join("boat"), f.stations[0]
+	must(boat.Keep(patient, west))
+	must(station.Import(patient, sightings(20, 200), ImportOptions{Message: Credit{Licence: "CC-BY-4.0"}.Message("")}))
+	station.sync()
+	parent := must(station.Commit(patient, strings.NewReader(putA(`"x":0`)), CommitOptions{})).Root
+	for _, x := range []string{`"x":1`, `"x":2`} {
+		must(station.Commit(patient, strings.NewReader(setA(x)), CommitOptions{Parent: parent}))
+	}
+	station.sync()
+	must(boat.Resolve(patient, Resolution{ID: "a", Field: "x", Value: []byte("1"), Root: must(station.Status(patient)).Root}))
+	f.cutOff(true)
+	if got := must(boat.Query(hasty, Query{Filter: west, Credits: true}, io.Discard)).Credits; got.Incomplete || len(got.Datasets) != 1 {
+		t.Errorf("at sea, the credits are %+v", got)
+	}
+}

@@ -13,3 +13,11 @@ Its timeout is 20 s instead of 2 s, so that a busy machine can't fail it. With 2
 **Cost.** Up to four more requests while a station is silent. They linger a quarter as long, so they may lack the last calls that a slow station took.
 
 **Limits.** If the station falls silent after a part of the list has come, the boat may still wait until the link notices.
+
+## Attempts to break it
+With six stations as processes. Nothing broke.
+
+- Fifteen times a new member joined, and two to five stations were paused up to 30 ms into three calls of `members --timeout 2s`, two of them on one serving boat. All ran with the race detector, which found nothing.
+  The nine calls with two stations paused exited 0, and each listed as many members as had joined. The others exited 3, within 2.6 s.
+- Each of the 20 sets of three stations was paused in turn. A boat got the whole list for the ten sets that leave three witnesses, within 1.6 s, and exited 3 for the rest. So did a build without the fix.
+- Slow links, and a cut in the middle of a long list, were not tried.
