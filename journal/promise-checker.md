@@ -1080,7 +1080,7 @@ The whole check ran at 4b437f8, where 12 of 24 failed. Nothing later than 12eded
 | S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](calls-at-collected-roots-end-late.md#still-open) | Yes |
 | V | 14 | `verify --all-copies` exited 3 up to 5.1 s late, and once 8.8 s. Its progress ashore is not traced | Yes |
 | L | 14 | Other late exits with status 3. Seed 710's cause has been fixed. In the two shares, the merge and seed 716, a step had ended between the waits, which may count as progress. The others were not traced | [In part](late-exits-that-are-left.md) |
-| P | 14? | A `sync`, `recompute` or query exited 3 within its timeout of its last progress, but that came later than the judge allows. The worst took 35 s for 10, after the loss of four disks | Only after a loss |
+| P | 14? | A `sync`, `recompute` or query exited 3 within its timeout and 0.5 s of its last progress, but that progress came later than the judge allows. The worst took 35 s for 10, after the loss of four disks | Only after a loss |
 | T | 14 | A `tag` on a boat with no link exited 0 after 7.0 s, with a timeout of 3. The cause was not traced | No |
 
 Three more flags look like gaps in the judge. They still count as failures, and nobody else has checked this reading.
