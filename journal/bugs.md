@@ -117,6 +117,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A sync named a conflict that its root didn't have](sync-names-a-conflict-that-is-gone.md)
 - [`keep` was silent about credits that it lacked](a-kept-area-cannot-be-exported.md)
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
+- [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
@@ -148,6 +149,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [Late exits that are left](late-exits-that-are-left.md)
+- [`tag` gets a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)

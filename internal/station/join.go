@@ -2,12 +2,15 @@ package station
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"tidewater/internal/chunk"
 	"tidewater/internal/directory"
 	"tidewater/internal/exchange"
 	"tidewater/internal/link"
@@ -59,7 +62,12 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	}
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
 	first, err := s.findHolder(ctx, r)
-	if err != nil {
+	if err == nil && first.id == r.Member.ID {
+		err = s.store.Sync() // an earlier try may have noted the token, and failed to save that
+	}
+	if _, disk := errors.AsType[*fs.PathError](err); disk || errors.Is(err, chunk.ErrDiskFull) {
+		return op.Unreachable("its disk fails; join at another station, or later: %v", err)
+	} else if err != nil {
 		return err
 	}
 	if first.id != r.Member.ID {

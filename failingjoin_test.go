@@ -1,0 +1,61 @@
+package tidewater
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/exchange"
+	"tidewater/internal/knownbug"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+func TestAJoinAtAStationThatCannotWriteIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	station := newFleet(t, 1, 5).stations[0]
+	var failing atomic.Bool
+	o := station.options()
+	o.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if failing.Load() && o.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(o.Path, ".pack") {
+			return &fs.PathError{Op: "write", Path: o.Path, Err: syscall.EFBIG}
+		}
+		return nil
+	}))
+	station.reopen(o)
+	dir, token := filepath.Join(t.TempDir(), "boat"), must(station.Invite(patient, "boat"))
+	failing.Store(true)
+	_, err := Join(op.WithTimeout(patient, 2*time.Second), dir, token, station.addr(), Options{})
+	if failing.Store(false); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("the join gives %v", err)
+	}
+	check(t, must(Join(patient, dir, token, station.addr(), Options{})).Close())
+}
+
+// A busy machine only makes the wait longer.
+func TestKnownBugATagGetsASecondTimeoutToBeClaimed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "though its timeout was spent", func(t *testing.T) {
+		const timeout = 3 * time.Second
+		f := newFleet(t, 1, 5)
+		boat := f.join("boat")
+		link.HandleCall(f.stations[0].node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
+			return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
+		})
+		began := time.Now()
+		must(boat.Tag(op.Charge(op.WithTimeout(patient, timeout), timeout), "paper", ""))
+		if took := time.Since(began); took > timeout*3/4 {
+			t.Errorf("it waited for %v, though its timeout was spent", took)
+		}
+	})
+}
