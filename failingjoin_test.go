@@ -21,9 +21,8 @@ import (
 	"tidewater/internal/op"
 )
 
-func TestAJoinAtAStationThatCannotWriteIsOutOfReach(t *testing.T) {
-	t.Parallel()
-	station := newFleet(t, 1, 5).stations[0]
+// withFailingWrites reopens a station on a disk whose packs take no writes while the result is set.
+func withFailingWrites(station *testPeer) *atomic.Bool {
 	var failing atomic.Bool
 	o := station.options()
 	o.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(o errorfs.Op) error {
@@ -33,9 +32,33 @@ func TestAJoinAtAStationThatCannotWriteIsOutOfReach(t *testing.T) {
 		return nil
 	}))
 	station.reopen(o)
+	return &failing
+}
+
+func TestAJoinAtAStationThatCannotWriteIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	station := newFleet(t, 1, 5).stations[0]
+	failing := withFailingWrites(station)
 	dir, token := filepath.Join(t.TempDir(), "boat"), must(station.Invite(patient, "boat"))
 	failing.Store(true)
 	_, err := Join(op.WithTimeout(patient, 2*time.Second), dir, token, station.addr(), Options{})
+	if failing.Store(false); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("the join gives %v", err)
+	}
+	check(t, must(Join(patient, dir, token, station.addr(), Options{})).Close())
+}
+
+func TestAWitnessDoesNotAnswerForATokenThatItCouldNotSave(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 5)
+	station := f.stations[0]
+	failing, too := withFailingWrites(f.stations[1]), withFailingWrites(f.stations[2])
+	check(t, must(Join(patient, filepath.Join(t.TempDir(), "first"), must(station.Invite(patient, "boat")), station.addr(), Options{})).Close())
+	dir, token := filepath.Join(t.TempDir(), "boat"), must(station.Invite(patient, "boat"))
+	failing.Store(true)
+	too.Store(true)
+	_, err := Join(op.WithTimeout(patient, 2*time.Second), dir, token, station.addr(), Options{})
+	too.Store(false)
 	if failing.Store(false); !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("the join gives %v", err)
 	}

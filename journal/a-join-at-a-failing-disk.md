@@ -7,8 +7,16 @@ Its test then showed that a second try succeeded while that disk still failed. T
 
 **Fix.** A station syncs its store before it answers a join, and counts as out of reach if its disk fails. The join goes on trying until its timeout.
 
-**Test.** `TestAJoinAtAStationThatCannotWriteIsOutOfReach`. It failed before the fix, and again with only the exit status mended. The recording was not repeated, and nobody else has tried to break this yet.
+**Test.** `TestAJoinAtAStationThatCannotWriteIsOutOfReach`. It failed before the fix, and again with only the exit status mended. The recording was not repeated.
 
 **Cost.** At most one more fsync for each join.
 
-**Not looked into.** Another witness whose disk fails may answer for a token from its memory in the same way.
+## Attempts to break it
+In 22 runs with real processes it held at the station that is joined, with failing writes, on a full tmpfs, and with only the reserve left.
+
+**But the other witnesses answered for the token from memory too,** in 56b416f as well. With the writes of two of three stations failing, a join at the third exited 0. After a kill of all, the same token joined again
+at those two, and the first member was then shut out. That happened in 5 of 5 runs.
+
+A witness now names a token's member to another station only once it has saved that. Tokens that it had saved before its disk failed are answered as ever.
+`TestAWitnessDoesNotAnswerForATokenThatItCouldNotSave` fails without this, and with real processes the first join now exits 3. The cost is that nobody joins while most witnesses' disks fail.
+Nobody else has tried to break this second fix. An inventory can still pass on a note that is only in memory, and a corrected note is not tracked in this way.

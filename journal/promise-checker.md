@@ -1172,3 +1172,5 @@ Three more flags look like gaps in the judge. They still count as failures, and 
 | 4b437f8 | | 104 stations through restarts of all; one look at 24, 32, 47, 56, 86 and 87 | Held |
 
 At 12ededd only those twelve recordings ran, without `loss` and `large`. The judge's test with lies was not repeated.
+
+At 05ebff5, campaign seeds 72000 to 72003 passed, upgrading from d609c87. The join that exited 1 has since [been fixed](a-join-at-a-failing-disk.md), and [the late tag](a-tag-gets-a-second-timeout.md) is a known issue.

@@ -292,9 +292,13 @@ func (s *Station) mostName(answers map[member.ID]redeemAnswer) (custody.Redempti
 }
 
 // serveRedeem notes a redemption, unless it has no member's id and so is only a question.
-func (s *Station) serveRedeem(_ context.Context, _ member.Member, r custody.Redemption) (a redeemAnswer, err error) {
+func (s *Station) serveRedeem(_ context.Context, from member.Member, r custody.Redemption) (a redeemAnswer, err error) {
 	if a.CaughtUp = s.caughtUp(); r.Member.ID.IsZero() {
-		a.First, _, err = s.custody.Redeemed(r.Member.Invite)
+		var known bool
+		// Another station counts this answer towards a majority that must outlast a crash.
+		if a.First, known, err = s.custody.Redeemed(r.Member.Invite); known && !from.ID.IsZero() {
+			err = s.custody.SaveRedemption(r.Member.Invite)
+		}
 	} else {
 		a.First, err = s.custody.Redeem(r)
 	}

@@ -52,7 +52,25 @@ func (cu *Custodian) mergeRedemptions(news []Redemption) error {
 	if err := cu.noteRedemptions(news); err != nil {
 		return err
 	}
-	return cu.store.Sync()
+	if err := cu.store.Sync(); err != nil {
+		return err
+	}
+	for _, r := range news {
+		cu.unsaved.Delete(r.Member.Invite)
+	}
+	return nil
+}
+
+// SaveRedemption fails if a token that Redeemed has found is noted only in memory, and the disk still won't take it.
+func (cu *Custodian) SaveRedemption(invite member.ID) error {
+	if _, unsaved := cu.unsaved.Load(invite); !unsaved {
+		return nil
+	}
+	err := cu.store.Sync()
+	if err == nil {
+		cu.unsaved.Delete(invite)
+	}
+	return err
 }
 
 func (cu *Custodian) noteRedemptions(news []Redemption) error {
@@ -65,6 +83,7 @@ func (cu *Custodian) noteRedemptions(news []Redemption) error {
 			return err
 		} else if !used && r.Genuine(cu.x.Self.Atlas()) {
 			b.Set(key, history.Marshal(r))
+			cu.unsaved.Store(r.Member.Invite, true)
 		}
 	}
 	return cu.store.Apply(&b)
