@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater/internal/exchange"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -65,20 +64,35 @@ func TestAWitnessDoesNotAnswerForATokenThatItCouldNotSave(t *testing.T) {
 	check(t, must(Join(patient, dir, token, station.addr(), Options{})).Close())
 }
 
-// A busy machine only makes the wait longer.
-func TestKnownBugATagGetsASecondTimeoutToBeClaimed(t *testing.T) {
+// A busy machine only makes the wait longer, so one quick try will do.
+func TestATagGetsNoSecondTimeoutToBeClaimed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "though its timeout was spent", func(t *testing.T) {
-		const timeout = 3 * time.Second
-		f := newFleet(t, 1, 5)
-		boat := f.join("boat")
-		link.HandleCall(f.stations[0].node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
-			return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
-		})
+	const timeout = 3 * time.Second
+	f := newFleet(t, 1, 5)
+	boat := f.join("boat")
+	var told atomic.Bool
+	link.HandleCall(f.stations[0].node, exchange.ClaimMethod, func(ctx context.Context, _ member.Member, _ exchange.Claim) (exchange.ClaimAnswer, error) {
+		told.Store(true)
+		return exchange.ClaimAnswer{}, op.Sleep(ctx, time.Hour)
+	})
+	eventually(t, "a tag whose timeout was spent told the station, and ended soon", func() bool {
 		began := time.Now()
 		must(boat.Tag(op.Charge(op.WithTimeout(patient, timeout), timeout), "paper", ""))
-		if took := time.Since(began); took > timeout*3/4 {
-			t.Errorf("it waited for %v, though its timeout was spent", took)
-		}
+		return time.Since(began) <= timeout*3/4 && told.Load()
 	})
+}
+
+func TestATagDoesNotWaitOutAClaimThatUpkeepIsMaking(t *testing.T) {
+	t.Parallel()
+	boat := newFleet(t, 1, 5).join("boat")
+	boat.upkeep.claiming.Lock()
+	release := time.AfterFunc(time.Minute, boat.upkeep.claiming.Unlock)
+	must(boat.Tag(op.WithTimeout(patient, 100*time.Millisecond), "paper", ""))
+	if !release.Stop() {
+		t.Fatal("it waited for the other claim to end")
+	}
+	boat.upkeep.claiming.Unlock()
+	if _, differ, due := boat.unclaimed(); !differ || !due {
+		t.Error("the tag would not be claimed later")
+	}
 }

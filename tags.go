@@ -51,7 +51,7 @@ func (p *Peer) Tag(ctx context.Context, name, root string) (string, error) {
 	if err := p.db.Tag(name, named); err != nil {
 		return "", err
 	}
-	if p.claimTags(ctx); slices.Contains(p.lateTags(), name) {
+	if p.claimTagsInTime(ctx); slices.Contains(p.lateTags(), name) {
 		return "", lateTagError(name)
 	}
 	return named.Hash.String(), nil
@@ -62,7 +62,7 @@ func (p *Peer) Untag(ctx context.Context, name string) error {
 	ctx = op.Begin(ctx)
 	err := p.db.Untag(name)
 	if err == nil {
-		p.claimTags(ctx)
+		p.claimTagsInTime(ctx)
 	}
 	return err
 }
@@ -126,7 +126,9 @@ type claimer func(ctx context.Context, station member.ID, c exchange.Claim) (exc
 // It must come before a name is agreed, as that can't be taken back.
 func (p *Peer) secureAshore(ctx context.Context, root chunk.Hash, claim claimer) error {
 	return p.directory.Ashore(ctx, "have the stations keep the root", func(ctx context.Context, at member.ID) error {
-		p.upkeep.claiming.Lock() // or the withdrawal could come first
+		if err := p.lockClaiming(ctx); err != nil { // or the withdrawal could come first
+			return err
+		}
 		defer p.upkeep.claiming.Unlock()
 		id, err := p.db.PassingTagID()
 		if err != nil {
@@ -182,9 +184,32 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 // claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
 func (p *Peer) claimTags(ctx context.Context) { p.renewClaim(ctx, renewInterval) }
 
+// leastClaim is what a command whose timeout is spent has to tell the stations. One saves a claim as it arrives, and the others learn of it from that one.
+const leastClaim = 500 * time.Millisecond
+
+// claimTagsInTime is claimTags within what is left of a command's timeout.
+func (p *Peer) claimTagsInTime(ctx context.Context) {
+	if left := op.Timeout(ctx); left > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(left, leastClaim))
+		defer cancel()
+	}
+	p.claimTags(ctx)
+}
+
+// lockClaiming fails if ctx ends first. At sea, upkeep may hold that lock for seconds as it looks for a station.
+func (p *Peer) lockClaiming(ctx context.Context) (err error) {
+	for err == nil && !p.upkeep.claiming.TryLock() {
+		err = op.Sleep(ctx, 10*time.Millisecond)
+	}
+	return err
+}
+
 // renewClaim is claimTags, also for tags that have not changed if they were last claimed so long ago.
 func (p *Peer) renewClaim(ctx context.Context, interval time.Duration) {
-	p.upkeep.claiming.Lock()
+	if p.lockClaiming(ctx) != nil {
+		return
+	}
 	defer p.upkeep.claiming.Unlock()
 	// A root that is not claimed is collected, so what earlier steps have lost doesn't count.
 	ctx = op.Afresh(ctx)
