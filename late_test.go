@@ -246,3 +246,25 @@ func TestPagesOfACollectedRootKeepTheirOrderWhicheverRangeABoatKeeps(t *testing.
 		t.Errorf("the pages have %d records, and had %d, or have another order", strings.Count(got, "\n"), strings.Count(want, "\n"))
 	}
 }
+
+func TestAStationsAnswerToACheckCountsWhileAnotherIsSilent(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 5)
+	f.load(20)
+	leader := f.stations[0]
+	must(leader.Verify(patient, "", VerifyOptions{AllCopies: true}))
+	f.stations[1].node.Handle(link.Method{Name: "keeps"}, func(ctx context.Context, _ *link.Stream) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	ctx, counted := context.WithCancel(patient)
+	defer counted()
+	_, err := leader.Verify(WithProgress(ctx, func(p Progress) {
+		if p.Stage == "asking what else the stations hold" && p.Done == 1 {
+			counted()
+		}
+	}), "", VerifyOptions{AllCopies: true})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("the caller never heard that one station had all that it should: %v", err)
+	}
+}

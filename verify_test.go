@@ -89,7 +89,11 @@ func TestVerifyAshoreNamesTheWrongSegment(t *testing.T) {
 	head := reader.sync().Root
 	var last Progress
 	received := reader.received(func() {
-		r := must(reader.Verify(WithProgress(patient, func(p Progress) { last = p }), "", VerifyOptions{AllCopies: true}))
+		r := must(reader.Verify(WithProgress(patient, func(p Progress) {
+			if p.Unit == "segments" {
+				last = p
+			}
+		}), "", VerifyOptions{AllCopies: true}))
 		if !r.OK || r.Root != head || r.Records != 300 || last.Done != 2*r.Segments {
 			t.Errorf("a sound root: %+v after %+v", r, last)
 		}

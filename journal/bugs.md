@@ -149,7 +149,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [Late exits that are left](late-exits-that-are-left.md)
-- [`tag` gets a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
+- [`verify --ashore` and `--all-copies` ended late](a-check-ashore-ends-late.md)
+- [A search for a root renewed the timeout](searches-renew-a-timeout.md)
+- [`tag` got a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)

@@ -14,12 +14,12 @@ Both do so between their waits, even if there is only one.
 
 **Cost.** A small commit that has waited in vain for something that it can do without, or for its folder, has only the rest of its timeout for what it needs, and at least 0.75 s. A read with no pending edits always had just that.
 
-## Still open
+## Two searches in turn
 Seeds 527 and 528, which had shown it, were run again with the fix. No commit, revert or query waited in vain twice with a whole timeout. (Two stations of 527 were killed by a signal from outside near its end.)
 But on stations in the smaller half of a split, a `get --root` took 9.5 s for `5s`, and a `commit --root` 5 s for `3s`. By the code, that has another cause.
 
 The root is a commit on a collected base. The word that it is collected doesn't end a search, which so waits up to 5 s for the silent stations. It has found the root, so only a quarter of the timeout is charged.
-A second search then asks who retains the base. `TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout` in `internal/atlas` shows it.
+A second search then asks who retains the base.
 A query at a boat's merge also took 8.2 s for `5s`, on a station with two others cut off. It left no trace, and probably made the same two searches.
 
-To charge all of the first search would leave the second 0.75 s, which is less than the second that a retainer is given before a root is called collected. That would risk a wrong answer to save time, so it was not done.
+That has [since been fixed](searches-renew-a-timeout.md).

@@ -31,16 +31,10 @@ That also covers `station-commands-outlive-their-timeout`. The cost is that with
 And after a first try that ended early, the second ran up to 2.5 s over. A later try that failed at once also ended it, as the test did once on a busy machine.
 Now it tries until the timeout, and the last try has just what is left. Test: `TestSlowWitnessesHaveAllOfTheTimeoutAndNoMore` in `internal/station/custody`.
 
-**The rule of the longest gap.** `TestASilenceIsJudgedByTheGapsBeforeIt` fails without it. The attack on it follows.
+**The rule of the longest gap.** `TestASilenceIsJudgedByTheGapsBeforeIt` fails without it.
 
-## Still open
-After one gap of 2 s between a station's notices, or before its first, a check whose station then stops ends up to 5 s after its timeout. `TestKnownBugACheckOnABadLinkCanOverrunItsTimeout` in `internal/exchange` shows it.
-
-A caller can't tell that from a verdict that is 2 s late, and only the verdict names the damage. A fixed second was tried first, and lost such verdicts [in four runs of five](tests-fail-on-a-busy-machine.md).
-Leaving out the gap before the first notice was tried too: it gives up on a link whose gaps are all 2 s. Having the station end earlier would cut off a check that is moving.
-So was ending a second's silence once the timeout is 1.25 s past. The known bug's test then passes, but `TestASilenceIsJudgedByTheGapsBeforeIt` fails: after gaps of 0.8 s it waits only 1.05 s, which is the fixed second again.
-
-What is left to try is a notice that names damage as soon as it is found, so that the caller needn't wait for the verdict. That needs a new field, and would lose the station's account of what it couldn't read. It was not tried.
+## Since fixed
+After one gap of 2 s between a station's notices, a check whose station then stopped ended up to 5 s after its timeout. That rule now holds [only for a station's own check](a-check-ashore-ends-late.md).
 
 ## Two late ends that are no bug
 The traces of two calls in [the check of the promises](promise-checker.md) show a wait that succeeded, and then a whole timeout. A `merge` had a lookup answered after 1.5 s, and exited 3 at 5.0 s for `3s`.

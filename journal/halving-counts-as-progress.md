@@ -97,3 +97,10 @@ With that fix, one `sync` of seed 302 was still late: 15 s for `5s`, with four r
 
 An epoch was put in doubt after one failure, in place of two. The known bug's test then passes, and `vain-epochs` fails where the first try after a failure moves. That is the usual sound case, and its callers would get no renewal until it had worked for a second.
 A call that has just spent most of its timeout on the failure would exit 3 although its epoch is moving. At its first move, a try that will fail looks the same as one that won't. So that was taken out again.
+
+## Why the first two tries must count
+One more rule was tried: after one failure, an epoch that has waited for 2 s counts only once it has worked for a second. The known bug's test and every scenario then pass, but it is no fix.
+Where the second try moves at once and fails later, the call still lasts 13.7 s for `5s`. And a call whose second try was sound, and moving, ended at 9.2 s where it had had until 14. So that was taken out too.
+
+No rule can do both. Take two runs that are the same until a call's timeout ends, with a try that has just moved. In one that try reaches the tip a moment later, and in the other it fails. Whatever ends the call in the second run cuts off moving work in the first.
+Taking the renewal back when the try fails has the same fault one try later, and would need a new message. What is left is the number of tries that are believed, which is two.

@@ -1077,7 +1077,7 @@ The whole check ran at 4b437f8, where 12 of 24 failed. Nothing later than 12eded
 | M | 15, 50 | A boat's [`members`](members-waits-for-one-station.md) exited 3 with four of six stations up | Fixed since, and not seen again |
 | W | 74 | A write to a peer that was paused just then exited 1 | Yes |
 | N | 74 | A station's join exited 1, as the station that it asked couldn't write. The next try joined | No |
-| S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](calls-at-collected-roots-end-late.md#still-open) | Yes |
+| S | 14 | Calls at roots that no peer in reach retained exited 3 up to 4 s late, while stations were silent. By their errors, these are [two searches in turn](calls-at-collected-roots-end-late.md#two-searches-in-turn) | Yes |
 | V | 14 | `verify --all-copies` exited 3 up to 5.1 s late, and once 8.8 s. Its progress ashore is not traced | Yes |
 | L | 14 | Other late exits with status 3. Seed 710's cause has been fixed. In the two shares, the merge and seed 716, a step had ended between the waits, which may count as progress. The others were not traced | [In part](late-exits-that-are-left.md) |
 | P | 14? | A `sync`, `recompute` or query exited 3 within its timeout and 0.5 s of its last progress, but that progress came later than the judge allows. The worst took 35 s for 10, after the loss of four disks | Only after a loss |

@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/chunk"
 	"tidewater/internal/fetch"
 	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -219,6 +218,7 @@ func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named,
 		time.Sleep(wait)
 	}
 	l.waited += wait
+	op.Charge(ctx, wait)
 	found, err := l.link.Locate(ctx, prefix)
 	for i := range found {
 		found[i].Hearsay = found[i].Version.IsSettled()
@@ -226,26 +226,24 @@ func (l *splitLink) Locate(ctx context.Context, prefix string) ([]history.Named,
 	return found, err
 }
 
-func TestKnownBugACommitsCollectedBaseIsSoughtForASecondTimeout(t *testing.T) {
-	knownbug.Expect(t, "for silent stations", func(t *testing.T) {
-		const timeout = 3 * time.Second
-		sea := newSea(t, 4)
-		station, other := sea.add(), sea.add()
-		split := &splitLink{link: link{other}, search: timeout - 200*time.Millisecond}
-		other.cfg.Network = split
-		other.restart()
-		station.commit(put("a", ""))
-		station.settle()
-		root := station.commit(put("b", ""))
-		station.settle()
-		must(station.Expire(ctx, -time.Hour, nil))
-		_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
-		if !errors.Is(err, op.ErrUnreachable) {
-			t.Fatalf("it ended with: %v", err)
-		} else if split.waited > timeout+1500*time.Millisecond {
-			t.Errorf("it waited %v for silent stations", split.waited)
-		}
-	})
+func TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout(t *testing.T) {
+	const timeout = 3 * time.Second
+	sea := newSea(t, 4)
+	station, other := sea.add(), sea.add()
+	split := &splitLink{link: link{other}, search: timeout - 200*time.Millisecond}
+	other.cfg.Network = split
+	other.restart()
+	station.commit(put("a", ""))
+	station.settle()
+	root := station.commit(put("b", ""))
+	station.settle()
+	must(station.Expire(ctx, -time.Hour, nil))
+	_, err := other.Resolve(op.Begin(op.WithTimeout(ctx, timeout)), root.String())
+	if !errors.Is(err, op.ErrUnreachable) {
+		t.Fatalf("it ended with: %v", err)
+	} else if split.waited > timeout+1500*time.Millisecond {
+		t.Errorf("it waited %v for silent stations", split.waited)
+	}
 }
 
 func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
@@ -270,5 +268,15 @@ func TestParentsThatNobodyVouchesForDoNotRenewAHistorysTimeout(t *testing.T) {
 	changes, _, err := reader.History(op.WithTimeout(ctx, timeout), reader.Head(), "a")
 	if waited := time.Duration(dead.waited.Load()); waited == 0 || waited > timeout+slack || len(changes) != 7 {
 		t.Errorf("history waited %v with no progress, on a timeout of %v, and has %d edits of 7: %v", waited, timeout, len(changes), err)
+	}
+}
+
+func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
+	p := newSea(t, 4).add()
+	_, err := p.Verify(ctx, p.Head(),
+		func(context.Context, history.Root, *Report) error { return op.Unreachable("the timeout is spent") },
+		func(context.Context, history.Root, *Report) error { return errors.New("the next check has another") })
+	if err == nil || err.Error() != "the timeout is spent" {
+		t.Errorf("it ended with: %v", err)
 	}
 }

@@ -36,7 +36,9 @@ func (db *DB) Verify(ctx context.Context, version history.Version, checks ...Che
 	} else {
 		err = db.asProblem(&report, "pending commits", db.checkPending(ctx, base, version))
 		for _, check := range checks {
-			err = errors.Join(err, check(ctx, base, &report))
+			if !errors.Is(err, op.ErrUnreachable) { // or there can be no verdict, and the timeout is spent
+				err = errors.Join(err, check(ctx, base, &report))
+			}
 		}
 	}
 	if ctx.Err() != nil {

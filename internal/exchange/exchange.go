@@ -185,11 +185,15 @@ func targets(ids []member.ID) []link.Target {
 // Retry calls attempt until it reports that it is done, or the operation's
 // patience runs out. attempt may call advanced to renew that patience.
 func Retry(ctx context.Context, what string, attempt func(ctx context.Context, advanced func()) (done bool, err error)) error {
+	return retry(ctx, what, func(ctx context.Context, p *op.Patience) (bool, error) { return attempt(ctx, p.Advanced) })
+}
+
+func retry(ctx context.Context, what string, attempt func(context.Context, *op.Patience) (done bool, err error)) error {
 	waitCtx, patience := op.Wait(ctx)
 	defer patience.End()
 	var last error
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		done, err := attempt(waitCtx, patience.Advanced)
+		done, err := attempt(waitCtx, patience)
 		if done {
 			if err != nil {
 				patience.GiveUp()

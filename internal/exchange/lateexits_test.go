@@ -3,51 +3,140 @@ package exchange
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater/internal/audit"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
+	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
 
-// The timeout is too long to end a search, however busy the machine is. What counts is how much of it is left.
-func TestKnownBugSearchesThatWaitForASilentPeerAreNotTakenOffTheTimeout(t *testing.T) {
-	knownbug.Expect(t, "still has its whole timeout", func(t *testing.T) {
-		sh := newShore(t, 2, 1, 1, 1)
-		asker, root := sh.stations[0], chunk.Hash{1}
-		asker.library = roots{{Hash: root, Version: history.Settled(root), Collected: true}}
-		asker.locateLimit = 500 * time.Millisecond
-		neverAnswer(sh.stations[1], locateMethod)
-		ctx, began := op.Begin(op.WithTimeout(t.Context(), time.Hour)), time.Now()
-		for time.Since(began) < 2*time.Second {
-			must(asker.Locate(ctx, root.String()))
-		}
-		if op.Timeout(ctx) == time.Hour {
-			t.Errorf("after %v in which no peer answered, the command still has its whole timeout", time.Since(began))
-		}
-	})
+// In these tests the timeout is too long to end a wait, however busy the machine is. What counts is how much of it is left.
+
+func TestSearchesThatWaitForASilentPeerAreTakenOffTheTimeout(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	asker, root := sh.stations[0], chunk.Hash{1}
+	asker.library = roots{{Hash: root, Version: history.Settled(root), Collected: true}}
+	asker.locateLimit = 500 * time.Millisecond
+	neverAnswer(sh.stations[1], locateMethod)
+	ctx, began := op.Begin(op.WithTimeout(t.Context(), time.Hour)), time.Now()
+	for time.Since(began) < 2*time.Second {
+		must(asker.Locate(ctx, root.String()))
+	}
+	if op.Timeout(ctx) == time.Hour {
+		t.Errorf("after %v in which no peer answered, the command still has its whole timeout", time.Since(began))
+	}
 }
 
-func TestKnownBugACheckThatStartsAgainCountsTheSameWorkAsProgress(t *testing.T) {
-	knownbug.Expect(t, "renewed the timeout", func(t *testing.T) {
-		sh := newShore(t, 1, 1, 1, 1)
-		station := sh.stations[0]
-		station.Node.Handle(VerifyMethod, func(_ context.Context, s *link.Stream) error {
-			var req VerifyRequest
-			same := op.Progress{Stage: "reading", Unit: "segments", Done: 1, Total: 2}
-			return errors.Join(s.Recv(&req), s.Send(VerifyNotice{Progress: &same}), op.Unreachable("it breaks off"))
-		})
-		boat, renewals := sh.boatAt(station), 0
-		_, err := boat.verify(t.Context(), station.Self.ID(), VerifyRequest{}, func(advanced bool) {
-			if advanced {
-				renewals++
-			}
-		})
-		if renewals > 1 {
-			t.Errorf("the same segment renewed the timeout %d times, before: %v", renewals, err)
+// halfSpent returns the context of a command that has lost half of its hour, and counts the advances of its waits.
+func halfSpent(t *testing.T) (context.Context, *atomic.Int64) {
+	advances := new(atomic.Int64)
+	return op.Charge(op.WithAdvances(op.WithTimeout(t.Context(), time.Hour), func() { advances.Add(1) }), time.Hour/2), advances
+}
+
+func TestOnlyTheFirstWordOfARootIsProgress(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	root := chunk.Hash{1}
+	sh.stations[1].library = roots{{Hash: root, Version: history.Settled(root)}}
+	for _, asker := range []*Exchange{sh.stations[0], sh.boatAt(sh.stations[1])} {
+		ctx, _ := halfSpent(t)
+		if must(asker.Locate(ctx, root.String())); op.Timeout(ctx) < 50*time.Minute {
+			t.Errorf("a %s that has learned of the root has only %v", asker.Self.Role(), op.Timeout(ctx))
 		}
+		op.Charge(ctx, time.Hour/2)
+		if must(asker.Locate(ctx, root.String())); op.Timeout(ctx) > 40*time.Minute {
+			t.Errorf("a %s that has heard the same again has %v", asker.Self.Role(), op.Timeout(ctx))
+		}
+	}
+}
+
+// The asker is in the smaller half of a split, with one station that has collected the commit's base.
+func TestThatACommitsBaseIsCollectedIsNewsOnlyOnce(t *testing.T) {
+	sh := newShore(t, 3, 1, 1, 1)
+	asker, base, commit := sh.stations[0], chunk.Hash{1}, chunk.Hash{2}
+	asker.locateLimit = time.Second
+	neverAnswer(sh.stations[2], locateMethod)
+	link.HandleCall(sh.stations[1].Node, locateMethod, func(_ context.Context, _ member.Member, req locateRequest) ([]history.Named, error) {
+		if req.Prefix == base.String() {
+			return roots{{Hash: base, Version: history.Settled(base), Collected: true}}, nil
+		}
+		return roots{{Hash: commit, Version: history.Settled(base).With(history.Tip{Seq: 1, Hash: commit}), Collected: true}}, nil
 	})
+	ctx, advances := halfSpent(t)
+	must(asker.Locate(ctx, commit.String()))
+	left, before := op.Timeout(ctx), advances.Load()
+	if must(asker.Locate(ctx, base.String())); advances.Load() != before || op.Timeout(ctx) > left-asker.locateLimit/2 {
+		t.Errorf("the search for the base advanced %d times, and left %v of %v", advances.Load()-before, op.Timeout(ctx), left)
+	}
+}
+
+func TestACommandRemembersWhoRetainsACollectedRoot(t *testing.T) {
+	sh := newShore(t, 1, 1, 1, 1)
+	root, asked := chunk.Hash{1}, new(atomic.Int64)
+	answer := []history.Named{{Hash: root, Version: history.Settled(root), Collected: true}, {Hash: root, Version: history.Settled(root), Hearsay: true}}
+	link.HandleCall(sh.stations[0].Node, locateMethod, func(context.Context, member.Member, locateRequest) ([]history.Named, error) {
+		asked.Add(1)
+		return answer, nil
+	})
+	boat := sh.boatAt(sh.stations[0])
+	for command := range int64(2) {
+		ctx, _ := halfSpent(t)
+		for range 3 {
+			if found := must(boat.Locate(ctx, root.String())); len(found) != 2 || asked.Load() != command+1 {
+				t.Fatalf("after %d questions, command %d has %v", asked.Load(), command, found)
+			}
+		}
+	}
+}
+
+// checkThatBreaksOff has a station give the notices of each try, and then pause and break off, but for the last.
+// It returns the timeout that each try was given, and the time that each notice earned.
+func checkThatBreaksOff(t *testing.T, pause time.Duration, tries ...[]op.Progress) (given, earned []time.Duration) {
+	sh := newShore(t, 1, 1, 1, 1)
+	station, asked := sh.stations[0], make(chan time.Duration, len(tries))
+	station.Node.Handle(link.Method{Name: VerifyMethod.Name, Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
+		var req VerifyRequest
+		err := s.Recv(&req)
+		asked <- req.Timeout
+		for _, p := range tries[len(asked)-1] {
+			err = errors.Join(err, s.Send(VerifyNotice{Progress: &p}))
+		}
+		if len(asked) == len(tries) {
+			return errors.Join(err, s.Send(VerifyNotice{Report: &audit.Report{}}))
+		}
+		return errors.Join(err, op.Sleep(ctx, pause), op.Unreachable("it breaks off"))
+	})
+	must(sh.boatAt(station).verify(t.Context(), station.Self.ID(), VerifyRequest{Timeout: time.Hour}, func(more time.Duration) { earned = append(earned, more) }))
+	for range tries {
+		given = append(given, <-asked)
+	}
+	return given, earned
+}
+
+func read(done int64) op.Progress {
+	return op.Progress{Stage: "reading", Unit: "segments", Done: done, Total: 2}
+}
+
+func TestACheckThatStartsAgainDoesNotCountTheSameWorkAsProgress(t *testing.T) {
+	same := []op.Progress{read(1)}
+	given, earned := checkThatBreaksOff(t, 50*time.Millisecond, same, same, same)
+	if earned[0] != time.Hour || slices.Contains(earned[1:], time.Hour) {
+		t.Errorf("the same segment earned %v", earned)
+	}
+	if given[0] != time.Hour || given[1] >= given[0] || given[2] >= given[1] {
+		t.Errorf("the tries were given %v", given)
+	}
+}
+
+func TestACheckThatStartsAgainGoesOnWhileItMoves(t *testing.T) {
+	given, earned := checkThatBreaksOff(t, 50*time.Millisecond, []op.Progress{read(1)}, []op.Progress{read(1), read(1), read(2), read(1)})
+	// The last notice is of another pass of that stage.
+	if want := []time.Duration{time.Hour, given[1], 0, time.Hour, time.Hour}; !slices.Equal(earned, want) {
+		t.Errorf("the notices earned %v, and not %v", earned, want)
+	}
 }

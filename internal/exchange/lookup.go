@@ -270,20 +270,25 @@ type locateRequest struct {
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began, lost := time.Now(), time.Duration(0)
+	s := &search{memory: op.Memory(ctx), prefix: prefix, moved: began}
+	if found = s.recall(); found != nil {
+		return found, nil
+	}
 	defer func() {
 		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
 			op.Charge(ctx, lost)
 		}
 	}()
-	err = Retry(ctx, "find root "+prefix, func(ctx context.Context, _ func()) (bool, error) {
-		if x.isStation() {
+	err = retry(ctx, "find root "+prefix, func(ctx context.Context, patience *op.Patience) (bool, error) {
+		if s.patience = patience; x.isStation() {
 			var own []history.Named
 			if x.library != nil {
 				own, _ = x.known(ctx, prefix) // the caller has read it, and knows if that fails
 			}
-			if found = x.locate(ctx, prefix, everyone, own); !slices.ContainsFunc(found, saysWhatItIs) {
+			if found = x.locate(ctx, prefix, everyone, own, s); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
 			}
+			s.end(ctx, found, 0)
 			return true, nil
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
@@ -299,6 +304,11 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			markHearsay(found, station)
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
+			} else if err == nil {
+				s.hear(to.ID, found)
+				if charged := s.end(ctx, found, lost+2*x.rtt(to.ID)); charged {
+					lost = 0
+				}
 			}
 			return err == nil, err
 		})
@@ -372,7 +382,7 @@ func (x *Exchange) serveLocate(ctx context.Context, _ member.Member, req locateR
 	}
 	ctx, cancel := req.Reach.limit(ctx)
 	defer cancel()
-	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found), nil
+	return x.locate(op.WithTimeout(ctx, max(req.Timeout, 0)), req.Prefix, req.Reach, found, new(search)), nil
 }
 
 // distinctPrefix is how many digits it takes for two roots to have them in common only by a very rare chance.
@@ -383,7 +393,7 @@ const retainerTimeout = time.Second
 
 // locate adds other peers' answers to this station's own. Each station collects in its own time and by its own
 // clock, so the word that a root was collected doesn't end the search, and is hearsay unless most witnesses give it.
-func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named) (found []history.Named) {
+func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []history.Named, s *search) (found []history.Named) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	limit := time.AfterFunc(x.locateLimit, cancel)
@@ -399,6 +409,9 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	half, share := unheard/2, op.Share(ctx, x.locateLimit)
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
+		if from != x.Self.ID() {
+			s.hear(from, named)
+		}
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
 		}
@@ -411,6 +424,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 			}
 			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
 				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
+					s.note(word{root: n.Hash, collected: true}) // so the command has time for that search
 					limit.Reset(retainerTimeout)
 				}
 			}

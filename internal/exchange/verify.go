@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -45,17 +46,25 @@ const (
 	// noticeSlack is how long after a notice the next is waited for, though the timeout is over.
 	// The station's own timeout ends a little later than the caller's, and only the station can say what is wrong.
 	noticeSlack = time.Second
+	// maxOverrun is how long after the timeout a silence of more than noticeSlack is still put up with.
+	maxOverrun = 1250 * time.Millisecond
+	// leastTry is the timeout of a try for which the others have left no time.
+	leastTry = 750 * time.Millisecond
 )
 
 // Verify has the shore check a root, led by the given station or, if that is zero, the nearest.
 // With no timeout it waits as long as the station does, and the link notices if that dies.
 func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequest) (audit.Report, error) {
-	heard := func(advanced bool) {}
+	heard := func(more time.Duration) {}
 	if timeout := op.Timeout(ctx); timeout > 0 {
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(context.Canceled)
-		heard = watchNotices(ctx, timeout, func() { cancel(op.ErrUnreachable) })
+		overrun := maxOverrun
+		if station == x.Self.ID() { // its own notices are late only if the machine is busy
+			overrun = math.MaxInt64
+		}
+		heard = watchNotices(ctx, timeout, overrun, func() { cancel(op.ErrUnreachable) })
 	}
 	report, err := x.verify(ctx, station, req, heard)
 	if err == op.ErrUnreachable {
@@ -64,29 +73,42 @@ func (x *Exchange) Verify(ctx context.Context, station member.ID, req VerifyRequ
 	return report, err
 }
 
-// watchNotices calls giveUp once nothing has advanced for the timeout, and nothing has been heard for noticeSlack.
+// watchNotices calls giveUp once the timeout is over, with any more time that notices have earned, and nothing has been heard for noticeSlack.
 // It counts that silence in short sleeps, so that time in which this process could not run, and so not listen, counts little.
-// Where notices have been late before, as on a bad link or a busy station, it allows three times the longest gap, up to five times the slack.
-func watchNotices(ctx context.Context, timeout time.Duration, giveUp func()) (heard func(advanced bool)) {
+// Where notices have been late before, as on a bad link or a busy station, it allows three times the longest gap,
+// up to five times the slack, but only within the overrun.
+func watchNotices(ctx context.Context, timeout, overrun time.Duration, giveUp func()) (heard func(more time.Duration)) {
 	const sleeps = 20
 	var due atomic.Pointer[time.Time]
 	var silence, longest atomic.Int32
 	due.Store(new(time.Now().Add(timeout)))
 	go func() {
 		for op.Sleep(ctx, noticeSlack/sleeps) == nil {
-			if silence.Add(1) > min(max(sleeps, 3*longest.Load()), 5*sleeps) && time.Now().After(*due.Load()) {
+			silent, over := silence.Add(1), time.Since(*due.Load())
+			if over > 0 && silent > sleeps && (silent > min(3*longest.Load(), 5*sleeps) || over > overrun) {
 				giveUp()
 			}
 		}
 	}()
-	return func(advanced bool) {
-		if longest.Store(max(longest.Load(), silence.Swap(0))); advanced {
-			due.Store(new(time.Now().Add(timeout)))
+	return func(more time.Duration) {
+		longest.Store(max(longest.Load(), silence.Swap(0)))
+		if until := time.Now().Add(more); more > 0 && until.After(*due.Load()) {
+			due.Store(&until)
 		}
 	}
 }
 
-func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest, heard func(advanced bool)) (audit.Report, error) {
+// A pass is one of a check's runs over some segments. Several in a row may have the same stage.
+type pass struct {
+	stage  string
+	number int
+}
+
+// verify has its tries share the timeout. Only work that no earlier try has done makes that whole again.
+// But a check that starts afresh must read it all again, so the time for which it is moving is not lost.
+func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequest, heard func(more time.Duration)) (audit.Report, error) {
+	var furthest op.Furthest[pass]
+	timeout, lost, moved := req.Timeout, time.Duration(0), time.Now()
 	for attempt := 1; ; attempt++ {
 		to := station
 		err := Retry(ctx, "reach a station", func(ctx context.Context, _ func()) (done bool, err error) {
@@ -98,7 +120,27 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 		if err != nil {
 			return audit.Report{}, err
 		}
-		last, err := x.askToVerify(ctx, to, req, heard)
+		if attempt > 1 {
+			lost, moved = lost+time.Since(moved), time.Now()
+			req.Timeout = max(timeout-lost, min(timeout, leastTry))
+		}
+		var before op.Progress
+		passes := map[string]int{}
+		last, err := x.askToVerify(ctx, to, req, func(p op.Progress) {
+			if p == before {
+				heard(0)
+				return
+			} else if p.Stage != before.Stage || before.Done == before.Total {
+				passes[p.Stage]++
+			}
+			if before, moved = p, time.Now(); furthest.Passes(pass{p.Stage, passes[p.Stage]}, p.Done) {
+				lost = 0
+				heard(timeout)
+			} else {
+				heard(req.Timeout)
+			}
+			op.Report(ctx, p)
+		})
 		if last.Report == nil && context.Cause(ctx) == op.ErrUnreachable {
 			x.Health.Failed(to) // so that the next check asks another
 		}
@@ -114,24 +156,19 @@ func (x *Exchange) verify(ctx context.Context, station member.ID, req VerifyRequ
 	}
 }
 
-// askToVerify returns the last notice.
-func (x *Exchange) askToVerify(ctx context.Context, to member.ID, req VerifyRequest, heard func(advanced bool)) (VerifyNotice, error) {
+// askToVerify returns the last notice, and passes told the others.
+func (x *Exchange) askToVerify(ctx context.Context, to member.ID, req VerifyRequest, told func(op.Progress)) (VerifyNotice, error) {
 	stream, err := x.Node.Open(ctx, link.Target{ID: to}, VerifyMethod)
 	if err != nil {
 		return VerifyNotice{}, err
 	}
 	defer stream.Close()
-	var last op.Progress
 	for err = stream.Send(req); err == nil; {
 		var notice VerifyNotice
 		if err = stream.Recv(&notice); err == nil && notice.Progress == nil {
 			return notice, nil
 		} else if err == nil {
-			heard(*notice.Progress != last)
-			if *notice.Progress != last {
-				last = *notice.Progress
-				op.Report(ctx, last)
-			}
+			told(*notice.Progress)
 		}
 	}
 	if err == io.EOF {

@@ -24,6 +24,7 @@ const (
 // A debt is one command's. The methods of a nil debt do nothing.
 type debt struct {
 	timeout time.Duration
+	memory  *sync.Map
 
 	mu    sync.Mutex
 	lost  time.Duration
@@ -40,7 +41,7 @@ func Begin(ctx context.Context) context.Context {
 	if t.owed != nil || t.full <= 0 {
 		return ctx
 	}
-	t.owed = &debt{timeout: t.full}
+	t.owed = &debt{timeout: t.full, memory: new(sync.Map)}
 	return context.WithValue(ctx, timeoutKey{}, t)
 }
 
@@ -65,8 +66,13 @@ func Spare(ctx context.Context, d time.Duration) time.Duration {
 // Afresh returns a context with the whole timeout and a debt of its own, for a short step that must not be left out.
 func Afresh(ctx context.Context) context.Context {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)
+	old := t.owed
 	t.owed = nil
-	return Begin(context.WithValue(ctx, timeoutKey{}, t))
+	ctx = Begin(context.WithValue(ctx, timeoutKey{}, t))
+	if d := debtOf(ctx); d != nil && old != nil {
+		d.memory = old.memory
+	}
+	return ctx
 }
 
 // Charge adds to a command's debt some time that it has lost outside a Wait. It begins the command if need be.
@@ -84,6 +90,14 @@ func Charge(ctx context.Context, lost time.Duration) context.Context {
 
 // Moved notes that a command has got somewhere between its waits, which clears its debt.
 func Moved(ctx context.Context) { debtOf(ctx).clear() }
+
+// Memory returns where a command notes what it has heard, so that the same again is no progress. Outside one with a timeout it is nil.
+func Memory(ctx context.Context) *sync.Map {
+	if d := debtOf(ctx); d != nil {
+		return d.memory
+	}
+	return nil
+}
 
 func debtOf(ctx context.Context) *debt {
 	t, _ := ctx.Value(timeoutKey{}).(timeout)

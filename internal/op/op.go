@@ -109,6 +109,7 @@ type Patience struct {
 	timer    *time.Timer
 	limit    time.Duration
 	ended    atomic.Bool
+	even     atomic.Bool // its end is neither progress nor a loss
 	cancel   context.CancelCauseFunc
 	listener func()  // may be nil
 	holder   *holder // of the turns under which it waits
@@ -189,6 +190,9 @@ func (p *Patience) renew() {
 // GiveUp notes that the wait is to end although it has not got what it was for.
 func (p *Patience) GiveUp() { p.cancel(context.Canceled) }
 
+// BreakEven notes that the wait is to end with an answer that came at once, but is not progress in itself.
+func (p *Patience) BreakEven() { p.even.Store(true) }
+
 // End releases the watch and cancels its context. A wait that ends before its context does has got somewhere.
 func (p *Patience) End() {
 	if p.ended.Swap(true) {
@@ -197,10 +201,10 @@ func (p *Patience) End() {
 	for h := p.holder; h != nil; h = h.outer {
 		h.waits.Add(-1)
 	}
-	if p.timer.Stop() && p.ctx.Err() == nil {
-		p.owed.clear()
-	} else {
+	if !p.timer.Stop() || p.ctx.Err() != nil {
 		p.owed.addVain(p.start)
+	} else if !p.even.Load() {
+		p.owed.clear()
 	}
 	p.cancel(context.Canceled)
 }

@@ -128,26 +128,46 @@ func (cu *Custodian) awaitSafe(ctx context.Context, root history.Root) error {
 	if cu.Retired() {
 		left = peers.Others(cu.x)
 	}
+	var mu sync.Mutex
+	p := op.Progress{Stage: "asking what else the stations hold", Total: int64(len(left))}
 	return exchange.Retry(ctx, "find all copies", func(ctx context.Context, advanced func()) (_ bool, why error) {
-		answers := cu.askKeeps(ctx, left, keepsRequest{Roots: []chunk.Hash{root.Hash}, Commits: &root})
-		left = slices.DeleteFunc(left, func(id member.ID) bool {
-			switch a, answered := answers[id]; {
-			case !answered:
-				why = fmt.Errorf("station %s does not answer", id)
-			case len(a.Roots) == 0:
-				why = fmt.Errorf("station %s does not retain the root with its log and top tree", id)
-			case !a.Commits:
-				why = fmt.Errorf("station %s is not known to hold its share of the commits", id)
-			case !cu.Compare(id, a.Records):
-				why = fmt.Errorf("station %s has other tags, names or used tokens than station %s", id, cu.self)
-			default:
-				advanced()
-				return true
+		var wg sync.WaitGroup
+		whyNot := make([]error, len(left))
+		for i, id := range left {
+			wg.Go(func() { // an answer is progress when it comes, and not when the wait for a silent station ends
+				if whyNot[i] = cu.whyNotSafeAt(ctx, id, root); whyNot[i] == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					p.Done++
+					advanced()
+					op.Report(ctx, p)
+				}
+			})
+		}
+		wg.Wait()
+		asked := left
+		left = nil
+		for i, err := range whyNot {
+			if err != nil {
+				left, why = append(left, asked[i]), err
 			}
-			return false
-		})
+		}
 		return len(left) == 0, why
 	})
+}
+
+func (cu *Custodian) whyNotSafeAt(ctx context.Context, id member.ID, root history.Root) error {
+	switch a, answered := cu.askKeeps(ctx, []member.ID{id}, keepsRequest{Roots: []chunk.Hash{root.Hash}, Commits: &root})[id]; {
+	case !answered:
+		return fmt.Errorf("station %s does not answer", id)
+	case len(a.Roots) == 0:
+		return fmt.Errorf("station %s does not retain the root with its log and top tree", id)
+	case !a.Commits:
+		return fmt.Errorf("station %s is not known to hold its share of the commits", id)
+	case !cu.Compare(id, a.Records):
+		return fmt.Errorf("station %s has other tags, names or used tokens than station %s", id, cu.self)
+	}
+	return nil
 }
 
 // Retired reports whether this station has left the roster.

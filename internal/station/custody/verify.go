@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/atlas"
@@ -73,11 +74,17 @@ func sendProgress(ctx context.Context, stream *link.Stream) (_ context.Context, 
 }
 
 func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (audit.Report, error) {
+	c, reporting := verifier{Custodian: cu}, ctx
+	var fetched atomic.Int64
+	ctx = op.WithAdvances(ctx, func() { // the caller must hear of all that renews this station's timeout
+		if !c.reading.Load() {
+			op.Report(reporting, op.Progress{Stage: "fetching the log and top tree", Done: fetched.Add(1)})
+		}
+	})
 	named, err := cu.db.Resolve(ctx, req.Root.Hash.String())
 	if err != nil {
 		return audit.Report{}, err
 	}
-	c := verifier{Custodian: cu}
 	report, err := cu.db.Verify(ctx, named.Version, func(ctx context.Context, root history.Root, report *atlas.Report) error {
 		if root != req.Root {
 			return op.BadInput("%s is not a settled root", req.Root.Hash.Short())
@@ -98,6 +105,7 @@ func (cu *Custodian) verify(ctx context.Context, req exchange.VerifyRequest) (au
 // A verifier is the stations at work on one check.
 type verifier struct {
 	*Custodian
+	reading atomic.Bool // it has begun on the segments, which report for themselves
 
 	mu     sync.Mutex
 	first  []*task // of the first pass, which has every segment
@@ -122,6 +130,7 @@ func (t *task) done() bool { return t.doneBy != member.ID{} }
 
 // read implements audit.Crew.
 func (c *verifier) read(ctx context.Context, o audit.Order, found func(audit.Finding)) error {
+	c.reading.Store(true)
 	roster, tasks := c.roster(), make([]*task, len(o.Segments))
 	for i, seg := range o.Segments {
 		tasks[i] = &task{at: i, segment: seg, readers: roster.Custodians(seg.Anchor)}

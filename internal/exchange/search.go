@@ -1,0 +1,93 @@
+package exchange
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+)
+
+// A search for a root succeeds if anybody has answered, however long it then waits for the others, and a command may make several.
+// So its end is no progress. Only a word that the command has not heard before is, at the moment that it comes.
+
+// promptAnswer is how long a search may go on without news, beyond its round trip, before that time counts as lost.
+const promptAnswer = 400 * time.Millisecond
+
+// A search is one call of Locate. Without a memory, as on another peer's behalf, it notes nothing.
+type search struct {
+	memory   *sync.Map // the command's
+	prefix   string
+	patience *op.Patience
+	moved    time.Time
+}
+
+// A word is what a root is, or that it was collected.
+type word struct {
+	root               chunk.Hash
+	hearsay, collected bool
+	by                 member.ID // who has collected it; zero for most witnesses
+}
+
+// A verdictOn is the key of the answers by which a command knows that no station retains a root.
+type verdictOn string
+
+func (s *search) hear(from member.ID, answers []history.Named) {
+	for _, n := range answers {
+		if !saysWhatItIs(n) {
+			continue
+		}
+		if !n.Collected || !n.Version.IsSettled() {
+			s.note(word{root: n.Hash, hearsay: n.Hearsay})
+		}
+		if n.Collected { // of a commit, that is said for its base
+			for _, base := range n.Version.Bases {
+				s.note(word{base, n.Hearsay, true, from})
+			}
+		}
+	}
+}
+
+func (s *search) note(w word) {
+	if s.memory == nil {
+		return
+	} else if _, old := s.memory.LoadOrStore(w, true); !old {
+		s.moved = time.Now()
+		s.patience.Advanced()
+	}
+}
+
+// end charges the command for the time since the last news, unless that is only a moment more than is excused.
+func (s *search) end(ctx context.Context, found []history.Named, excused time.Duration) (charged bool) {
+	if s.memory == nil {
+		return false
+	}
+	collected := func(n history.Named) bool {
+		return n.Collected && !n.Hearsay && n.Version.IsSettled() && n.Hash.String() == s.prefix
+	}
+	retained := func(n history.Named) bool { return !n.Collected && !n.Hearsay }
+	if ctx.Err() == nil && slices.ContainsFunc(found, collected) && !slices.ContainsFunc(found, retained) {
+		s.memory.Store(verdictOn(s.prefix), slices.Clone(found))
+	}
+	if charged = time.Since(s.moved) > excused+promptAnswer; charged {
+		s.patience.GiveUp()
+	} else {
+		s.patience.BreakEven()
+	}
+	return charged
+}
+
+// recall returns the answers of an earlier search that found the root collected. To ask again would
+// mean the same wait for silent peers, and with less time left it could miss a boat that retains the root.
+func (s *search) recall() []history.Named {
+	if s.memory != nil {
+		if found, ok := s.memory.Load(verdictOn(s.prefix)); ok {
+			return slices.Clone(found.([]history.Named))
+		}
+	}
+	return nil
+}
