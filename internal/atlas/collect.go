@@ -39,7 +39,7 @@ func (db *DB) Collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 	}
 	// A boat marks with writes locked out, so it fetches before that, if it must.
 	stats, err := db.collect(Offline(ctx), p)
-	if errors.Is(err, op.ErrUnreachable) && db.fetchPriors(briefly(ctx), db.Head()) == nil {
+	if errors.Is(err, op.ErrUnreachable) && !errors.Is(err, op.ErrQueued) && db.fetchPriors(briefly(ctx), db.Head()) == nil {
 		return db.collect(Offline(ctx), p)
 	}
 	return stats, err

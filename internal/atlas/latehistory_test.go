@@ -280,3 +280,17 @@ func TestAVerifyMakesNoMoreChecksOnceOneHasRunOutOfTime(t *testing.T) {
 		t.Errorf("it ended with: %v", err)
 	}
 }
+
+// A wait never counts for more than its limit, so a busy machine doesn't change what is left.
+func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
+	sea := newSea(t, 4)
+	_, boat := sea.add(), sea.add()
+	held := must(boat.keepMu.Take(ctx))
+	defer boat.keepMu.Unlock()
+	defer op.Waiting(held)()
+	command := op.Begin(op.WithTimeout(ctx, time.Second))
+	_, err := boat.Collect(command, Policy{})
+	if want := op.Timeout(op.Charge(op.WithTimeout(ctx, time.Second), time.Second)); !errors.Is(err, op.ErrUnreachable) || op.Timeout(command) < want {
+		t.Errorf("it has %v left, where one vain wait leaves %v: %v", op.Timeout(command), want, err)
+	}
+}

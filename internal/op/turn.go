@@ -27,6 +27,9 @@ type holder struct {
 
 type holderKey struct{}
 
+// ErrQueued reports that an operation has spent its timeout behind a holder that was getting nowhere.
+var ErrQueued = Unreachable("other work on this peer must end first, and is waiting for peers; try again later")
+
 // turnTick is how often those in a queue look at the holder.
 const turnTick = 50 * time.Millisecond
 
@@ -94,7 +97,7 @@ func (t *Turn) queue(ctx context.Context) (lost time.Duration, err error) {
 			advances = h.advances.Load()
 		}
 	}
-	return 0, Unreachable("other work on this peer must end first, and is waiting for peers; try again later")
+	return 0, ErrQueued
 }
 
 // A timeout is what WithTimeout set.
