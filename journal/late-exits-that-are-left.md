@@ -7,7 +7,30 @@
 | `revert`, `log --root` | 736, 741, 744 | 7.0 s for 2 s | [Fixed](searches-renew-a-timeout.md) |
 | `verify --all-copies` | 741, 811 to 818 | 11.8 s for 3 s | [Fixed, or progress](a-check-ashore-ends-late.md) |
 | `query` and `diff` at a neighbour's root | A story | 8.6 s for 5 s | Progress |
+| `gc` | 741 | 5.6 s for 2 s | Progress of the work ahead of it, and a second queue that is now gone |
+| `sync`, `recompute` | 801, 803, 811, 832 | 35 s for 10 s | Progress, or [a known issue](halving-counts-as-progress.md#why-the-first-two-tries-must-count) |
 
 ## A neighbour's root
 The story allows 7 s, whatever the progress. In its trace, a boat at sea looks for a station for 2 s, and listens for neighbours for one more. At 3.0 s a neighbour says what the root is, and until 3.6 s it sends new commits and nodes.
 The next fetch gets nothing, and the command exits 3 at 8.6 s. That is 5.0 s after its last progress, as the contract says. A `get` beside it, which needs nothing more, exits 0 at 3.6 s.
+
+## `gc`
+It ran on a serving boat whose links only trickled, and said that other work must end first. A queue waits for as long as the work ahead of it gets somewhere (`op.Turn`), as it must.
+The seed was run again with each queue's renewals logged, and no `gc` was late. So a boat's collection was timed behind a holder of its turn, with a timeout of 2 s:
+
+| The holder | Before | Now |
+|---|---|---|
+| Gets nowhere | 2.75 s | 2.0 s |
+| Gets data for 2.8 s, and then none | 5.6 s | 4.85 s |
+
+So the recorded time fits a holder that was getting data, and not one that was getting nowhere. What held the turn then is not known.
+The other 0.75 s were a slip: the collection took the end of its wait for a lack of data, and queued again. It no longer does, at no cost. `TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere` in `atlas` fails without that.
+
+## `sync`
+Seeds 741, 801, 803 and 832 were run again, with each renewal logged at the caller, and each move of an epoch at the sequencer. Each late `sync` that was read had ended within its timeout and 1.5 s of a renewal. Of the renewals that were looked up:
+
+- The hand-over, which once came after 8.7 s. That is progress.
+- Epochs of its lane that had not failed, as when five that had waited for a silent station were built elsewhere. That is progress too.
+- The first or second try of an epoch that then failed. That is the known issue. The count of tries starts again with a new sequencer, or when some epoch of the lane reaches the tip, so one call can meet it more than once: 29.5 s for `10s`, after the loss of four disks.
+
+One renewal had no move in the sequencer's log, which left out replays. A late `recompute` is a late `sync`, and was not seen again.

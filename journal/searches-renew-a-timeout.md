@@ -17,3 +17,10 @@ The first was a known bug's test, and has the same checks. So has `TestACommitsC
 So it only shows that `Resolve` doesn't undo that. The third of those above shows the fix itself.
 
 **Cost.** A station's read at a boat's merge waits up to 5 s for a silent station, and all of that now comes off the timeout, where a quarter of the timeout did. What follows has the rest, and at least 0.75 s, to get somewhere. No message changes.
+
+## Attempts to break it
+Six stations and nine boats ran as real processes, with one station or one boat paused. Stations and boats made 72 queries with timeouts of 1 to 8 s: at a boat's commit, at its merge, and at a collected root that another boat kept.
+The build before did the same once, on another fleet, so the two differ by chance too. No query at a commit or a merge failed that had succeeded before. Beside a silent peer, the collected root took about 5 s to read in both.
+
+That shows a cost. The second that a search waits for a retainer now comes off the timeout, so four such reads with `5s` or `6s` ran out of time where they had succeeded. Those with `8s` all succeeded.
+A read that runs out of time at such a root [says "collected"](root-called-collected-while-a-peer-holds-it.md), as before. A boat now says that beside a silent station too, where its question used to be cut short, and it exited 3.
