@@ -25,6 +25,13 @@ Forked writers were only read, not run: a head has one line of each writer's pen
 (`TestARescueTakesTheDeleteOfARecordThatALostCommitHadPut`).
 A boat that lacked that part of its base still listed a plain delete, in the belief that a later put made up for it, which `commit` doesn't accept. It now lists lines with a side, which do for any record (`TestARescueTakesSuchADeleteFromABoatThatLacksItsBase`).
 
-## Still open
-If the lost put was followed by a patch, a repair at sea sets that record's edits aside, and `pending --edits` lists them as they were. `commit` then exits 2, saves nothing, and names the line (`TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside`).
-Take that record's lines out, or make a put of them. No fix was tried: a patch with a side would be taken, but would make a record of its few fields alone.
+## Patches that a repair has set aside
+**How it showed.** If the lost put was followed by a patch, a repair at sea sets that record's edits aside, and `pending --edits` listed them as plain lines. `commit` then exited 2, as the base has no such record.
+If the boat had since got a newer base that has one, it exited 0, and the patch replaced values that it had never seen.
+
+**Fix.** Those edits are listed with a side, and with their root if the base has moved. Edits in a row are folded into one line, and concurrent ones get a side each.
+The record then has just the patched fields, as it has after the boat's own sync: the others were in the lost commit.
+
+**Test.** `TestARescueTakesAPatchThatARepairHasSetAside`, which was the test of the known bug and has one more case, and `TestARescueOfPatchesThatAreSetAsideReplacesOnlyWhatTheyHadSeen`.
+
+**Cost.** None beyond that of any side.

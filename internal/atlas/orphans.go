@@ -41,10 +41,14 @@ func (db *DB) LostBase(v history.Version) (lacks []history.Stretch, err error) {
 
 // orphans reads this member's own orphans a record at a time, in order of id.
 type orphans struct {
-	edits *sheet.Set // an id, a zero and the edit's place → its dot's time, writer and number, and the edit
+	edits *sheet.Set // an id, a zero and the edit's place → its dot's time, writer and number, its parent's index, and the edit
 	it    *sheet.Iter
 	more  bool
-	// replaces reports whether a pending edit has replaced them. This member's has, if they are only edits that a repair has left out of the head.
+	// aside is set if they are only edits that a repair has left out of the head.
+	aside   bool
+	bases   []chunk.Hash // of the head
+	parents []history.Version
+	// replaces reports whether a pending edit has replaced them. This member's has, if they are set aside.
 	replaces func(record.Dot) bool
 }
 
@@ -65,12 +69,17 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 	edits := db.cfg.Space.NewSet()
 	w := edits.NewWriter()
 	var count uint64
+	var parents []history.Version
 	for _, stretches := range history.JoinByWriter(lacks) {
 		var latest int64 // clocks order the writers, but not the commits of one
-		err = cmp.Or(err, db.eachOwnEdit(ctx, stretches[0].Writer, stretches[0].From, stretches[len(stretches)-1].To, func(d record.Dot, e record.Edit) error {
+		err = cmp.Or(err, db.eachOwnEdit(ctx, stretches[0].Writer, stretches[0].From, stretches[len(stretches)-1].To, func(on history.Version, d record.Dot, e record.Edit) error {
 			latest, count = max(latest, d.Time), count+1
+			if len(parents) == 0 || !on.Equal(parents[len(parents)-1]) {
+				parents = append(parents, on)
+			}
 			number := binary.BigEndian.AppendUint64
-			return w.Add(number(number(append(slices.Clip(e.ID), 0), uint64(latest)), count), e.Append(number(append(number(nil, uint64(d.Time)), d.Writer[:]...), d.Seq)))
+			dot := number(append(number(nil, uint64(d.Time)), d.Writer[:]...), d.Seq)
+			return w.Add(number(number(append(slices.Clip(e.ID), 0), uint64(latest)), count), e.Append(number(dot, uint64(len(parents)-1))))
 		}))
 	}
 	if err = cmp.Or(err, w.Close()); err != nil {
@@ -79,7 +88,7 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 	}
 	it := edits.Read(nil, nil)
 	authors := NewAuthors(db)
-	o := &orphans{edits, it, it.Next(), func(d record.Dot) bool { return aside && authors.IsOwn(ctx, d) }}
+	o := &orphans{edits, it, it.Next(), aside, head.Bases, parents, func(d record.Dot) bool { return aside && authors.IsOwn(ctx, d) }}
 	if err := it.Err(); err != nil {
 		o.close()
 		return nil, err
@@ -87,8 +96,8 @@ func (db *DB) readOrphans(ctx context.Context, head history.Version) (*orphans, 
 	return o, nil
 }
 
-// eachOwnEdit passes f the edits of some commits of a writer, if that is one of this member's.
-func (db *DB) eachOwnEdit(ctx context.Context, w record.Writer, from, to uint64, f func(record.Dot, record.Edit) error) error {
+// eachOwnEdit passes f the edits of some commits of a writer, each with its run's parent, if that writer is one of this member's.
+func (db *DB) eachOwnEdit(ctx context.Context, w record.Writer, from, to uint64, f func(history.Version, record.Dot, record.Edit) error) error {
 	runs, err := db.shelf.Runs(history.Stretch{Writer: w, From: from, To: to})
 	if err != nil {
 		return err
@@ -98,14 +107,15 @@ func (db *DB) eachOwnEdit(ctx context.Context, w record.Writer, from, to uint64,
 		if err != nil {
 			return err
 		}
-		if run, err := history.ParseRun(c); err != nil || run.Author != db.cfg.Signer.PublicKey() {
+		run, err := history.ParseRun(c)
+		if err != nil || run.Author != db.cfg.Signer.PublicKey() {
 			return err
 		}
 		_, _, err = db.shop.ReadRun(ctx, info, func(d record.Dot, e record.Edit) error {
 			if d.Seq < from || d.Seq > to {
 				return nil
 			}
-			return f(d, e)
+			return f(run.Parent, d, e)
 		})
 		if from = max(from, info.Last+1); err != nil { // runs may overlap
 			return err
@@ -127,7 +137,11 @@ func (o *orphans) id() []byte { return o.it.Key()[:len(o.it.Key())-placeBytes] }
 func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) error {
 	for o.more && (pending == nil || bytes.Compare(o.id(), pending.ID) <= 0) {
 		isPending := pending != nil && bytes.Equal(o.id(), pending.ID)
-		r, err := o.take(isPending)
+		later := 0
+		if isPending {
+			later = len(pending.Edits)
+		}
+		r, err := o.take(isPending, later)
 		if err == nil && isPending && !o.replaces(pending.Last) {
 			pending.Edits = append(r.Edits, pending.Edits...)
 		} else if err == nil && !isPending {
@@ -143,12 +157,32 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 	return f(*pending)
 }
 
+// An orphan is one edit, or several in a row that were made on the same bases, as one.
+type orphan struct {
+	edit   record.Edit
+	dot    record.Dot // of the last
+	parent history.Version
+}
+
+// withOrphan adds a record's next edit, as part of the one before if it had seen that.
+func withOrphan(all []orphan, next orphan) []orphan {
+	if n := len(all) - 1; n >= 0 && slices.Equal(all[n].parent.Bases, next.parent.Bases) {
+		last := all[n]
+		if both, err := record.Fold(last.edit, next.edit); err == nil && (last.dot.Writer == next.dot.Writer || next.parent.Seq(last.dot.Writer) >= last.dot.Seq) {
+			all, next.edit = all[:n], both
+		}
+	}
+	return append(all, next)
+}
+
 // take returns the next record, without a state: that is in the base's trees, which are lost too.
-func (o *orphans) take(isPending bool) (r PendingRecord, err error) {
+// Its lines have no side below firstSide.
+func (o *orphans) take(isPending bool, firstSide int) (r PendingRecord, err error) {
 	var imported record.Edit
+	var sides []orphan
 	for r.ID = bytes.Clone(o.id()); o.more && bytes.Equal(o.id(), r.ID); o.more = o.it.Next() {
 		value := o.it.Value()
-		e, err := record.DecodeEdit(value[orphanDotBytes:])
+		e, err := record.DecodeEdit(value[orphanDotBytes+8:])
 		if err != nil {
 			return r, err
 		}
@@ -157,10 +191,20 @@ func (o *orphans) take(isPending bool) (r PendingRecord, err error) {
 			imported = e.Clone()
 		} else {
 			r.Edits = append(r.Edits, e.AppendJSON(nil))
+			sides = withOrphan(sides, orphan{e.Clone(), r.Last, o.parents[binary.BigEndian.Uint64(value[orphanDotBytes:])]})
 		}
 	}
 	// An import yields to edits by hand, whenever those were made. They need the record, so it must then be in their commit.
 	switch {
+	case imported.ID == nil && o.aside: // the base may lack their record, and they have seen nothing that is pending
+		r.Edits = nil
+		for i, s := range sides {
+			how := Rescue{Side: firstSide + i}
+			if !slices.Equal(s.parent.Bases, o.bases) {
+				how.Root = s.parent.Bases[0].String()
+			}
+			r.Edits = append(r.Edits, how.line(s.edit))
+		}
 	case imported.ID == nil:
 	case len(r.Edits) == 0 && !isPending:
 		r.Edits = [][]byte{Rescue{Import: replacedBy(imported)}.line(imported)}

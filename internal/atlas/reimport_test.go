@@ -638,6 +638,68 @@ func TestARescueTakesSuchADeleteFromABoatThatLacksItsBase(t *testing.T) {
 	rescuesWithoutABase(t, 3, remove("h"), put("h", `"x":3`))
 }
 
-func TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside(t *testing.T) {
-	knownbug.Expect(t, `no record "h"`, func(t *testing.T) { rescuesWithoutABase(t, 2, patch("h", `"x":2`), remove("h")) })
+func TestARescueTakesAPatchThatARepairHasSetAside(t *testing.T) {
+	rescuesWithoutABase(t, 2, patch("h", `"x":2`), remove("h"))
+	rescuesWithoutABase(t, 3, patch("h", `"x":2`))
+}
+
+// A rescue of patches that are set aside ends as the boat's own sync would have.
+func TestARescueOfPatchesThatAreSetAsideReplacesOnlyWhatTheyHadSeen(t *testing.T) {
+	for name, story := range map[string]func(station, boat, other *peer, lost chunk.Hash, repair func()){
+		"in turn, across a restart": func(_, boat, _ *peer, _ chunk.Hash, repair func()) {
+			boat.commit(patch("h", `"x":2,"y":2`))
+			boat.restart()
+			boat.commit(patch("h", `"x":3`))
+			repair()
+		},
+		"side by side": func(_, boat, _ *peer, lost chunk.Hash, repair func()) {
+			for _, x := range []string{`"x":2`, `"x":3`} {
+				must(boat.Commit(ctx, lines(patch("h", x)), new(boat.at(lost)), ""))
+			}
+			repair()
+		},
+		"beside another boat's put": func(_, boat, other *peer, _ chunk.Hash, repair func()) {
+			boat.commit(patch("h", `"x":2`))
+			repair()
+			other.commit(put("h", `"x":3`))
+			boat.online(func() { swap(other, boat) })
+		},
+		"under a newer base": func(station, boat, _ *peer, _ chunk.Hash, repair func()) {
+			boat.commit(patch("h", `"x":2`))
+			repair()
+			station.commit(put("h", `"x":3`))
+			boat.online(func() { check(t, boat.Advance(ctx, station.settle())) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t)
+			station, other, twin := l.sea.peers[0], l.sea.add(), l.sea.add()
+			station.commit(put("old", ""))
+			check(t, l.Advance(ctx, station.settle()))
+			l.offline.Store(true)
+			lost := l.commit(put("h", `"x":1`))
+			check(t, l.sealInTurn(ctx))
+			story(station, l.peer, other, lost, func() { l.lose(lost) })
+			var edits []string
+			check(t, EachPending(ctx, l.DB, func(r PendingRecord) error {
+				for _, e := range r.Edits {
+					edits = append(edits, string(e))
+				}
+				return nil
+			}))
+			l.offline.Store(false)
+			twin.settle(l.Head().With(l.Holdings().Carried...))
+			if _, err := station.Commit(ctx, lines(edits...), new(station.Head()), ""); err != nil {
+				t.Fatalf("committing %s gives %v", edits, err)
+			}
+			got, want := conflictsAt(station), conflictsAt(twin)
+			if len(want) == 0 {
+				got, want = append(got, station.all(station.Head())["h"]), []string{doc("h", `"x":3,"y":2`)}
+			}
+			either := strings.NewReplacer("3 2", "2 3") // which is shown goes by the clocks
+			if either.Replace(fmt.Sprint(got)) != either.Replace(fmt.Sprint(want)) {
+				t.Errorf("committing %s gives %q, and a sync %q", edits, got, want)
+			}
+		})
+	}
 }
