@@ -54,7 +54,7 @@ func TestAFolderWithAnUnknownCodecIsNotUpgraded(t *testing.T) {
 	check(t, errors.Join(p.store.PutFrame(chunk.Frame{Hash: chunk.Sum([]byte("leaf")), Body: []byte{3, 4, 1, 2}}), p.Close()))
 	path := filepath.Join(dir, "identity")
 	marked := must(os.ReadFile(path))
-	unmarked := marked[len("tidewater folder 4\n") : len(marked)-len(chunk.Hash{})]
+	unmarked := marked[len("tidewater folder 5\n") : len(marked)-len(chunk.Hash{})]
 	sum := chunk.Sum(unmarked)
 	check(t, os.WriteFile(path, append(unmarked, sum[:]...), 0o600))
 	p, err := Open(dir, Options{})

@@ -35,6 +35,10 @@
 //	2027-01-05  protocol 5  A join ends with a proof, which a boat shows to stations. Swaps pass on the roots of commands that wrote nothing.
 //	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
 //	2027-01-05  socket 6    The status says whether the head is stale.
+//	2027-01-05  folder 5    To be described.
+//	2027-01-05  protocol 6  To be described.
+//	2027-01-05  shore 6     To be described.
+//	2027-01-05  socket 7    To be described.
 package version
 
 import (
@@ -44,16 +48,16 @@ import (
 
 const (
 	// Folder is the version of the folders that this build writes. It opens all earlier ones too.
-	Folder = 4
+	Folder = 5
 	// Protocol is the version of the calls that boats and readers make and answer.
-	Protocol = 5
+	Protocol = 6
 	// OldestProtocol is the oldest that this build still speaks. Boats are away for months, so it is raised only if older ones
 	// would give wrong answers: early builds of protocol 1 misread imported records.
 	OldestProtocol = 2
 	// Shore is the version of the calls between stations, who must all have the same.
-	Shore = 5
+	Shore = 6
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 6
+	Socket = 7
 )
 
 // build is set by the linker; see the Makefile.
