@@ -801,3 +801,36 @@ func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
 		}
 	}
 }
+
+// At rest, nothing but catching up can bring it.
+func TestAnEmptyDiskGetsBackTheRootOfAnImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	s, root := f.stations, chunk.Sum(nil)
+	eventually(t, "the witnesses were told", func() bool { return s[0].directory.TellIdle(patient, []chunk.Hash{root}) == nil })
+	f.awaitAllCopies()
+	stop(s[1])
+	s[1].loseStore()
+	s[1].openAtRest()
+	check(t, s[1].awaitHead(patient))
+	stop(s[0])
+	if !s[1].directory.AskIdle(hasty, root).Others {
+		t.Error("it has caught up without that root")
+	}
+}
+
+func TestAStationThatRetiresHandsOnTheRootsOfImportsThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	old, boat := f.stations[0], f.join("boat")
+	idle := importsAgain(t, boat, "a")
+	eventually(t, "the boat told the station", func() bool { boat.sync(); return len(boat.db.UntoldRoots()) == 0 })
+	stop(boat)
+	next := f.join("station").serve(ServeOptions{})
+	check(t, old.Retire(patient, old.self.ID().String()))
+	stop(old)
+	next.sync()
+	if r, err := next.Revert(patient, RevertOptions{Root: idle}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	}
+}

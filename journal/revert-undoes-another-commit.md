@@ -43,7 +43,7 @@ The test of the known bug had the import before the swap, which is now the first
 While most witnesses are down, undoing another's commit takes `--anyway`, and is refused only after `--timeout`, or 15 s. With a timeout, a boat's revert of it takes one more round trip.
 
 **Still open** (`TestKnownBugAnotherPeerUndoesTheCommitBeforeAnImportAtSeaThatWroteNothing`). No word of the import has left the importer: it has met nobody since, was restored first, or is of an older build.
-Or the peer that reverts is at sea and has not heard, or made that commit. Or the witnesses have lost their disks or been replaced, as these notes are no part of catching up.
+Or the peer that reverts is at sea and has not heard, or made that commit.
 
 **Why the first has no fix.** Take two stories. In both, a boat commits a patch, which returns root R, hands it over with `sync --no-wait`, and sails. In the second only, it then imports a file again, at sea.
 In each, the crew radios the root that their last command printed, and the shore runs `revert` on it. The first must undo the patch, since revert undoes a commit whoever made it. The second must not.
@@ -82,4 +82,18 @@ of its timeout, on a station and on a boat. With one paused it took 0.4 s. **Bro
 **A boat's reserve.** A hostile boat could do by swaps what the witnesses refuse. A boat that is down to its reserve now notes no more such roots, as it takes no more commits (`TestAnotherBoatsIdleRootsTakeNoneOfTheReserve` in `internal/atlas`).
 With processes, a boat undid another's commit at sea, with a station paused, and when boats of `d609c87` and `56b416f` had made it; a station did with another down.
 
-The argument under "Why the first has no fix" was checked, and holds while such an import makes no commit and prints the head. It covers a peer that has had no word. It doesn't cover witnesses that have lost their notes, for which no fix was tried.
+The argument under "Why the first has no fix" was checked, and holds while such an import makes no commit and prints the head. It covers a peer that has had no word.
+
+## Witnesses that lost their notes
+**How it showed.** Once the witnesses had got empty disks one by one, or the station that was told had retired, `revert` of such a root undid the commit before it, with exit 0.
+
+**Cause.** The notes were only on the witnesses that had been told. They were no part of catching up or of custody, and a witness that had not caught up could say no.
+
+**Fix.** They are now kept as used tokens are. A station copies them before it has caught up, and pings carry their sum, so that `retire` and `all_copies` wait for them. Only a witness that has caught up counts.
+Making them entries of the directory would have been shorter, but those are all in memory, and a boat that imports its file every night makes one a day. So a station keeps 256 sums, and copies the parts that differ.
+
+**Test.** `TestAnEmptyDiskGetsBackTheRootOfAnImportThatWroteNothing` and `TestAStationThatRetiresHandsOnTheRootsOfImportsThatWroteNothing`; in `internal/directory`, `TestAWitnessThatHasNotCaughtUpDoesNotDenyAnIdleRoot`,
+`TestStationsCopyEachOthersIdleRoots` and `TestAFullStationCopiesAFewIdleRootsAndThenDeniesNone`. `TestIdleRootsTakeNoneOfAStationsReserve` reads the same answer from a new field.
+
+**Cost.** Shore 6 has a method, a field in an answer, and 9 more bytes in a ping. Catching up takes one more round trip, and a station reads its notes once after it starts. In a small fleet every station has them.
+A full station copies 10,000 notes into its reserve. Beyond that it still catches up, but its no doesn't count, and `all_copies` and its own `retire` wait until it has room.

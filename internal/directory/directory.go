@@ -92,6 +92,8 @@ type Directory struct {
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 
+	idle idleCopies
+
 	mu      sync.Mutex
 	entries map[string]Entry
 	digest  uint64 // of the entries, or 0 if they have changed since

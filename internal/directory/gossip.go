@@ -42,6 +42,7 @@ func (d *Directory) Serve(joined func() ([]member.Member, error)) {
 	link.HandleCall(d.x.Node, callsMethod, d.serveCalls)
 	link.HandleCall(d.x.Node, idleMethod, d.serveIdle)
 	link.HandleCall(d.x.Node, keepIdleMethod, d.keepIdle)
+	link.HandleCall(d.x.Node, listIdleMethod, d.listIdle)
 }
 
 // orAskAnother reports a station's own failure, such as a full disk, to a boat or reader as unreachable, so that it turns to another.

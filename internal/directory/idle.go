@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"tidewater/internal/chunk"
@@ -75,8 +76,9 @@ func (d *Directory) callIdle(ctx context.Context, q idleQuestion) (Idle, error) 
 
 func (d *Directory) serveIdle(ctx context.Context, from member.Member, q idleQuestion) (Idle, error) {
 	q.By = from.ID
-	idle, err := d.keepIdle(ctx, from, q)
-	if err != nil || len(d.stations()) == 1 || len(q.Tell) == 0 && idle.Asker {
+	own, err := d.keepIdle(ctx, from, q)
+	idle := own.Idle
+	if err != nil || d.x.Book.IsOnly(d.x.Self.ID()) || len(q.Tell) == 0 && idle.Asker {
 		return idle, err
 	}
 	witnesses := d.x.Book.Roster().Witnesses()
@@ -84,13 +86,16 @@ func (d *Directory) serveIdle(ctx context.Context, from member.Member, q idleQue
 	if len(q.Tell) == 0 {
 		need = enoughToRead(witnesses)
 	}
+	if !own.Complete { // it may catch up before poll counts it
+		witnesses = slices.DeleteFunc(slices.Clone(witnesses), func(id member.ID) bool { return id == d.x.Self.ID() })
+	}
 	var mu sync.Mutex
 	err = d.poll(ctx, witnesses, need, 0, func(ctx context.Context, id member.ID) (bool, error) {
-		theirs, err := link.Call[idleQuestion, Idle](ctx, d.x.Node, link.Target{ID: id}, keepIdleMethod, q)
+		theirs, err := link.Call[idleQuestion, keptIdle](ctx, d.x.Node, link.Target{ID: id}, keepIdleMethod, q)
 		mu.Lock()
 		defer mu.Unlock()
-		idle = Idle{idle.Asker || theirs.Asker, idle.Others || theirs.Others}
-		return true, err
+		idle = Idle{idle.Asker || theirs.Idle.Asker, idle.Others || theirs.Idle.Others}
+		return theirs.Complete, err
 	})
 	if idle != (Idle{}) {
 		err = nil
@@ -98,24 +103,24 @@ func (d *Directory) serveIdle(ctx context.Context, from member.Member, q idleQue
 	return idle, err
 }
 
-func (d *Directory) keepIdle(_ context.Context, _ member.Member, q idleQuestion) (idle Idle, err error) {
+// A keptIdle is one witness's answer.
+type keptIdle struct {
+	Idle     Idle
+	Complete bool // it has caught up, and has every note that it ever acknowledged
+}
+
+func (d *Directory) keepIdle(_ context.Context, _ member.Member, q idleQuestion) (kept keptIdle, err error) {
+	kept.Complete = d.CaughtUp() && d.hasAllIdle()
 	if len(q.Tell) == 0 {
 		err = history.ScanNotes(d.x.Store, idlePrefix+q.Ask.String()+"/", func(_ string, by member.ID) error {
-			idle = Idle{idle.Asker || by == q.By, idle.Others || by != q.By}
+			kept.Idle = Idle{kept.Idle.Asker || by == q.By, kept.Idle.Others || by != q.By}
 			return nil
 		})
-		return idle, history.SkipUnreadable(err)
+		return kept, history.SkipUnreadable(err)
 	}
-	// Any boat may tell of any roots, and notes may use the reserve that a collection needs.
-	if err := d.x.Store.Room(); err != nil {
-		return idle, err
-	}
-	var b chunk.Batch
+	var notes []idleNote
 	for _, root := range q.Tell {
-		b.Set(idlePrefix+root.String()+"/"+q.By.Hex(), history.Marshal(q.By))
+		notes = append(notes, idleNote{root, q.By})
 	}
-	if err := d.x.Store.Apply(&b); err != nil {
-		return idle, err
-	}
-	return idle, d.x.Store.Sync()
+	return kept, d.saveIdle(notes, false)
 }
