@@ -18,7 +18,16 @@ occurrence.
 ## Attempts to break it
 Hauls and occurrences with their own year, month or day, under a cruise across New Year, a time with a zone and an overnight interval, got dates that agree with their own parts, and the ids of `d609c87`.
 
-## Still open
-That holds for hashed ids. If `--id-columns` names `eventDate`, or a part of the date that was inherited, `d609c87` put the cruise's date into the id of a haul that has its own, and later builds put the haul's.
-The same file with the same flags has thus had two ids, and the reader sees only the file, so one of them has to change. The haul's date stays: with the cruise's, hauls of different days get one id, and a later file replaces their records.
-`TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` shows it.
+## Ids that were made of a wrong date
+**How it showed.** If `--id-columns` names `eventDate`, or a part of the date that was inherited, `d609c87` put the cruise's date into the id of a haul that has its own, and later builds put the haul's. Importing that file again doubled those rows.
+
+**Cause.** The same file with the same flags has had two ids, and the file alone doesn't tell which. The cruise's date can't stay: hauls of different days then get one id, and a later file replaces their records.
+
+**Fix.** The atlas does tell. Such an import also joins its rows as `d609c87` did, and tries those whose ids differ in a dry run. If any is unchanged in that form, and none in the new one, it exits 2 before it writes,
+and says to revert the old import or delete those records. A dry run goes by the folder's import log too, so the boat that made the import is refused at sea as well.
+
+**Test.** `TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled` in `internal/dwc`. It takes the place of the known bug's test, which asked a conversion without an atlas for the old id, and so could pass only if later builds' ids changed.
+With processes, a file that `d609c87` had imported was refused at sea and in port, also after it had grown, on another boat, and on a serving station. After the revert it was imported once.
+
+**Cost.** Only where `--id-columns` names a date: the rows are joined twice. If some ids differ there is one more dry run, which waits 3 s at sea, and up to seven before a refusal.
+It looks at the first 8 MB of those rows. It can't recognize them if every one has been changed in the file since, or on a boat at sea that has never had them.

@@ -45,6 +45,7 @@ Promises 5 and 11 leave no way round that. Only a commit that names the lost one
 So the copies can't be such commits, or they never settle if the other boat doesn't call; and a root that has just them and the lost one has the record.
 - Leaving the later commits' originals ashore, to settle with the lost one, was tried. They are concurrent with all that was done since `repair`, so other records came back instead.
 - Not giving up a commit that was sent was tried. If the other boat never calls, no later commit ever settles, which loses more.
+- Leaving the mending commit itself ashore at each call, to settle with the lost one, was weighed and not built. It needs the lost commit's edits, which are gone, or must write every record of the copies again. That is concurrent with whatever others write to them later, so it fails as the first does.
 
 The commit that mends it is an ordinary one, so it is concurrent with what other boats write to those records meanwhile. It has the time of the earliest value that it writes again, which `log` shows. It passes over crowded records.
 What was written after `repair` has not seen the lost commit, and rightly conflicts with it.

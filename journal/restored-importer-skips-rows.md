@@ -37,6 +37,11 @@ After a restore, the first sync fetches the member's imports since the backup. A
 ## Still open
 An import that wrote nothing, as the record already showed its row, changes the log and nothing else. After a restore, the folder and the atlas are then byte for byte as if it had not been run, and there the earlier row
 must be left out, or it would displace the correction. So that has no fix while such an import makes no commit (`TestKnownBugARestoredFolderMissesAnImportThatWroteNothing`).
+
+**Tried, and taken out:** writing such a row all the same, if it differs from the one in the log. That is one line, and the known bug's test then passes. But that row is just what an export has, after somebody's correction.
+So importing an export made a commit, called the row contested, and would have given the record the import's credit. `TestARemovedCopyOfARowIsDeletedUnlessItMayHaveBeenCorrected` failed on that. It harms ordinary use to mend a case that needs a restore.
+The witnesses' note of that import's root was weighed too. It says neither which rows there were nor whether any differed, so the restored folder would have to doubt them all, and a nightly import of the same file would displace every correction.
+
 An older build's writers have no mark, so its imports are found only by the lookup above. `--replace` imports the row in both cases.
 
 ## Attempts to break it

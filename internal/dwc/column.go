@@ -29,6 +29,8 @@ type row struct {
 	misread object
 	// inherited is all of its fields as earlier builds joined them, if they could not read a part of its date or of an event's.
 	inherited object
+	// oldest is all of its fields as the oldest builds joined them, if that may have given it another id.
+	oldest object
 }
 
 func (r row) joinedAsBefore() object {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/knownbug"
+	"tidewater"
 	"tidewater/internal/op"
 )
 
@@ -36,12 +36,31 @@ func TestAnIDGetsNoPartOfADateThatItDidNotHave(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges(t *testing.T) {
-	knownbug.Expect(t, "the id is log:Cod:2020-03-04", func(t *testing.T) {
-		if got := idsMadeOfDates(t, "cruise,Cod,2020,3,4\n"); got != "log:Cod:2020-03-01/2020-03-20" {
-			t.Errorf("the id is %s", got)
-		}
-	})
+func TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled(t *testing.T) {
+	const id = "log:Cod:2020-03-01/2020-03-20"
+	const oldest = `{"occurrenceID":"` + id + `","eventID":"cruise","scientificName":"Cod","year":2020,"month":3,"day":4,"eventDate":"2020-03-01/2020-03-20"}`
+	events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
+	bring := func(p *tidewater.Peer, rows string) error {
+		path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day\n"+rows)
+		_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}})
+		return err
+	}
+	const rows = "cruise,Ling,2020,3,5\ncruise,Cod,2020,3,4\n"
+	p := newPeer(t, oldest)
+	if err := bring(p, rows); !errors.Is(err, op.ErrBadInput) || !strings.Contains(err.Error(), ":2020-03-01/2020-03-20") {
+		t.Fatalf("importing the row again gives %v", err)
+	}
+	_, err := p.Commit(t.Context(), strings.NewReader(`{"op":"delete","id":"`+id+`"}`), tidewater.CommitOptions{})
+	must(t, err)
+	must(t, bring(p, rows))
+
+	// A row without a date of its own has that id rightly. And rows that have been doubled already can still be corrected.
+	p = newPeer(t)
+	must(t, bring(p, "cruise,Cod,,,\n"))
+	must(t, bring(p, rows))
+	_, err = p.Import(t.Context(), strings.NewReader(oldest), tidewater.ImportOptions{})
+	must(t, err)
+	must(t, bring(p, rows))
 }
 
 func TestAnIDColumnThatTheFileLacksIsRefused(t *testing.T) {

@@ -43,6 +43,7 @@ type Options struct {
 
 	markRepeats bool // with tidewater.RepeatPrefix
 	sample      bool
+	renamed     *renamed // nil unless ids may have changed
 }
 
 // changesRecords says whether NDJSON has to be rewritten.
@@ -97,10 +98,16 @@ func Import(ctx context.Context, db tidewater.DB, path string, how tidewater.Imp
 		records = newPassThrough(decodeBOM(src.in), src.name, o, sum)
 	} else {
 		o.markRepeats, o.sample = true, how.DryRun
+		if o.namesADate() {
+			o.renamed = new(renamed)
+		}
 		r, w := io.Pipe()
 		done := make(chan error, 1)
 		go func() {
 			err := convert(ctx, src, path, o, sum, w)
+			if err == nil && o.renamed != nil { // the database is still reading, and holds no lock
+				err = o.renamed.check(ctx, db)
+			}
 			done <- err // before the database can see the failure
 			w.CloseWithError(err)
 		}()
@@ -192,7 +199,7 @@ func convert(ctx context.Context, src *input, path string, o Options, sum *Summa
 	if o.EventRecords {
 		orphan = out.event
 	}
-	j := join{dataset: data, scratch: memory, sum: sum}
+	j := join{dataset: data, scratch: memory, sum: sum, oldest: o.renamed != nil && data.events != nil}
 	if err := j.run(out.occurrence, orphan); err != nil {
 		return err
 	}
@@ -299,6 +306,7 @@ func (rw *recordWriter) identified(r row, key string) error {
 	if err != nil {
 		return err
 	}
+	rw.noteRenamed(r, id)
 	return rw.write(r, id, repeat)
 }
 

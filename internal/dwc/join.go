@@ -49,6 +49,7 @@ type join struct {
 	dataset
 	scratch *scratch
 	sum     *Summary
+	oldest  bool // rows are to have their oldest form too
 
 	lineage   []event // of the last occurrence, which the next usually shares
 	lineageOf string
@@ -208,8 +209,14 @@ func (j *join) complete(r *row, owner, link string) error {
 			r.inherited = inherit(r.inherited, e.fields, generation > 0, strconv.Atoi)
 		}
 	}
+	if j.oldest {
+		r.oldest = slices.Clone(r.fields)
+	}
 	owners := []string{owner}
 	for generation, e := range j.lineage {
+		if j.oldest {
+			r.oldest = inherit(r.oldest, e.fields, generation > 0, readsNoPart)
+		}
 		if r.idDate == "" && !r.fields.has("eventDate") {
 			r.idDate = e.fields.text("eventDate")
 		}
@@ -227,6 +234,9 @@ func (j *join) complete(r *row, owner, link string) error {
 		}
 		if rows.Len() > 0 {
 			r.fields = extend(r.fields, x.field, strings.TrimSuffix(rows.String(), ","))
+			if j.oldest {
+				r.oldest = r.oldest.set(x.field, r.fields.get(x.field))
+			}
 		}
 	}
 	if len(j.extensions) > 0 {

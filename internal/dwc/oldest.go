@@ -1,0 +1,92 @@
+package dwc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"tidewater"
+	"tidewater/internal/op"
+)
+
+// The oldest builds gave a row its event's date even if it had a year, month and day of its own. An id that
+// --id-columns makes of a date was then another, so a file that they imported would now double its records.
+
+// maxRenamed bounds the bytes of the rows that are kept to find that out.
+const maxRenamed = 8 << 20
+
+// renamed holds some rows whose ids have changed in that way, as NDJSON.
+type renamed struct {
+	was, is []byte
+	rows    int64
+	example string // the first id that was
+}
+
+// namesADate reports whether ids are made of a field that goes with an event's date.
+func (o Options) namesADate() bool {
+	return slices.ContainsFunc(o.IDColumns, func(name string) bool { return groupOf(standardName(name)) == dateGroup })
+}
+
+// readsNoPart has inherit pass over a row's own year, month and day.
+func readsNoPart(string) (int, error) { return 0, strconv.ErrSyntax }
+
+// noteRenamed keeps the row that has just been written, if it had another id.
+func (rw *recordWriter) noteRenamed(r row, id string) {
+	k := rw.ids.options.renamed
+	if r.oldest == nil || r.fields.text(idField) != "" || len(k.was) > maxRenamed {
+		return
+	}
+	if date := rw.ids.options.madeDate(r.oldest, rw.sum.Format, strconv.Atoi); date != "" {
+		r.oldest = r.oldest.set("eventDate", quoted(date))
+	}
+	ids := rw.ids
+	ids.sum, ids.found = new(Summary), map[string]bool{}
+	was, err := ids.make(row{fields: r.oldest, misread: r.misread}, "")
+	if err != nil {
+		return // they refused the file
+	}
+	is, _ := ids.make(r, "")
+	differs := was != is
+	// A zero keeps these apart from the ids of this import while they are numbered.
+	if was = ids.options.IDPrefix + ids.unique("\x00" + was)[1:]; differs {
+		k.was = append(r.oldest.set(idField, quoted(toUTF8(was))).appendJSON(k.was), '\n')
+		k.is = append(r.fields.set(idField, quoted(toUTF8(id))).appendJSON(k.is), '\n')
+		k.rows, k.example = k.rows+1, cmp.Or(k.example, was)
+	}
+}
+
+// check refuses a file whose rows have been imported under the ids that they had, and under no others. It asks by dry
+// runs, which also go by what this folder has imported, and so tell at sea too.
+func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
+	if k.rows == 0 {
+		return nil
+	}
+	try := func(rows []byte, replace bool) tidewater.ImportResult {
+		res, failed := db.Import(ctx, bytes.NewReader(rows), tidewater.ImportOptions{DryRun: true, Replace: replace})
+		if !errors.Is(failed, op.ErrBadInput) { // as of an id that is another member's
+			err = errors.Join(err, failed)
+		}
+		return res
+	}
+	unchanged := func(res tidewater.ImportResult) bool { return res.ImportCounts != nil && res.Unchanged > 0 }
+	imported := func(rows []byte) bool {
+		res := try(rows, false)
+		if res.ImportCounts != nil || res.Unchecked == res.Records {
+			return unchanged(res)
+		}
+		// There are no counts if some records are out of reach. Replace takes no row on the word of the folder's log.
+		return unchanged(try(rows[:bytes.IndexByte(rows, '\n')], false)) || try(rows, true).Unchecked > res.Unchecked
+	}
+	if !imported(k.was) || imported(k.is) {
+		return err
+	}
+	// That log goes on holding a row whose record has been deleted.
+	if now := try(k.was, true); err != nil || now.ImportCounts != nil && now.New == k.rows {
+		return err
+	}
+	return op.BadInput("an older build has imported these rows with their event's date in their ids, as in %q, in place of their own. "+
+		"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have a date of their own, and import again", k.example)
+}
