@@ -834,3 +834,23 @@ func TestAStationThatRetiresHandsOnTheRootsOfImportsThatWroteNothing(t *testing.
 		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
 	}
 }
+
+func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	station, boat := f.stations[0], f.join("boat")
+	boat.commit(putA(`"x":1,"m":[{"measurementType":"l"}]`))
+	base := boat.sync().Root
+	boat.commit(setA(`"m":[{"measurementType":"l"},{"measurementType":"w"}]`))
+	desk{boat.Peer, t}.bring("", docA(`"x":2`))
+	var pending, edits, listed bytes.Buffer
+	check(t, boat.Pending(patient, Filter{}, &pending))
+	for _, e := range decodeLines[PendingRecord](&pending)[0].Edits {
+		fmt.Fprintf(&edits, "%s\n", e)
+	}
+	must(station.Commit(patient, &edits, CommitOptions{Parent: base}))
+	check(t, station.ExplainConflicts(patient, ConflictQuery{Before: 10}, &listed))
+	if c := decodeLines[Conflict](&listed)[0]; c.Field != "m" || c.Combined != nil {
+		t.Errorf("keeping both edits of %s gives %s", c.Field, c.Combined)
+	}
+}

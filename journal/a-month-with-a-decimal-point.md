@@ -16,6 +16,6 @@ The first fix changed the made ids of rows of NDJSON, and of rows whose day does
 
 With `--events` and `--id-columns scientificName,eventDate`, such rows still got other ids than in `d609c87` and `56b416f`, so importing again doubled them: they had taken their event's date, and no longer did.
 Their ids now go by the earlier join too (`TestAnIDThatWasMadeOfAnEventsDateStays`, `TestAnIDGetsNoPartOfADateThatItDidNotHave`).
-3,000 random rows under 60 random events then got the ids of `56b416f` in each of nine ways to import them, and those of `d609c87` wherever the two builds agree. [A like case](joins-give-wrong-values.md#ids-that-were-made-of-a-wrong-date) is open.
+3,000 random rows under 60 random events then got the ids of `56b416f` in each of nine ways to import them, and those of `d609c87` wherever the two builds agree. [A like case](joins-give-wrong-values.md#ids-that-were-made-of-a-wrong-date) is refused.
 
 The sample data was imported in eight ways, some with made ids or `--event-records`, by each of those builds and by this one. All gave the same records, and this build then found every row unchanged in their folders.

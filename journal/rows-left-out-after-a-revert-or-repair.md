@@ -21,3 +21,11 @@ And undoing a row's last revert turned the entry round, whatever had become of i
 A throw-away random test imported three versions of a row and reverted any earlier root, in port and at sea, with `--replace`, reboots, repairs, and two live copies of the folder that took turns. Each import had to leave its row shown.
 With repairs, 38 of 500 seasons had a row left out before the fix. Of 4,500 since, with repairs or two copies, one had, after two repairs, and that is mended too.
 Not counted is a row that is still the last one imported, when the revert of an older commit has changed its record: the same file again changes nothing. That was 1% of seasons.
+
+**Broken, and fixed.** Only `repair` let go of rows that a pending commit had shown. But such a commit also leaves the head when stations refuse it, as that of a revoked boat, or when the journal has lost it.
+The file was then "unchanged" for good, and its records were missing or old. Those rows now count again in both cases (`TestNoRowIsLeftOutOnceTheCommitThatShowedItHasLeftTheHead`).
+**Cost:** a sync that gives up refused commits waits for an import under way, and reads the log. If it can't write the log, it drops it, and all rows count as new to this folder.
+
+**Broken, and fixed.** A copy of a row that a revert of `--replace` had brought back passed for edited, so the first file without it left it, and the same file again removed it. The first now does
+(`TestACopyThatARevertHasRestoredIsNotLeftForTheSameFileToRemove`). A throw-away test found that in 8 of 2,400 seasons, with files of up to three like rows, `--replace`, reverts and their undoing, patches, exports and syncs.
+No row was left out in those. In 700 with another member's fields, none went without being listed.

@@ -412,7 +412,7 @@ func (m *importer) compare(ctx context.Context, r *importRow, state record.State
 	state.Dots(func(d record.Dot) { dots = append(dots, d) })
 	held, standing := r.before.flags&entryHeld != 0, r.before.standing()
 	// No edit can be lost if the record is still the row that was last imported, or if a revert has deleted it.
-	unedited := held && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == r.before.digest ||
+	unedited := (held || r.surplus) && r.live && !state.HasConflict() && xxh3.Hash(state.AppendShown(nil)) == standing ||
 		r.before.exists() && !held && !r.live && m.isReverted(ctx, state, r.before.replaceableUndoer())
 	if m.sweeping && slices.ContainsFunc(dots, func(d record.Dot) bool { return !r.before.wasThere(d) }) {
 		r.edited = true

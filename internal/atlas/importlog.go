@@ -47,7 +47,7 @@ type importEntry struct {
 	earlier uint64
 	// restores is set if the undoer has brought back values that no import may replace.
 	restores bool
-	// borrowed is set if the row was not written, as a head with pending commits showed it already. A repair may give those up.
+	// borrowed is set if the row was not written, as a head with pending commits showed it already. Those may yet be given up.
 	borrowed bool
 }
 
@@ -255,6 +255,30 @@ func (m *importer) updateLog(ctx context.Context, b *chunk.Batch, first record.D
 		b.Set(spareCopiesKey, history.Marshal(true))
 	}
 	return err
+}
+
+// dropBorrowedRows lets go, as part of b, of the rows that only pending commits may have shown, as some of those have left the head.
+// If it can't, it drops the whole log. The caller holds importMu and writeMu.
+func (db *DB) dropBorrowedRows(ctx context.Context, b *chunk.Batch) {
+	m := db.newImporter(ImportOptions{})
+	defer m.close()
+	var err error
+	if m.log, err = db.importLog(); err == nil && !m.log.root.IsZero() {
+		entries := m.entries.NewWriter()
+		err = m.log.each(ctx, entryHeld, func(id []byte, e importEntry) error {
+			if !e.borrowed {
+				return nil
+			}
+			e.flags, e.earlier, e.undoer, e.borrowed = e.flags&^entryHeld, 0, record.Writer{}, false
+			return entries.Add(id, e.append(nil))
+		})
+		if err = cmp.Or(err, entries.Close()); err == nil && m.entries.Rows() > 0 {
+			err = m.updateLog(ctx, b, record.Dot{})
+		}
+	}
+	if err != nil {
+		b.Delete(importLogKey)
+	}
 }
 
 // noteStart notes the root on which a new log starts, so that nothing before it need be searched.

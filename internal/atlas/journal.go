@@ -96,7 +96,7 @@ func (db *DB) replayJournal(ctx context.Context) error {
 		err = db.reopenRun(ctx, open)
 	}
 	if err == nil && len(entries) > 0 {
-		err = db.salvageJournal(entries)
+		err = db.salvageJournal(ctx, entries)
 	}
 	if err == nil && failed {
 		_ = db.seal() // or else the next commit does, as the failed one has ended its writer

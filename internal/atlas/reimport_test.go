@@ -703,3 +703,46 @@ func TestARescueOfPatchesThatAreSetAsideReplacesOnlyWhatTheyHadSeen(t *testing.T
 		})
 	}
 }
+
+func TestNoRowIsLeftOutOnceTheCommitThatShowedItHasLeftTheHead(t *testing.T) {
+	for name, story := range map[string]func(l ledger){
+		"as stations refused it": func(l ledger) {
+			revoked := l.sea.add()
+			revoked.commit(put("h", `"x":1`))
+			swap(revoked, l.peer)
+			l.bring(1)
+			must(l.Disown(ctx, revoked.Head().Tips[0].Writer))
+		},
+		"as the journal lost it": func(l ledger) {
+			l.bring(2)
+			l.commit(patch("h", `"x":1`))
+			l.bring(1)
+			check(l.sea.t, l.journal.Reset())
+			check(l.sea.t, l.journal.Append([]byte("damaged")))
+			l.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger(t)
+			story(l)
+			l.bring(1)
+		})
+	}
+}
+
+func TestACopyThatARevertHasRestoredIsNotLeftForTheSameFileToRemove(t *testing.T) {
+	l := newLedger(t)
+	bring := func(o ImportOptions, xs ...int) Imported {
+		rows := []string{doc("h", fmt.Sprint(`"x":`, xs[0]))}
+		for i, x := range xs[1:] {
+			rows = append(rows, RepeatPrefix+doc(fmt.Sprint("h#", i+2), fmt.Sprint(`"x":`, x))[1:])
+		}
+		l.clock.Add(1)
+		return must(l.Import(ctx, lines(rows...), o))
+	}
+	bring(ImportOptions{}, 2, 2)
+	l.undo(bring(ImportOptions{Replace: true}, 2, 1).Root)
+	if first, again := bring(ImportOptions{}, 2), bring(ImportOptions{}, 2); first.Removed != 1 || again.Edits != 0 {
+		t.Errorf("the file reports %+v, and then %+v", first, again)
+	}
+}

@@ -26,7 +26,7 @@ import (
 )
 
 // salvageJournal seals the open run, and the intact ones of the entries that follow it, of which the first is lost.
-func (db *DB) salvageJournal(entries [][]byte) error {
+func (db *DB) salvageJournal(ctx context.Context, entries [][]byte) error {
 	var b chunk.Batch
 	next, parent := db.state, db.state.Head
 	if db.open != nil {
@@ -56,6 +56,7 @@ func (db *DB) salvageJournal(entries [][]byte) error {
 		next.Head = next.Head.With(rest.info.LastTip())
 	}
 	next.Own = own{} // the lost commits' numbers must not be used again
+	db.dropBorrowedRows(ctx, &b)
 	db.store.NoteLoss(fmt.Sprintf("at least %d of the small commits in the journal are lost (found %s); the %d intact ones after them were committed again, with new roots",
 		lost, db.today(), len(entries)-lost))
 	if err := db.save(&b, next); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // Lists returns a list of objects with every side's changes to before, which may be null.
-// It returns nil if a value is no such list, if two changes contradict each other,
+// It returns nil if a value is no such list, if a side has unset it, if two changes contradict each other,
 // or if two sides changed a row and it can't be told which row one of them meant.
 func Lists(before json.RawMessage, sides ...json.RawMessage) json.RawMessage {
 	lists := make([][]gjson.Result, 1+len(sides))
@@ -25,6 +25,10 @@ func Lists(before json.RawMessage, sides ...json.RawMessage) json.RawMessage {
 		}
 	}
 	base := lists[0]
+	// A rescue unsets a field that an import merely lacked, so that need not mean that its rows were to go.
+	if len(base) > 0 && slices.ContainsFunc(sides, func(side json.RawMessage) bool { return gjson.ParseBytes(side).Type == gjson.Null }) {
+		return nil
+	}
 	versions := make([][]gjson.Result, len(base)) // of each row of base, on each side
 	var added []string
 	unsure, changes := make([]bool, len(base)), make([]int, len(base))
