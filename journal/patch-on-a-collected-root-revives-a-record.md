@@ -10,15 +10,23 @@ Covers `patch-on-a-collected-root-revives-a-record`.
 
 **Test.** `TestAnEditOnACollectedRootNeedsARecordThatWasThere` in `internal/atlas`.
 
-**Cost.** A patch or delete on a collected root, of a record that has been edited since, reads up to 250,000 edits, and exits 3 if they are out of reach.
+**Cost.** A patch or delete on a collected root, of a record that has been edited since, reads R's commits, and exits 3 if they are out of reach.
+
+## However large the root
+**How it showed.** The search was left out if R had over 250,000 edits, and a record that had been edited since was taken to have been there.
+
+**Cause.** Only R's commits can tell. The head's record has the same bytes whether a later put made it or replaced it, and nothing lists commits by record. To refuse in doubt would lose a rescue.
+
+**Fix.** The search has no limit. It goes from the newest commits back, 250,000 edits at a time, and keeps only those of the records in doubt. Once it has an edit of each,
+it leaves out all that those had seen. It runs before the commit takes its turn to write, so puts go on meanwhile.
+
+**Tests.** `TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater`, which has the checks of the known bug's test, and three more cases in `TestAPatchOnALargeCollectedRootRevivesNothingInSilence`.
+`TestAStationSearchesItsOwnCommitsWhilePutsGoOn` fails if the search has the turn. `TestASearchEndsAtTheLastEditsOfItsRecords` and `TestASearchThatLeavesOutOldCommitsAgreesWithTheRoot` check what is left out.
+
+**Cost.** Time and traffic, about 45 bytes an edit, which go to the cache. If a record was not in R at all, or the records' last edits are in over 64 commits, all of R's commits are read, once for each 16,384 lines.
+That can be gigabytes, so a large atlas's rescues are best committed on a station. No format has changed.
 
 ## Still open
-If R has more edits than that, a record that has been edited since is taken to have been there (`TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater`). The edit is then concurrent with those later ones, and replaces none of them.
-The head's record has the same bytes whether a later put made it or replaced it. To refuse in doubt would refuse the rescue of every edit whose record another member has touched since, and lose those edits.
-
-Such an edit brings no record back in silence. If the head's tombstone has no later dot, it is refused without a search. If it has one, that delete had not been seen, and is a conflict.
-Only R's commits can tell more. Those since R can't, as a put doesn't say whether it found a record, and nothing lists commits by record. To read all of R's would take gigabytes for one rescue in a large atlas.
-
 The root that such a commit returns is R and that commit. Another peer can't tell it from any old commit's root, and says that it was collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere`).
 So does the peer that made it, if it would have to read over 250,000 edits, or R has a fork. The commit is safe, and is in the head. To return the head would break the promise that a commit's root is its parent and itself, and to refuse the commit would lose the rescue.
 

@@ -30,7 +30,7 @@ A put that the boat had not received when it imported is concurrent with the imp
 **Cause.** An import leaves no trace of a put that had no field, and the root that had it is gone.
 
 **Fix.** Any root will do that holds the import's parent and not the import, and the station's head at the start of the call is one. The boat now notes that head, and checks there. That costs the same in an atlas of any size.
-If the import was ashore already, or that root is collected before it is read, the boat reads the commits of its parent for such puts, as `history` does, up to 250,000 edits.
+If the import was ashore already, or that root is collected before it is read, the boat reads the commits of its parent for such puts, as `history` does.
 
 **Test.** `TestAnImportOnACollectedRootDoesNotRefillAnEmptiedRecordInSilence`; `TestRemovedFieldsAreFoundAtTheStationsRootHoweverLargeTheAtlas` and `TestRemovedFieldsAreFoundInTheCommitsIfNoRootIsLeft` in `internal/atlas`.
 
@@ -39,8 +39,11 @@ If the import was ashore already, or that root is collected before it is read, t
 **In a large atlas.** A put that matters came after the row's import. So a new import log notes the root on which it starts, and if the atlas has too many edits, only the commits since then are read
 (`TestRemovedFieldsAreFoundInTheCommitsSinceTheFirstImportOfALargeAtlas`). **Cost:** a note, in folder 4.
 
-**Still open.** All of these together (`TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas`): a put of no field; the import came ashore by another boat, or by a call that ended before it had settled;
-the boat's next sync comes after the roots before the import were collected; and the atlas has got over 250,000 edits since the folder's first import, or in all if an older build made that.
-Then the record has the same bytes with the put as without it, and only the put's commit tells. Nothing lists commits by record, so all of those would have to be read, over a boat's link.
-Nor can the put leave a trace, as by a null: the format forbids that, and older peers would refuse the commit.
-To assume the put would make a conflict of every field of every row that such a boat has corrected.
+**However many edits there were since.** The search was still left out if those were over 250,000, and the fields came back in silence. Only the put's commit tells: the record has the same bytes with it as without,
+the format lets it leave no null, and to assume it would make a conflict of every corrected row. So the search now [has no limit](patch-on-a-collected-root-revives-a-record.md#however-large-the-root).
+It goes back to the rows' last checked imports, and leaves out what those had seen. A put counts if it had seen all of the folder's checked imports, as it does where the root is left.
+
+**Test.** `TestACarriedImportDoesNotRefillAnEmptiedRecordInALargeAtlas`, which has the check of the known bug's test.
+
+**Cost.** If corrected rows came ashore by another boat or by `sync --no-wait`, and their parent is collected before the next full sync, that sync fetches all that the atlas got between the rows' last import and the voyage.
+That is about 45 bytes an edit, and it does so for each such import, and each 16,384 rows. Its own commits have settled by then. If it is stopped, the next sync goes on with what is in the cache. No format has changed.

@@ -104,6 +104,12 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 
 	defer db.Work()()
 	w := Written{Lines: f.in.byID.Rows()}
+	if collected && reads.Load() { // even a search of commits that are all here may be too long to lock out puts
+		if err := f.foldOn(ctx, *parent); err != nil {
+			return w, err
+		}
+		f.folded = false // only what it has found out stands, or takeTurn would ask about no large commit
+	}
 	unlock, err := f.takeTurn(ctx, parent)
 	if err != nil {
 		return w, err

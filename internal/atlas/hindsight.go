@@ -34,16 +34,15 @@ func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.
 	return changed, err
 }
 
-// absentFrom returns those ids that had no live record in a version. It finds none if that has too many edits to read.
-func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[string]bool, mostEdits uint64) (map[string]bool, error) {
+// absentFrom returns those ids that had no live record in a version. It reads about atOnce edits at a time.
+func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[string]bool, atOnce uint64) (map[string]bool, error) {
 	parts, err := db.allParts(ctx, version)
-	if err != nil || hasMoreEdits(parts, mostEdits) {
+	if err != nil {
 		return nil, err
 	}
-	changes, err := db.changesIn(ctx, parts, func(_ record.Dot, e record.Edit) bool { return ids[string(e.ID)] })
-	byID := map[string][]Change{}
-	for _, c := range changes {
-		byID[string(c.Edit.ID)] = append(byID[string(c.Edit.ID)], c)
+	byID, err := db.searchBack(ctx, parts, backSearch{ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
+	if err != nil {
+		return nil, err
 	}
 	absent := maps.Clone(ids)
 	for id, all := range byID {

@@ -1,8 +1,10 @@
 package atlas
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -54,7 +56,7 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 	}
 	station.commit(many...)
 	root := station.settle().Hash
-	station.commit(put("again", ""))
+	station.commit(put("again", ""), put("new", ""), patch("0", `"n":1`))
 	station.commit(remove("again"))
 	station.settle()
 	must(station.Expire(ctx, -time.Hour, nil))
@@ -67,21 +69,87 @@ func TestAPatchOnALargeCollectedRootRevivesNothingInSilence(t *testing.T) {
 			t.Errorf("the patch of %q gives %v, and the conflicts are %.80q", id, err, conflictsAt(station))
 		}
 	}
+	for id, was := range map[string]bool{"new": false, "again": false, "0": true} {
+		if _, err := station.CommitOn(ctx, lines(remove(id)), root.String(), ""); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("the delete of %q gives %v", id, err)
+		}
+	}
 }
 
-func TestKnownBugALargeCollectedRootIsTakenToHaveARecordThatCameLater(t *testing.T) {
-	knownbug.Expect(t, "passes for one of that root", func(t *testing.T) {
-		station := newSea(t, 4).add()
-		station.commit(put("old", ""))
-		root := history.Settled(station.settle().Hash)
-		station.commit(put("new", ""))
-		if tellsOfPast(must(station.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.reader, root)) {
-			return
+func TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater(t *testing.T) {
+	station := newSea(t, 4).add()
+	station.commit(put("old", ""))
+	root := history.Settled(station.settle().Hash)
+	station.commit(put("new", ""))
+	if tellsOfPast(must(station.Get(ctx, station.Head(), "new")), history.NewPast(ctx, station.reader, root)) {
+		return
+	}
+	if !must(station.absentFrom(ctx, root, map[string]bool{"new": true}, 0))["new"] {
+		t.Error("a later record passes for one of that root")
+	}
+}
+
+// Clocks differ, and edits are made on old roots, so the search can't stop at the first edit that it finds.
+func TestASearchThatLeavesOutOldCommitsAgreesWithTheRoot(t *testing.T) {
+	for seed := range uint64(20) {
+		r, station := rand.New(rand.NewPCG(seed, 0)), newSea(t, 4).add()
+		ids, roots := []string{"a", "b", "c", "d"}, []history.Version{station.Head()}
+		for range 15 {
+			id := ids[r.IntN(len(ids))]
+			edit := []string{put(id, ""), patch(id, `"n":1`), remove(id), remove(id)}[r.IntN(4)]
+			station.clock.Add(r.Int64N(2001) - 1000)
+			_, err := station.Commit(ctx, lines(edit), &roots[max(0, len(roots)-1-r.IntN(3))], "")
+			if !errors.Is(err, op.ErrBadInput) {
+				check(t, err)
+				roots = append(roots, history.Settled(station.settle().Hash))
+			}
 		}
-		if !must(station.absentFrom(ctx, root, map[string]bool{"new": true}, 0))["new"] {
-			t.Error("a later record passes for one of that root")
+		for i, id := range ids {
+			asked := map[string]bool{id: true, ids[r.IntN(i+1)]: true}
+			for id, absent := range must(station.absentFrom(ctx, station.Head(), asked, 0)) {
+				if live := must(station.Get(ctx, station.Head(), id)).Live(); live == absent {
+					t.Errorf("seed %d: %q is live: %v, and absent: %v", seed, id, live, absent)
+				}
+			}
+		}
+	}
+}
+
+func TestASearchEndsAtTheLastEditsOfItsRecords(t *testing.T) {
+	station := newSea(t, 4).add()
+	for n := range 5 {
+		station.clock.Add(1)
+		station.commit(put("a", fmt.Sprint(`"n":`, n)))
+		station.settle()
+	}
+	search := backSearch{ids: map[string]bool{"a": true}, isFinal: func(Change) bool { return true }}
+	if found := must(station.searchBack(ctx, must(station.allParts(ctx, station.Head())), search)); len(found["a"]) != 1 {
+		t.Errorf("it has read %d edits", len(found["a"]))
+	}
+}
+
+func TestAStationSearchesItsOwnCommitsWhilePutsGoOn(t *testing.T) {
+	station := newSea(t, 4).add()
+	station.commit(put("a", ""))
+	root := station.settle().Hash
+	station.commit(patch("a", `"n":1`))
+	station.settle()
+	must(station.Expire(ctx, -time.Hour, nil))
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	searches := 0
+	watching := op.WithProgress(ctx, func(p op.Progress) {
+		if strings.HasPrefix(p.Stage, "searching") {
+			searches++
+			if _, err := station.writeMu.Take(ended); err != nil {
+				t.Fatal("puts are locked out")
+			}
+			station.writeMu.Unlock()
 		}
 	})
+	if must(station.CommitOn(watching, lines(patch("a", `"x":1`)), root.String(), "")); searches != 1 {
+		t.Errorf("it searched %d times", searches)
+	}
 }
 
 // readsOnACollectedRoot has a peer patch a record on a collected root, and the last peer read the root that this returns. Peer 0 is the station.

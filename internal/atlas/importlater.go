@@ -102,7 +102,7 @@ type contester struct {
 	*rescue
 	head      history.Version // at which the records are looked at
 	earliest  int64           // of their times
-	mostEdits uint64          // that it reads to find a put
+	mostEdits uint64          // that it reads at a time to find a put
 }
 
 // A suspect is a record in which an import at sea may have brought fields back.
@@ -273,41 +273,38 @@ func (c *contester) checkByCommits(ctx context.Context, run *history.Run, suspec
 	return nil
 }
 
-// emptied returns, by id, the suspects that a put has left with no field in a version. An import leaves no
-// trace of such a put, so it reads all the version's commits. If they are too many, it reads those since
-// the folder's first import, and finds none if those are too many as well.
+// emptied returns, by id, the suspects that a put has left with no field in a version. An import leaves no trace of such a put,
+// so it reads the version's commits: back to the rows' last checked imports, and in a large atlas no further than the folder's first.
 func (c *contester) emptied(ctx context.Context, version history.Version, suspects []suspect) (map[string]suspect, error) {
-	found, byID := map[string]suspect{}, map[string]suspect{}
+	found, byID, ids := map[string]suspect{}, map[string]suspect{}, map[string]bool{}
 	parts, err := c.db.allParts(ctx, version)
 	if start, noted, _ := history.ReadNote[chunk.Hash](c.db.store, logStartKey); err == nil && noted && hasMoreEdits(parts, c.mostEdits) {
 		before := history.NewPast(ctx, c.db.reader, history.Settled(start))
 		parts = slices.DeleteFunc(parts, func(p history.Part) bool { return p.To <= before.Seq(p.Writer) })
 		err = before.Err()
 	}
-	if err != nil || hasMoreEdits(parts, c.mostEdits) {
-		return found, err
+	if err != nil {
+		return nil, err
 	}
 	for _, s := range suspects {
-		byID[string(index.ID(s.key))] = s
+		byID[string(index.ID(s.key))], ids[string(index.ID(s.key))] = s, true
 	}
-	wholes := map[string][]Change{}
-	changes, err := c.db.changesIn(ctx, parts, func(d record.Dot, e record.Edit) bool {
-		s, ok := byID[string(e.ID)]
-		return ok && (e.Op == record.Put || e.Op == record.Import && !s.isUnchecked(d))
-	})
-	for _, change := range changes {
-		wholes[string(change.Edit.ID)] = append(wholes[string(change.Edit.ID)], change)
+	isChecked := func(o Change) bool {
+		return o.Edit.Op == record.Import && o.Author == c.db.cfg.Signer.PublicKey() && !byID[string(o.Edit.ID)].isUnchecked(o.Dot)
 	}
+	changes, err := c.db.searchBack(ctx, parts, backSearch{ids: ids, atOnce: c.mostEdits, isFinal: isChecked})
 	saw := func(a, b Change) bool {
 		past := history.NewPast(ctx, c.db.reader, a.parent)
 		has := past.Has(b.Dot)
 		err = cmp.Or(err, past.Err())
 		return has
 	}
-	for id, all := range wholes {
+	for id, all := range changes {
 		for _, put := range all {
-			if len(put.Edit.Fields) == 0 && slices.ContainsFunc(all, func(o Change) bool { return saw(put, o) }) &&
-				!slices.ContainsFunc(all, func(o Change) bool { return saw(o, put) }) {
+			// It has removed all that the folder had imported, and no other put has replaced it.
+			if put.Edit.Op == record.Put && len(put.Edit.Fields) == 0 && !slices.ContainsFunc(all, func(o Change) bool {
+				return isChecked(o) && !saw(put, o) || o.Edit.Op == record.Put && saw(o, put)
+			}) {
 				found[id] = byID[id]
 			}
 		}

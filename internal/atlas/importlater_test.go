@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/record"
 )
 
@@ -153,7 +152,7 @@ func TestARowThatAnOldFolderLetGoOfKeepsTheMembersDelete(t *testing.T) {
 }
 
 // correctsBeyondRetention has a boat correct rows twice at sea, after puts of some of their records, on a root that is then collected.
-// Its call is told the station's root, unless its commits have come ashore before. It then reads at most so many edits.
+// Its call is told the station's root, unless its commits have come ashore before. It then reads so many edits at a time.
 func correctsBeyondRetention(t *testing.T, handedOverBefore bool, mostEdits uint64) string {
 	station, boats := port(t, 1)
 	h := &harbour{t: t, station: station, a: boats[0], atSea: true}
@@ -210,12 +209,10 @@ func TestRemovedFieldsAreFoundInTheCommitsSinceTheFirstImportOfALargeAtlas(t *te
 	}
 }
 
-func TestKnownBugACarriedImportRefillsAnEmptiedRecordInALargeAtlas(t *testing.T) {
-	knownbug.Expect(t, `the conflicts are "h2.x"`, func(t *testing.T) {
-		if got := correctsBeyondRetention(t, true, 0); got != removedBeyondRetention {
-			t.Errorf("the conflicts are %q", got)
-		}
-	})
+func TestACarriedImportDoesNotRefillAnEmptiedRecordInALargeAtlas(t *testing.T) {
+	if got := correctsBeyondRetention(t, true, 0); got != removedBeyondRetention {
+		t.Errorf("the conflicts are %q", got)
+	}
 }
 
 func TestUndoingAnImportAtSeaBringsBackTheCopiesThatASyncRemovedForIt(t *testing.T) {

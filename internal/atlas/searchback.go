@@ -1,0 +1,70 @@
+package atlas
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/history"
+	"tidewater/internal/op"
+	"tidewater/internal/record"
+)
+
+// A backSearch looks for the last edits of some records, where no root is left that has their effect.
+// Nothing lists commits by record, so it may have to read them all. It never gives up, as its callers would have to guess.
+type backSearch struct {
+	ids     map[string]bool
+	atOnce  uint64            // edits, after which it sees whether it can leave out the rest
+	isFinal func(Change) bool // says that the edits which a change had seen don't matter
+}
+
+// maxFinals is the most commits whose pasts a backSearch compares. Each costs a lookup for every writer.
+const maxFinals = 64
+
+// searchBack reads the parts from the newest on, and returns the records' edits by id. It may leave out those that a final one had seen.
+func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch) (map[string][]Change, error) {
+	slices.SortStableFunc(parts, func(a, b history.Part) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.To, a.To)) })
+	byID, ended, finals := map[string][]Change{}, map[string]bool{}, map[chunk.Hash]history.Version{}
+	for read := 0; len(parts) > 0; {
+		op.Report(ctx, op.Progress{Stage: "searching old commits", Unit: "runs", Done: int64(read), Total: int64(read + len(parts))})
+		n, edits := 0, uint64(0)
+		for ; n < len(parts) && edits <= s.atOnce; n++ {
+			edits += min(parts[n].Edits, s.atOnce+1)
+		}
+		changes, err := db.changesIn(ctx, parts[:n], func(_ record.Dot, e record.Edit) bool { return s.ids[string(e.ID)] })
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, err
+		}
+		parts, read = parts[n:], read+n
+		wasOpen := len(ended) < len(s.ids)
+		for _, c := range changes {
+			id := string(c.Edit.ID)
+			if byID[id] = append(byID[id], c); !ended[id] && s.isFinal(c) {
+				ended[id], finals[c.Hash] = true, c.parent
+			}
+		}
+		if wasOpen && len(ended) == len(s.ids) && len(finals) <= maxFinals {
+			if parts, err = db.unseenByAny(ctx, parts, finals); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return byID, nil
+}
+
+// unseenByAny leaves out the parts that all the versions hold.
+func (db *DB) unseenByAny(ctx context.Context, parts []history.Part, versions map[chunk.Hash]history.Version) (_ []history.Part, err error) {
+	var pasts []*history.Past
+	for _, v := range versions {
+		pasts = append(pasts, history.NewPast(ctx, db.reader, v))
+	}
+	parts = slices.DeleteFunc(parts, func(p history.Part) bool {
+		return err == nil && !slices.ContainsFunc(pasts, func(past *history.Past) bool {
+			lacks := past.Seq(p.Writer) < p.To
+			err = past.Err()
+			return lacks || err != nil
+		})
+	})
+	return parts, err
+}
