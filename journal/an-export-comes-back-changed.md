@@ -23,4 +23,5 @@ Following a link by hand also passed over Linux's refusal to follow another user
 Ctrl-C left `FILE.PID.partial` behind. That, `SIGTERM` and `SIGHUP` now remove it, and then end the command as before (`TestAnExportThatIsStoppedLeavesNoPartialFile`).
 `SIGKILL` can't be caught, and Windows doesn't remove a file that is open. What is left then never has the export's name.
 
-A signal could still leave a partial file, if the export began one between the tidying and its end: 13 of 87 exports that were stopped at random did. None can be begun then any more, and 0 of 76 did. No test has that, as it is a race of microseconds.
+A signal could still leave a partial file, if the export began one between the tidying and its end: 13 of 87 exports that were stopped at random did. None can be begun then any more, and 0 of 76 did. The race takes microseconds, so
+`TestAnExportThatIsBeingStoppedBeginsNoOtherFile` catches the last signal itself, and then begins a file. It fails if either side leaves out the lock.

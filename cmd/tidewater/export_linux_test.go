@@ -54,6 +54,30 @@ func TestAnExportThatIsStoppedLeavesNoPartialFile(t *testing.T) {
 	}
 }
 
+// This process catches the signal too, so it outlives the moment between the tidying and the end of a command.
+func TestAnExportThatIsBeingStoppedBeginsNoOtherFile(t *testing.T) {
+	out, caught := filepath.Join(t.TempDir(), "cod.csv"), make(chan os.Signal, 2)
+	signal.Notify(caught, unix.SIGTERM)
+	defer signal.Stop(caught)
+	tidyIfStopped([]string{out})
+	if err := unix.Kill(os.Getpid(), unix.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	<-caught
+	<-caught // the one that follows the tidying
+
+	ended := make(chan error)
+	go func() { ended <- replaceFile(out, func(*os.File) error { return nil }) }()
+	select {
+	case err := <-ended:
+		t.Errorf("a file was begun after the tidying, with the error %v", err)
+	case <-time.After(300 * time.Millisecond): // it would wait for ever
+		beginning.TryLock()
+		beginning.Unlock()
+		<-ended
+	}
+}
+
 // A closed folder stands in for the system's refusal of another user's link, which a test can't switch on.
 func TestAnExportFollowsNoLinkThatTheSystemWouldNot(t *testing.T) {
 	t.Parallel()
