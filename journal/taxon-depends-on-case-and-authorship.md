@@ -31,6 +31,11 @@ All in one case, an author that ends like an epithet, and whom no selected recor
 They differ only in a word that neither the records nor the program knows. A list of all authors would not do either, as some words are both (Cuvier, Risso). Refusing every such word was tried, and fails the common search for a species in an area that has only its relatives.
 `TestKnownBugAnAuthorInOneCaseThatNoRecordNamesIsTakenForAName` shows it, now with Artedi in place of Quensel.
 
+No reading can be right for all such words. *Coregonus artedi* is the cisco, and Artedi also wrote of the genus *Coregonus*. Beside one record of *Coregonus albula*, `coregonus artedi` must find nothing
+for one user, and that record for another, and case must not matter. Only a refusal is wrong for neither. That was tried again, for every word in doubt. The known bug's test then passed,
+but `solea aegyptiaca`, `auxis thazard` and `arnoglossus grohmanni minor` exited 2 where they are empty, which failed three tests in `internal/index`, and `authors.txtar`.
+A search in lower case for a species that an area lacks is far more common than one with a bare author, and is promised to work, so it was taken out.
+
 ## Attempts to break it
 The list of authors made *Galeocerdo cuvier* and *Electrona risso* match their whole genera. After a genus those two words are now epithets, so `Sebastes Cuvier` needs its year.
 Test: `TestAnEpithetThatIsAnAuthorsNameStays`. The list has not been held against a register of names.
