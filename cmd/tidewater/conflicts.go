@@ -31,7 +31,7 @@ and "yours" if it is. Each line then has "root", for resolve --root, and the fir
 		Args:    noEmptyArgs(cobra.MaximumNArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			return a.download(false, func(ctx context.Context, db tidewater.DB, w io.Writer) error {
-				a.checkStale(ctx, db, q.Root)
+				ctx = a.checkStale(ctx, db, q.Root)
 				if q.ID = optionalArg(args, 0); explain || q.ID != "" || isTerminal(a.stdout) {
 					return a.orPart(db.ExplainConflicts(ctx, q, w))
 				}

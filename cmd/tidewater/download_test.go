@@ -14,6 +14,8 @@ import (
 // halfAnswers is a peer that loses its link in the middle of every answer.
 type halfAnswers struct{ tidewater.DB }
 
+func (halfAnswers) Status(context.Context) (tidewater.Status, error) { return tidewater.Status{}, nil }
+
 func (halfAnswers) Conflicts(_ context.Context, _ string, w io.Writer) error {
 	io.WriteString(w, records("half", 1000, 200))
 	return op.Unreachable("the link went down")

@@ -25,7 +25,7 @@ says so on stderr, and as "truncated" with --json, and exits 3.
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, args []string) error {
 			h, err := ask(a, func(ctx context.Context, db tidewater.DB) (tidewater.History, error) {
-				a.checkStale(ctx, db, root)
+				ctx = a.checkStale(ctx, db, root)
 				return db.History(ctx, args[0], root)
 			})
 			if err = a.orPart(err); err != nil {

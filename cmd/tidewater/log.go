@@ -37,7 +37,7 @@ func (a *app) logCommand() *cobra.Command {
 				return op.BadInput("--limit must be at least 1")
 			}
 			commits, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.CommitInfo, error) {
-				a.checkStale(ctx, db, root)
+				ctx = a.checkStale(ctx, db, root)
 				return db.Log(ctx, root, limit)
 			})
 			if err = a.orPart(err); err != nil {
@@ -59,7 +59,7 @@ func (a *app) logCommand() *cobra.Command {
 
 func (a *app) logWriters(root string) error {
 	tips, err := ask(a, func(ctx context.Context, db tidewater.DB) ([]tidewater.WriterTip, error) {
-		a.checkStale(ctx, db, root)
+		ctx = a.checkStale(ctx, db, root)
 		return db.Writers(ctx, root)
 	})
 	if err != nil {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
-	"tidewater/internal/knownbug"
+	"tidewater"
 )
 
 func TestANewTagCannotHideTheStartOfARoot(t *testing.T) {
@@ -45,14 +48,34 @@ func TestCommitsAndConflictsOfAnOldHeadSaySoWithJSON(t *testing.T) {
 	}
 }
 
-func TestKnownBugInAScriptCommitsAndConflictsDoNotSayThatTheHeadIsOld(t *testing.T) {
+func TestInAScriptCommitsAndConflictsSayThatTheHeadIsOld(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "says nothing of its head's age", func(t *testing.T) {
-		boat, commands := oldHead(t)
-		for _, args := range commands {
-			if _, stderr, _ := boat.run("", append(args, "--timeout", "1m")...); !strings.Contains(stderr, "from the last sync") {
-				t.Errorf("%q says nothing of its head's age", args)
-			}
+	boat, commands := oldHead(t)
+	for _, args := range commands {
+		if _, stderr, _ := boat.run("", append(args, "--timeout", "1m")...); !strings.Contains(stderr, "from the last sync") {
+			t.Errorf("%q says nothing of its head's age", args)
 		}
-	})
+	}
+}
+
+type fixedStatus struct {
+	tidewater.DB
+	status tidewater.Status
+}
+
+func (f fixedStatus) Status(context.Context) (tidewater.Status, error) { return f.status, nil }
+
+func TestAScriptIsToldOfAServingPeersHeadUnlessThatHasJustSynced(t *testing.T) {
+	file, err := os.Create(t.TempDir() + "/stderr")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for age, told := range map[time.Duration]bool{0: false, 2 * time.Minute: true, -time.Hour: true} {
+		a, synced := &app{stderr: file}, time.Now().Add(-age)
+		a.checkStale(t.Context(), fixedStatus{status: tidewater.Status{Serving: true, Synced: synced, Stale: &tidewater.Stale{Synced: synced}}}, "")
+		if (a.stale != nil) != told {
+			t.Errorf("%v after a sync, the head is called stale: %v", age, !told)
+		}
+	}
 }

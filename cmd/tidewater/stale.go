@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidewater"
+	"tidewater/internal/op"
 )
 
 // noteStale says how old the root of an answer is, unless the peer keeps it new by itself.
@@ -19,13 +20,21 @@ func (a *app) noteStale(s *tidewater.Stale) {
 	}
 }
 
-// checkStale has the command end with noteStale, unless it names its root.
-// That is for people, and with --json: scripts take anything on the stderr of these commands for a sign that the answer is a part.
-func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) {
-	if root == "" && (a.json || isTerminal(a.stderr)) {
-		status, _ := db.Status(ctx) // the read itself will say what is wrong
+// justSynced is how old the head of a peer that follows the stations may be without being called stale.
+const justSynced = time.Minute
+
+// checkStale has the command end with noteStale, unless it names its root. The time that this takes comes off the timeout of the context that it returns.
+// Scripts that sync a serving peer and then read expect nothing on stderr, so they aren't told of a head that is as new as a following peer's.
+func (a *app) checkStale(ctx context.Context, db tidewater.DB, root string) context.Context {
+	if root != "" {
+		return ctx
+	}
+	began := time.Now()
+	status, _ := db.Status(ctx) // the read itself will say what is wrong
+	if a.json || isTerminal(a.stderr) || !status.Serving || began.Sub(status.Synced).Abs() > justSynced {
 		a.stale = status.Stale
 	}
+	return op.Charge(ctx, time.Since(began))
 }
 
 // withStale says in a JSON report what checkStale found, and then not on stderr.
