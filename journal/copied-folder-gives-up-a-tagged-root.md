@@ -20,6 +20,7 @@ Folder 3 has the tag's `Place`. A folder that is restored, or moved to another f
 **Open.** If it is the original that removes the tag, and the copy has never called and stays away for the whole period, the root goes. The copy's first sync reports the tag as late.
 Copying changes nothing in the original or ashore, so all there goes as if there were no copy, and then the root must be collected (`TestOldRootsGoUnlessTaggedOnAnyPeer`).
 `TestKnownBugATagLapsesForACopyThatHasNeverCalled` shows it. An image of a disk has the same inodes, and a tag of folder 2 gets its place only at the next claim. In those cases both folders pass for the original.
+Only making the root again could undo that, as its commits are kept. That would have the stations rebuild a whole atlas on any member's late claim, and promise 30 asks only that a late tag be reported. It was not tried.
 
 ## Attempts to break it
 By reading only. A folder that passes for a copy can still delete a tag, and withdraws the id that it drew itself. The id that it came with stays ashore, so each restore leaves one for each tag.

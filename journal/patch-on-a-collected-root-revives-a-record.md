@@ -30,6 +30,9 @@ That can be gigabytes, so a large atlas's rescues are best committed on a statio
 The root that such a commit returns is R and that commit. Another peer can't tell it from any old commit's root, and says that it was collected (`TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere`).
 So does the peer that made it, if it would have to read over 250,000 edits, or R has a fork. The commit is safe, and is in the head. To return the head would break the promise that a commit's root is its parent and itself, and to refuse the commit would lose the rescue.
 
+Reading any commit's root from its commits was tried, if a station has collected its base. That test then passed. But the root of an old `put` was answered too, where it must be said to be collected (promise 46),
+and a read of any commit's root had to ask the stations first, also at sea. Nothing says when a root was collected, so the two kinds can't be told apart. It was taken out.
+
 ## Attempts to break it
 **Broken, and fixed.** A crowded record's summary has only one of its dots, so its tombstone always took a search. On a root of over 250,000 edits a patch then revived it, with no conflict.
 Its shares are now read (`TestAPatchOnALargeCollectedRootRevivesNothingInSilence`).
@@ -45,3 +48,6 @@ A boat whose head is older than R must sync first: its commit on R exits 3.
 **Held.** In 177 random histories of three peers, with imports, deletes and commits on older roots, the root was read from its commits, 81 times over a tagged root. A fourth peer had read it from its real trees before the collection.
 Queries, records, conflicts, histories, a diff and the log were the same, and a merge gave the same hash. The raw states of deleted records and of imported ones may differ; `Get` says of the latter that it may lack their conflicts.
 With processes, `query`, `get`, `conflicts`, `history` and a CSV export with its credit agreed with a twin that had collected nothing, and `resolve --root` worked.
+
+**Held, without the limit.** With processes, on a collected root of 1.2 million edits, a new boat patched a record of the last import after fetching 1.6 MB, and one of the first after 6.2 MB. A later record and one that was deleted there were refused,
+on the boat and the station, in under 0.5 s; `fd2c534` took the former. With the station paused during the search, the patch exited 3 after 3.2 s for `3s`, and was refused once it was back.
