@@ -19,4 +19,10 @@ at those two, and the first member was then shut out. That happened in 5 of 5 ru
 
 A witness now names a token's member to another station only once it has saved that. Tokens that it had saved before its disk failed are answered as ever.
 `TestAWitnessDoesNotAnswerForATokenThatItCouldNotSave` fails without this, and with real processes the first join now exits 3. The cost is that nobody joins while most witnesses' disks fail.
-Nobody else has tried to break this second fix. An inventory can still pass on a note that is only in memory, and a corrected note is not tracked in this way.
+
+**Three more ways led out of memory.** A note that was corrected, or taken from the other witnesses, was not marked, and was answered for. An inventory listed unsaved notes.
+And a ping's sum counted them, by which `all_copies` takes a station to have a copy. Every note is now marked until a sync that began after it has succeeded, and inventories and the sum leave marked ones out.
+`TestATokensNoteThatIsOnlyInMemoryIsToldToNoStation` fails without that in all three ways. It costs nothing on a sound disk.
+
+A station still counts its own unsaved note when a member calls. That only serves the member that it would serve anyway, and a join there syncs first.
+A boat that had joined while a station was down was served by it, when that came back with failing writes.

@@ -63,7 +63,7 @@ func (s *Station) serveJoin(ctx context.Context, stream *link.Stream) error {
 	r := custody.Redemption{Member: stream.Peer(), Credential: stream.Credential()}
 	first, err := s.findHolder(ctx, r)
 	if err == nil && first.id == r.Member.ID {
-		err = s.store.Sync() // an earlier try may have noted the token, and failed to save that
+		err = s.custody.SaveRedemptions() // an earlier try may have noted the token, and failed to save that
 	}
 	if _, disk := errors.AsType[*fs.PathError](err); disk || errors.Is(err, chunk.ErrDiskFull) {
 		return op.Unreachable("its disk fails; join at another station, or later: %v", err)

@@ -120,7 +120,7 @@ type Custodian struct {
 	auditors  chan struct{} // bounds the segments being verified
 	records   recordsLock
 	holders   atomic.Pointer[listedHolders]
-	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk
+	unsaved   sync.Map // the invite keys that are noted as used, but may not be on disk → a pointer that is new for each note
 	summary   summary
 	counted   counted
 	metrics   metrics

@@ -419,7 +419,7 @@ func (cu *Custodian) serveInventory(ctx context.Context, stream *link.Stream) er
 		report.Claims, err = cu.claims()
 	}
 	if err == nil && req.Records && (req.Within == 0 || !req.Tokens.IsZero() && req.Tokens != cu.sumHolders()) {
-		report.Tokens, err = cu.Redemptions()
+		report.Tokens, err = cu.savedRedemptions()
 	}
 	if err == nil {
 		err = stream.Send(report)

@@ -85,7 +85,7 @@ func (cu *Custodian) sumTags() chunk.Hash {
 }
 
 func (cu *Custodian) sumTokens() chunk.Hash {
-	used, _ := cu.Redemptions()
+	used, _ := cu.savedRedemptions()
 	var b []byte
 	for _, r := range used {
 		b = append(b, r.Member.Invite[:]...)

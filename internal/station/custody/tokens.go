@@ -1,6 +1,9 @@
 package custody
 
 import (
+	"maps"
+	"slices"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
@@ -41,36 +44,55 @@ func (cu *Custodian) CorrectRedemption(r Redemption) error {
 	var b chunk.Batch
 	b.Set(redemptionPrefix+r.Member.Invite.Hex(), history.Marshal(r))
 	cu.records.Lock()
-	defer cu.records.Unlock()
-	if err := cu.store.Apply(&b); err != nil {
+	cu.unsaved.Store(r.Member.Invite, new(r))
+	err := cu.store.Apply(&b)
+	cu.records.Unlock()
+	if err != nil {
 		return err
 	}
-	return cu.store.Sync()
+	return cu.SaveRedemptions()
 }
 
 func (cu *Custodian) mergeRedemptions(news []Redemption) error {
 	if err := cu.noteRedemptions(news); err != nil {
 		return err
 	}
-	if err := cu.store.Sync(); err != nil {
+	return cu.SaveRedemptions()
+}
+
+// SaveRedemptions syncs the store. The tokens that were noted before then count as saved.
+func (cu *Custodian) SaveRedemptions() error {
+	cu.records.Mutex.Lock() // a token is marked before its note is applied
+	noted := maps.Collect(cu.unsaved.Range)
+	cu.records.Mutex.Unlock()
+	if err := cu.store.Sync(); err != nil || len(noted) == 0 {
 		return err
 	}
-	for _, r := range news {
-		cu.unsaved.Delete(r.Member.Invite)
+	cu.records.Lock()
+	defer cu.records.Unlock()
+	for invite, mark := range noted {
+		cu.unsaved.CompareAndDelete(invite, mark)
 	}
 	return nil
 }
 
 // SaveRedemption fails if a token that Redeemed has found is noted only in memory, and the disk still won't take it.
 func (cu *Custodian) SaveRedemption(invite member.ID) error {
-	if _, unsaved := cu.unsaved.Load(invite); !unsaved {
+	if !cu.isUnsaved(invite) {
 		return nil
 	}
-	err := cu.store.Sync()
-	if err == nil {
-		cu.unsaved.Delete(invite)
-	}
-	return err
+	return cu.SaveRedemptions()
+}
+
+func (cu *Custodian) isUnsaved(invite member.ID) bool {
+	_, unsaved := cu.unsaved.Load(invite)
+	return unsaved
+}
+
+// savedRedemptions leaves out those that a crash might undo, as other stations count them as copies.
+func (cu *Custodian) savedRedemptions() ([]Redemption, error) {
+	all, err := cu.Redemptions()
+	return slices.DeleteFunc(all, func(r Redemption) bool { return cu.isUnsaved(r.Member.Invite) }), err
 }
 
 func (cu *Custodian) noteRedemptions(news []Redemption) error {
@@ -83,7 +105,7 @@ func (cu *Custodian) noteRedemptions(news []Redemption) error {
 			return err
 		} else if !used && r.Genuine(cu.x.Self.Atlas()) {
 			b.Set(key, history.Marshal(r))
-			cu.unsaved.Store(r.Member.Invite, true)
+			cu.unsaved.Store(r.Member.Invite, new(r))
 		}
 	}
 	return cu.store.Apply(&b)
