@@ -110,7 +110,9 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 	} else if p.workingStation() == nil {
 		_ = p.directory.Refresh(ctx, asideLimit(ctx, probeTimeout)) // or given it again
 	}
-	if invite, found := p.directory.Find(who); found {
+	if p.directory.Ambiguous(who) {
+		return member.ID{}, op.BadInput("several members have the name %q; give an id, which members lists, or a token", who)
+	} else if invite, found := p.directory.Find(who); found {
 		return invite, nil
 	}
 	return member.ID{}, op.BadInput("no member has the name or id %q; members lists them", who)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+
+	"tidewater/internal/member"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -195,4 +197,29 @@ func TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore(t *testing.T) {
 		check(t, founder.Name(patient, invite(), name))
 		return errors.Is(office.Name(patient, invite(), name), ErrBadInput)
 	})
+}
+
+func TestANameThatTwoMembersWereGivenRevokesNeither(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	founder, office := f.stations[0], f.join("boat")
+	stop(office)
+	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
+	office.openAtRest()
+	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
+	check(t, founder.Name(patient, tokens[0], "Skua"))
+	must(office.directory.SetName(must(member.Redeem(tokens[1])).Member().Invite, "skua")) // as at sea, or after a restore
+	check(t, office.directory.Refresh(patient, time.Minute))
+	for _, err := range []error{founder.Revoke(patient, "Skua"), founder.Name(patient, "Skua", "Tern")} {
+		if !errors.Is(err, ErrBadInput) {
+			t.Fatalf("one of the two was picked: %v", err)
+		}
+	}
+	check(t, founder.Name(patient, tokens[1], "Tern"))
+	check(t, founder.Revoke(patient, "Skua"))
+	for i, token := range tokens {
+		if revoked := founder.book.Roster().Revoked(must(member.Redeem(token)).Member()); revoked != (i == 0) {
+			t.Errorf("member %d is revoked: %t", i, revoked)
+		}
+	}
 }

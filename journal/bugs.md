@@ -183,6 +183,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A hostile station left a boat with too much to send](a-hostile-station-leaves-a-boat-too-much-to-send.md)
 - [`members` waited for the one station that it had asked](members-waits-for-one-station.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
+- [`revoke` picked either of two members with one name](revoke-picks-either-of-two-names.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
 - [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)

@@ -247,6 +247,18 @@ func (d *Directory) Find(name string) (invite member.ID, found bool) {
 	return invite, found
 }
 
+// Ambiguous reports whether several members that are not revoked have a name. Folders that didn't know of each other's may have given it.
+func (d *Directory) Ambiguous(name string) bool {
+	bearers := 0
+	for _, e := range d.list(namePrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(e.Key, namePrefix))
+		if err == nil && strings.EqualFold(e.Value, name) && !d.revoked(id) {
+			bearers++
+		}
+	}
+	return bearers > 1
+}
+
 func (d *Directory) revoked(invite member.ID) bool {
 	return d.x.Book.Roster().Revoked(member.Member{Invite: invite})
 }
