@@ -32,6 +32,9 @@ A boat that can't reach most witnesses still believes that station (`TestKnownBu
 which must be believed (promises 15 and 61). A serving boat also reads the false tag in the moment before the witnesses answer. If witnesses were away when the tag was shared, and a hostile witness tells them first, they may together be a majority.
 Entries that most witnesses sign would stop both, but every tag that exists has one signature, and must be believed. A false one would look like those.
 
+Hiding each tag until most witnesses had confirmed it was built and run. The false tag was then not believed. But with three honest stations, two of them down, a boat's query of a true tag exited 3,
+where it is answered now. A boat behind a gateway would never read any. That breaks promise 15 with nobody hostile, so it was taken out.
+
 ## Attempts to break it
 
 `arbitrate` was only read, and no way was found for one station to move a tag. If the witnesses hold two roots for a name in equal numbers, and neither signer is revoked, each keeps its own,

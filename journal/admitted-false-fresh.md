@@ -38,3 +38,12 @@ no root is fresh until it has answered or is revoked.
 - If B is revoked, the root is gone for good from all that can ever be heard. Either no root is fresh again, or one is that lacks it (`TestKnownBugGivingUpTheLastWitnessThatHasARootMakesAStaleOneFresh`).
   `revoke` can't refuse, as it must work on a stolen station.
 - If A's disk goes back block by block, or file by file within its directory, and A reboots, the stations see just what they do when a power cut has destroyed B. `fresh` must then come back once B is retired.
+
+Withholding `fresh` was built and run for both (`hearing.past`).
+
+| A witness stays owed | The stale root | But |
+|---|---|---|
+| Even once it is revoked | Is not called fresh | Nor is any later one, for good: a revoked station can't be heard, and nothing is left by which to give it up. A scenario in `witnesses-change` fails |
+| Whenever it is retired and too few remember, whatever is known of their disks | Is not called fresh, going by the rule; a disk that goes back block by block was not tried | After a power cut that destroys one witness, `retire` no longer brings `fresh` back. `TestAfterAPowerCutALostWitnessIsWaitedForUntilItIsRetired` and two scenarios fail |
+
+The second only moves the operator's word from `retire` to `revoke`. Whoever took B for lost would go on to revoke it, and get the same stale root. Any further flag would do likewise, so both were taken out.

@@ -37,3 +37,6 @@ Both ways were then built and run, by making `CheckOrigin` before each read of a
 | A true root that a neighbour keeps, with the station down and no swap since | Right | Right, 8 s later | **Exit 3** |
 
 The first stops no forger, and the second breaks the first promise with no hostile member at all. Both were taken out.
+
+A third way refused what is not proved only while a station is in reach. The test then passed. But after an only station had gone back to a backup, a true root whose last copy was on a boat
+could no longer be read by anyone else: exit 3, as its commits were gone. That breaks promises 1 and 29 just when the copy matters, and leaves a forger at sea unchecked. It was taken out too.
