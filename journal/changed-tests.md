@@ -158,9 +158,15 @@ Some tests call only the function that a fix added. Eleven calls of such functio
 | `StorePlan` | `TestAPlanThatIsTooLongForAnOrderIsStored` |
 | `replayInTime` | `TestTheReplayOfARepairHasOnlyWhatIsLeftOfItsTimeout` |
 | `pieces`, in a walk | `TestAStationAnswersTheFirstPieceOfAListBeforeItTakesInTheRest` |
-| `unlessFound` | **Still none.** It takes a rebuild that lasts over 20 s, and a station that comes back meanwhile |
+| `unlessFound` | `TestARepairPassGivesUpARebuildOfWhatIsNotLost`. No station comes back in it: its gap names nothing |
 | `TrimIDs`, in the sequencer | `TestAnAnswerListsNoMoreIDsOfConflictsThanFit` |
-| `TrimIDs` in a job, `firstFrames`, `firstRuns`, `tooLarge`, `tooLargeDown` | **Still none.** Each shows only in a message of 1 to 80 MiB between real stations. The calls were read, and are right |
+| `TrimIDs`, in a job | `TestAJobListsNoMoreIDsOfConflictsThanFit` |
+| `firstFrames` | `TestAVoteGoesWithoutTheFramesThatDoNotFit` |
+| `firstRuns` | `TestAStationOffersOnlyTheFirstRunsOfALongHistory` |
+| `tooLarge` | `TestAStationTellsItsSequencerOfAResultThatIsTooLarge` |
+| `tooLargeDown` | `TestASequencerAnswersWithoutIDsThatAreTooLarge` |
+
+`handOver`'s call of `beside` had none either, and has `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp`.
 
 ## Changes after 56b416f, by reading
 | Test | As strict as before? |

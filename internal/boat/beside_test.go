@@ -1,0 +1,91 @@
+package boat
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/atlas"
+	"tidewater/internal/chunk"
+	"tidewater/internal/directory"
+	"tidewater/internal/exchange"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/index"
+	"tidewater/internal/link"
+	"tidewater/internal/member"
+	"tidewater/internal/op"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station"
+)
+
+func got[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type keySigner struct{ *member.Identity }
+
+func (s keySigner) PublicKey() [32]byte { return s.ID() }
+
+// behindAPrefetch is a link that a moving prefetch fills until it ends.
+type behindAPrefetch struct {
+	atlas.Network
+	p *Prefetcher
+}
+
+func (n behindAPrefetch) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	select {
+	case <-n.p.done:
+		return n.Network.Fetch(ctx, w, got)
+	default:
+		n.p.advances.Add(1)
+		return op.ErrUnreachable
+	}
+}
+
+func TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp(t *testing.T) {
+	ctx, log := op.WithTimeout(t.Context(), time.Minute), slog.New(slog.DiscardHandler)
+	founder, l := got(member.Create(t.TempDir(), 4)), got(net.Listen("tcp", "127.0.0.1:0"))
+	roster := got(member.NewRoster(founder.Atlas()).WithStation(founder, l.Addr().String(), "", time.Now()))
+	open := func(self *member.Identity, network func(*exchange.Exchange) atlas.Network) Boat {
+		dir := t.TempDir()
+		book, store := got(member.OpenBook(dir, self.Atlas())), got(chunk.Open(filepath.Join(dir, "store"), chunk.Options{Small: true}))
+		got(book.Merge(roster))
+		x := exchange.New(self, book, link.New(self, book, log), store, log)
+		db := got(atlas.Open(ctx, atlas.Config{
+			Store: store, Space: sheet.NewSpace(t.TempDir(), 16<<20), Bits: 4, Network: network(x), Ashore: self == founder,
+			Signer: keySigner{self}, Authorize: func(*history.Run) error { return nil },
+		}))
+		x.Serve(db)
+		t.Cleanup(func() { x.Node.Close(); db.Close(); store.Close() })
+		return Boat{DB: db, X: x}
+	}
+	shore := open(founder, func(x *exchange.Exchange) atlas.Network { return x })
+	t.Cleanup(got(station.Start(shore.X, shore.DB, directory.New(shore.X), new(station.Memo))).Close)
+	go shore.X.Node.Serve(l)
+	got(shore.DB.Commit(ctx, strings.NewReader(`{"op":"put","doc":{"occurrenceID":"a"}}`), nil, ""))
+	root := got(shore.Sync(ctx, founder.ID(), false)).Root
+
+	p := &Prefetcher{next: make(chan history.Root, 1), done: make(chan struct{})}
+	go func() {
+		defer close(p.done)
+		for !(<-p.next).Hash.IsZero() {
+		}
+	}()
+	defer p.offer(history.Root{})
+	b := open(got(member.Redeem(got(founder.Invite(member.Boat)))), func(x *exchange.Exchange) atlas.Network { return behindAPrefetch{x, p} })
+	if _, _, err := b.DB.Keep(ctx, index.Filter{}); err != nil {
+		t.Fatal(err)
+	}
+	b.Prefetcher = p
+	if _, err := b.Sync(ctx, founder.ID(), false); err != nil || b.DB.Head().Bases[0] != root.Hash {
+		t.Errorf("the head is %v: %v", b.DB.Head(), err)
+	}
+}

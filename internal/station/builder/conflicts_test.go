@@ -1,0 +1,72 @@
+package builder
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"tidewater/internal/chunk"
+	"tidewater/internal/editblock"
+	"tidewater/internal/fetch"
+	"tidewater/internal/history"
+	"tidewater/internal/member"
+	"tidewater/internal/prolly"
+	"tidewater/internal/record"
+	"tidewater/internal/settle"
+	"tidewater/internal/sheet"
+	"tidewater/internal/station/epoch"
+)
+
+// unsigned signs runs that are only ever applied.
+type unsigned struct{}
+
+func (unsigned) PublicKey() (key [32]byte) { return key }
+func (unsigned) Credential() []byte        { return nil }
+func (unsigned) Sign([]byte) []byte        { return make([]byte, 64) }
+
+type leaderlessHost struct{ deafHost }
+
+func (leaderlessHost) Sequencer() (id member.ID) { return id }
+
+func TestAJobListsNoMoreIDsOfConflictsThanFit(t *testing.T) {
+	const writers = 15
+	ctx, store, empty := t.Context(), must(chunk.Open(t.TempDir(), chunk.Options{Small: true})), history.NewRoot(16, chunk.Hash{}, chunk.Hash{})
+	defer store.Close()
+	shop := settle.Shop{Reader: fetch.Reader{Store: store}, Space: sheet.NewSpace(t.TempDir(), 64<<20), Bits: 16}
+	put := func(c chunk.Chunk) chunk.Hash { return must(c.Hash, store.Put(c, chunk.Chunk{})) }
+	put(empty.Chunk())
+	var plan history.Plan
+	for writer := range byte(writers) {
+		var edits []record.Edit
+		var digest history.EditDigest
+		for n := range settle.MaxConflictIDs {
+			edits = append(edits, must(new(record.Parser).Edit(fmt.Appendf(nil, `{"op":"put","doc":{"occurrenceID":"%01000d","n":%d}}`, n, writer))))
+			digest.Add(edits[n])
+		}
+		run := history.Run{
+			Nonce: history.Nonce{11: writer}, First: 1, Parent: history.Settled(empty.Hash),
+			Commits: []history.Commit{{Edits: uint64(len(edits))}}, Blocks: []chunk.Hash{put(chunk.New(editblock.EncodeFast(edits)))},
+		}
+		run.Tip = run.CommitHash(run.Writer(), 0, chunk.Hash{}, digest.Sum())
+		plan.Parts = append(plan.Parts, history.NewInfo(put(run.Sign(unsigned{})), &run, []chunk.Hash{run.Tip}).Whole())
+	}
+	lot := must(shop.Stage(ctx, history.RunsOf(plan.Parts)))
+	defer lot.Rows.Close()
+	work := settle.Job{
+		Tasks: must(prolly.Plan(ctx, store, empty.Top, settle.NewBatch(ctx, store, empty, plan).Anchors(lot.Anchors), nil, settle.DocumentKeys)),
+		Rows:  []*sheet.Set{lot.Rows},
+		Build: func(ctx context.Context, t prolly.Task, e prolly.Edits) (prolly.Subtree, error) {
+			return prolly.BuildSegment(ctx, shop.Source(t), store, t.Span, t.Old, e)
+		},
+	}
+	j := &job{Builder: &Builder{host: leaderlessHost{}, shop: shop}}
+	result := must(j.makeDocuments(ctx, &epoch.Order{InlineShare: InlineBytes, Commits: &epoch.Commits{Plan: plan, Base: empty}}, work))
+	j.free[0]()
+	counted, listed := 0, 0
+	for _, c := range result.Conflicts {
+		counted, listed = counted+int(c.Count), listed+len(c.IDs)
+	}
+	if counted != writers*settle.MaxConflictIDs || listed == 0 || 1000*listed > 1<<20 {
+		t.Errorf("it counts %d conflicts, and lists %d ids of 1000 bytes", counted, listed)
+	}
+}
