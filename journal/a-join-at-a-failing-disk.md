@@ -26,3 +26,6 @@ And a ping's sum counted them, by which `all_copies` takes a station to have a c
 
 A station still counts its own unsaved note when a member calls. That only serves the member that it would serve anyway, and a join there syncs first.
 A boat that had joined while a station was down was served by it, when that came back with failing writes.
+
+In 30 more runs with real processes, the writes of one, two or all three stations failed during a join, all were killed, and the token was used again with all or only two of them back.
+Each run had exactly one member, whom all three then served.

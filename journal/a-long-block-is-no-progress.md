@@ -26,4 +26,4 @@ Each caller of `op.Arriving` was then read for bytes that could count again and 
 - **A resumed upload was cut off while it moved.** A boat took an upload for had once it had written all of it, though it might still lie in buffers. If the link then broke, no step of a later attempt counted.
   Now those of the same station do, where they go further than before. Test: `TestAnUploadThatWasAllSentButCutOffGetsFurtherWhenItResumes` in `internal/attack`.
 
-The tests in `op` and `boat` each fail with their rule taken out, in either direction. No test fails if `handOver` doesn't call `beside`.
+The tests in `op` and `boat` each fail with their rule taken out, in either direction. `TestACallMovesTheHeadAfterAPrefetchThatHeldThatUp` fails if `handOver` doesn't call `beside`.
