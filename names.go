@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -103,6 +104,8 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 		} else if err != nil {
 			return id, op.Unreachable("could not ask the stations who %s is; try again when they are in reach", who)
 		}
+	} else if err := p.awaitNames(ctx); err != nil {
+		return member.ID{}, fmt.Errorf("nothing is changed, as the name %q may have changed hands; give the member's id or token: %w", who, err)
 	} else if _, found := p.directory.Find(who); !found { // the atlas key may have given the name from another folder
 		if err := p.directory.SeekMember(ctx, who); err != nil {
 			return member.ID{}, err
@@ -116,6 +119,14 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 		return invite, nil
 	}
 	return member.ID{}, op.BadInput("no member has the name or id %q; members lists them", who)
+}
+
+// awaitNames holds up a station that may have lost names with its disk, until it has caught up.
+func (p *Peer) awaitNames(ctx context.Context) error {
+	if s := p.workingStation(); s != nil {
+		return s.AwaitIntact(ctx)
+	}
+	return p.awaitHead(ctx)
 }
 
 // directoryInterval is how often an automatic sync also asks for new names and shared tags.

@@ -223,3 +223,35 @@ func TestANameThatTwoMembersWereGivenRevokesNeither(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredStationRevokesNobodyByANameThatHasChangedHands(t *testing.T) {
+	t.Parallel()
+	for _, serving := range []bool{true, false} {
+		t.Run(fmt.Sprint("serving ", serving), func(t *testing.T) {
+			t.Parallel()
+			f, s := witnesses(t, 2)
+			tokens := []string{must(s[0].Invite(patient, "boat")), must(s[0].Invite(patient, "boat"))}
+			revoked := func(i int) bool { return s[0].book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+			check(t, s[0].Name(patient, tokens[0], "Skua"))
+			stop(s[0])
+			restore := s[0].backUp()
+			start(s[0])
+			check(t, s[0].Name(patient, tokens[0], "Tern"))
+			check(t, s[0].Name(patient, tokens[1], "Skua"))
+			f.awaitAllCopies()
+			stop(s...)
+			if restore(); serving {
+				start(s[0])
+			} else {
+				s[0].openAtRest()
+			}
+			if err := s[0].Revoke(hasty, "Skua"); !errors.Is(err, ErrUnreachable) || revoked(0) {
+				t.Fatalf("it says %v, and has revoked the member that used to have the name: %t", err, revoked(0))
+			}
+			start(s[1])
+			if check(t, s[0].Revoke(patient, "Skua")); revoked(0) || !revoked(1) {
+				t.Error("it has revoked the wrong member")
+			}
+		})
+	}
+}

@@ -17,4 +17,4 @@ Its test fails without the fix. A name that was given at sea still lost to an ea
 Of two names that don't know of each other one must lose. Within a few seconds, with a wrong clock, or if an older build gives it, that can still be the later.
 
 Names were then given with clocks in the years 2000, 2028, 2120 and 2250. Each replaced the name that it knew, and a folder with a right clock that had heard of it could replace it in turn.
-One that had not heard of it lost to a clock that was ahead, as promise 25 allows. But two folders could give [one name to two members](revoke-picks-either-of-two-names.md).
+One that had not heard of it lost to a clock that was ahead, as promise 25 allows. But two folders could give [one name to two members](revoke-picks-either-of-two-names.md), and a restored station [went by old names](a-restored-station-revokes-by-an-old-name.md).

@@ -184,6 +184,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`members` waited for the one station that it had asked](members-waits-for-one-station.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
 - [`revoke` picked either of two members with one name](revoke-picks-either-of-two-names.md)
+- [A restored station revoked the member that used to have a name](a-restored-station-revokes-by-an-old-name.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
 - [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
