@@ -33,4 +33,4 @@ scrubs, collections that kept only the last delta, restarts, crashes, lost and r
 Others filled `damaged` with sound keys, zeros and noise, or failed its reads, writes, renames and removal. The store always opened unless its packs were unreadable, and every sound delta came back.
 In 1,557 of the collections a pack was rewritten while that delta was marked.
 
-By reading only: a collection doesn't count marked chunks as used, though it moves them. So it may rewrite their pack needlessly, and expects to need less room for that than it does. The pack stays if the rewrite fails.
+A collection moved marked chunks, but [allowed no room for them](a-collection-needs-room-for-marked-chunks.md). That is mended.

@@ -79,6 +79,7 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 			}
 			return nil
 		},
+		c.countMarked,
 		func(ctx context.Context) error { return c.compact(ctx, sweep.Tight) },
 	} {
 		if err := step(ctx); err != nil {
@@ -105,6 +106,7 @@ type collection struct {
 	rebuilds    int      // of the index, before this began
 	marks       marks
 	used        map[uint32]int64 // bytes of the chunks that stay, by pack
+	marked      []location       // of those that stay and are marked as damaged, which used leaves out at first
 	overlong    map[uint32]bool  // the packs that were written on a larger disk
 	stats       CollectStats
 	pause       func()
@@ -261,13 +263,34 @@ func (c *collection) dropUnlessRenewed(r row, saves uint64) error {
 }
 
 func (c *collection) count(e entry) {
-	c.stats.Kept++
-	if !e.damaged {
-		c.used[e.pack] += int64(e.size)
-		if fit := c.store.out.packSize; fit < c.store.limits.packSize && int64(e.offset) > 2*fit {
-			c.overlong[e.pack] = true
+	if c.stats.Kept++; e.damaged {
+		c.marked = append(c.marked, e.location)
+	} else {
+		c.use(e.location)
+	}
+}
+
+func (c *collection) use(at location) {
+	c.used[at.pack] += int64(at.size)
+	if fit := c.store.out.packSize; fit < c.store.limits.packSize && int64(at.offset) > 2*fit {
+		c.overlong[at.pack] = true
+	}
+}
+
+// countMarked adds the marked chunks that a rewrite would move: those whose records are intact.
+func (c *collection) countMarked(ctx context.Context) error {
+	s, buf := c.store, borrow()
+	defer buf.release()
+	for _, at := range c.marked {
+		if c.pause(); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		p, rec := s.shelf.get(at.pack), buf.sized(int(at.size))
+		if p != nil && s.out.read(p, rec, int64(at.offset)) == nil && intact(rec, p.salt, int64(at.offset)) {
+			c.use(at)
 		}
 	}
+	return nil
 }
 
 // dropped reports whether this collection has dropped the frame at a location.
