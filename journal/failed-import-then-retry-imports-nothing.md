@@ -31,7 +31,9 @@ and the next opening drops that entry. The error says that a change could not be
 **Cost.** A look for that note at each opening with a journal.
 
 **Open.** After a reboot that note is gone. The disk then has the same bytes as if the fsync had worked, the root had been returned and the power had gone, and in that case promise 1 demands the commit.
-A second mark that confirms it would only move the doubt to that mark's fsync. `TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
+A second mark that confirms it would only move the doubt to that mark's fsync. Any order of writes has a last one on which the next opening's verdict depends. If the disk reports an error for that one and then takes no more,
+it may or may not have kept it: success would risk a confirmed commit, and failure risks this. So the command fails, and says that it can't know.
+`TestKnownBugAFailedCommitComesBackIfTheDiskTakesNoMoreWrites` shows it.
 Counting only the entries that the journal's mirror has too, which gets them after the fsync, was tried. That test then passed, but `TestEveryReturnedRootSurvivesEveryFault` lost confirmed commits.
 A large commit [has a note of its own](#a-large-commit-came-back-after-a-restart).
 
@@ -68,3 +70,9 @@ A second attempt made the erasing take what was confirmed, in three ways. All ar
 
 With real processes, a boat's import failed at the pack's fsync, and at each write from the first to the sixth on. It was gone each time. It was then repeated, and a copy of the failed folder was opened without the note and built on.
 With the old note put back, both kept all their records, and verified. By reading, an erased commit has used up its writer's claim, so its dots are not used again.
+
+A third attempt found no way to erase what was confirmed, but three in which a failed save came back without a reboot. All are mended, and each test, in `internal/chunk`, failed first.
+- The next opening failed, as the disk was still away, and had used up the note. It now puts the note back. Test: `TestAnOpeningThatFailsDoesNotUseUpTheNote`.
+- The next opening could read, but not write the zeros, and so showed the save. It now ends the pack there in memory and keeps the note, and no fsync succeeds before the zeros are written.
+  Test: `TestAnOpeningThatCannotEraseAFailedSaveDoesNotShowIt`.
+- A full disk took a few more bytes after the note was made, so that it no longer named the pack's size. `Close` now makes it again; a process that is killed just then does not. Test: `TestANoteFollowsAPackThatGrowsWithoutAnFsync`.

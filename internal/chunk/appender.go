@@ -44,6 +44,8 @@ type appender struct {
 	receipt  *receipt
 	stray    bool  // the file may hold some of buf
 	broken   error // set once accepted records are known to be lost
+
+	unerased []int64 // failed batches past the end of the newest pack; see eraseDoubts
 }
 
 // A tail is the state of the newest pack.
@@ -202,6 +204,9 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	if err := a.flush(); err != nil {
 		return err
 	}
+	if err := eraseHeaders(a.file, a.unerased); err != nil {
+		return writeError(a.pack.path, err)
+	}
 	if a.suspect {
 		if err := a.rewrite(); err != nil {
 			return err
@@ -215,7 +220,7 @@ func (a *appender) fsync(syncFile func(vfs.File) error) error {
 	if a.suspect = err != nil; err != nil {
 		return writeError(a.pack.path, err)
 	}
-	a.durable, a.synced, a.holes = added, size, 0
+	a.durable, a.synced, a.holes, a.unerased = added, size, 0, nil
 	a.unindexed.Store(false)
 	a.receipt.confirm(a.pack.id, ordinal)
 	if !a.torn {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,9 @@ func (s *Store) noteDoubt(at position) {
 	if s.volatile == "" || s.out.pack.id != at.pack || s.out.synced > at.offset || len(s.out.buf) == 0 || os.MkdirAll(s.volatile, 0o700) != nil {
 		return
 	}
+	if s.doubt.pack != at.pack || s.doubt.offset < s.out.synced {
+		s.doubt = at
+	}
 	size := s.out.pack.size.Load()
 	if info, err := s.disk.Stat(s.out.pack.path); err == nil && info.Size() < s.out.end().offset {
 		size = info.Size() // with what a full disk has taken of the buffer
@@ -39,31 +43,67 @@ func (s *Store) noteDoubt(at position) {
 	}
 }
 
-// eraseDoubts makes a torn write of the batches that noteDoubt has noted. It tries only once:
-// a batch that this opening shows must stay, as someone may go by it.
-func (s *Store) eraseDoubts() {
+// renewDoubt notes the first batch in doubt again, as a full disk may since have taken more of the buffer, though not all.
+func (s *Store) renewDoubt() {
+	s.out.mu.Lock()
+	at := s.doubt
+	s.out.mu.Unlock()
+	if at.pack != 0 {
+		s.noteDoubt(at)
+	}
+}
+
+// takeDoubts erases the batches that noteDoubt has noted. It uses up the note: a batch that this
+// opening shows must stay, as someone may go by it. One that fails, or only hides them, calls putBack.
+func (s *Store) takeDoubts() (putBack func()) {
 	p := s.shelf.get(s.shelf.newest.Load())
 	if s.volatile == "" || p == nil {
-		return
+		return func() {}
 	}
 	path := s.doubtPath(p, p.size.Load())
 	notes, err := os.ReadFile(path)
-	if err != nil || os.Remove(path) != nil || len(s.out.receipt.ordinals) == 0 { // a receipt that is lost may have confirmed them
+	if err != nil || os.Remove(path) != nil {
+		return func() {}
+	}
+	s.eraseDoubts(p, notes)
+	return func() { _ = os.WriteFile(path, notes, 0o600) }
+}
+
+// eraseDoubts makes a torn write of each noted batch that nothing confirms. If the disk doesn't
+// take that either, the pack ends there for this opening, and the appender erases it before any fsync.
+func (s *Store) eraseDoubts(p *pack, notes []byte) {
+	if len(s.out.receipt.ordinals) == 0 { // a receipt that is lost may have confirmed them
 		return
 	}
-	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return
-	}
-	defer f.Close()
+	var doubts []int64
 	for line := range strings.Lines(string(notes)) {
 		var at position
 		if _, err := fmt.Sscan(line, &at.offset, &at.ordinal); err != nil || at.offset < 0 || s.out.receipt.ordinals[p.id] > at.ordinal {
 			continue
 		}
 		if sv := p.survey(at.offset); sv.next() && sv.rec != nil && sv.kind() == kindMeta && !sv.confirmed() && sv.err == nil && !sv.unread {
-			_, _ = f.WriteAt(make([]byte, headerSize), at.offset)
+			doubts = append(doubts, at.offset)
 		}
 	}
-	_ = f.SyncData()
+	if len(doubts) == 0 {
+		return
+	}
+	f, err := s.disk.OpenReadWrite(p.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		defer f.Close()
+		err = eraseHeaders(f, doubts)
+	}
+	if err != nil || f.SyncData() != nil {
+		s.out.unerased = doubts
+		p.size.Store(slices.Min(doubts))
+	}
+}
+
+func eraseHeaders(f vfs.File, offsets []int64) error {
+	for _, offset := range offsets {
+		if _, err := f.WriteAt(make([]byte, headerSize), offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }

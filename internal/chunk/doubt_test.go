@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -81,5 +82,88 @@ func TestANoteErasesNothingWithoutTheReceipt(t *testing.T) {
 	check(t, mem.Remove(mem.PathJoin(testDir, receiptFile)))
 	if meta := allMeta(t, openWithDoubts(t, mem, volatile)); meta["head"] != "shown" {
 		t.Errorf("the notes are %q", meta)
+	}
+}
+
+func TestAnOpeningThatFailsDoesNotUseUpTheNote(t *testing.T) {
+	var doomed, dead atomic.Bool
+	mem, volatile := vfs.NewMem(), t.TempDir()
+	disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if doomed.Load() && o.Kind == errorfs.OpFileSyncData {
+			dead.Store(true)
+		}
+		if dead.Load() && (o.Kind == errorfs.OpFileSyncData || o.Kind == errorfs.OpFileWriteAt || o.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := openWithDoubts(t, disk, volatile)
+	check(t, saveMeta(s, "head", "saved"))
+	if doomed.Store(true); saveMeta(s, "head", "failed") == nil || s.Close() == nil {
+		t.Fatal("the disk did not fail")
+	}
+	if _, err := open(testDir, Options{FS: disk, Volatile: volatile, Log: slog.New(slog.DiscardHandler)}, unhurried); err == nil {
+		t.Fatal("the dead disk opened")
+	}
+	if meta := allMeta(t, openWithDoubts(t, mem, volatile)); meta["head"] != "saved" {
+		t.Errorf("the notes are %q", meta)
+	}
+}
+
+func TestANoteFollowsAPackThatGrowsWithoutAnFsync(t *testing.T) {
+	mem, volatile := vfs.NewMem(), t.TempDir()
+	filling, failing := &mumFS{mem, math.MaxInt64}, false
+	s := openWithDoubts(t, errorfs.Wrap(filling, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if !failing || o.Kind != errorfs.OpFileSyncData {
+			return nil
+		}
+		info, err := mem.Stat(o.Path)
+		check(t, err)
+		filling.limit = info.Size()
+		return syscall.ENOSPC
+	})), volatile)
+	check(t, saveMeta(s, "head", "saved"))
+	if failing = true; saveMeta(s, "head", "failed") == nil {
+		t.Fatal("the disk did not fail")
+	}
+	if filling.limit += 20; s.Close() == nil {
+		t.Fatal("the disk took all")
+	}
+	if meta := allMeta(t, openWithDoubts(t, mem, volatile)); meta["head"] != "saved" {
+		t.Errorf("the notes are %q", meta)
+	}
+}
+
+func TestAnOpeningThatCannotEraseAFailedSaveDoesNotShowIt(t *testing.T) {
+	var doomed, dead atomic.Bool
+	mem, volatile := vfs.NewCrashableMem(), t.TempDir()
+	disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(o errorfs.Op) error {
+		if o.Kind == errorfs.OpFileSyncData && doomed.Swap(false) {
+			dead.Store(true)
+		}
+		if dead.Load() && (o.Kind == errorfs.OpFileSyncData || o.Kind == errorfs.OpFileWriteAt) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s := openWithDoubts(t, disk, volatile)
+	check(t, saveMeta(s, "head", "saved"))
+	if doomed.Store(true); saveMeta(s, "head", "failed") == nil {
+		t.Fatal("the disk did not fail")
+	}
+	for range 2 {
+		_ = s.Close()
+		s = openWithDoubts(t, disk, volatile)
+		if meta := allMeta(t, s); meta["head"] != "saved" || saveMeta(s, "tag", "failed") == nil {
+			t.Fatalf("while the disk takes no writes, the notes are %q", meta)
+		}
+	}
+	dead.Store(false)
+	check(t, saveMeta(s, "tag", "saved"))
+	for _, share := range []int{0, 100} { // of what no fsync has covered; the note is gone too
+		s := mustOpen(t, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: share, RNG: seeded(1)}), roomy)
+		if meta := allMeta(t, s); meta["head"] != "saved" || meta["tag"] != "saved" || s.Losses() > 0 {
+			t.Errorf("after a power cut the notes are %q, with %d losses", meta, s.Losses())
+		}
 	}
 }

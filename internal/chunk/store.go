@@ -48,6 +48,7 @@ type Store struct {
 	opened time.Time
 
 	volatile string
+	doubt    position // of the first batch that noteDoubt has noted since an fsync; guarded by out.mu
 
 	// Locks are taken in this order: maintenance, gate, saving, the appender's, the index's.
 	maintenance sync.Mutex // held by Collect and Scrub, so packs don't vanish under either
@@ -119,9 +120,14 @@ func open(dir string, o Options, l limits) (s *Store, err error) {
 	t := &table{disk: s.disk, dir: s.disk.PathJoin(dir, "index"), cacheSize: l.cacheSize, log: s.log}
 	s.index = &index{recent: newLayer(), table: t, lists: lists{table: t}}
 	s.index.lists.spare.Store(l.pages)
-	s.eraseDoubts()
+	putBack := s.takeDoubts()
 	if err := s.recover(); err != nil {
+		putBack()
 		return nil, errors.Join(fmt.Errorf("opening the store in %s: %w", dir, err), s.release())
+	}
+	if s.out.unerased != nil {
+		s.out.torn = true
+		putBack()
 	}
 	s.keepFound(nil)
 	return s, nil
@@ -141,6 +147,9 @@ func (s *Store) Close() error {
 	err := s.out.sync()
 	for tries := 1; err != nil && tries < 3; tries++ { // it is the last chance for the undoing of a Save
 		err = s.out.sync()
+	}
+	if err != nil {
+		s.renewDoubt()
 	}
 	end := s.out.end()
 	if err == nil && (s.mustSave.Load() || end.pack > max(s.savedIn.Load(), 1) || end.offset-s.savedAt > s.limits.replay) {
