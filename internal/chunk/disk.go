@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -121,9 +122,17 @@ func syncNames(disk vfs.FS, dir string, ancestors bool) error {
 	return err
 }
 
+// locking keeps the two ways to lock apart, as closing a file ends any lock that vfs.FS.Lock has on it in this process.
+var locking sync.Mutex
+
 func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
+	locking.Lock()
+	defer locking.Unlock()
 	path := disk.PathJoin(dir, "LOCK")
 	lock, err := disk.Lock(path)
+	if IsNoSpace(err) { // that empties the file, for which a full btrfs has no room
+		lock, err = lockAsItIs(disk, path, err)
+	}
 	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
 		return nil, writeError(path, err)
 	} else if err != nil {

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -85,6 +86,15 @@ func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 		return nil, g.failure()
 	}
 	return f, nil
+}
+
+// Lock implements vfs.FS. The store's lock covers the index, so a disk with no room for this one can do without.
+func (g *guard) Lock(name string) (io.Closer, error) {
+	lock, err := g.FS.Lock(name)
+	if IsNoSpace(err) {
+		return io.NopCloser(nil), nil
+	}
+	return lock, err
 }
 
 // OpenDir implements vfs.FS.
