@@ -13,11 +13,25 @@ On Linux the probe reads with `O_DIRECT`. The cached list is made again when a c
 **Tests.** `TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead` in `internal/atlas`, and `TestTheCacheDoesNotPassForADiskThatAnswers` in `internal/chunk`.
 
 **Cost.** With a sector that is gone for good, `gc` exits 1 until the chunk has been fetched again, for up to a day. Wrong bytes don't make it wait.
-A sector that comes back after over a day, or on a full disk, has still cost what was under it, until `repair` in port. No rule can tell it from one that never will, and for that one a collection must go on.
-`TestKnownBugASectorThatComesBackAfterADayHasCostTheKeptDataUnderIt` shows that.
 The note needs no step in an upgrade, and an older build would pass over it.
 
 ## Attempts to break it
 A real boat with two pending imports ran `gc` 42 times, with bursts of 7 to 400 failed reads at different points. The next `gc` always worked, and all records were there.
 A full disk and a clock that went back end the wait, and a collection without errors starts it anew (`TestACollectionWaitsForNoReadErrorOnAFullDiskOrAClockThatWentBack`).
 The day counts from the first error, and only a collection without one ends it. So two passing errors, in two collections in a row that are over a day apart, count as one that lasts.
+
+## After the day, and after a new index
+**How it showed.** A sector that came back after over a day had still cost what was under it. And if the index was rebuilt while the sector was bad, the node was unknown to it, so marking met no error, and all under it went at once.
+
+**Fix.** Nobody can tell what lies under the node, but all of that was aboard before. So a boat's collection that meets a read error, or a [hidden part](collection-drops-an-unreadable-chunk.md) of a pack,
+spares every chunk that the store had when the first such collection ran. `store/spared` has that time and the newest pack's number. Later chunks are collected as usual, so the cache stays bounded. The first collection that reads all removes the file.
+
+**Tests.** `TestASectorThatComesBackAfterADayHasCostNothing` in `internal/atlas`, which was a known bug's test and has the same checks, and `TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo` in `internal/chunk`. Both fail without the fix.
+
+**Cost.** While such a sector stays bad, a boat keeps the cache and garbage that it had then, beside its usual cache, and each collection warns of that. It ends with `repair` in port, the release of that area, the deletion of the `.unread` file, or a full disk.
+Older builds ignore the file.
+
+**Limits.** A second sector that fails before the first is mended is covered only for the older chunks. So is a chunk that has been both moved and put again.
+
+**Open.** On a full disk, a collection still drops what lies under the node. It must drop something for the boat to work again, and no chunk says what refers to it: any that is unmarked may be garbage, or lie under the node.
+To refuse would leave a boat with one dead sector full for good, while what is dropped can be fetched again in port, and queries of it exit 3 until then. `TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt` shows it.

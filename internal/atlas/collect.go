@@ -67,6 +67,7 @@ func (db *DB) collect(ctx context.Context, p Policy) (chunk.CollectStats, error)
 	return db.store.Sweep(ctx, chunk.Sweep{
 		Since: busySince.Add(-p.Grace), CacheBytes: p.CacheBytes, Dropped: unlock, Pause: p.Pause,
 		Unexpired: p.Unexpired, Spent: spent, SpentSince: busySince, Tight: p.Tight,
+		Wary: !db.cfg.Ashore && db.store.Room() == nil, // a station can fetch it again, and a full disk must make room
 		Mark: func(keep, cache func(chunk.Hash) bool) error {
 			before := db.store.ReadErrors()
 			if err := db.mark(op.WithTimeout(ctx, atSea), Marker{db.store, keep, cache}, p); err != nil {
@@ -84,7 +85,7 @@ const (
 )
 
 // awaitDisk fails a collection whose marking has met a read error: it has missed all under that
-// chunk, which may yet be read. A full disk can't wait, and nor can any for longer than misreadPatience.
+// chunk, which may yet be read. A full disk can't wait. After misreadPatience any goes on, a boat's warily.
 func (db *DB) awaitDisk(misread bool) error {
 	var b chunk.Batch
 	since, noted, _ := history.ReadNote[int64](db.store, misreadKey)

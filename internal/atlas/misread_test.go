@@ -127,16 +127,20 @@ func TestAViewThatCannotBeMadeIsNotReturned(t *testing.T) {
 }
 
 func TestASectorThatIsBadThroughoutACollectionCostsNothingOnceItIsRead(t *testing.T) {
-	collectTwiceWithoutEachSector(t, misreadPatience)
+	collectTwiceWithoutEachSector(t, misreadPatience, false)
+}
+
+func TestASectorThatComesBackAfterADayHasCostNothing(t *testing.T) {
+	collectTwiceWithoutEachSector(t, misreadPatience+time.Second, false)
 }
 
 // See journal/a-bad-sector-during-gc-drops-kept-data.md.
-func TestKnownBugASectorThatComesBackAfterADayHasCostTheKeptDataUnderIt(t *testing.T) {
-	knownbug.Expect(t, "the kept area has", func(t *testing.T) { collectTwiceWithoutEachSector(t, misreadPatience+time.Second) })
+func TestKnownBugASectorThatIsBadOnAFullDiskCostsTheKeptDataUnderIt(t *testing.T) {
+	knownbug.Expect(t, "the kept area has", func(t *testing.T) { collectTwiceWithoutEachSector(t, 0, true) })
 }
 
 // Each chunk that a collection reads is in turn on a sector that stays bad for so long, while the rest of the disk answers.
-func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration) {
+func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration, full bool) {
 	intact := vfs.NewCrashableMem()
 	_, boat := boatWithAPatch(t, intact)
 	boat.offline.Store(true)
@@ -148,6 +152,9 @@ func collectTwiceWithoutEachSector(t *testing.T, apart time.Duration) {
 	startWithout := func(offset int64) {
 		bad.Store(-1)
 		disk := intact.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		if full {
+			disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 64 << 30, AvailBytes: 100 << 20})
+		}
 		boat.disk = errorfs.Wrap(disk, errorfs.InjectorFunc(func(o errorfs.Op) error {
 			if o.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(o.Path, ".pack") {
 				return nil

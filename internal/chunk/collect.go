@@ -41,6 +41,8 @@ type Sweep struct {
 	CacheBytes int64
 	// Tight has a pack rewritten once a seventh of it is unused, and not a third. That writes up to three times as much.
 	Tight bool
+	// Wary spares what Mark may have missed for a bad sector; see spareUnseen.
+	Wary bool
 	// Dropped, if not nil, is called once nothing more will be dropped, before packs are rewritten.
 	Dropped func()
 	// Pause, if not nil, is called often, and holds up no read or write if it waits. Mark then uses one goroutine.
@@ -64,11 +66,20 @@ func (s *Store) Sweep(ctx context.Context, sweep Sweep) (CollectStats, error) {
 	s.gate.RUnlock()
 	s.setPinned(map[key]bool{})
 	defer s.setPinned(nil)
+	misread := false
 	for _, step := range []func(context.Context) error{
 		func(context.Context) error { return s.findHidden() },
 		c.list,
 		func(context.Context) error {
+			before := s.ReadErrors()
+			defer func() { misread = s.ReadErrors() != before }()
 			return s.Steadily(func() error { return sweep.Mark(c.paced(c.marks.keep), c.paced(c.marks.cache)) })
+		},
+		func(ctx context.Context) error {
+			if !sweep.Wary {
+				return nil
+			}
+			return c.spareUnseen(ctx, misread)
 		},
 		func(ctx context.Context) error { return c.fillCache(ctx, sweep.CacheBytes) },
 		c.markBases,

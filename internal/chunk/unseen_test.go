@@ -1,0 +1,53 @@
+package chunk
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAWaryCollectionSparesWhatANodeOnABadSectorMayReferTo(t *testing.T) {
+	for _, hidden := range []bool{false, true} { // the index was rebuilt without the node
+		var failing atomic.Bool
+		mem, r := vfs.NewMem(), seeded(1)
+		node, leaf, garbage := New(noise(r, 4*sectorSize)), New(noise(r, 2*sectorSize)), New(noise(r, 100))
+		s := mustOpen(t, mem, tiny)
+		check(t, errors.Join(s.Put(node, Chunk{}), s.Put(leaf, Chunk{}), s.Put(garbage, Chunk{}), s.Close()))
+		disk := withBadSector(mem, &failing, s.shelf.get(1).path, sectorSize)
+		collect := func() {
+			_, err := s.Sweep(t.Context(), Sweep{Since: time.Now().Add(time.Hour), Wary: true, Mark: func(keep, _ func(Hash) bool) error {
+				keep(node.Hash)
+				if _, err := GetOne(t.Context(), s, node.Hash); err == nil {
+					keep(leaf.Hash)
+				}
+				return nil
+			}})
+			check(t, err)
+		}
+		if failing.Store(true); hidden {
+			dropIndex(t, mem)
+		}
+		s = mustOpen(t, disk, tiny)
+		collect()
+		check(t, s.Close())
+		if hidden {
+			dropIndex(t, mem)
+		}
+		s = mustOpen(t, disk, tiny)
+		check(t, s.out.roll(s.out.pack))
+		time.Sleep(time.Millisecond) // so that the clock has moved
+		later := New(noise(r, 100))
+		check(t, s.Put(later, Chunk{}))
+		if collect(); s.Has(later.Hash) {
+			t.Error("what came later is not collected")
+		}
+		failing.Store(false)
+		if collect(); s.Has(garbage.Hash) || len(filesIn(t, mem, testDir, sparedName)) > 0 {
+			t.Error("the garbage is still spared once all can be read")
+		}
+		mustGet(t, s, leaf)
+	}
+}
