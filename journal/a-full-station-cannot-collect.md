@@ -19,3 +19,7 @@ The test is `TestKnownBugADiskWhoseReserveIsUsedUpCannotCollect` in `internal/ch
 Now a root is left out only if stations say that they hold all its commits (`lessThoseToRebuild`). The test is `TestAFullStationKeepsTheSegmentsOfARootThatHasLostItsTopTreeAndItsCommits`.
 
 **Cost.** A full station that retains such a root collects nothing, and says why. It needs room from elsewhere, or the tree or the commits back. The commits are looked up and not read, so damage to all their copies that no audit has found yet goes unseen.
+
+## A boat with no byte free
+Real boats on tmpfs, ext4 and btrfs that another program had filled to the last byte could read, but `sync`, `release` and `gc` exited 1: the journal must be sealed before its commits can travel.
+With 100 KiB free on the tmpfs, and 300 on the ext4, all three worked. Nothing was lost. `TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits` in `internal/atlas` shows it.

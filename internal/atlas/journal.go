@@ -174,9 +174,16 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 		return chunk.Hash{}, err
 	}
 	entry := journalEntry{Time: db.cfg.Now().UnixMilli(), Message: message, Edits: edits}
-	if o := db.open; o == nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
+	size := len(message)
+	for _, e := range edits {
+		size += len(e)
+	}
+	if o := db.open; o == nil || db.journal.Room(size) != nil || len(o.hashes) == history.MaxCommits || o.bytes >= blockBytes ||
 		!o.version().Equal(parent) || db.state.Head.Tip(o.info.Writer) != o.info.LastTip() || !db.continuity.claim(o.info.LastTip()) {
 		if err := db.seal(); err != nil {
+			return chunk.Hash{}, err
+		}
+		if err := db.journal.Room(size); err != nil { // although sealing has emptied it
 			return chunk.Hash{}, err
 		}
 		run, err := db.startRun(ctx, parent)

@@ -63,11 +63,18 @@ func fitPackSize(disk vfs.FS, dir string, size int64) int64 {
 
 // checkReserve refuses n more bytes if they would eat into the reserve.
 func checkReserve(disk vfs.FS, dir string, n int) error {
+	return checkRoom(disk, dir, int64(n), reserveOf)
+}
+
+// coreOf returns the part of the reserve that not even a journal may use. It is enough to hand commits over, and to collect.
+func coreOf(usage vfs.DiskUsage) uint64 { return min(8<<20, reserveOf(usage)/2) }
+
+func checkRoom(disk vfs.FS, dir string, n int64, keptOf func(vfs.DiskUsage) uint64) error {
 	usage, err := disk.GetDiskUsage(dir)
 	if err != nil {
 		return nil // no way to know; the write itself will tell
 	}
-	if reserve := reserveOf(usage); usage.AvailBytes < reserve+uint64(n) {
+	if reserve := keptOf(usage); usage.AvailBytes < reserve+uint64(n) {
 		return fmt.Errorf("%w: %s has %d KiB left, and %d KiB are kept in reserve; free some space and try again",
 			ErrDiskFull, dir, usage.AvailBytes>>10, reserve>>10)
 	}

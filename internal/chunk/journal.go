@@ -188,6 +188,15 @@ func (j *Journal) Append(entry []byte) error {
 	return nil
 }
 
+// Room returns ErrDiskFull unless the core of the reserve would be left after an entry of n bytes has been
+// added, and all entries have been put in the store twice. Without that room they could not leave the peer.
+func (j *Journal) Room(n int) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	const copies = 6 // two each in the journal, its mirror and the store
+	return checkRoom(j.store.disk, j.store.dir, j.size+copies*int64(n), coreOf)
+}
+
 // MayComeBack reports whether the entry of the last Append, which failed, may be there after a restart.
 func (j *Journal) MayComeBack() bool {
 	j.mu.Lock()
