@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,11 +63,18 @@ func fitPackSize(disk vfs.FS, dir string, size int64) int64 {
 
 // checkReserve refuses n more bytes if they would eat into the reserve.
 func checkReserve(disk vfs.FS, dir string, n int) error {
+	return checkRoom(disk, dir, int64(n), reserveOf)
+}
+
+// coreOf returns the part of the reserve that not even a journal may use. It is enough to hand commits over, and to collect.
+func coreOf(usage vfs.DiskUsage) uint64 { return min(8<<20, reserveOf(usage)/2) }
+
+func checkRoom(disk vfs.FS, dir string, n int64, keptOf func(vfs.DiskUsage) uint64) error {
 	usage, err := disk.GetDiskUsage(dir)
 	if err != nil {
 		return nil // no way to know; the write itself will tell
 	}
-	if reserve := reserveOf(usage); usage.AvailBytes < reserve+uint64(n) {
+	if reserve := keptOf(usage); usage.AvailBytes < reserve+uint64(n) {
 		return fmt.Errorf("%w: %s has %d KiB left, and %d KiB are kept in reserve; free some space and try again",
 			ErrDiskFull, dir, usage.AvailBytes>>10, reserve>>10)
 	}
@@ -121,9 +129,17 @@ func syncNames(disk vfs.FS, dir string, ancestors bool) error {
 	return err
 }
 
+// locking keeps the two ways to lock apart, as closing a file ends any lock that vfs.FS.Lock has on it in this process.
+var locking sync.Mutex
+
 func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
+	locking.Lock()
+	defer locking.Unlock()
 	path := disk.PathJoin(dir, "LOCK")
 	lock, err := disk.Lock(path)
+	if IsNoSpace(err) { // that empties the file, for which a full btrfs has no room
+		lock, err = lockAsItIs(disk, path, err)
+	}
 	if _, noFile := errors.AsType[*fs.PathError](err); noFile {
 		return nil, writeError(path, err)
 	} else if err != nil {
