@@ -12,7 +12,16 @@ Its timeout is 20 s instead of 2 s, so that a busy machine can't fail it. With 2
 
 **Cost.** Up to four more requests while a station is silent. They linger a quarter as long, so they may lack the last calls that a slow station took.
 
-**Limits.** If the station falls silent after a part of the list has come, the boat may still wait until the link notices.
+## A station that fell silent in the middle of the list
+**How it showed.** A station sent the start of a long list and no more. `members` exited 3, although two of three stations were up.
+
+**Cause.** The boat looked once, at half the timeout. If anything had come by then, it never asked another station.
+
+**Fix.** It looks at every eighth, and asks another once nothing has come for half the timeout. After a part has come it waits 1.25 s at least, as a long message is reported only once a second.
+
+**Test.** `TestAListOfMembersDoesNotWaitForAStationThatFallsSilentHalfWay`, which fails without the fix.
+
+**Cost and limits.** The second list starts from its beginning, and is progress only once it is further than the first. So it has the rest of the timeout to get there, and otherwise `members` exits 3 as before.
 
 ## Attempts to break it
 With six stations as processes. Nothing broke.

@@ -77,7 +77,10 @@ func (d *Directory) Members(ctx context.Context) (calls []Call, err error) {
 	return calls, err
 }
 
-// askMembers asks a station. If nothing has come after half the timeout, a boat asks others beside it, and takes
+// longestGap is longer than the time between two reports of a list that keeps arriving.
+const longestGap = 1250 * time.Millisecond
+
+// askMembers asks a station. If nothing has come for half the timeout, a boat asks others beside it, and takes
 // the first list. That is later than a station lingers, so a long list seldom comes twice over a slow link.
 func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func() bool) ([]Call, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -89,8 +92,15 @@ func (d *Directory) askMembers(ctx context.Context, id member.ID, stalled func()
 	var wg sync.WaitGroup
 	spare := make(chan []Call, 1)
 	wg.Go(func() {
-		timeout, asked := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout), []member.ID{id}
-		for wait := timeout / 2; id != d.x.Self.ID() && op.Sleep(ctx, wait) == nil && stalled(); wait = timeout / 8 {
+		eighth, asked := cmp.Or(op.Timeout(ctx), op.FirstContactTimeout)/8, []member.ID{id}
+		stalled() // what came before this request doesn't count
+		for wait := 4 * eighth; id != d.x.Self.ID() && op.Sleep(ctx, eighth) == nil; {
+			if wait -= eighth; !stalled() {
+				wait = max(4*eighth, longestGap)
+			}
+			if wait > 0 {
+				continue
+			}
 			other, err := d.x.Node.Nearest(ctx, func(id member.ID) bool { return slices.Contains(asked, id) })
 			if err != nil {
 				return

@@ -55,3 +55,24 @@ func TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked(t *testing.T) {
 	}
 	t.Errorf("it fails in 2 s every time: %v", err)
 }
+
+func TestAListOfMembersDoesNotWaitForAStationThatFallsSilentHalfWay(t *testing.T) {
+	t.Parallel()
+	stations := stationsOf(t, 3)
+	silent, boat := stations[2], stations[0].newBoat(t)
+	silent.x.Node.Handle(membersMethod, func(ctx context.Context, stream *link.Stream) error {
+		stream.Write([]byte{0, 16, 0, 0}) // the length of a long list, of which two parts come
+		for range 2 {
+			stream.Write(make([]byte, 1000))
+			stream.Flush()
+			op.Sleep(ctx, 2*time.Second)
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	must(boat.x.Node.Nearest(patient, func(id member.ID) bool { return id != silent.x.Self.ID() }))
+	asked := context.WithValue(op.WithTimeout(patient, 20*time.Second), reachedKey{}, silent.x.Self.ID())
+	if _, err := boat.Members(asked); err != nil {
+		t.Errorf("it fails, though two of three stations answer: %v", err)
+	}
+}
