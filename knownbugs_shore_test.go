@@ -2,11 +2,9 @@ package tidewater
 
 import (
 	"io"
-	"slices"
 	"testing"
 
 	"tidewater/internal/knownbug"
-	"tidewater/internal/prolly"
 )
 
 // lacksNothingIfFresh checks a sync against an earlier fresh one, which held sighting n.
@@ -59,24 +57,5 @@ func TestKnownBugAStationThatMissedAnOlderBuildsJoinLetsThatMemberReadNothingByI
 	t.Parallel()
 	knownbug.Expect(t, "a member can't read", func(t *testing.T) {
 		readAtAStationThatMissedTheJoin(t, aWhile, func(boat *testPeer) { boat.node.Show(nil) })
-	})
-}
-
-// When all stations start together, each has just failed to dial those that were a moment later.
-func TestKnownBugAStationThatHasJustStartedIsNotAskedForItsSegments(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 4, 4)
-	f.load(100)
-	f.awaitAllCopies()
-	knownbug.Expect(t, "count as lost", func(t *testing.T) {
-		for _, s := range slices.Repeat(f.stations, 5) { // a ping may clear the failure at any moment
-			segments := must(prolly.Segments(patient, s.db.Shop().Reader, s.workingStation().Head().Top, nil))
-			for _, other := range f.stations {
-				s.x.Health.Failed(other.self.ID())
-			}
-			if lost := s.workingStation().Custody().Locate(patient, segments); len(lost) > 0 {
-				t.Fatalf("%d segments count as lost, though all stations are up", len(lost))
-			}
-		}
 	})
 }

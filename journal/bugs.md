@@ -129,7 +129,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A btrfs with no room for its own metadata opens no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
-- [After a restart of all stations, segments that exist are made again](a-restart-of-all-replays-segments.md)
+- [After a restart of all stations, segments that existed were made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
 - [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)

@@ -110,6 +110,7 @@ type Custodian struct {
 	self   member.ID
 	opened time.Time
 
+	serving   atomic.Pointer[time.Time] // since when; nil if it is only open
 	copier    copier
 	replaying op.Turn
 	state     repairState
@@ -142,6 +143,7 @@ func New(x *exchange.Exchange, db *atlas.DB, host Host) *Custodian {
 
 // Serve answers other peers' requests, until the node closes.
 func (cu *Custodian) Serve() {
+	cu.serving.Store(new(time.Now()))
 	node := cu.x.Node
 	link.HandleCall(node, exchange.ClaimMethod, cu.serveClaim)
 	link.HandleCall(node, claimsMethod, cu.serveClaims)

@@ -24,6 +24,8 @@ import (
 const (
 	// surveyTimeout is how long a station may take to say which segments it has, before they count as lost.
 	surveyTimeout = 5 * time.Second
+	// startSpread is how long a station that has just started waits for others that are starting too, before their segments count as lost.
+	startSpread = 3 * time.Second
 	// shortReplay is the most history that is replayed as soon as a segment is missed. More needs the evidence that a rebuild does.
 	shortReplay = 15 * time.Minute
 	// basesTried bounds the older roots that are tried as a replay's base.
@@ -56,11 +58,31 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden .
 // finds what was not yet copied when it restarted, as the builders' names are not kept on disk. Hidden stations are not asked.
 func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree, hidden ...member.ID) (lost []prolly.Subtree) {
 	lost = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
-	asked := peers.Up(cu.x, peers.Others(cu.x)) // a silent station would cost each of a series of replays seconds
-	asked = slices.DeleteFunc(asked, func(id member.ID) bool { return slices.Contains(hidden, id) })
-	lost, asked = cu.survey(ctx, lost, asked, cu.sources)
-	lost, _ = cu.survey(ctx, lost, asked, func([]byte) []member.ID { return asked })
+	unheard := without(peers.Others(cu.x), hidden)
+	askForAll := func(ctx context.Context, ids []member.ID) {
+		lost, ids = cu.survey(ctx, lost, ids, func([]byte) []member.ID { return ids })
+		unheard = without(unheard, ids)
+	}
+	lost, up := cu.survey(ctx, lost, peers.Up(cu.x, unheard), cu.sources) // a silent station would cost each of a series of replays seconds
+	askForAll(ctx, up)
+	if since := cu.serving.Load(); since != nil {
+		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
+		defer cancel()
+		for len(lost) > 0 && len(unheard) > 0 && op.Sleep(starting, startSpread/20) == nil {
+			askForAll(starting, unheard)
+		}
+	}
+	askForAll(ctx, slices.DeleteFunc(slices.Clone(unheard), func(id member.ID) bool { return !cu.isTalking(id) }))
 	return lost
+}
+
+// isTalking reports whether a station has just been heard from, and is not behind with an answer. It may have failed lately all the same.
+func (cu *Custodian) isTalking(id member.ID) bool {
+	return cu.x.Node.HeardSince(id, time.Now().Add(-peers.PingTimeout)) && cu.x.Node.Silence(id) < peers.PingTimeout/3
+}
+
+func without(ids, others []member.ID) []member.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id member.ID) bool { return slices.Contains(others, id) })
 }
 
 // survey asks each of some stations about the segments that it may hold. It returns those that none does, and who answered.
