@@ -124,7 +124,7 @@ func (p *Peer) explain(ctx context.Context, err error, versions ...history.Versi
 	case err != nil && p.online() && !atlas.IsOffline(ctx):
 		if op.Timeout(ctx) > 0 { // which the read has spent
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, maxAside)
+			ctx, cancel = op.Limit(ctx, maxAside)
 			defer cancel()
 		}
 		return p.db.Explain(ctx, err, versions...)

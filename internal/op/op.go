@@ -106,7 +106,7 @@ func Within(ctx context.Context, d time.Duration) context.Context {
 
 // Patience watches one wait for peers, and ends it when it stops advancing.
 type Patience struct {
-	timer    *time.Timer
+	timer    *alarm
 	limit    time.Duration
 	ended    atomic.Bool
 	cancel   context.CancelCauseFunc
@@ -145,7 +145,7 @@ func Wait(ctx context.Context) (context.Context, *Patience) {
 	for h := p.holder; h != nil; h = h.outer {
 		h.waits.Add(1)
 	}
-	p.timer = time.AfterFunc(first, func() { cancel(ErrUnreachable) })
+	p.timer = newAlarm(first, func() { cancel(ErrUnreachable) })
 	return context.WithValue(ctx, waitKey{}, p), p
 }
 
