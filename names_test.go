@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+
+	"tidewater/internal/member"
 )
 
 func TestNamesAndSharedTagsReachAStationThatWasAway(t *testing.T) {
@@ -195,4 +197,61 @@ func TestANameThatIsGivenFromAnotherFolderKnowsOfThoseBefore(t *testing.T) {
 		check(t, founder.Name(patient, invite(), name))
 		return errors.Is(office.Name(patient, invite(), name), ErrBadInput)
 	})
+}
+
+func TestANameThatTwoMembersWereGivenRevokesNeither(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	founder, office := f.stations[0], f.join("boat")
+	stop(office)
+	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
+	office.openAtRest()
+	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
+	check(t, founder.Name(patient, tokens[0], "Skua"))
+	must(office.directory.SetName(must(member.Redeem(tokens[1])).Member().Invite, "skua")) // as at sea, or after a restore
+	check(t, office.directory.Refresh(patient, time.Minute))
+	for _, err := range []error{founder.Revoke(patient, "Skua"), founder.Name(patient, "Skua", "Tern")} {
+		if !errors.Is(err, ErrBadInput) {
+			t.Fatalf("one of the two was picked: %v", err)
+		}
+	}
+	check(t, founder.Name(patient, tokens[1], "Tern"))
+	check(t, founder.Revoke(patient, "Skua"))
+	for i, token := range tokens {
+		if revoked := founder.book.Roster().Revoked(must(member.Redeem(token)).Member()); revoked != (i == 0) {
+			t.Errorf("member %d is revoked: %t", i, revoked)
+		}
+	}
+}
+
+func TestARestoredStationRevokesNobodyByANameThatHasChangedHands(t *testing.T) {
+	t.Parallel()
+	for _, serving := range []bool{true, false} {
+		t.Run(fmt.Sprint("serving ", serving), func(t *testing.T) {
+			t.Parallel()
+			f, s := witnesses(t, 2)
+			tokens := []string{must(s[0].Invite(patient, "boat")), must(s[0].Invite(patient, "boat"))}
+			revoked := func(i int) bool { return s[0].book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+			check(t, s[0].Name(patient, tokens[0], "Skua"))
+			stop(s[0])
+			restore := s[0].backUp()
+			start(s[0])
+			check(t, s[0].Name(patient, tokens[0], "Tern"))
+			check(t, s[0].Name(patient, tokens[1], "Skua"))
+			f.awaitAllCopies()
+			stop(s...)
+			if restore(); serving {
+				start(s[0])
+			} else {
+				s[0].openAtRest()
+			}
+			if err := s[0].Revoke(hasty, "Skua"); !errors.Is(err, ErrUnreachable) || revoked(0) {
+				t.Fatalf("it says %v, and has revoked the member that used to have the name: %t", err, revoked(0))
+			}
+			start(s[1])
+			if check(t, s[0].Revoke(patient, "Skua")); revoked(0) || !revoked(1) {
+				t.Error("it has revoked the wrong member")
+			}
+		})
+	}
 }
