@@ -8,7 +8,8 @@ A `log --root` took 5.5 s for `3s`, although it knew what the root was after 0.0
 **Fix** (`exchange/search.go`). The end of a search is no progress. A word that the command has not heard before is, when it comes: what a root is, or that one more station has collected it. What is said of a commit counts for its base.
 The time since is charged, unless it is under 0.4 s and a boat's two round trips, so that many quick searches don't add up on a long link.
 
-A search with little time left could miss a boat that retains a root, and call that collected. So the first word that most witnesses have collected it renews the timeout, which leaves that boat its second.
+Such a word gives time to what follows, and none to the search itself. But a search with little time left could miss a boat that retains a root, and call that collected.
+So the first word that most witnesses have collected it renews the search too, which leaves that boat its second (`TestASearchIsGivenTimeForARetainerOnceMostHaveCollectedItsRoot`).
 And a command remembers the answers of a whole search that found a root collected, and doesn't ask again.
 
 **Tests.** In `exchange`, and each fails without the fix: `TestSearchesThatWaitForASilentPeerAreTakenOffTheTimeout`, `TestOnlyTheFirstWordOfARootIsProgress`, `TestThatACommitsBaseIsCollectedIsNewsOnlyOnce` and `TestACommandRemembersWhoRetainsACollectedRoot`.
@@ -19,6 +20,8 @@ So it only shows that `Resolve` doesn't undo that. The third of those above show
 **Cost.** A station's read at a boat's merge waits up to 5 s for a silent station, and all of that now comes off the timeout, where a quarter of the timeout did. What follows has the rest, and at least 0.75 s, to get somewhere. No message changes.
 
 ## Attempts to break it
+**Broken, and fixed.** At first every new word renewed the search that heard it. In the smaller half of a split, one more station's word on a base then earned a whole timeout of waiting for the other half: 6.1 s for `3s`.
+
 Six stations and nine boats ran as real processes, with one station or one boat paused. Stations and boats made 72 queries with timeouts of 1 to 8 s: at a boat's commit, at its merge, and at a collected root that another boat kept.
 The build before did the same once, on another fleet, so the two differ by chance too. No query at a commit or a merge failed that had succeeded before. Beside a silent peer, the collected root took about 5 s to read in both.
 

@@ -69,9 +69,22 @@ func TestThatACommitsBaseIsCollectedIsNewsOnlyOnce(t *testing.T) {
 	})
 	ctx, advances := halfSpent(t)
 	must(asker.Locate(ctx, commit.String()))
-	left, before := op.Timeout(ctx), advances.Load()
-	if must(asker.Locate(ctx, base.String())); advances.Load() != before || op.Timeout(ctx) > left-asker.locateLimit/2 {
-		t.Errorf("the search for the base advanced %d times, and left %v of %v", advances.Load()-before, op.Timeout(ctx), left)
+	left := op.Timeout(ctx)
+	if must(asker.Locate(ctx, base.String())); advances.Load() > 0 || op.Timeout(ctx) > left-asker.locateLimit/2 {
+		t.Errorf("the searches were given more time %d times, and the second left %v of %v", advances.Load(), op.Timeout(ctx), left)
+	}
+}
+
+func TestASearchIsGivenTimeForARetainerOnceMostHaveCollectedItsRoot(t *testing.T) {
+	sh := newShore(t, 3, 1, 1, 1)
+	root := chunk.Hash{1}
+	for _, x := range sh.stations {
+		x.library = roots{{Hash: root, Version: history.Settled(root), Collected: true}}
+	}
+	sh.stations[0].locateLimit = time.Minute
+	ctx, advances := halfSpent(t)
+	if must(sh.stations[0].Locate(ctx, root.String())); advances.Load() != 1 {
+		t.Errorf("it was given more time %d times", advances.Load())
 	}
 }
 

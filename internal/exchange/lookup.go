@@ -305,7 +305,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
 			} else if err == nil {
-				s.hear(to.ID, found)
+				s.hear(ctx, to.ID, found)
 				if charged := s.end(ctx, found, lost+2*x.rtt(to.ID)); charged {
 					lost = 0
 				}
@@ -410,7 +410,7 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
 		if from != x.Self.ID() {
-			s.hear(from, named)
+			s.hear(ctx, from, named)
 		}
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
@@ -424,7 +424,9 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 			}
 			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
 				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
-					s.note(word{root: n.Hash, collected: true}) // so the command has time for that search
+					if s.note(ctx, word{root: n.Hash, collected: true}) {
+						s.patience.Advanced() // a retainer must have its time, or the root would be called collected too soon
+					}
 					limit.Reset(retainerTimeout)
 				}
 			}

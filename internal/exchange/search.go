@@ -36,29 +36,33 @@ type word struct {
 // A verdictOn is the key of the answers by which a command knows that no station retains a root.
 type verdictOn string
 
-func (s *search) hear(from member.ID, answers []history.Named) {
+func (s *search) hear(ctx context.Context, from member.ID, answers []history.Named) {
 	for _, n := range answers {
 		if !saysWhatItIs(n) {
 			continue
 		}
 		if !n.Collected || !n.Version.IsSettled() {
-			s.note(word{root: n.Hash, hearsay: n.Hearsay})
+			s.note(ctx, word{root: n.Hash, hearsay: n.Hearsay})
 		}
 		if n.Collected { // of a commit, that is said for its base
 			for _, base := range n.Version.Bases {
-				s.note(word{base, n.Hearsay, true, from})
+				s.note(ctx, word{base, n.Hearsay, true, from})
 			}
 		}
 	}
 }
 
-func (s *search) note(w word) {
+// note reports whether a word is new. That gives the command time for what follows, but the search no more to wait for silent peers.
+func (s *search) note(ctx context.Context, w word) (news bool) {
 	if s.memory == nil {
-		return
-	} else if _, old := s.memory.LoadOrStore(w, true); !old {
-		s.moved = time.Now()
-		s.patience.Advanced()
+		return false
 	}
+	_, old := s.memory.LoadOrStore(w, true)
+	if !old {
+		s.moved = time.Now()
+		op.Moved(ctx)
+	}
+	return !old
 }
 
 // end charges the command for the time since the last news, unless that is only a moment more than is excused.
