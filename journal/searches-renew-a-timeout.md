@@ -12,6 +12,9 @@ Such a word gives time to what follows, and none to the search itself. But a sea
 So the first word that most witnesses have collected it renews the search too, which leaves that boat its second (`TestASearchIsGivenTimeForARetainerOnceMostHaveCollectedItsRoot`).
 And a command remembers the answers of a whole search that found a root collected, and doesn't ask again.
 
+A commit that has to be fetched between the two searches is progress, so the second has a whole timeout. While no more than half of the stations have answered, the first therefore takes only a quarter of it, or a second
+(`TestHalfOfTheStationsLeaveTimeToSeekACommitsCollectedBase`, which fails without that).
+
 **Tests.** In `exchange`, and each fails without the fix: `TestSearchesThatWaitForASilentPeerAreTakenOffTheTimeout`, `TestOnlyTheFirstWordOfARootIsProgress`, `TestThatACommitsBaseIsCollectedIsNewsOnlyOnce` and `TestACommandRemembersWhoRetainsACollectedRoot`.
 
 The first was a known bug's test, and has the same checks. So has `TestACommitsCollectedBaseIsSoughtWithWhatIsLeftOfTheTimeout` in `atlas`, but its made-up network now charges its waits as the real one does.

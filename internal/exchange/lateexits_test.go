@@ -75,6 +75,18 @@ func TestThatACommitsBaseIsCollectedIsNewsOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestHalfOfTheStationsLeaveTimeToSeekACommitsCollectedBase(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	asker, commit := sh.stations[0], chunk.Hash{2}
+	asker.library = roots{{Hash: commit, Version: history.Settled(chunk.Hash{1}).With(history.Tip{Seq: 1, Hash: commit}), Collected: true}}
+	asker.locateLimit = time.Hour
+	neverAnswer(sh.stations[1], locateMethod)
+	ctx := op.Begin(op.WithTimeout(t.Context(), 20*time.Second))
+	if must(asker.Locate(ctx, commit.String())); op.Timeout(ctx) < time.Second {
+		t.Errorf("the search for the commit has left %v", op.Timeout(ctx))
+	}
+}
+
 func TestASearchIsGivenTimeForARetainerOnceMostHaveCollectedItsRoot(t *testing.T) {
 	sh := newShore(t, 3, 1, 1, 1)
 	root := chunk.Hash{1}

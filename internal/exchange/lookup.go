@@ -407,6 +407,13 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	}
 	began, unheard := time.Now(), len(x.others())+1
 	half, share := unheard/2, op.Share(ctx, x.locateLimit)
+	// Half of the stations can't say that a commit's base is gone, and the next search asks who retains it. So while
+	// no more have answered, this one leaves the time to that.
+	stations, hurried := unheard, false
+	undecided := func(n history.Named) bool {
+		return n.Collected && !n.Hearsay && collected[n.Hash] <= len(witnesses)/2 && len(prefix) >= distinctPrefix &&
+			slices.ContainsFunc(n.Version.Tips, func(t history.Tip) bool { return t.Hash == n.Hash })
+	}
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
 		if from != x.Self.ID() {
@@ -414,6 +421,15 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 		}
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
+		}
+		if r == everyone && share < x.locateLimit && slices.ContainsFunc(found, undecided) {
+			if 2*unheard >= stations {
+				hurried = true
+				limit.Reset(max(share, retainerTimeout) - time.Since(began))
+			} else if hurried {
+				hurried = false
+				limit.Reset(x.locateLimit - time.Since(began))
+			}
 		}
 		if r == everyone && share < x.locateLimit && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
 			limit.Reset(share - time.Since(began))
