@@ -27,3 +27,5 @@ The second and third were known bugs' tests. A notice now earns a time, and not 
 Most of find V ended 1.6 to 3 s after the timeout, with the station's word of what was missing. In the logs, such checks had read new segments until one timeout before their end.
 A root that has just been settled is still being copied, so the leader asks again, after pauses that grow to a second, and finds more each time. One check with `3s` read 702 copies over 5.8 s, and exited 3 at 8.8 s for a silent station.
 That is progress. The recorder's trace didn't show it, as it is made on the station.
+
+Seeds 741, 811, 812 and 814 were run with the fixes. The recorder still flags 11 checks in them. The four of 812 ran without that log. Each of the other seven ended within its timeout of a new segment.

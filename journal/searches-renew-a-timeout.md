@@ -30,3 +30,6 @@ The build before did the same once, on another fleet, so the two differ by chanc
 
 That shows a cost. The second that a search waits for a retainer now comes off the timeout, so four such reads with `5s` or `6s` ran out of time where they had succeeded. Those with `8s` all succeeded.
 A read that runs out of time at such a root [says "collected"](root-called-collected-while-a-peer-holds-it.md), as before. A boat now says that beside a silent station too, where its question used to be cut short, and it exited 3.
+
+A story of 27 calls at old roots, in the smaller half of a split, allows 4.5 s for `3s` whatever the progress. It held in three runs of four, and with the build before in one of two. In the fourth, three calls took 7.0 s.
+They had got their commit after 3.9 s, past silent custodians, and then sought its base for one timeout. That is within the contract.
