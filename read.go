@@ -236,7 +236,7 @@ func (p *Peer) Writers(ctx context.Context, root string) ([]WriterTip, error) {
 	if err != nil {
 		return nil, err
 	}
-	tips, err := p.db.LogTips(ctx, named.Version)
+	tips, err := p.db.Writers(ctx, named.Version)
 	writers := make([]WriterTip, len(tips))
 	for i, t := range tips {
 		writers[i] = WriterTip{Root: t.Hash.String(), Writer: t.Writer.String(), Seq: t.Seq}

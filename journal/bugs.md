@@ -119,6 +119,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
+- [`log --writers` listed a writer twice](a-writer-is-listed-twice.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
 ## Waits and stalls

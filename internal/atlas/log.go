@@ -88,7 +88,41 @@ func (db *DB) Log(ctx context.Context, version history.Version, limit int) ([]Lo
 	return log, partial
 }
 
-// LogTips returns the commits of a version that no later one of the same writer follows.
+// Writers returns the commits of a version that no later one of the same writer follows.
+func (db *DB) Writers(ctx context.Context, version history.Version) ([]history.Tip, error) {
+	tips, chains := version.Tips, map[record.Writer][]history.Chain{}
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return nil, err
+		}
+		var ends []history.Tip
+		err = history.DiffChains(ctx, db.reader, history.Root{}, base, func(_, c history.Chain) error {
+			if own := c.Ends(); len(own) > 0 {
+				ends, chains[own[0].Writer] = append(ends, own...), append(chains[own[0].Writer], c)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		tips = history.DistinctTips(tips, ends)
+	}
+	_, open := db.snapshot()
+	return slices.DeleteFunc(slices.Clone(tips), func(t history.Tip) bool {
+		if pending := version.Tip(t.Writer); pending.Seq > t.Seq {
+			if leads, known := db.leadsTo(t, pending, open); leads || !known && !slices.ContainsFunc(chains[t.Writer], history.Chain.Forked) {
+				return true
+			}
+		}
+		return slices.ContainsFunc(chains[t.Writer], func(c history.Chain) bool {
+			held, _ := c.Holds(t)
+			return held && !slices.Contains(c.Ends(), t)
+		})
+	}), nil
+}
+
+// LogTips returns the tips of a version, and the last commits in each of its bases. Some may follow others.
 func (db *DB) LogTips(ctx context.Context, version history.Version) ([]history.Tip, error) {
 	tips := version.Tips
 	for _, h := range version.Bases {

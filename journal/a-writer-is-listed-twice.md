@@ -1,0 +1,11 @@
+# `log --writers` listed a writer twice
+
+**How it showed.** After a commit, a sync and another commit, both were listed as that writer's latest, which means a fork. Two peers with different bases gave different lists for one root.
+
+**Cause.** The pending tips and the last commits of each base were joined, and only equal ones were left out.
+
+**Fix.** A commit is left out if a pending one or another base's follows it. The ends of a fork's other branches stay.
+
+**Tests.** `TestAWriterWithSettledAndPendingCommitsIsListedOnce`, and `TestAWriterHasOneLatestCommitOnEachBranch` in `internal/atlas`.
+
+**Cost.** None. It still fetches no commits, so a forked writer's end stays listed beside a later pending commit whose run the peer lacks.
