@@ -54,7 +54,8 @@ No upload of the last run was refused for the 192 MiB. Neither bound applies to 
   As many honest boats with large uploads do the same to a station whose disk is slower than they are, until those have ended.
   A firm limit was built and run: no message of over 4 KiB was taken once all shares came to 512 MiB. The test passed. But 120 readers that left their bytes in the windows still made the station hold 882 MiB,
   and 44 that sent five bytes each had an honest boat's `sync` exit 3. So it was taken out. The windows can be bounded only by cutting members with one upload each, which made a herd take more, as above,
-  or by ceasing to read their connections, which both ends would take for silence. That was not tried.
+  or by ceasing to read their connections. That was run too, beyond 320 MiB, with 120 members that each had one request of 7 MiB waiting. The process, with the senders in it, held 708 MiB in place of 1,347.
+  But 74 of the requests failed within 25 s, where 8 had, probably as a connection that isn't read passes for silent. That is the cut again, so it was taken out.
 - By its source, net/http gives a window back twice if a handler reads on after a reset, which would lower the count. That was not tried.
 - What handlers allocate for small requests, such as 64 walks over leaves of 60 MiB; and stations, which are trusted with more. Beside one that answered with endless noise,
   a station of the checker's seed 70301 reached 697 MiB. That was not looked into further.
