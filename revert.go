@@ -28,7 +28,8 @@ type RevertResult struct {
 	CommitResult
 	LeftAlone      []LeftAlone `json:"left_alone"` // the first thousand
 	LeftAloneCount int64       `json:"left_alone_count"`
-	// Ended is how many of LeftAlone, at its end, are conflicts that the commit had ended. Only the value that was shown comes back.
+	// Ended is how many of LeftAlone, at its end, are conflicts that the commit had ended. Only the value that was shown comes back,
+	// and not even that if an import ended the conflict by agreeing with another edit, which stays. The field is then listed as left alone too.
 	Ended int `json:"ended,omitempty"`
 }
 

@@ -854,3 +854,40 @@ func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
 		t.Errorf("keeping both edits of %s gives %s", c.Field, c.Combined)
 	}
 }
+
+func TestARevertLeavesAValueThatALaterCommandWroteAgain(t *testing.T) {
+	d := newDesk(t)
+	d.bring("", docA(`"x":1,"y":1`))
+	second := d.bring("", docA(`"x":2,"y":2`))
+	third := d.bring("", docA(`"x":2,"y":3`))
+	leaves := func(root, fields string) {
+		t.Helper()
+		if r := must(d.Revert(patient, RevertOptions{Root: root})); fmt.Sprint(r.LeftAlone) != fields {
+			t.Errorf("it has left %v alone, not %s", r.LeftAlone, fields)
+		}
+	}
+	undo := func(root string) { must(d.Revert(patient, RevertOptions{Root: root, Message: "a slip", Anyway: true})) }
+	leaves(second, "[{a [x y]}]")
+	holdsValues(t, d.Peer, "a.x=2 a.y=3")
+	undo(third) // which writes only y
+	must(d.Revert(patient, RevertOptions{Root: second, Anyway: true}))
+	holdsValues(t, d.Peer, "a.x=1 a.y=1")
+
+	first := d.on("", setA(`"x":5`))
+	d.on("", setA(`"x":5`))
+	leaves(first, "[{a [x]}]")
+	holdsValues(t, d.Peer, "a.x=5 a.y=1")
+
+	first = d.on("", setA(`"x":3,"y":3`))
+	d.on("", setA(`"x":3,"y":4`))
+	d.on("", setA(`"y":5`))
+	leaves(first, "[{a [x y]}]")
+	d.on("", setA(`"x":5`))
+
+	// What a revert brings back is not written since, whatever its message.
+	first = d.on("", setA(`"x":6`))
+	d.on("", setA(`"y":6`))
+	undo(d.on("", setA(`"x":7,"y":7`)))
+	leaves(first, "[]")
+	holdsValues(t, d.Peer, "a.x=5 a.y=6")
+}

@@ -77,6 +77,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)

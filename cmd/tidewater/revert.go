@@ -21,6 +21,7 @@ func (a *app) revertCommand() *cobra.Command {
 		Long: `Revert commits the undoing of the commit or import that returned ROOT, whoever made
 it; log lists them. Fields that have been written since are left alone, and listed
 on stderr. A record that it added stays whole if any of its fields has been.
+So are fields with a value that an import displaced, which it would write over.
 Open conflicts stay open. One that the commit ended can't be brought back, and is listed.
 
 An import or revert that writes nothing prints the root of the command before it. That
@@ -46,8 +47,10 @@ func (a *app) revert(o tidewater.RevertOptions) error {
 	if err != nil {
 		return err
 	}
+	// An import can end a conflict by agreeing with the other side, whose value is then not its own to undo.
+	alone := "Left alone, as written since" + either(r.Ended > 0, " or by an earlier edit too", "")
 	for i, left := range r.LeftAlone {
-		why := either(i < len(r.LeftAlone)-r.Ended, "Left alone, as written since", "The conflict that it ended can't be brought back; history has its values")
+		why := either(i < len(r.LeftAlone)-r.Ended, alone, "The conflict that it ended can't be brought back; history has its values")
 		a.hint("%s: %s: %s", why, printable(left.ID), printable(strings.Join(left.Fields, ", ")))
 	}
 	if more := r.LeftAloneCount - int64(len(r.LeftAlone)); more > 0 {

@@ -14,6 +14,7 @@ type undoing struct {
 	*reverter
 	before, after, now record.State
 	dots               []record.Dot // of now, if it is crowded and differs from after
+	again              []string     // see rewritten
 }
 
 // inverse returns the edit that takes back the change from before to after, and replaces no other value. It has no op
@@ -125,6 +126,7 @@ func (u undoing) writtenSince(ctx context.Context) (fields []string) {
 	if u.after.Live() != u.now.Live() {
 		return []string{record.DeletedField}
 	}
+	fields = slices.Clone(u.again)
 	for _, name := range changedFields(u.after, u.now) {
 		fields = append(fields, name.String())
 	}

@@ -388,8 +388,12 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 			return err
 		}
 	}
+	again, err := r.rewritten(ctx, keys, states[0], states[1], states[2])
+	if err != nil {
+		return err
+	}
 	for i, key := range keys {
-		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i], again: again[i]}
 		if u.now.Crowded() && !bytes.Equal(u.after, u.now) {
 			if u.dots, err = r.db.dots(ctx, r.head, string(id), u.now); err != nil {
 				return err
