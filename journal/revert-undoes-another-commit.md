@@ -97,3 +97,5 @@ Making them entries of the directory would have been shorter, but those are all 
 
 **Cost.** Shore 6 has a method, a field in an answer, and 9 more bytes in a ping. Catching up takes one more round trip, and a station reads its notes once after it starts. In a small fleet every station has them.
 A full station copies 10,000 notes into its reserve. Beyond that it still catches up, but its no doesn't count, and `all_copies` and its own `retire` wait until it has room.
+
+**Held,** with processes. Three stations of `fd2c534` were told of such a root, upgraded, and then emptied one by one. A boat of that build, a new one, a station at rest and one with another down all refused it.
