@@ -34,3 +34,6 @@ Seeds 741, 801, 803 and 832 were run again, with each renewal logged at the call
 - The first or second try of an epoch that then failed. That is the known issue. The count of tries starts again with a new sequencer, or when some epoch of the lane reaches the tip, so one call can meet it more than once: 29.5 s for `10s`, after the loss of four disks.
 
 One renewal had no move in the sequencer's log, which left out replays. A late `recompute` is a late `sync`, and was not seen again.
+
+## Not decided
+With the fixes, seed 849 passed. Seed 736 had one `history --root` that exited 3 after 2.8 s for `1s`, and left no trace. Its boat's link was back from 0.8 to 1.5 s into the call, so it may well have got somewhere.
