@@ -22,4 +22,12 @@ Now a root is left out only if stations say that they hold all its commits (`les
 
 ## A boat with no byte free
 Real boats on tmpfs, ext4 and btrfs that another program had filled to the last byte could read, but `sync`, `release` and `gc` exited 1: the journal must be sealed before its commits can travel.
-With 100 KiB free on the tmpfs, and 300 on the ext4, all three worked. Nothing was lost. `TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits` in `internal/atlas` shows it.
+With 100 KiB free on the tmpfs, and 300 on the ext4, all three worked. Nothing was lost.
+
+**Fix, in part.** After each small commit, a boat has the disk allocate room past the end of its newest pack: the journal's size and 64 KiB, up to an eighth of a pack. No other program can take that, and no backup carries it.
+Real boats with no byte free on tmpfs and ext4 then handed over. `release` and `gc` worked too, in the room that the sealed journal left. The test is `TestABoatHandsOverFromRoomThatItHasSetAside` in `internal/atlas`, which failed first.
+
+**Cost.** One `fallocate` for each small commit on a boat. A pack may be finished that much early, and then wastes as much until it is rewritten. No format changes.
+
+**Open.** It did not help on the btrfs, and only Linux has it. Nor does it for a journal that needs more, or once other writes have used that room.
+`TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits` in `internal/atlas` shows that, on a disk that sets nothing aside.

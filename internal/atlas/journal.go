@@ -219,6 +219,9 @@ func (db *DB) commitSmall(ctx context.Context, parent history.Version, message s
 	db.state, db.open = next, open
 	db.mu.Unlock()
 	db.continuity.note(next.Own.Tip)
+	if !db.cfg.Ashore {
+		db.journal.HoldRoom()
+	}
 	return open.run.Tip, nil
 }
 

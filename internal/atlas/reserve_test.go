@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -87,7 +88,56 @@ func TestABoatsOwnCommitsLeaveItRoomToHandThemOver(t *testing.T) {
 	}
 }
 
-// See journal/a-full-station-cannot-collect.md.
+// An allottingDisk, once it is full, takes only writes to room that a file has already.
+type allottingDisk struct {
+	vfs.FS
+	full atomic.Bool
+	held sync.Map // by path, up to where
+}
+
+type allottedFile struct {
+	vfs.File
+	disk *allottingDisk
+	path string
+}
+
+func (d *allottingDisk) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(path, c)
+	return allottedFile{f, d, path}, err
+}
+
+func (d *allottingDisk) OpenReadWrite(path string, c vfs.DiskWriteCategory, o ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(path, c, o...)
+	return allottedFile{f, d, path}, err
+}
+
+func (f allottedFile) Preallocate(offset, n int64) error {
+	f.disk.held.Store(f.path, offset+n)
+	return nil
+}
+
+func (f allottedFile) WriteAt(b []byte, offset int64) (int, error) {
+	held, _ := f.disk.held.LoadOrStore(f.path, int64(0))
+	if f.disk.full.Load() && offset+int64(len(b)) > max(held.(int64), must(f.Stat()).Size()) {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func TestABoatHandsOverFromRoomThatItHasSetAside(t *testing.T) {
+	disk := &allottingDisk{FS: vfs.NewMem()}
+	station, boat := boatWithAPatch(t, disk)
+	boat.commit(put("a", ""))
+	disk.full.Store(true)
+	boat.restart()
+	h, _, err := boat.Outgoing(ctx)
+	check(t, err)
+	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+		t.Error("the commit is not ashore")
+	}
+}
+
+// This disk can set no room aside. See journal/a-full-station-cannot-collect.md.
 func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 	knownbug.Expect(t, "the disk is full", func(t *testing.T) {
 		disk := newMeteredDisk()

@@ -275,6 +275,26 @@ func (a *appender) roll(full *pack) error {
 	return nil
 }
 
+// holdRoom has the disk allocate the next n bytes, in a new pack if this one would be finished before. The file's size stays.
+func (a *appender) holdRoom(n int64) error {
+	a.mu.Lock()
+	p, short := a.pack, a.end().offset+n > a.packSize
+	a.mu.Unlock()
+	if short {
+		if err := a.roll(p); err != nil {
+			return err
+		}
+	}
+	if err := a.lockFor(0, true); err != nil {
+		return err
+	}
+	defer a.mu.Unlock()
+	if err := a.flush(); err != nil {
+		return err
+	}
+	return a.file.Preallocate(a.end().offset, n)
+}
+
 // finish makes the pack durable, and then the mark that says so.
 func (a *appender) finish() error {
 	if err := a.fsync(vfs.File.SyncData); err != nil {

@@ -197,6 +197,17 @@ func (j *Journal) Room(n int) error {
 	return checkRoom(j.store.disk, j.store.dir, j.size+copies*int64(n), coreOf)
 }
 
+// HoldRoom has the disk set room aside past the end of the newest pack, if it can, so that the
+// entries can be put in the store even after another program has taken all that is free.
+func (j *Journal) HoldRoom() {
+	const slack = 64 << 10 // for the notes that go with them
+	out := j.store.out
+	j.mu.Lock()
+	n := min(j.size+slack, out.packSize/8) // what is left of it when the pack is finished is wasted
+	j.mu.Unlock()
+	_ = j.store.shared(func() error { return out.holdRoom(n) })
+}
+
 // MayComeBack reports whether the entry of the last Append, which failed, may be there after a restart.
 func (j *Journal) MayComeBack() bool {
 	j.mu.Lock()
