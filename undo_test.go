@@ -801,3 +801,56 @@ func TestASyncNamesNoConflictThatItsLaterCommitsEnded(t *testing.T) {
 		}
 	}
 }
+
+// At rest, nothing but catching up can bring it.
+func TestAnEmptyDiskGetsBackTheRootOfAnImportThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2, 4)
+	s, root := f.stations, chunk.Sum(nil)
+	eventually(t, "the witnesses were told", func() bool { return s[0].directory.TellIdle(patient, []chunk.Hash{root}) == nil })
+	f.awaitAllCopies()
+	stop(s[1])
+	s[1].loseStore()
+	s[1].openAtRest()
+	check(t, s[1].awaitHead(patient))
+	stop(s[0])
+	if !s[1].directory.AskIdle(hasty, root).Others {
+		t.Error("it has caught up without that root")
+	}
+}
+
+func TestAStationThatRetiresHandsOnTheRootsOfImportsThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	old, boat := f.stations[0], f.join("boat")
+	idle := importsAgain(t, boat, "a")
+	eventually(t, "the boat told the station", func() bool { boat.sync(); return len(boat.db.UntoldRoots()) == 0 })
+	stop(boat)
+	next := f.join("station").serve(ServeOptions{})
+	check(t, old.Retire(patient, old.self.ID().String()))
+	stop(old)
+	next.sync()
+	if r, err := next.Revert(patient, RevertOptions{Root: idle}); !errors.Is(err, ErrBadInput) {
+		t.Errorf("undoing an import that wrote nothing made %d edits: %v", r.Edits, err)
+	}
+}
+
+func TestARescuedImportIsNotCombinedWithAListThatItLeftOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 4)
+	station, boat := f.stations[0], f.join("boat")
+	boat.commit(putA(`"x":1,"m":[{"measurementType":"l"}]`))
+	base := boat.sync().Root
+	boat.commit(setA(`"m":[{"measurementType":"l"},{"measurementType":"w"}]`))
+	desk{boat.Peer, t}.bring("", docA(`"x":2`))
+	var pending, edits, listed bytes.Buffer
+	check(t, boat.Pending(patient, Filter{}, &pending))
+	for _, e := range decodeLines[PendingRecord](&pending)[0].Edits {
+		fmt.Fprintf(&edits, "%s\n", e)
+	}
+	must(station.Commit(patient, &edits, CommitOptions{Parent: base}))
+	check(t, station.ExplainConflicts(patient, ConflictQuery{Before: 10}, &listed))
+	if c := decodeLines[Conflict](&listed)[0]; c.Field != "m" || c.Combined != nil {
+		t.Errorf("keeping both edits of %s gives %s", c.Field, c.Combined)
+	}
+}

@@ -131,7 +131,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A boat's own commits used up the room that it needs to hand them over](small-commits-use-up-the-reserve.md)
 - [A btrfs with no room for its own metadata opened no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
-- [After a restart of all stations, segments that exist are made again](a-restart-of-all-replays-segments.md)
+- [After a restart of all stations, segments that existed were made again](a-restart-of-all-replays-segments.md)
 - [Messages that were too large were dropped in silence](oversized-order-poisons-the-lane.md)
 - [A long message from the sequencer ended its stream](a-long-message-ends-its-stream.md)
 - [A station that was passed over still held up the others' calls](a-passed-over-station-holds-up-calls.md)
@@ -151,7 +151,9 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [`gc` outlived its timeout behind a collection that got nowhere](gc-counts-anothers-progress.md)
 - [Commands outlived their timeout](calls-outlive-their-timeout.md)
 - [Late exits that are left](late-exits-that-are-left.md)
-- [`tag` gets a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
+- [`verify --ashore` and `--all-copies` ended late](a-check-ashore-ends-late.md)
+- [A search for a root renewed the timeout](searches-renew-a-timeout.md)
+- [`tag` got a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
@@ -185,6 +187,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A hostile station left a boat with too much to send](a-hostile-station-leaves-a-boat-too-much-to-send.md)
 - [`members` waited for the one station that it had asked](members-waits-for-one-station.md)
 - [`name` from another folder exited 0 and changed nothing](a-name-from-another-folder-is-lost.md)
+- [`revoke` picked either of two members with one name](revoke-picks-either-of-two-names.md)
+- [A restored station revoked the member that used to have a name](a-restored-station-revokes-by-an-old-name.md)
 - [A boat at a station's address passed for it](a-boat-at-a-stations-address-passes.md)
 - [A stranger's announcements hid a boat's neighbours](false-announcements-hide-neighbours.md)
 - [Strangers' handshakes took 600 MB](strangers-fill-memory-with-handshakes.md)
