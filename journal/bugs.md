@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A collection allowed no room for chunks that were marked as damaged](a-collection-needs-room-for-marked-chunks.md)
 - [A boat's own commits used up the room that it needs to hand them over](small-commits-use-up-the-reserve.md)
+- [Commits that were handed over did not settle after a restart](a-chain-of-writers-starves-the-inbox.md)
 - [A btrfs with no room for its own metadata opened no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [After a restart of all stations, segments that existed were made again](a-restart-of-all-replays-segments.md)

@@ -49,7 +49,7 @@ const (
 	StuckTimeout = 2 * time.Minute
 	// maxDeliveries bounds the inbox's runs being settled at once, by writer.
 	maxDeliveries = 16
-	// maxLongShots is the same for runs whose past is not ashore. Anyone can make those, so they have slots of their own.
+	// maxLongShots is the same for runs whose past is not ashore, or not on its way. Anyone can make those, so they have slots of their own.
 	maxLongShots = 4
 )
 
@@ -231,13 +231,31 @@ func (ib *Inbox) Loop(ctx context.Context) {
 			continue
 		}
 		stranded, _, _ := ib.stranded(ctx, ib.host.Head(), nil, runs, func(history.Info) bool { return true }) // it only picks the slots
+		// A group that waited for one without a slot would keep that from getting one. So a chain
+		// of writers is begun from its start, and takes along those whose turn has not come.
+		due, begun := map[record.Writer]bool{}, map[record.Writer]bool{}
 		for _, group := range groups {
-			slots := deliveries
-			if stranded[group[0].Hash] || !ib.holdsBases(ctx, group) {
-				slots = longShots
+			due[group[0].Writer] = true
+		}
+		groups = append(groups, ib.idleGroups(runs, due)...)
+		awaited := sortByAwaited(groups, runs, stranded)
+		for _, group := range groups {
+			slots, writer := deliveries, group[0].Writer
+			early := slices.ContainsFunc(awaited[writer], func(w record.Writer) bool { return !begun[w] })
+			if !due[writer] && (early || len(awaited[writer]) == 0) {
+				continue
+			}
+			if early && !stranded[group[0].Hash] && !ib.isStuck(group[0]) { // by numbers, it may seem to wait for another branch
+				continue
+			}
+			if early || stranded[group[0].Hash] || !ib.holdsBases(ctx, group) {
+				if slots = longShots; !due[writer] {
+					continue
+				}
 			}
 			select {
 			case slots <- struct{}{}:
+				begun[writer] = slots == deliveries
 			default:
 				continue
 			}
@@ -250,6 +268,48 @@ func (ib *Inbox) Loop(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// isStuck reports whether a run has been in the inbox for longer than a call would wait.
+func (ib *Inbox) isStuck(run history.Info) bool {
+	ib.mu.Lock()
+	defer ib.mu.Unlock()
+	return time.Since(ib.seen[run.Hash].first) > StuckTimeout
+}
+
+// idleGroups groups by writer the runs that have no request of this station's under way, but for some writers'.
+func (ib *Inbox) idleGroups(runs []history.Info, but map[record.Writer]bool) (groups [][]history.Info) {
+	ib.mu.Lock()
+	defer ib.mu.Unlock()
+	for w, group := range history.ByWriter(runs) {
+		if ib.settling[w] == 0 && !but[w] {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// sortByAwaited returns, for each group's writer, the other writers whose runs in the inbox its first run builds on.
+// It puts first the groups with the fewest, and otherwise keeps their order.
+func sortByAwaited(groups [][]history.Info, runs []history.Info, stranded map[chunk.Hash]bool) map[record.Writer][]record.Writer {
+	first, awaited := map[record.Writer]uint64{}, map[record.Writer][]record.Writer{}
+	for _, r := range runs {
+		if seq, ok := first[r.Writer]; !stranded[r.Hash] && (!ok || r.First < seq) {
+			first[r.Writer] = r.First
+		}
+	}
+	for _, group := range groups {
+		writer := group[0].Writer
+		for _, t := range group[0].Parent.Tips {
+			if seq, ok := first[t.Writer]; ok && seq <= t.Seq && t.Writer != writer {
+				awaited[writer] = append(awaited[writer], t.Writer)
+			}
+		}
+	}
+	slices.SortStableFunc(groups, func(a, b []history.Info) int {
+		return cmp.Compare(len(awaited[a[0].Writer]), len(awaited[b[0].Writer]))
+	})
+	return awaited
 }
 
 // leaveFor is how long this station leaves a run to others. The custodians take turns, or each would sort and offer them.
