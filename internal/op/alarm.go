@@ -13,18 +13,18 @@ const (
 	awakening = 500 * time.Millisecond
 )
 
-// An alarm is a timer for a wait for peers. When a process wakes, its timers fire before it has read
-// what is waiting. So one that is found to have overslept rings a moment later, but only once.
+// An alarm is a timer for a wait for peers. When a process wakes, its timers fire before it has read what is waiting.
+// So an alarm that oversleeps, at its time or just before, rings no sooner than a moment after waking. It allows for that only once.
 type alarm struct {
-	mu      sync.Mutex
-	timer   *time.Timer
-	due     time.Time
-	snoozed bool
-	stopped bool
+	mu        sync.Mutex
+	timer     *time.Timer
+	look, due time.Time // when the timer fires next, and when it is to ring
+	snoozed   bool
+	off       bool // it has rung, or been stopped
 }
 
 func newAlarm(d time.Duration, ring func()) *alarm {
-	a := &alarm{due: time.Now().Add(d)}
+	a := new(alarm)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.timer = time.AfterFunc(d, func() {
@@ -32,34 +32,48 @@ func newAlarm(d time.Duration, ring func()) *alarm {
 			ring()
 		}
 	})
+	a.set(d)
 	return a
+}
+
+// set needs a.mu.
+func (a *alarm) set(d time.Duration) {
+	now := time.Now()
+	if a.due = now.Add(d); d > awakening {
+		d -= awakening
+	}
+	a.look = now.Add(d)
+	a.timer.Reset(d)
 }
 
 func (a *alarm) rings() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	late := time.Since(a.due)
-	if late < overslept || a.snoozed || a.stopped {
-		return late >= 0 // or it was reset as it fired
+	left := time.Until(a.due)
+	if time.Since(a.look) >= overslept && !a.snoozed {
+		a.snoozed, left = true, max(left, awakening)
 	}
-	a.snoozed, a.due = true, time.Now().Add(awakening)
-	a.timer.Reset(awakening)
-	return false
+	if a.off {
+		return false
+	} else if a.off = left <= 0; !a.off {
+		a.set(left)
+	}
+	return a.off
 }
 
 func (a *alarm) Reset(d time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.due = time.Now().Add(d)
-	a.timer.Reset(d)
+	a.set(d)
 }
 
 // Stop reports whether it was still to ring.
-func (a *alarm) Stop() bool {
+func (a *alarm) Stop() (pending bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.stopped = true
-	return a.timer.Stop()
+	a.timer.Stop()
+	pending, a.off = !a.off, true
+	return pending
 }
 
 // Limit is context.WithTimeout for a question to peers: a process that has stood still gets a moment to read the answer.
