@@ -92,6 +92,8 @@ type Directory struct {
 	joined   func() ([]member.Member, error) // nil unless this peer is a station
 	caughtUp atomic.Pointer[func() bool]     // nil until this peer works as a station
 
+	idle idleCopies
+
 	mu      sync.Mutex
 	entries map[string]Entry
 	digest  uint64 // of the entries, or 0 if they have changed since
@@ -245,6 +247,18 @@ func (d *Directory) Find(name string) (invite member.ID, found bool) {
 		}
 	}
 	return invite, found
+}
+
+// Ambiguous reports whether several members that are not revoked have a name. Folders that didn't know of each other's may have given it.
+func (d *Directory) Ambiguous(name string) bool {
+	bearers := 0
+	for _, e := range d.list(namePrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(e.Key, namePrefix))
+		if err == nil && strings.EqualFold(e.Value, name) && !d.revoked(id) {
+			bearers++
+		}
+	}
+	return bearers > 1
 }
 
 func (d *Directory) revoked(invite member.ID) bool {
