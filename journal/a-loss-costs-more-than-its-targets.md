@@ -1,7 +1,7 @@
 # A loss costs more than its targets
 
 **Open.** The simulator's tests of losses ask for less than the targets, and excuse two things that they once didn't. `TestKnownBugALossCostsMoreThanItsTargets` in `test/sim` asks for all four.
-None loses a commit or gives a wrong answer. No fix was tried, as each would be work on speed in the sequencer; [recovering-from-a-loss.md](recovering-from-a-loss.md) has what was done before.
+None loses a commit or gives a wrong answer. For the first three no fix was tried, as each would be work on speed in the sequencer; [recovering-from-a-loss.md](recovering-from-a-loss.md) has what was done before.
 
 | Case | Target | At 3d70ca8 | Cause |
 |---|---|---|---|
@@ -11,3 +11,6 @@ None loses a commit or gives a wrong answer. No fix was tried, as each would be 
 | The roster changes | An epoch is let go of only when its segments are on two disks | Sooner in 19 seeds of 600. If that builder is then lost, the commits are replayed | A station doesn't say by which roster it has its share |
 
 At 48 moments in place of six, four of the nine cases of `TestWhatALostSequencerCosts` also exceed their own limits for small calls, by up to 2.1 s.
+
+**What was tried for the last.** At a change of roster, the sequencer forgot how far each station's copies had come. The simulator still showed the fault, as it should: a station may report by the old roster
+after the sequencer has the new one. The cure is to name the roster in that report, which changes the shore's protocol for a fault that only costs time. It was not made.

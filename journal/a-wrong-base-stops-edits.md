@@ -12,4 +12,7 @@ and `recompute` if that found a fault. The test below then passed, three times o
 - Recomputing sorts every edit on one station, and large calls wait behind it. One boat's edit would start that at any hour, where today only that boat waits.
 - The request is a commit, and can't be taken back. If the sequencer has no room for it, the asking station's own later commits would wait too.
 
+Letting the epoch through was tried too, as an edit writes all of its record's index entries anew. Without the comparison of the index sums, the test below passes. But so does an epoch that has lost or altered
+a derived row (`TestSumsShowWhatWentWrong`), which makes a wrong root from a right one. The sums can't tell the two apart, nor whether it is the index or the document that is wrong. Only the commits can.
+
 **Test.** `TestKnownBugAnEditOfARecordThatTheRootHasWrongWaitsForRecompute`.

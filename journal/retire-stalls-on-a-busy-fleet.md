@@ -47,3 +47,14 @@ Stop the station's own writers before it retires.
 
 **Cost.** Up to nine more calls to each such station in a pass. Tags that keep coming faster than those calls return can still make it exit 3. That answer is true, as equal sums are
 its only proof that no record is on its disk alone, and the station goes on serving.
+
+### Attempts to break those tries
+The tries compare only the records, a moment after the roots were checked, and their fetch can bring new tags and heads. So the attempts aimed at that moment. Nothing broke.
+
+- In eight runs on real processes, three to seven stations took 15 to 35 tags a second from four boats, half of them shared, beside joins with names and a stream of new roots. The station was killed and its folder deleted
+  the moment that `retire` exited 0. In six runs it alone retained old roots, while the others collected without a pause and the boats tagged those roots. In five, stations were paused for up to 0.3 s at random, and another disk was emptied afterwards.
+  All of some 2,100 tags that had exited 0 were then read in full, 650 of them made during the retirement, and every name was listed. No root had to be rebuilt.
+- A retired station was cut off, and given a name and a tag that were on its disk alone. With one other station paused, `retire` exited 3. With all up it exited 0, although nobody could dial it.
+  Its disk was destroyed, the others lost power and collected, and the name and the tagged root were still there.
+
+The links had no delay. A station whose disk is emptied between its answer about the roots and a try is not noticed, but nor is one that is emptied just after the last check.

@@ -81,3 +81,18 @@ No test has been changed.
 A reader that doesn't know that its head is collected asks only once its timeout is spent, and has 0.8 s for that. It could ask sooner and keep the answer. But a read that a cut link
 interrupts would then exit 1, though a boat might have sent the rest, so that was not built. The test would be sound with a read that must end long before its timeout, but that would give it more time.
 So it may still fail where a process stands still for about a second.
+
+## Traced at last
+Again no test has been changed. The runs were raced, at loads of 40 to 100.
+
+| Test | Cause | Fix | Shown by |
+|---|---|---|---|
+| `TestANewSequencerFinishesALargeEpoch…` | The product. Its large epoch was not cut anew, as had been thought: a second one followed it. A custodian stood still while it asked whether another station had the run in hand, took that for a no, and sorted and offered the run again | Its own stall counts as a second at most in that question too (`notInHand`) | `TestAStationThatStoodStillLeavesARunInAnothersHand` in `inbox` |
+| `TestOldRootsGoUnlessTaggedOnAnyPeer` | The process stood still in one of two questions that take under 0.1 s: where the root is, and whether it is collected. On waking, the timeout fired before the answer was read | A wait whose timer is over 0.25 s late, in its last 0.5 s or after, ends 0.5 s after waking. It allows for that once (`op.alarm`) | `TestAProcessThatStoodStillGetsAMomentToReadItsAnswers` in `op` |
+| `TestARefillDoesNotSearchForTheLogsOfCollectedRoots` | **Traced, and not changed.** With 40 copies at once on one or two cores, two failed. The only other station had been starved until it counted as down, or had left two requests unanswered for 4.5 s. The search was for data that the refill needs, and is the right step then | | |
+| `TestACollectionSparesTheCheckpoint` | It did not fail again, with stops of 0.5 to 9 s | | |
+
+Both new tests fail without their fixes. With its process stopped for over half of the time, `TestOldRootsGo…` can still fail if two stops fall into one question.
+
+**Cost.** A command whose process has stood still can end up to 0.5 s later than it would have on waking, for each wait that this happens to. That is also so on a machine too busy to run a timer within 0.25 s.
+A station that stands still takes over a lost station's runs that much later. No format changes.

@@ -316,8 +316,9 @@ func (ib *Inbox) Waiting() map[record.Writer]string {
 // notInHand returns the groups of runs that no other holder says it is having settled.
 // The sequencer isn't asked: it would hear of every waiting call again and again.
 func (ib *Inbox) notInHand(ctx context.Context, groups [][]history.Info) [][]history.Info {
-	ctx, cancel := context.WithTimeout(ctx, peers.PingTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer peers.NewWatch(peers.PingTimeout, cancel).Stop()
 	questions := map[member.ID][]record.Writer{}
 	for _, runs := range groups {
 		w := runs[0].Writer
