@@ -77,6 +77,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
@@ -119,6 +120,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A commit on a newer root moved the kept areas, but not their credits](a-commit-moves-kept-areas-without-their-credits.md)
 - [A join at a station whose disk fails exited 1, and then succeeded unsaved](a-join-at-a-failing-disk.md)
 - [A tag hid the root that it was the start of](a-tag-hides-the-start-of-a-root.md)
+- [`log --writers` listed a writer twice](a-writer-is-listed-twice.md)
 - [Slips and odd values gave wrong answers](small-wrong-answers.md)
 
 ## Waits and stalls
