@@ -157,6 +157,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A search for a root renewed the timeout](searches-renew-a-timeout.md)
 - [`tag` got a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
+- [A `repair` that could mend nothing took minutes](a-hopeless-repair-takes-minutes.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)

@@ -250,3 +250,11 @@ All nine were known bugs, and start with `TestKnownBug`. The verdicts are above.
 ## The list of members, by a second reader
 `TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked` became `TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked`, and **was looser**: its timeout had gone from 2 s to 20 s.
 It now checks both, the short one in up to eight tries. With a fixed wait of 3 s planted before the second station is asked, the long one passed, and all eight tries failed.
+
+## The READMEs of the simulator and the checker
+Each change since d609c87 was held against the code, by a reader who wrote neither. No check, limit or seed has been taken out of either.
+
+| File | Change | True, and as strict as before? |
+|---|---|---|
+| `test/sim/README.md` | The phase of flaws; calm that ends sooner; sums | Yes. It names the five flaws of `flaws.go`. Sums are excused only while a station loses rows, which no earlier phase has. It asks less than `flawOne`, which also makes calls at a station that loses rows or gets no orders |
+| `tools/checker/README.md` | The drills, their timing, and one or two flipped bits | It weakens nothing, and names all 26 drills, with the right ones marked as needing root. But **it claimed too much twice**: `last-copy` pauses three stations and not each, and allows exit 3 in time meanwhile; and the syncs of `lost-for-good` have two timeouts. It now says so, and also that a hostile station has six turns and that a boat of protocol 1 must be refused |

@@ -87,9 +87,9 @@ func (c *copier) has(root chunk.Hash) bool {
 	return slices.ContainsFunc(c.queue, func(r newRoot) bool { return r.Hash == root })
 }
 
-// await returns once a root is not in the queue.
-func (c *copier) await(ctx context.Context, x *exchange.Exchange, root chunk.Hash) {
-	for c.has(root) && ctx.Err() == nil {
+// await returns once a root is not in the queue, or giveUp says so.
+func (c *copier) await(ctx context.Context, x *exchange.Exchange, root chunk.Hash, giveUp func() bool) {
+	for c.has(root) && ctx.Err() == nil && !giveUp() {
 		done, since := func() {}, time.Now().Add(-time.Second)
 		if !slices.ContainsFunc(peers.Others(x), func(id member.ID) bool { return x.Node.HeardSince(id, since) }) {
 			done = op.Waiting(ctx) // the copier can't be getting anywhere

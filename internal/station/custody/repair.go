@@ -47,6 +47,9 @@ type pass struct {
 	vain      atomic.Int32 // searches that have failed
 	sawTo     func()       // unless it is nil, hears of each root that leaves the queue
 
+	attemptsMu sync.Mutex // for roots that are seen to side by side
+	attempts   *attempts  // of the repair that it is part of
+
 	mu    sync.Mutex
 	gaps  []gap
 	tries map[chunk.Hash]*try // by segment: those under way, and those that failed
@@ -135,6 +138,13 @@ func (p *pass) run(ctx context.Context) error {
 func (p *pass) whileRepairingHeads(ctx context.Context, work func(context.Context) error) error {
 	done := make(chan error, 1)
 	go func() { done <- work(ctx) }()
+	if p.urgent { // heads that can't be mended would cost its caller all their waits twice
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(repairDelay):
+		}
+	}
 	for {
 		_ = p.repairHeads(ctx) // the rest of the pass tries again, and reports what fails
 		p.gaps, p.tries = nil, nil
@@ -285,7 +295,7 @@ func (l shortfall) noteWhole(seen *hashSet, lacking []prolly.Subtree) {
 // fetchShare makes the store hold this station's share of a root.
 func (p *pass) fetchShare(ctx context.Context, h chunk.Hash) (failure error) {
 	if !p.urgent {
-		p.copier.await(ctx, p.x, h) // fetching here costs both ends several times as much
+		p.copier.await(ctx, p.x, h, p.inTheWay) // fetching here costs both ends several times as much
 	}
 	l, failure := p.listLacking(ctx, p.x.Glancing(), h, true)
 	failure = p.searchAfter(ctx, failure, h, func() (err error) {

@@ -33,6 +33,7 @@ const (
 )
 
 func (cu *Custodian) replay(ctx context.Context, base, root history.Root) error {
+	defer op.Waiting(ctx)() // it may be failing, which takes the sequencer long to say
 	ctx, err := cu.replaying.Take(ctx)
 	if err != nil {
 		return err
@@ -177,7 +178,14 @@ func (p *pass) replayHead(ctx context.Context, h chunk.Hash) bool {
 		}
 	}
 	bases := cu.containedIn(ctx, heads[at], held)
-	return len(bases) > 0 && !p.hasLostPartOf(ctx, bases[len(bases)-1]) && cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+	if len(bases) == 0 || p.hasLostPartOf(ctx, bases[len(bases)-1]) {
+		return false
+	} else if !p.urgent {
+		return cu.replay(ctx, bases[len(bases)-1], heads[at]) == nil
+	}
+	p.attemptsMu.Lock()
+	defer p.attemptsMu.Unlock()
+	return cu.replayInTime(ctx, bases[len(bases)-1], heads[at], p.attempts) == nil
 }
 
 // hasLostPartOf reports whether some of this station's share of a root is on no station in reach. The versions of a segment

@@ -272,6 +272,7 @@ func (cu *Custodian) repair(ctx context.Context, urgent bool) error {
 	for {
 		cu.queueUnlisted()
 		p := cu.beginPass(urgent)
+		p.attempts = a
 		err := p.run(ctx)
 		cu.endPass(p, err)
 		if err == nil || ctx.Err() != nil || p.inTheWay() {
