@@ -81,6 +81,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
+- [A restored boat left out the rows of an import that it had reverted](revert-before-the-log-catches-up.md)
 - [A corrected file wiped the member's own edits](corrected-file-wipes-own-edits.md)
 - [An import brought back a field that a put had removed](removed-field-comes-back.md)
 - [A copy that a corrected file dropped stayed, at sea](dropped-row-stays-at-sea.md)

@@ -1174,3 +1174,85 @@ Three more flags look like gaps in the judge. They still count as failures, and 
 At 12ededd only those twelve recordings ran, without `loss` and `large`. The judge's test with lies was not repeated.
 
 At 05ebff5, campaign seeds 72000 to 72003 passed, upgrading from d609c87. The join that exited 1 has since [been fixed](a-join-at-a-failing-disk.md), and [the late tag](a-tag-gets-a-second-timeout.md) is a known issue.
+
+## At fd2c534, and while the last fixes were made (2027-01-05)
+
+Run by someone who wrote neither the product nor the recorder, under a load of 29 to 164 on 32 cores. No known bug was excused, and no seed was repeated.
+**No query gave wrong records, and no saved commit was lost. But an import left out a row, and promises 3, 14, 33, 59 and 74 broke.** Of 43 recordings, with 194,054 calls, 29 failed, most of them only by ending late.
+
+### A second reading of six failures
+Only the history of 744 was left. The others were read from their reports.
+
+| Seed | Who was wrong | Why |
+|---|---|---|
+| 705, 805 | The older builds | Each call ran `d609c87` or `3d70ca8`, before any boat is upgraded. Such flags now say so, and still fail a run |
+| 714 (J1) | The judge | A copy that can't be read is damaged, which the docs make exit 1. With four stations' reads failing in turn, each problem named that station, and the check passed afterwards |
+| 723 (J2) | The judge | With two of three witnesses paused, nobody can know all members, so it must be exit 3 |
+| 821 (J2) | Probably the judge | The report doesn't show that the second station had not caught up. The judge now allows this only if that station's status says so. No run has used either allowance of J2 since |
+| 744 (J3) | Both | To keep the other member's value is right. But `revert` said that the field had been written since, and the Go docs that the shown value comes back. [Those words are mended](revert-undoes-a-later-write.md#an-import-that-agreed-with-anothers-edit), and the judge follows them |
+
+The judge's model of the import log was also mended, after seeds 904 and 907. It now demands that a revert leave its own member's later write, and the trace sees the progress of a check ashore.
+No time limit changed, and all 21 lies are caught. Nobody else has checked these changes.
+
+### Finds
+| Find | Promise | What happened | Now |
+|---|---|---|---|
+| R | 33 | A restored boat reverted an import that a swap had brought back, and [then called that file unchanged](revert-before-the-log-catches-up.md) | See there |
+| Q | 59 | A revert [undid its member's later write of the same value](revert-undoes-a-later-write.md) | Fixed |
+| D | 3 | `log --writers` [listed a writer twice](a-writer-is-listed-twice.md), and differently on two peers | Fixed |
+| A, W | 59, 74 | As above | Known issues |
+| L | 14 | An exit came over 1.5 s after the timeout, and the trace shows no progress that explains it | Open, in part. No test shows those that are left |
+| P | 14? | It came within a timeout of its last progress, but that was later than the judge believes | After a loss, a known issue |
+
+T1 to T3 are trial merges of unfinished work. T1 had ca9dcb4, a46a54c, 71bad53, edcd9a8, cd09d85 and 9caee00. T2 had 6c823e2, c8bfeb6, 8f2fac5, 0318069, 55d1ec8 and 961c317. T3 had 5e4f5f5, 8f2fac5, b1e9a08, 6e0818a, 55d1ec8 and 9b8772f.
+Before T2 the trace could not see a check's progress, so a late `verify` there may not be a bug.
+
+| Commit | Seed | Recorder | Verdict |
+|---|---|---|---|
+| fd2c534 | 900 | churn, retention | Failed: L (`history`, 4.0 s for 2) |
+| fd2c534 | 901 | loss | Failed: P (a query, 9.0 s for 3) |
+| fd2c534 | 902 | odd, churn, retention | Failed: D |
+| fd2c534 | 903 | hunt, disk, retention | Failed: P (`verify`); Q, when judged again |
+| fd2c534 | 904 | hunt, restore, retention | Failed: L (`verify`); the judge's mistake about a backup with no import log |
+| fd2c534 | 905 | hunt, old, retention | Failed: L (a query, 5.3 s for 3; `verify`, 5.8 s for 2) |
+| fd2c534 | 906 | hunt, machine, retention | Failed: L (`verify`). The recorder's own error ended its faults after 86 s |
+| fd2c534 | 907 | odd, voyage, retention | Failed: the judge's mistake about the import log, which led to Q |
+| fd2c534 | 908 | odd, builds | Failed: a late commit of `3d70ca8`; Q, when judged again |
+| fd2c534 | 909 | churn | Failed: P (`retire`, 7.7 s for 5) |
+| fd2c534 | 910, 911, 912 | Three stations and retention: hunt, disk; hunt, restore; odd, churn | Passed |
+| fd2c534 | 913 | odd, churn | Failed: P (`retire`, 7.5 s for 5) |
+| fd2c534 | 914, 916, 918 | hunt, restore; odd, voyage; hunt, machine | Passed |
+| fd2c534 | 915 | hunt, disk | Failed: a late `verify` |
+| fd2c534 | 917 | hunt, old | Failed: L (a query, 4.8 s for 3; `tag`, 7.1 s for 5) |
+| fd2c534 | 919 | loss | Failed: P (`sync` twice, up to 11.4 s for 3) |
+| fd2c534 | 920, 921 | churn, retention; odd, churn, retention | Passed |
+| T1 | 930, 934 | odd, churn, retention; hunt, restore, retention | Passed |
+| T1 | 931 | hunt, disk, retention | Failed: L (a query, 9.8 s for 5; `verify` three times) |
+| T1 | 932 | odd, builds, with boats of `fd2c534` and `56b416f` | Passed |
+| T1 | 933 | hunt, old, retention | Failed: L (`diff`, 5.1 s for 3) |
+| T1 | 935 | odd, voyage, retention | Failed: A, Q. The judge also flags an export at sea, whose `keep` had exited 3 and said that it couldn't be exported yet |
+| T1 | 936 | odd, churn, retention, 3 | Passed |
+| T1 | 937 | hunt, machine, retention | Failed: L (`verify` twice) |
+| T2 | 938 | churn | Passed |
+| T2 | 939 | loss | Failed: P (a query, 13.1 s for 5) |
+| T2 | 940 | hunt, disk, 3 | Failed: P (`verify` twice) |
+| T2 | 941 | odd, voyage | Failed: R |
+| T3 | 942 | hunt, old, retention | Failed: P (a query exited 0 after 7.2 s for 5, with no station in reach) |
+| T3 | 943 | churn, retention | Failed: W, L (`diff`, 2.5 s for 1) |
+| T3 | 944 | hunt, restore, 3 | Failed: P (a query) |
+| T3 | 945 | odd, churn | Passed |
+| T3 | 946 | hunt, disk, retention | Failed: `verify` four times, of which at least one is L (6.2 s for 3) |
+| T3 | 947 | hunt, net, retention | Failed: L (a query, 5.6 s for 3; a commit, 3.5 s for 2), P |
+| T3 | 948 | odd, voyage, retention | Failed: A, P (`keep`) |
+| 1ee2baa | 950 | loss | Failed: P (`sync`, 8.5 s for 3) |
+| 1ee2baa | 951 | odd, churn, retention | Failed: A |
+
+| Commit | Seed | Run | Verdict |
+|---|---|---|---|
+| fd2c534 | | The 43 stories. The last twelve first failed to start, as the recorder ran out of addresses | 41 held. `neighbours_root` failed as before, and `collected_root_in_a_split` with 4.5 s for 3 |
+| T1 | | Those, and three new ones | 42 held. The same two failed, the second with 4.6 s, and so did those for J3 and Q |
+| fd2c534, T3 | | The new stories for J3, Q and R | All fail at fd2c534. At T3 only R's does. J3's first demanded the earlier value, and now the true words |
+| T3 | 960 | Four writers at once on each of three peers | Held |
+| 1ee2baa | 952 | The story for promise 54 | Held |
+
+The campaign, the drills, `large` and the other stories of single promises were not run.
