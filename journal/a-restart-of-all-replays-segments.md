@@ -5,7 +5,8 @@ Only work was lost: answers were right, and `verify --all-copies` passed each ti
 
 **Cause.** `Locate` in `custody/replay.go` didn't ask a station that had failed lately, as a silent one would cost each replay 5 s. One that started a moment later had just failed to answer a dial, or had not started at all.
 
-**Fix.** Both steps are taken only while some segment has not been found.
+**Fix.** A custodian takes two more steps before it asks for a replay or searches, while some segment has not been found. The sequencer's own surveys, which come one after another, still ask no station that is down
+(`TestASurveyForLostSegmentsAsksNoStationThatIsDown`, which the first form of this fix broke).
 - For its first 3 s, a station keeps asking those that have not answered.
 - At any time, it also asks one that has failed lately if that was heard from within 5 s, and is not behind with an answer. A paused station fails that test by the time that it has missed a ping.
 

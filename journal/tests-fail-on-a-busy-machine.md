@@ -93,6 +93,7 @@ Again no test has been changed. The runs were raced, at loads of 40 to 100.
 | `TestACollectionSparesTheCheckpoint` | It did not fail again, with stops of 0.5 to 9 s | | |
 
 Both new tests fail without their fixes. With its process stopped for over half of the time, `TestOldRootsGo…` can still fail if two stops fall into one question.
+With stops of 5 to 6 s, about 3 s apart, `TestANewSequencerFinishes…` failed in one run of 67 after the fix. There the boat had made its call a second time, which also makes a second large epoch. Why it did was not traced.
 
 **Cost.** A command whose process has stood still can end up to 0.5 s later than it would have on waking, for each wait that this happens to. That is also so on a machine too busy to run a timer within 0.25 s.
 A station that stands still takes over a lost station's runs that much later. No format changes.

@@ -51,21 +51,28 @@ func (cu *Custodian) Lost(ctx context.Context, base, root history.Root, hidden .
 	if err != nil {
 		return nil, err
 	}
-	return cu.Locate(ctx, added, hidden...), context.Cause(ctx)
+	lost, _ := cu.surveyUp(ctx, added, hidden)
+	return lost, context.Cause(ctx)
 }
 
-// Locate asks which stations have some segments, and returns those that none in reach has. It asks the likely holders first.
-// Any other that has one is noted as its builder, so that readers and copiers go there. That is how a station
-// finds what was not yet copied when it restarted, as the builders' names are not kept on disk. Hidden stations are not asked.
-func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree, hidden ...member.ID) (lost []prolly.Subtree) {
+// surveyUp asks the stations that seem to be up, the likely holders first. It returns the segments that none has, and the stations that it has not heard.
+func (cu *Custodian) surveyUp(ctx context.Context, segments []prolly.Subtree, hidden []member.ID) (lost []prolly.Subtree, unheard []member.ID) {
 	lost = slices.DeleteFunc(slices.Clone(segments), func(seg prolly.Subtree) bool { return cu.HoldsWhole(seg.Hash) })
-	unheard := without(peers.Others(cu.x), hidden)
+	others := without(peers.Others(cu.x), hidden)
+	lost, asked := cu.survey(ctx, lost, peers.Up(cu.x, others), cu.sources) // a silent station would cost each of a series of replays seconds
+	lost, heard := cu.survey(ctx, lost, asked, func([]byte) []member.ID { return asked })
+	return lost, without(others, heard)
+}
+
+// Locate asks which stations have some segments, and returns those that none in reach has. As a replay or a search would follow, it also asks
+// those that may be down no longer. An unlikely one that has a segment is noted as its builder, so that readers and copiers go there. That is how
+// a station finds what was not yet copied when it restarted, as the builders' names are not kept on disk.
+func (cu *Custodian) Locate(ctx context.Context, segments []prolly.Subtree) []prolly.Subtree {
+	lost, unheard := cu.surveyUp(ctx, segments, nil)
 	askForAll := func(ctx context.Context, ids []member.ID) {
 		lost, ids = cu.survey(ctx, lost, ids, func([]byte) []member.ID { return ids })
 		unheard = without(unheard, ids)
 	}
-	lost, up := cu.survey(ctx, lost, peers.Up(cu.x, unheard), cu.sources) // a silent station would cost each of a series of replays seconds
-	askForAll(ctx, up)
 	if since := cu.serving.Load(); since != nil {
 		starting, cancel := context.WithDeadline(ctx, since.Add(startSpread))
 		defer cancel()
