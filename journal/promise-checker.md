@@ -1254,5 +1254,6 @@ Before T2 the trace could not see a check's progress, so a late `verify` there m
 | fd2c534, T3 | | The new stories for J3, Q and R | All fail at fd2c534. At T3 only R's does. J3's first demanded the earlier value, and now the true words |
 | T3 | 960 | Four writers at once on each of three peers | Held |
 | 1ee2baa | 952 | The story for promise 54 | Held |
+| 1ee2baa, with unfinished changes to `revert` | 953 | 30 s of odd, voyage, to try the judge on their messages | Failed only in four exports, as the recorder was given a relative folder |
 
 The campaign, the drills, `large` and the other stories of single promises were not run.
