@@ -16,6 +16,9 @@ That run left no trace of those seconds. In two shorter runs, every station repe
 
 **Cost.** A `repair` that queues behind a replay exits 3 after its timeout, even if that replay would have succeeded; the upkeep goes on. A `--timeout` that is shorter than the head's replay makes `repair` rebuild from all commits, as for older roots.
 
+**Afterwards,** seed 73002 passed, and its two repairs after the loss took 2 and 8 s. That says little, as the load was lower, and a repair mostly gives up in the queue. In one of the shorter runs, now at a load of up to 140,
+repairs still took up to 40 s. In the three that were read, about 17 s went on the waits below, and most of the rest on fetching what was left of some 90 older roots.
+
 ## Still open
 A repair that has the turn still sits out one wait after another: for the likely holders, a search, the commits, a replay, a rebuild, and then some of those for older roots. Each has the whole timeout.
 Only time is lost, and only where both segments and their commits have no copy in reach. `TestKnownBugAStationsRepairOfWhatIsLostForGoodTakesSeveralTimeouts` shows it.

@@ -1174,3 +1174,20 @@ Three more flags look like gaps in the judge. They still count as failures, and 
 At 12ededd only those twelve recordings ran, without `loss` and `large`. The judge's test with lies was not repeated.
 
 At 05ebff5, campaign seeds 72000 to 72003 passed, upgrading from d609c87. The join that exited 1 has since [been fixed](a-join-at-a-failing-disk.md), and [the late tag](a-tag-gets-a-second-timeout.md) is a known issue.
+
+## The long runs, from fd2c534 on (2027-01-05)
+
+The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
+
+| Commit | Run | Verdict |
+|---|---|---|
+| fd2c534 | Campaign seeds 72100 to 72103, with d609c87 as the older build | Passed: 195 faults, 8,589 commits merged. A campaign upgrades in a third of its seeds, here in 72101 |
+| fd2c534 | `make mutants` | All eleven applied as they were, and were caught: `early-hand-over` by seed 2, and the others by seed 1 |
+| fd2c534 | `make demo` | Passed |
+| fd2c534 | Simulator seeds 6,000,000 to 6,010,299 | No violation in 563,482 faults |
+| fd2c534 | Large seed 73000 | Passed: 24 faults, 16.9 million records checked |
+| fd2c534 | Seed 73001, which upgrades from d609c87 with pending commits | Passed: 50 faults, 4,142 commits merged |
+| fd2c534 | Seed 73002 | **Failed** (14): after the total loss, [a `repair` ran for over 92 s](a-hopeless-repair-takes-minutes.md). A `gc` on another station exited 0 after 91.9 s, just within the limit, and was not traced |
+| fd2c534 | `make test` on two cores, with an empty build cache | Passed, in 1,981 s and 3,510 CPU-seconds. Its aim of ten minutes is far off |
+| 8c637c3 | To trace that repair: seeds 73002 and 73005 with only pauses and the total loss, once with four rounds, and once with eight and repeated repairs | No violation, but repairs took up to 59 s. An earlier start of both, without the loss, was stopped |
+| 4ff28d2, with the fix | Seed 73002 in full, and 73005 with repeated repairs, both traced | Passed |
