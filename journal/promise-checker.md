@@ -1191,3 +1191,5 @@ The load was 30 to 160 on 32 cores. No limit, workload or seed was changed.
 | fd2c534 | `make test` on two cores, with an empty build cache | Passed, in 1,981 s and 3,510 CPU-seconds. Its aim of ten minutes is far off |
 | 8c637c3 | To trace that repair: seeds 73002 and 73005 with only pauses and the total loss, once with four rounds, and once with eight and repeated repairs | No violation, but repairs took up to 59 s. An earlier start of both, without the loss, was stopped |
 | 4ff28d2, with the fix | Seed 73002 in full, and 73005 with repeated repairs, both traced | Passed |
+| 1ee2baa | `make mutants` | All eleven were caught, by the same seeds |
+| 1ee2baa | Simulator seeds 6,010,300 to 6,013,299 | No violation in 172,050 faults |
