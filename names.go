@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/directory"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
+	"tidewater/internal/station"
 )
 
 // An Author is the member who wrote something. It is empty if that could not be found out.
@@ -106,12 +107,10 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 		}
 	} else if err := p.awaitNames(ctx); err != nil {
 		return member.ID{}, fmt.Errorf("nothing is changed, as the name %q may have changed hands; give the member's id or token: %w", who, err)
-	} else if _, found := p.directory.Find(who); !found { // the atlas key may have given the name from another folder
+	} else if _, found := p.directory.Find(who); !found && !p.self.HoldsAtlasKey() {
 		if err := p.directory.SeekMember(ctx, who); err != nil {
 			return member.ID{}, err
 		}
-	} else if p.workingStation() == nil {
-		_ = p.directory.Refresh(ctx, asideLimit(ctx, probeTimeout)) // or given it again
 	}
 	if p.directory.Ambiguous(who) {
 		return member.ID{}, op.BadInput("several members have the name %q; give an id, which members lists, or a token", who)
@@ -121,12 +120,23 @@ func (p *Peer) inviteOf(ctx context.Context, who string) (member.ID, error) {
 	return member.ID{}, op.BadInput("no member has the name or id %q; members lists them", who)
 }
 
-// awaitNames holds up a station that may have lost names with its disk, until it has caught up.
+// awaitNames holds up a folder with the atlas key until it has heard the witnesses. It may have
+// lost names with its disk, or the key may have given them anew from another folder.
 func (p *Peer) awaitNames(ctx context.Context) error {
-	if s := p.workingStation(); s != nil {
-		return s.AwaitIntact(ctx)
+	switch {
+	case !p.self.HoldsAtlasKey() || p.isOnlyStation():
+		return nil
+	case !p.isStation():
+		return p.directory.HearNames(ctx)
 	}
-	return p.awaitHead(ctx)
+	return p.withStation(func(s *station.Station) error {
+		return s.Witnessing(ctx, func() error {
+			if err := s.AwaitIntact(ctx); err != nil {
+				return err
+			}
+			return p.directory.HearNames(ctx)
+		})
+	})
 }
 
 // directoryInterval is how often an automatic sync also asks for new names and shared tags.

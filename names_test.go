@@ -255,3 +255,58 @@ func TestARestoredStationRevokesNobodyByANameThatHasChangedHands(t *testing.T) {
 		})
 	}
 }
+
+func TestAFolderThatHasNotHeardTheWitnessesRevokesNobodyByName(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 6)
+	founder, office := f.stations[0], f.join("boat")
+	stop(office)
+	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
+	office.openAtRest()
+	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
+	revoked := func(i int) bool { return office.book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+	check(t, founder.Name(patient, tokens[0], "Skua"))
+	check(t, office.directory.Refresh(patient, time.Minute))
+	check(t, founder.Name(patient, tokens[0], "Tern"))
+	check(t, founder.Name(patient, tokens[1], "Skua"))
+	stop(founder)
+	if err := office.Revoke(hasty, "Skua"); !errors.Is(err, ErrUnreachable) || revoked(0) {
+		t.Fatalf("it says %v, and has revoked the member that used to have the name: %t", err, revoked(0))
+	}
+	if err := office.Name(hasty, "Skua", "Gull"); !errors.Is(err, ErrUnreachable) {
+		t.Fatalf("renaming the member that used to have the name gives %v", err)
+	}
+	start(founder)
+	if check(t, office.Revoke(patient, "Skua")); revoked(0) || !revoked(1) {
+		t.Error("it has revoked the wrong member")
+	}
+}
+
+func TestAStationThatWasAwayRevokesNobodyByANameThatAnotherFolderHasMoved(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 3)
+	founder, office := s[0], s[2]
+	tokens := []string{must(founder.Invite(patient, "boat")), must(founder.Invite(patient, "boat"))}
+	revoked := func(i int) bool { return office.book.Roster().Revoked(must(member.Redeem(tokens[i])).Member()) }
+	check(t, founder.Name(patient, tokens[0], "Skua"))
+	check(t, office.directory.Pull(patient, founder.self.ID()))
+	stop(office)
+	check(t, os.WriteFile(filepath.Join(office.dir, "atlas.key"), must(os.ReadFile(filepath.Join(founder.dir, "atlas.key"))), 0o600))
+	check(t, founder.Name(patient, tokens[0], "Tern"))
+	check(t, founder.Name(patient, tokens[1], "Skua"))
+	stop(s[0], s[1])
+	office.openAtRest()
+	for range 2 { // at rest, and then serving
+		if err := office.Revoke(hasty, "Skua"); !errors.Is(err, ErrUnreachable) || revoked(0) {
+			t.Fatalf("it says %v, and has revoked the member that used to have the name: %t", err, revoked(0))
+		}
+		stop(office)
+		start(office)
+	}
+	stop(office)
+	start(s[0], s[1])
+	office.openAtRest()
+	if check(t, office.Revoke(patient, "Skua")); revoked(0) || !revoked(1) {
+		t.Error("it has revoked the wrong member")
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -890,4 +891,30 @@ func TestARevertLeavesAValueThatALaterCommandWroteAgain(t *testing.T) {
 	undo(d.on("", setA(`"x":7,"y":7`)))
 	leaves(first, "[]")
 	holdsValues(t, d.Peer, "a.x=5 a.y=6")
+}
+
+// The disk goes back block by block, and nothing else has changed since.
+func TestADiskThatLacksOnlyTheRootOfAnImportThatWroteNothingIsKnownToBeOld(t *testing.T) {
+	t.Parallel()
+	_, s := witnesses(t, 2)
+	root, store, image := chunk.Sum(nil), filepath.Join(s[1].dir, "store"), t.TempDir()
+	stop(s[1])
+	check(t, os.CopyFS(image, os.DirFS(store)))
+	s[1].openAtRest()
+	_ = s[0].directory.TellIdle(hasty, []chunk.Hash{root}) // it notes the root, although the other witness is down
+	check(t, s[1].directory.PullIdle(patient, s[0].self.ID()))
+	stop(s[1])
+	for _, file := range must(os.ReadDir(store)) {
+		if old, err := os.ReadFile(filepath.Join(image, file.Name())); err == nil {
+			check(t, os.WriteFile(filepath.Join(store, file.Name()), old, 0o600))
+		} else if !file.IsDir() {
+			check(t, os.Remove(filepath.Join(store, file.Name())))
+		}
+	}
+	s[1].openAtRest()
+	check(t, s[1].awaitHead(patient))
+	stop(s[0])
+	if !s[1].directory.AskIdle(hasty, root).Others {
+		t.Error("it passes for current without that root")
+	}
 }

@@ -12,4 +12,13 @@ It had no reproduction, and was found with real processes, in an attempt to brea
 
 **Cost.** After a reboot, while too many others are down, `revoke` and `name` need the id, which `members` lists.
 
-A boat with the atlas key that reaches no station still goes by the names that it has aboard, as its `members` shows them.
+## Attempts to break it
+**A second folder with the atlas key did the same.** It had a name aboard which the founder then moved to another boat. With the stations paused for 4 s, `revoke NAME` exited 0 and shut out the first boat for good.
+That happened with real processes on a boat, and on a station that had been switched off and whose disk was current. Both gave up on newer names after 2 s. A station that serves didn't ask at all.
+
+**Fix.** Any folder with the key now hears half the witnesses before it looks a name up, and otherwise exits 3 with nothing changed. The same runs then revoked the right boat.
+`TestAFolderThatHasNotHeardTheWitnessesRevokesNobodyByName` and `TestAStationThatWasAwayRevokesNobodyByANameThatAnotherFolderHasMoved` fail without it.
+A name is like a commit in this: one that another folder gave while it was at sea, or while most witnesses were down, counts once it has reached them.
+
+**Cost.** A few round trips. At sea, or while most witnesses are down, `revoke` and `name` need the id or the token; a revocation by name used to be saved then, with exit 3.
+With three stations, a name worked as fast as before on the founder with one paused, at rest with one down, and after it had retired, serving or not.

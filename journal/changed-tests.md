@@ -250,3 +250,6 @@ All nine were known bugs, and start with `TestKnownBug`. The verdicts are above.
 ## The list of members, by a second reader
 `TestKnownBugAListOfMembersWaitsForTheOneStationThatWasAsked` became `TestAListOfMembersDoesNotWaitForTheOneStationThatWasAsked`, and **was looser**: its timeout had gone from 2 s to 20 s.
 It now checks both, the short one in up to eight tries. With a fixed wait of 3 s planted before the second station is asked, the long one passed, and all eight tries failed.
+
+## The notes of idle roots, by a second reader
+`TestIdleRootsTakeNoneOfAStationsReserve` is as strict as before. It compares the same two fields, which have moved into `keptIdle.Idle`, and still demands `ErrDiskFull`.

@@ -16,7 +16,7 @@ func (a *app) revokeCommand() *cobra.Command {
 It changes no existing root, and needs the folder that holds the atlas key.
 It exits 3 if two or more stations can't be told, as those could still take commits.
 The revocation is saved all the same, and reaches them when they are back.
-A station that has yet to catch up may have old names, so it needs the id.
+A name may have changed hands, so it is looked up at the witnesses. Without them, give the id.
 To rescue edits that it has not handed over, see pending --edits.`,
 		Example: "  tidewater revoke Shearwater\n  tidewater revoke 5c1e09a7d2b34f68",
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),

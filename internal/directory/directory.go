@@ -101,7 +101,7 @@ type Directory struct {
 
 // New returns the directory in x's store.
 func New(x *exchange.Exchange) *Directory {
-	d := &Directory{x: x, checkPatience: hedgeDelay, entries: map[string]Entry{}}
+	d := &Directory{x: x, checkPatience: hedgeDelay, idle: idleCopies{maxAnswer: maxIdleAnswer}, entries: map[string]Entry{}}
 	d.load = sync.OnceValue(func() error {
 		return history.ScanNotes(x.Store, notePrefix, func(_ string, e Entry) error {
 			if e.leavesRoom() {

@@ -64,7 +64,7 @@ func (d *Directory) Follow(ctx context.Context) {
 				return d.exchange(ctx, id)
 			}) // the next turn tries again
 		}
-		if op.Sleep(ctx, pause) != nil {
+		if d.pullIdleAgain(ctx); op.Sleep(ctx, pause) != nil {
 			return
 		}
 	}
@@ -254,6 +254,11 @@ func (d *Directory) Seek(ctx context.Context, name string) error {
 // SeekMember is Seek for a member's name, and Find.
 func (d *Directory) SeekMember(ctx context.Context, name string) error {
 	return d.seek(ctx, "find out whether a member is called "+strconv.Quote(name), func() bool { _, known := d.Find(name); return known })
+}
+
+// HearNames takes in the names that the witnesses have, and fails unless enough of them answer and have caught up.
+func (d *Directory) HearNames(ctx context.Context) error {
+	return d.seek(ctx, "ask the witnesses", func() bool { return false })
 }
 
 func (d *Directory) seek(ctx context.Context, what string, known func() bool) error {

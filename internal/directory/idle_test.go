@@ -1,10 +1,15 @@
 package directory
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,5 +90,100 @@ func TestAFullStationCopiesAFewIdleRootsAndThenDeniesNone(t *testing.T) {
 		if agrees := full.IdleDigest() == s[0].IdleDigest(); agrees != fits || kept.Complete != fits {
 			t.Errorf("round %d: it agrees: %v, and answers %+v", round, agrees, kept)
 		}
+	}
+}
+
+// Without a bound, one part outgrows a batch and a message, and no station that lacks it can ever catch up.
+func TestAMemberCannotFillOnePartOfTheIdleRoots(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 2)
+	roots := make([]chunk.Hash, maxIdleOfMember+3*MaxIdle)
+	for i := range roots {
+		roots[i] = chunk.Hash{0, byte(i >> 8), byte(i)}
+	}
+	for tell := range slices.Chunk(roots[MaxIdle:], 64) {
+		must(s[0].keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{1}, Tell: tell}))
+	}
+	restarted := New(s[0].x)
+	must(restarted.keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{1}, Tell: []chunk.Hash{roots[0], {1}}}))
+	must(restarted.keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{2}, Tell: roots[:1]}))
+	if full, next := len(must(s[0].idlePart(0))), len(must(s[0].idlePart(1))); full != maxIdleOfMember+1 || next != 1 {
+		t.Errorf("the parts have %d and %d notes", full, next)
+	}
+	// Copies have no such bound, or two stations that were told of different roots would never agree.
+	must(s[1].keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{1}, Tell: roots[:MaxIdle]}))
+	check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
+	if n := len(must(s[1].idlePart(0))); n != maxIdleOfMember+1+MaxIdle {
+		t.Errorf("the other station has %d notes", n)
+	}
+}
+
+func TestAPartThatIsTooLargeToCopyHoldsUpNoCatchingUp(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 2)
+	for _, d := range s {
+		d.idle.maxAnswer = 5
+	}
+	var notes []idleNote
+	for i := range byte(9) {
+		notes = append(notes, idleNote{By: member.ID{i}})
+	}
+	check(t, s[0].saveIdle(append(notes, idleNote{Root: chunk.Hash{200}}), true))
+	check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
+	kept := must(s[1].keepIdle(patient, member.Member{}, idleQuestion{Ask: chunk.Hash{200}}))
+	if n := len(must(s[1].idlePart(0))); n != 5 || kept.Complete || !kept.Idle.Asker {
+		t.Errorf("it has %d notes of that part, and answers %+v", n, kept)
+	}
+}
+
+// Once it agrees with a station, nothing else has it ask that one again.
+func TestAStationThatHadNoRoomForIdleRootsCountsAgain(t *testing.T) {
+	t.Parallel()
+	s := stationsOf(t, 2)
+	s[1].idle.short.Store(s[0].x.Self.ID(), true)
+	ctx, cancel := context.WithTimeout(patient, time.Minute)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer cancel()
+	wg.Go(func() { s[1].Follow(ctx) })
+	for !s[1].hasAllIdle() {
+		check(t, op.Sleep(ctx, 10*time.Millisecond))
+	}
+}
+
+// A stallingDisk doesn't answer the next question about its room until it is told to.
+type stallingDisk struct {
+	vfs.FS
+	armed         atomic.Bool
+	stalled, goOn chan struct{}
+}
+
+func (d *stallingDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if d.armed.CompareAndSwap(true, false) {
+		close(d.stalled)
+		<-d.goOn
+	}
+	return d.FS.GetDiskUsage(dir)
+}
+
+func TestAPingDoesNotWaitForADiskThatIsNotingIdleRoots(t *testing.T) {
+	t.Parallel()
+	disk := &stallingDisk{FS: vfs.NewMem(), stalled: make(chan struct{}), goOn: make(chan struct{})}
+	store := must(chunk.Open("/store", chunk.Options{FS: disk, Small: true, Log: slog.New(slog.DiscardHandler)}))
+	defer store.Close()
+	d := New(&exchange.Exchange{Self: must(member.Create(t.TempDir(), 4)), Store: store})
+	d.IdleDigest()
+	disk.armed.Store(true)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer close(disk.goOn)
+	wg.Go(func() { _ = d.saveIdle(idleNotes(0, 1), false) })
+	<-disk.stalled
+	answered := make(chan uint64, 1)
+	wg.Go(func() { answered <- d.IdleDigest() })
+	select {
+	case <-answered:
+	case <-time.After(30 * time.Second):
+		t.Error("the digest waits for the disk")
 	}
 }

@@ -22,6 +22,10 @@ const (
 	idlePage  = 4096 // notes, after which an answer takes no further part
 	// maxIdleInReserve is how many notes a full station still copies until it is restarted, so that it can agree with the others and retire.
 	maxIdleInReserve = 10_000
+	// maxIdleOfMember is the count of a member's notes in one part at which it can add no more. A part is copied whole, and a boat can make up roots.
+	maxIdleOfMember = 1024
+	// maxIdleAnswer is where a part is cut off, so that it fits in a message and in a batch.
+	maxIdleAnswer = 1 << 18
 )
 
 type idleNote struct {
@@ -38,11 +42,46 @@ func (n idleNote) fingerprint() uint64 {
 
 // idleCopies is what a station holds in memory of its notes.
 type idleCopies struct {
-	mu        sync.Mutex
-	sums      []uint64 // by part; nil until they are read
-	inReserve int
+	maxAnswer int // maxIdleAnswer, but in tests
 
-	short sync.Map // the stations with notes for which it had no room
+	writing   sync.Mutex // held while notes are stored, or all are read
+	inReserve int
+	told      idleCounts
+
+	mu   sync.Mutex // every ping takes it, so it is never held while the disk works
+	sums []uint64   // by part; nil until they are read. It is set under both locks
+
+	short sync.Map // the stations with notes that it could not take
+}
+
+// idleCounts counts notes by member and part. It goes by the start of a member's id, which bounds it whatever ids a station makes up.
+type idleCounts map[[2]byte]*[idleParts]uint16
+
+func (c idleCounts) of(n idleNote) int {
+	if parts := c[[2]byte(n.By[:])]; parts != nil {
+		return int(parts[n.Root[0]])
+	}
+	return 0
+}
+
+func (c idleCounts) add(n idleNote) {
+	by := [2]byte(n.By[:])
+	if c[by] == nil {
+		c[by] = new([idleParts]uint16)
+	}
+	c[by][n.Root[0]] = min(c[by][n.Root[0]]+1, maxIdleOfMember)
+}
+
+func (c *idleCopies) heldSums() []uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.sums)
+}
+
+func (c *idleCopies) setSums(sums []uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sums = sums
 }
 
 type idleListQuestion struct {
@@ -67,22 +106,33 @@ func (d *Directory) idlePart(part int) (notes []idleNote, err error) {
 }
 
 func (d *Directory) idleSums() ([]uint64, error) {
-	d.idle.mu.Lock()
-	defer d.idle.mu.Unlock()
-	if d.idle.sums == nil {
-		sums := make([]uint64, idleParts)
-		for part := range sums {
-			notes, err := d.idlePart(part)
-			if err != nil {
-				return nil, err
-			}
-			for _, n := range notes {
-				sums[part] += n.fingerprint()
-			}
-		}
-		d.idle.sums = sums
+	if sums := d.idle.heldSums(); sums != nil {
+		return sums, nil
 	}
-	return slices.Clone(d.idle.sums), nil
+	d.idle.writing.Lock()
+	defer d.idle.writing.Unlock()
+	return d.loadIdle()
+}
+
+// loadIdle returns a copy of the sums, and reads all notes if there are none. The caller holds writing.
+func (d *Directory) loadIdle() ([]uint64, error) {
+	if sums := d.idle.heldSums(); sums != nil {
+		return sums, nil
+	}
+	sums, told := make([]uint64, idleParts), idleCounts{}
+	for part := range sums {
+		notes, err := d.idlePart(part)
+		if err != nil {
+			return nil, err
+		}
+		for _, n := range notes {
+			sums[part] += n.fingerprint()
+			told.add(n)
+		}
+	}
+	d.idle.told = told
+	d.idle.setSums(slices.Clone(sums))
+	return sums, nil
 }
 
 // IdleDigest is the same for two stations that have the same notes of idle roots.
@@ -97,7 +147,7 @@ func (d *Directory) IdleDigest() (digest uint64) {
 	return digest
 }
 
-// saveIdle saves some notes durably. It waits for the disk without the lock, which every ping takes.
+// saveIdle saves some notes durably.
 func (d *Directory) saveIdle(notes []idleNote, copied bool) error {
 	if len(notes) == 0 {
 		return nil
@@ -107,22 +157,29 @@ func (d *Directory) saveIdle(notes []idleNote, copied bool) error {
 	}
 	err := d.x.Store.Sync()
 	if err != nil {
-		d.idle.mu.Lock()
-		defer d.idle.mu.Unlock()
-		d.idle.sums = nil // the store may have dropped them
+		d.idle.writing.Lock()
+		defer d.idle.writing.Unlock()
+		d.idle.setSums(nil) // the store may have dropped them
 	}
 	return err
 }
 
 // applyIdle stores the notes that are new. Any boat may tell of any roots, and notes may use the
 // reserve that a collection needs. So a full disk takes none, but for a few that are copied.
+// What is beyond a member's allowance is dropped. If it were refused, a boat that carries it for another would never get to tell of its own.
 func (d *Directory) applyIdle(notes []idleNote, copied bool) error {
-	d.idle.mu.Lock()
-	defer d.idle.mu.Unlock()
+	d.idle.writing.Lock()
+	defer d.idle.writing.Unlock()
+	sums, err := d.loadIdle()
+	if err != nil {
+		return err
+	}
 	var b chunk.Batch
 	news := map[idleNote]bool{}
 	for _, n := range notes {
-		if _, held, err := history.ReadNote[member.ID](d.x.Store, n.key()); !held || err != nil {
+		if !copied && d.idle.told.of(n) >= maxIdleOfMember {
+			continue
+		} else if _, held, err := history.ReadNote[member.ID](d.x.Store, n.key()); !held || err != nil {
 			news[n] = true
 			b.Set(n.key(), history.Marshal(n.By))
 		}
@@ -135,12 +192,14 @@ func (d *Directory) applyIdle(notes []idleNote, copied bool) error {
 		}
 		d.idle.inReserve += len(news)
 	}
-	if err := d.x.Store.Apply(&b); err != nil || d.idle.sums == nil {
+	if err := d.x.Store.Apply(&b); err != nil {
 		return err
 	}
 	for n := range news {
-		d.idle.sums[n.Root[0]] += n.fingerprint()
+		sums[n.Root[0]] += n.fingerprint()
+		d.idle.told.add(n)
 	}
+	d.idle.setSums(sums)
 	return nil
 }
 
@@ -150,33 +209,48 @@ func (d *Directory) listIdle(_ context.Context, _ member.Member, q idleListQuest
 		if part := list.Next; part >= len(q.Sums) || sums[part] != q.Sums[part] {
 			var notes []idleNote
 			notes, err = d.idlePart(part)
-			list.Notes = append(list.Notes, notes...)
+			list.Notes = append(list.Notes, notes[:min(len(notes), d.idle.maxAnswer)]...)
 		}
 	}
 	return list, err
 }
 
-// PullIdle takes in, durably, all of another station's notes of idle roots. A station that has
-// no room for them may catch up all the same, but no longer says of any root that nobody has told of it.
+// PullIdle takes in, durably, all of another station's notes of idle roots. A station that has no room for them,
+// or gets a part that is cut off, may catch up all the same, but no longer says of any root that nobody has told of it.
 func (d *Directory) PullIdle(ctx context.Context, from member.ID) error {
 	sums, err := d.idleSums()
+	cut := false
 	for q := (idleListQuestion{Sums: sums}); err == nil && q.From < idleParts; {
 		var list idleList
 		if list, err = link.Call[idleListQuestion, idleList](ctx, d.x.Node, link.Target{ID: from}, listIdleMethod, q); err != nil {
 			return err
 		}
+		cut = cut || len(list.Notes) >= d.idle.maxAnswer
 		if q.From, err = max(list.Next, q.From+1), d.saveIdle(list.Notes, true); err != nil && d.x.Store.Room() != nil {
 			d.idle.short.Store(from, true)
 			return nil
 		}
 	}
-	if err == nil {
+	if cut {
+		d.idle.short.Store(from, true)
+	} else if err == nil {
 		d.idle.short.Delete(from)
 	}
 	return err
 }
 
-// hasAllIdle reports whether this station has had room for all that it has pulled from those that are still stations.
+// pullIdleAgain asks the stations whose notes this one could not take. It may have got them elsewhere since, and then their sums give no cause to.
+func (d *Directory) pullIdleAgain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, gossipInterval)
+	defer cancel()
+	for _, id := range d.stations() {
+		if _, short := d.idle.short.Load(id); short && !d.x.Health.Down(id) {
+			_ = d.PullIdle(ctx, id) // the next turn tries again
+		}
+	}
+}
+
+// hasAllIdle reports whether this station could take all that it has pulled from those that are still stations.
 func (d *Directory) hasAllIdle() bool {
 	return !slices.ContainsFunc(d.stations(), func(id member.ID) bool { _, short := d.idle.short.Load(id); return short })
 }
