@@ -253,3 +253,11 @@ It now checks both, the short one in up to eight tries. With a fixed wait of 3 s
 
 ## The notes of idle roots, by a second reader
 `TestIdleRootsTakeNoneOfAStationsReserve` is as strict as before. It compares the same two fields, which have moved into `keptIdle.Idle`, and still demands `ErrDiskFull`.
+
+## The READMEs of the simulator and the checker
+Each change since d609c87 was held against the code, by a reader who wrote neither. No check, limit or seed has been taken out of either.
+
+| File | Change | True, and as strict as before? |
+|---|---|---|
+| `test/sim/README.md` | The phase of flaws; calm that ends sooner; sums | Yes. It names the five flaws of `flaws.go`. Sums are excused only while a station loses rows, which no earlier phase has. It asks less than `flawOne`, which also makes calls at a station that loses rows or gets no orders |
+| `tools/checker/README.md` | The drills, their timing, and one or two flipped bits | It weakens nothing, and names all 26 drills, with the right ones marked as needing root. But **it claimed too much twice**: `last-copy` pauses three stations and not each, and allows exit 3 in time meanwhile; and the syncs of `lost-for-good` have two timeouts. It now says so, and also that a hostile station has six turns and that a boat of protocol 1 must be refused |

@@ -305,7 +305,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if err == nil && !slices.ContainsFunc(found, saysWhatItIs) {
 				err = fmt.Errorf("%s knows of no such root", to)
 			} else if err == nil {
-				s.hear(to.ID, found)
+				s.hear(ctx, to.ID, found)
 				if charged := s.end(ctx, found, lost+2*x.rtt(to.ID)); charged {
 					lost = 0
 				}
@@ -407,13 +407,29 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 	}
 	began, unheard := time.Now(), len(x.others())+1
 	half, share := unheard/2, op.Share(ctx, x.locateLimit)
+	// Half of the stations can't say that a commit's base is gone, and the next search asks who retains it. So while
+	// no more have answered, this one leaves the time to that.
+	stations, hurried := unheard, false
+	undecided := func(n history.Named) bool {
+		return n.Collected && !n.Hearsay && collected[n.Hash] <= len(witnesses)/2 && len(prefix) >= distinctPrefix &&
+			slices.ContainsFunc(n.Version.Tips, func(t history.Tip) bool { return t.Hash == n.Hash })
+	}
 	take := func(from member.ID, named []history.Named) (enough bool) {
 		found = append(found, named...)
 		if from != x.Self.ID() {
-			s.hear(from, named)
+			s.hear(ctx, from, named)
 		}
 		if _, station := x.Book.Roster().Station(from); station {
 			unheard--
+		}
+		if r == everyone && share < x.locateLimit && slices.ContainsFunc(found, undecided) {
+			if 2*unheard >= stations {
+				hurried = true
+				limit.Reset(max(share, retainerTimeout) - time.Since(began))
+			} else if hurried {
+				hurried = false
+				limit.Reset(x.locateLimit - time.Since(began))
+			}
 		}
 		if r == everyone && share < x.locateLimit && unheard <= half && len(collected) == 0 && slices.ContainsFunc(found, willDo) {
 			limit.Reset(share - time.Since(began))
@@ -424,7 +440,9 @@ func (x *Exchange) locate(ctx context.Context, prefix string, r reach, own []his
 			}
 			if enough = enough || whole && !n.Collected; n.Collected && slices.Contains(witnesses, from) {
 				if collected[n.Hash]++; r == everyone && collected[n.Hash] == len(witnesses)/2+1 {
-					s.note(word{root: n.Hash, collected: true}) // so the command has time for that search
+					if s.note(ctx, word{root: n.Hash, collected: true}) {
+						s.patience.Advanced() // a retainer must have its time, or the root would be called collected too soon
+					}
 					limit.Reset(retainerTimeout)
 				}
 			}
