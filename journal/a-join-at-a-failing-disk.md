@@ -29,3 +29,6 @@ A boat that had joined while a station was down was served by it, when that came
 
 In 30 more runs with real processes, the writes of one, two or all three stations failed during a join, all were killed, and the token was used again with all or only two of them back.
 Each run had exactly one member, whom all three then served.
+
+A second reader went through that last fix, and found nothing. An inventory took the records' lock and synced the store before it too, so it waits for nothing new.
+Its test fails when inventories and the sum are given the unsaved notes again.

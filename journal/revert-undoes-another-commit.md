@@ -100,15 +100,19 @@ A full station copies 10,000 notes into its reserve. Beyond that it still catche
 
 **Held,** with processes. Three stations of `fd2c534` were told of such a root, upgraded, and then emptied one by one. A boat of that build, a new one, a station at rest and one with another down all refused it.
 
-### Attempts to break it
+### Attempts to break the copying
 Four things broke. Each test failed before its fix, and all but the second are in `internal/directory`. No message has changed.
 
 - **One boat could keep new and wiped stations from ever catching up.** It told of 420,000 made-up roots with one first byte, which took 9 s. That part no longer fitted in a batch, and revoking the boat would not have removed it.
   A member now adds no notes to a part in which it has 1,024, so some 260,000 in all; later ones are dropped, and `revert` on other peers doesn't know of them (`TestAMemberCannotFillOnePartOfTheIdleRoots`).
-  A hostile station, or hundreds of members, can still fill a part. It is then cut off at 262,144 notes, and a station that gets it catches up but denies no root (`TestAPartThatIsTooLargeToCopyHoldsUpNoCatchingUp`). `all_copies` then stays false.
+  A hostile station, or hundreds of members, can still fill a part. It is then cut off at 262,144 notes, and a station that gets it catches up but denies no root (`TestAPartThatIsTooLargeToCopyHoldsUpNoCatchingUp`).
 - **An old disk that lacked only such notes passed for current,** if it went back block by block, as the memo didn't count them. It does now, which costs a write to volatile storage
   (`TestADiskThatLacksOnlyTheRootOfAnImportThatWroteNothingIsKnownToBeOld`).
 - **Pings waited for the disk** while a note was stored, which may take a checkpoint of the index. They now wait only while all notes are read: at the start, and after a failed sync. That took 1.4 s for 420,000 (`TestAPingDoesNotWaitForADiskThatIsNotingIdleRoots`).
 - **A station that once had no room might not count again until it restarted,** if it then got the notes from another station than the one it had asked. It now asks that one again, every minute (`TestAStationThatHadNoRoomForIdleRootsCountsAgain`).
 
-Not tried: a full station that is restarted forgets that it had no room, until its next pull.
+**Still open.** Each needs another format, and neither fix was tried. A full station that is restarted forgets that it had no room, until its next pull; it would have to keep a note of that
+(`TestKnownBugAFullStationThatIsRestartedDeniesIdleRootsThatItHadNoRoomFor`). And stations never agree on a part that is cut off; that takes pages within a part (`TestKnownBugStationsNeverAgreeOnIdleRootsThatAHostileOneHasPiledUp`).
+
+Nothing broke with real processes. Fleets of 10 and of 30 stations of `fd2c534` were told of such a root, and were all stopped and upgraded. Four of the oldest retired in turn, each in about a second, and two more were wiped.
+`all_copies` came back each time, and `revert` refused that root before and after. Three stations of `d609c87`, which keeps no such notes, upgraded, retired and refilled too.

@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/chunk"
 	"tidewater/internal/exchange"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
 )
@@ -186,4 +187,39 @@ func TestAPingDoesNotWaitForADiskThatIsNotingIdleRoots(t *testing.T) {
 	case <-time.After(30 * time.Second):
 		t.Error("the digest waits for the disk")
 	}
+}
+
+func TestKnownBugAFullStationThatIsRestartedDeniesIdleRootsThatItHadNoRoomFor(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it denies that root", func(t *testing.T) {
+		s := stationsOf(t, 2)
+		store := must(chunk.Open("/store", chunk.Options{FS: diskInReserve{vfs.NewMem()}, Small: true, Log: slog.New(slog.DiscardHandler)}))
+		defer store.Close()
+		full := New(&exchange.Exchange{Self: s[1].x.Self, Store: store, Book: s[1].x.Book, Node: s[1].x.Node})
+		full.idle.inReserve = maxIdleInReserve
+		check(t, s[0].saveIdle([]idleNote{{Root: first}}, false))
+		check(t, full.PullIdle(patient, s[0].x.Self.ID()))
+		restarted := New(full.x)
+		restarted.SetCaughtUp(func() bool { return true })
+		if kept := must(restarted.keepIdle(patient, member.Member{}, idleQuestion{Ask: first})); kept == (keptIdle{Complete: true}) {
+			t.Error("it denies that root")
+		}
+	})
+}
+
+func TestKnownBugStationsNeverAgreeOnIdleRootsThatAHostileOneHasPiledUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "they still differ", func(t *testing.T) {
+		s := stationsOf(t, 2)
+		s[0].idle.maxAnswer, s[1].idle.maxAnswer = 5, 5
+		for madeUp := range byte(9) {
+			must(s[0].keepIdle(patient, member.Member{}, idleQuestion{By: member.ID{madeUp}, Tell: []chunk.Hash{first}}))
+		}
+		for range 3 {
+			check(t, s[1].PullIdle(patient, s[0].x.Self.ID()))
+		}
+		if s[0].IdleDigest() != s[1].IdleDigest() {
+			t.Error("they still differ")
+		}
+	})
 }
