@@ -23,7 +23,7 @@ it leaves out all that those had seen. It runs before the commit takes its turn 
 **Tests.** `TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater`, which has the checks of the known bug's test, and three more cases in `TestAPatchOnALargeCollectedRootRevivesNothingInSilence`.
 `TestAStationSearchesItsOwnCommitsWhilePutsGoOn` fails if the search has the turn. `TestASearchEndsAtTheLastEditsOfItsRecords` and `TestASearchThatLeavesOutOldCommitsAgreesWithTheRoot` check what is left out.
 
-**Cost.** Time and traffic, about 45 bytes an edit, which go to the cache. If a record was not in R at all, or the records' last edits are in over 64 commits, all of R's commits are read, once for each 16,384 lines.
+**Cost.** Time and traffic, about 45 bytes an edit, which go to the cache while the disk has 1 GiB free. If a record was not in R at all, or the records' last edits are in over 64 commits, all of R's commits are read, once for each 16,384 lines.
 That can be gigabytes, so a large atlas's rescues are best committed on a station. No format has changed.
 
 ## Still open

@@ -47,3 +47,11 @@ It goes back to the rows' last checked imports, and leaves out what those had se
 
 **Cost.** If corrected rows came ashore by another boat or by `sync --no-wait`, and their parent is collected before the next full sync, that sync fetches all that the atlas got between the rows' last import and the voyage.
 That is about 45 bytes an edit, and it does so for each such import, and each 16,384 rows. Its own commits have settled by then. If it is stopped, the next sync goes on with what is in the cache. No format has changed.
+
+### Attempts to break the search
+**Broken, and fixed.** With processes, a boat handed 20 corrected rows over with `--no-wait`, in an atlas that had got 600,000 large records. Its next sync fetched 66 MB, where `fd2c534` fetched 8 kB and missed the conflict.
+On a disk of 48 MB that filled the store to its reserve, and the check failed. So did that of each later sync, and no removed field was ever contested. No collection can drop what work under way has fetched.
+The search now keeps nothing once the disk has under 1 GiB free. The same sync then ended with its conflict, and a folder of 56 kB
+(`TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone`, and `TestChunksThatAreNotToBeKeptAreOnlyPassedOn` in `internal/exchange`).
+
+**Cost.** On such a disk it reads four runs at a time, and a search that is stopped begins again. On any disk, imports wait for it.

@@ -58,33 +58,33 @@ func hasMoreEdits(parts []history.Part, most uint64) bool {
 
 // search reads the parts for the edits of one record.
 func (db *DB) search(ctx context.Context, parts []history.Part, id []byte) ([]Change, error) {
-	changes, err := db.changesIn(ctx, parts, func(_ record.Dot, e record.Edit) bool { return bytes.Equal(e.ID, id) })
-	if err != nil {
+	if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
 		return nil, err
+	}
+	var changes []Change
+	for _, p := range parts {
+		some, err := db.changesIn(ctx, p, func(e record.Edit) bool { return bytes.Equal(e.ID, id) })
+		if changes = append(changes, some...); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
 	return db.orderChanges(ctx, slices.CompactFunc(changes, func(a, b Change) bool { return a.Hash == b.Hash }))
 }
 
-// changesIn reads the parts, and returns the edits that are wanted, in no order.
-func (db *DB) changesIn(ctx context.Context, parts []history.Part, wanted func(record.Dot, record.Edit) bool) (changes []Change, err error) {
-	if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
+// changesIn reads a part, and returns the edits that are wanted.
+func (db *DB) changesIn(ctx context.Context, p history.Part, wanted func(record.Edit) bool) (changes []Change, err error) {
+	commits, err := db.readLogged(ctx, p.Info, func(d record.Dot, e record.Edit) error {
+		if p.From <= d.Seq && d.Seq <= p.To && wanted(e) {
+			changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	for _, p := range parts {
-		first := len(changes)
-		commits, err := db.readLogged(ctx, p.Info, func(d record.Dot, e record.Edit) error {
-			if p.From <= d.Seq && d.Seq <= p.To && wanted(d, e) {
-				changes = append(changes, Change{Logged{Dot: d}, e.Clone()})
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		for i := first; i < len(changes); i++ {
-			changes[i].Logged = commits[changes[i].Dot.Seq-commits[0].Dot.Seq]
-		}
+	for i := range changes {
+		changes[i].Logged = commits[changes[i].Dot.Seq-commits[0].Dot.Seq]
 	}
 	return changes, nil
 }

@@ -234,7 +234,10 @@ func (l link) Get(ctx context.Context, hashes []chunk.Hash) (chunks []chunk.Chun
 func (l link) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
 	receive := func(c chunk.Chunk) error {
 		l.fetched.Add(1)
-		err := l.store.Put(c, chunk.Chunk{})
+		var err error
+		if !w.Unkept {
+			err = l.store.Put(c, chunk.Chunk{})
+		}
 		if got != nil && err == nil {
 			got(c)
 		}

@@ -190,3 +190,23 @@ func TestThePeerThatCommitsOnACollectedRootCanReadTheResult(t *testing.T) {
 func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing.T) {
 	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
 }
+
+func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
+	disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
+	station, boat := boatWithAPatch(t, disk)
+	for n := range 24 {
+		x := make([]byte, 128<<10)
+		must(noise.Read(x))
+		station.commit(put(fmt.Sprint("large", n), fmt.Sprintf(`"x":"%x"`, x)))
+	}
+	root := station.settle()
+	check(t, boat.Advance(ctx, root))
+	disk.room.Store(disk.used("/") + 2500<<10)
+	absent, err := boat.absentFrom(ctx, history.Settled(root.Hash), map[string]bool{"r1": true, "never": true}, 0)
+	if err != nil || absent["r1"] || !absent["never"] {
+		t.Errorf("the search gives %v, %v", absent, err)
+	}
+	if err := boat.store.Room(); err != nil {
+		t.Errorf("after it, %v", err)
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/fetch"
 	"tidewater/internal/history"
 	"tidewater/internal/op"
 	"tidewater/internal/record"
@@ -32,7 +34,7 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		for ; n < len(parts) && edits <= s.atOnce; n++ {
 			edits += min(parts[n].Edits, s.atOnce+1)
 		}
-		changes, err := db.changesIn(ctx, parts[:n], func(_ record.Dot, e record.Edit) bool { return s.ids[string(e.ID)] })
+		changes, err := db.skim(ctx, parts[:n], s.ids)
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return nil, err
 		}
@@ -51,6 +53,29 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		}
 	}
 	return byID, nil
+}
+
+// skimmedAtOnce is how many runs are read at a time if they can't be fetched ahead. Each has several blocks in memory.
+const skimmedAtOnce = 4
+
+// skim returns the edits of some records in the parts.
+func (db *DB) skim(ctx context.Context, parts []history.Part, ids map[string]bool) (changes []Change, err error) {
+	ctx, atOnce := fetch.ForSkimming(ctx), 1
+	if db.reader.SparesDisk(ctx) {
+		atOnce = skimmedAtOnce
+	} else if err := db.fetchLogged(ctx, history.RunsOf(parts), 0); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	err = eachAtOnce(ctx, parts, atOnce, func(ctx context.Context, p *history.Part) error {
+		some, err := db.changesIn(ctx, *p, func(e record.Edit) bool { return ids[string(e.ID)] })
+		mu.Lock()
+		defer mu.Unlock()
+		changes = append(changes, some...)
+		return err
+	})
+	slices.SortFunc(changes, func(a, b Change) int { return newestFirst(a.Logged, b.Logged) })
+	return changes, err
 }
 
 // unseenByAny leaves out the parts that all the versions hold.

@@ -37,3 +37,14 @@ func TestAFetchOfATopTreeThatIsPartlyLostEnds(t *testing.T) {
 		t.Errorf("the fetch ended with %v, and the top node came: %v", err, came.Load())
 	}
 }
+
+func TestChunksThatAreNotToBeKeptAreOnlyPassedOn(t *testing.T) {
+	sh := newShore(t, 1, 2, 1, 1)
+	boat, w := sh.boatAt(sh.stations[0]), fetch.Chunks(nil, sh.top)
+	w.Unkept = true
+	var came atomic.Bool
+	err := boat.Fetch(patient, w, func(c chunk.Chunk) { came.Store(c.Hash == sh.top) })
+	if kept := boat.Store.Has(sh.top); err != nil || !came.Load() || kept {
+		t.Errorf("the fetch ended with %v; the chunk came: %v, and was kept: %v", err, came.Load(), kept)
+	}
+}

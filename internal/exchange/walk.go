@@ -274,8 +274,10 @@ func (k *keeper) keep(frame chunk.Frame, c chunk.Chunk) error {
 }
 
 func (k *keeper) put(frame chunk.Frame, c chunk.Chunk) error {
-	if err := k.j.x.Store.PutFrame(frame); err != nil && !(k.j.want.Borrow && errors.Is(err, chunk.ErrDiskFull)) {
-		return storeError{err}
+	if !k.j.want.Unkept {
+		if err := k.j.x.Store.PutFrame(frame); err != nil && !(k.j.want.Borrow && errors.Is(err, chunk.ErrDiskFull)) {
+			return storeError{err}
+		}
 	}
 	if k.j.requests.isNews(c.Hash) {
 		k.j.got(c)

@@ -22,6 +22,21 @@ func ForReading(ctx context.Context) context.Context {
 	return context.WithValue(ctx, readingKey{}, true)
 }
 
+type skimmingKey struct{}
+
+// ForSkimming marks a read of any length, which no collection can make room for. A Source's Get then
+// keeps nothing once the disk has less than skimmingRoom left, so that what follows the read can still write.
+func ForSkimming(ctx context.Context) context.Context {
+	return context.WithValue(ctx, skimmingKey{}, true)
+}
+
+const skimmingRoom = 1 << 30
+
+// SparesDisk reports whether what is fetched under ctx would not be kept.
+func (r Reader) SparesDisk(ctx context.Context) bool {
+	return ctx.Value(skimmingKey{}) != nil && r.Store.Free() < skimmingRoom
+}
+
 type boatsWordKey struct{}
 
 // OnABoatsWord marks a search for the commits of a pending root that only a boat has named. No station is likely to have them.

@@ -41,6 +41,8 @@ type Want struct {
 	Hint   [][32]byte // peers to ask first
 	// Borrow is for Single: chunks that a full disk refuses are passed on all the same.
 	Borrow bool
+	// Unkept is for Single too: the chunks are only passed on.
+	Unkept bool
 }
 
 // Chunks returns a Want of just the given chunks, whose custodians are those of key.
@@ -109,7 +111,9 @@ func (s source) Get(ctx context.Context, hashes []chunk.Hash) ([]chunk.Chunk, er
 		}
 		w := Chunks(s.key, missing.Hashes...)
 		w.Hint = s.hint
-		if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
+		if w.Unkept = s.SparesDisk(ctx); w.Unkept {
+			return s.getBorrowing(ctx, hashes, w)
+		} else if err := s.fetchIfRoom(ctx, w, nil); MayCarryOn(ctx, err) {
 			return s.getBorrowing(ctx, hashes, w)
 		} else if err != nil {
 			return nil, err
