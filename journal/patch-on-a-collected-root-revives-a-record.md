@@ -51,3 +51,10 @@ With processes, `query`, `get`, `conflicts`, `history` and a CSV export with its
 
 **Held, without the limit.** With processes, on a collected root of 1.2 million edits, a new boat patched a record of the last import after fetching 1.6 MB, and one of the first after 6.2 MB. A later record and one that was deleted there were refused,
 on the boat and the station, in under 0.5 s; `fd2c534` took the former. With the station paused during the search, the patch exited 3 after 3.2 s for `3s`, and was refused once it was back.
+
+**Broken, and fixed: forks.** In 300 random histories of four peers, with wrong clocks, the search gave what a search that leaves nothing out gives, and what the root has, for all 1,767 records asked about.
+With two of them as one forked writer, it called 47 records absent that the root had, so their rescue exited 2. It went by numbers, and took a delete that had seen one branch to have seen the other.
+The head's dots were judged in the same way, which took or refused 22 of 1,200 patches wrongly, without a search. Both now follow the branches, and none of those is wrong
+(`TestAnEditOnACollectedRootTellsTheBranchesOfAForkApart`). **Cost:** a record with a value from after a fork always takes a search, which reads all of that writer's commits since the fork.
+
+On a small disk the search [filled the store](removed-field-comes-back.md#attempts-to-break-the-search). That is mended too.

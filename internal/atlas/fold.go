@@ -187,10 +187,14 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	}
 	// No state is kept, as it may be far larger than its edit.
 	priors := make([]struct{ live, doubted, outgrown, crowded, deleted bool }, len(edits))
-	past := history.NewPast(ctx, f.db.reader, f.parent)
+	past, ledger := history.NewPast(ctx, f.db.reader, f.parent), history.NewLedger(ctx, f.db.reader, v.base)
 	err = v.visit(ctx, keys, func(i int, state record.State) {
 		priors[i].live, priors[i].crowded = state.Live(), state.Crowded()
-		if f.later && !tellsOfPast(state, past) {
+		doubted := f.later && !tellsOfPast(state, past)
+		if f.later {
+			state.Dots(func(d record.Dot) { doubted = doubted || mayBeTwig(ledger, d) })
+		}
+		if doubted {
 			priors[i].live, priors[i].doubted, priors[i].deleted = true, true, !state.Live()
 		}
 		priors[i].outgrown = edits[i].Op == record.Patch && outgrows(state, edits[i].Edit)
@@ -198,7 +202,7 @@ func (f *folder) check(ctx context.Context, edits []unsureEdit) error {
 	doubted := map[string]bool{}
 	for i, prior := range priors {
 		if err == nil && prior.crowded && prior.deleted {
-			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past)
+			prior.doubted, err = v.crowdChangedSince(ctx, keys[i], past, ledger)
 			priors[i].live = prior.doubted
 		}
 		if prior.doubted {

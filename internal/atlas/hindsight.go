@@ -26,10 +26,19 @@ func tellsOfPast(state record.State, past *history.Past) bool {
 	})
 }
 
-// crowdChangedSince reports whether a crowded record has a dot that an earlier version lacks, which its summary doesn't tell.
-func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.Past) (changed bool, err error) {
+// mayBeTwig reports whether a dot is from after a fork of its writer, so that a Past can't tell whether it has that one.
+func mayBeTwig(ledger *history.Ledger, d record.Dot) bool {
+	chain, err := ledger.Chain(d.Writer)
+	return err != nil || chain.Forked() && d.Seq > chain.Trunk.Seq
+}
+
+// crowdChangedSince reports whether a crowded record has a dot that an earlier version may lack, which its summary doesn't tell.
+func (v *view) crowdChangedSince(ctx context.Context, key []byte, past *history.Past, ledger *history.Ledger) (changed bool, err error) {
 	err = v.withCrowd(ctx, key, func(c *settle.Crowd) error {
-		return c.Each(func(s record.Share) error { changed = changed || !past.Has(s.Dot); return nil })
+		return c.Each(func(s record.Share) error {
+			changed = changed || !past.Has(s.Dot) || mayBeTwig(ledger, s.Dot)
+			return nil
+		})
 	})
 	return changed, err
 }
@@ -40,25 +49,30 @@ func (db *DB) absentFrom(ctx context.Context, version history.Version, ids map[s
 	if err != nil {
 		return nil, err
 	}
-	byID, err := db.searchBack(ctx, parts, backSearch{ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
+	forks, err := db.forksIn(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	byID, err := db.searchBack(ctx, parts, backSearch{forks: forks, ids: ids, atOnce: atOnce, isFinal: func(Change) bool { return true }})
 	if err != nil {
 		return nil, err
 	}
 	absent := maps.Clone(ids)
 	for id, all := range byID {
-		var deletes []*history.Past
-		for _, c := range all {
-			if c.Edit.Op == record.Delete {
-				deletes = append(deletes, history.NewPast(ctx, db.reader, c.parent))
+		unbeaten := slices.DeleteFunc(slices.Clone(all), func(c Change) bool { return c.Edit.Op == record.Delete })
+		for _, d := range all {
+			if d.Edit.Op != record.Delete {
+				continue
 			}
+			// An edit beats every delete that had not seen it.
+			past := history.NewPast(ctx, db.reader, d.parent)
+			unbeaten = slices.DeleteFunc(unbeaten, func(c Change) bool {
+				saw, sawErr := db.saw(ctx, forks, past, d, c)
+				err = cmp.Or(err, sawErr)
+				return saw
+			})
 		}
-		// An edit beats every delete that had not seen it.
-		absent[id] = !slices.ContainsFunc(all, func(c Change) bool {
-			return c.Edit.Op != record.Delete && !slices.ContainsFunc(deletes, func(p *history.Past) bool { return p.Has(c.Dot) })
-		})
-		for _, p := range deletes {
-			err = cmp.Or(err, p.Err())
-		}
+		absent[id] = len(unbeaten) == 0
 	}
 	return absent, err
 }

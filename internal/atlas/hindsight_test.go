@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
@@ -208,5 +210,33 @@ func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
 	}
 	if err := boat.store.Room(); err != nil {
 		t.Errorf("after it, %v", err)
+	}
+}
+
+// A commit that has seen one branch of a forked writer has not seen the same numbers on the other.
+func TestAnEditOnACollectedRootTellsTheBranchesOfAForkApart(t *testing.T) {
+	sea := newSea(t, 2)
+	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
+	twin.cfg.Signer = boat.cfg.Signer
+	check(t, twin.start())
+	boat.commit(put("kept", ""), put("gone", ""), put("deleted later", ""))
+	check(t, twin.Advance(ctx, boat.settle()))
+	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
+	twin.commit(patch("gone", `"n":1`))
+	twin.commit(put("x", ""))
+	station.settle(twin.Head())
+	station.commit(remove("kept"), remove("gone"))
+	boat.commit(patch("kept", `"n":1`))
+	root := history.Settled(station.settle(boat.Head()).Hash)
+	boat.commit(put("made later", ""), remove("deleted later"))
+	station.commit(put("kept", ""), put("gone", ""))
+	station.settle(boat.Head())
+	for id, was := range map[string]bool{"kept": true, "gone": false, "made later": false, "deleted later": true} {
+		if absent := must(station.absentFrom(ctx, root, map[string]bool{id: true}, 0)); absent[id] == was {
+			t.Errorf("the search takes %q for absent: %v", id, absent[id])
+		}
+		if _, err := station.DB.commit(ctx, lines(patch(id, `"x":1`)), &root, true, "", nil); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("the patch of %q gives %v", id, err)
+		}
 	}
 }

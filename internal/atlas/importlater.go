@@ -286,17 +286,20 @@ func (c *contester) emptied(ctx context.Context, version history.Version, suspec
 	if err != nil {
 		return nil, err
 	}
+	forks, err := c.db.forksIn(ctx, version)
+	if err != nil {
+		return nil, err
+	}
 	for _, s := range suspects {
 		byID[string(index.ID(s.key))], ids[string(index.ID(s.key))] = s, true
 	}
 	isChecked := func(o Change) bool {
 		return o.Edit.Op == record.Import && o.Author == c.db.cfg.Signer.PublicKey() && !byID[string(o.Edit.ID)].isUnchecked(o.Dot)
 	}
-	changes, err := c.db.searchBack(ctx, parts, backSearch{ids: ids, atOnce: c.mostEdits, isFinal: isChecked})
+	changes, err := c.db.searchBack(ctx, parts, backSearch{forks: forks, ids: ids, atOnce: c.mostEdits, isFinal: isChecked})
 	saw := func(a, b Change) bool {
-		past := history.NewPast(ctx, c.db.reader, a.parent)
-		has := past.Has(b.Dot)
-		err = cmp.Or(err, past.Err())
+		has, sawErr := c.db.saw(ctx, forks, history.NewPast(ctx, c.db.reader, a.parent), a, b)
+		err = cmp.Or(err, sawErr)
 		return has
 	}
 	for id, all := range changes {

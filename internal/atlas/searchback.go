@@ -16,6 +16,7 @@ import (
 // A backSearch looks for the last edits of some records, where no root is left that has their effect.
 // Nothing lists commits by record, so it may have to read them all. It never gives up, as its callers would have to guess.
 type backSearch struct {
+	forks   forks // of the version that is searched
 	ids     map[string]bool
 	atOnce  uint64            // edits, after which it sees whether it can leave out the rest
 	isFinal func(Change) bool // says that the edits which a change had seen don't matter
@@ -47,7 +48,7 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 			}
 		}
 		if wasOpen && len(ended) == len(s.ids) && len(finals) <= maxFinals {
-			if parts, err = db.unseenByAny(ctx, parts, finals); err != nil {
+			if parts, err = db.unseenByAny(ctx, parts, finals, s.forks); err != nil {
 				return nil, err
 			}
 		}
@@ -78,18 +79,69 @@ func (db *DB) skim(ctx context.Context, parts []history.Part, ids map[string]boo
 	return changes, err
 }
 
-// unseenByAny leaves out the parts that all the versions hold.
-func (db *DB) unseenByAny(ctx context.Context, parts []history.Part, versions map[chunk.Hash]history.Version) (_ []history.Part, err error) {
+// unseenByAny leaves out the parts that all the versions hold. Those after a fork stay.
+func (db *DB) unseenByAny(ctx context.Context, parts []history.Part, versions map[chunk.Hash]history.Version, forks forks) (_ []history.Part, err error) {
 	var pasts []*history.Past
 	for _, v := range versions {
 		pasts = append(pasts, history.NewPast(ctx, db.reader, v))
 	}
 	parts = slices.DeleteFunc(parts, func(p history.Part) bool {
-		return err == nil && !slices.ContainsFunc(pasts, func(past *history.Past) bool {
+		return err == nil && !forks.has(p.Writer, p.To) && !slices.ContainsFunc(pasts, func(past *history.Past) bool {
 			lacks := past.Seq(p.Writer) < p.To
 			err = past.Err()
 			return lacks || err != nil
 		})
 	})
 	return parts, err
+}
+
+// forks has the chains of the writers that have forked. After a fork, a number doesn't say whether a commit was seen.
+type forks map[record.Writer]history.Chain
+
+func (f forks) has(w record.Writer, seq uint64) bool {
+	return f[w].Forked() && seq > f[w].Trunk.Seq
+}
+
+// forksIn returns the forks that the bases of a version show.
+func (db *DB) forksIn(ctx context.Context, version history.Version) (forks, error) {
+	found := forks{}
+	for _, h := range version.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err == nil {
+			err = history.DiffChains(ctx, db.reader, history.Root{}, base, func(_, c history.Chain) error {
+				if len(c.Twigs) > len(found[c.Trunk.Writer].Twigs) {
+					found[c.Trunk.Writer] = c
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// saw reports whether a's commit had seen b's. past is that of a's parent.
+func (db *DB) saw(ctx context.Context, forks forks, past *history.Past, a, b Change) (bool, error) {
+	w := b.Dot.Writer
+	chain, tip := forks[w], history.Tip{Writer: w, Seq: b.Dot.Seq, Hash: b.Hash}
+	if held, _ := chain.Holds(tip); !past.Has(b.Dot) || !forks.has(w, tip.Seq) || !held {
+		return past.Has(b.Dot), past.Err()
+	}
+	claims := []history.Tip{a.parent.Tip(w)}
+	for _, h := range a.parent.Bases {
+		base, err := history.LoadRoot(ctx, db.reader, h)
+		if err != nil {
+			return false, err
+		}
+		c, err := history.NewLedger(ctx, db.reader, base).Chain(w)
+		if claims = append(claims, c.Ends()...); err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(claims, func(claim history.Tip) bool {
+		held, _ := chain.Holds(claim) // or it is pending, and only its number is known
+		return chain.LeadsTo(tip, claim) || !held && claim.Seq > tip.Seq
+	}), nil
 }

@@ -107,6 +107,14 @@ func (c Chain) Holds(t Tip) (held, sure bool) {
 	return found || t == c.Trunk, true
 }
 
+// LeadsTo reports whether later is the twig earlier, or a twig that descends from it.
+func (c Chain) LeadsTo(earlier, later Tip) bool {
+	for i, ok := c.find(later); ok && later.Seq > earlier.Seq; i, ok = c.find(later) {
+		later = c.Twigs[i].prev()
+	}
+	return later == earlier
+}
+
 // last is what the writer's own entry in the log has.
 func (c Chain) last() Tip {
 	if c.Forked() {
