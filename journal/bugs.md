@@ -77,6 +77,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [Rows were left out after a revert out of turn, or a repair](rows-left-out-after-a-revert-or-repair.md)
 - [Undoing an import at sea left deleted the copies that it had dropped](an-undone-import-leaves-its-copies-deleted.md)
 - [A rescue showed a field that an import had left out](a-rescue-shows-what-an-import-left-out.md)
+- [Revert undid a later write of the same value](revert-undoes-a-later-write.md)
 - [A patch on a collected root brought back a record that was deleted there](patch-on-a-collected-root-revives-a-record.md)
 - [Undoing lost licences](licences-are-lost.md)
 - [A restored folder left out rows that the member had corrected since](restored-importer-skips-rows.md)
@@ -130,6 +131,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A full disk could not collect a pack from a larger one](a-pack-from-a-larger-disk-cannot-be-collected.md)
 - [A collection allowed no room for chunks that were marked as damaged](a-collection-needs-room-for-marked-chunks.md)
 - [A boat's own commits used up the room that it needs to hand them over](small-commits-use-up-the-reserve.md)
+- [Commits that were handed over did not settle after a restart](a-chain-of-writers-starves-the-inbox.md)
 - [A btrfs with no room for its own metadata opened no folder](a-full-btrfs-opens-no-folder.md)
 - [A loss costs more than its targets](a-loss-costs-more-than-its-targets.md)
 - [After a restart of all stations, segments that existed were made again](a-restart-of-all-replays-segments.md)
@@ -156,6 +158,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A search for a root renewed the timeout](searches-renew-a-timeout.md)
 - [`tag` got a second timeout to claim its root](a-tag-gets-a-second-timeout.md)
 - [`repair` ran on long after its timeout](repair-outlives-its-timeout.md)
+- [A `repair` that could mend nothing took minutes](a-hopeless-repair-takes-minutes.md)
 - [A command never ended while its peer was stopped](stopped-peer-hangs-every-command.md)
 - [An import waited for its own lock](import-replace-deadlock.md)
 - [A put waited behind a command that was waiting for the network](put-fails-behind-a-waiting-patch.md)
