@@ -258,3 +258,12 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 |---|---|---|
 | `test/sim/README.md` | The phase of flaws; calm that ends sooner; sums | Yes. It names the five flaws of `flaws.go`. Sums are excused only while a station loses rows, which no earlier phase has. It asks less than `flawOne`, which also makes calls at a station that loses rows or gets no orders |
 | `tools/checker/README.md` | The drills, their timing, and one or two flipped bits | It weakens nothing, and names all 26 drills, with the right ones marked as needing root. But **it claimed too much twice**: `last-copy` pauses three stations and not each, and allows exit 3 in time meanwhile; and the syncs of `lost-for-good` have two timeouts. It now says so, and also that a hostile station has six turns and that a boat of protocol 1 must be refused |
+
+## The searches of collected roots and the line in scripts, by a second reader
+| Test | As strict as before? |
+|---|---|
+| `TestALargeCollectedRootIsNotTakenToHaveARecordThatCameLater`, `TestACarriedImportDoesNotRefillAnEmptiedRecordInALargeAtlas` and `TestInAScriptCommitsAndConflictsSayThatTheHeadIsOld`, for their known bugs | Yes. They have the same checks, and each fails with the limit, or the silence in scripts, put back |
+| `TestAPatchOnALargeCollectedRootRevivesNothingInSilence` | Stricter. Its old checks remain, on the same records, and it fails with the limit put back |
+| `part.txtar` | Yes, by reading. It wanted no word of a part on stderr, and now allows exactly the one line on the head's age, and still exit 0 |
+| The stand-in `halfAnswers` | Yes, by reading. It has only got an empty status |
+| `TestAnExportThatIsBeingStoppedBeginsNoOtherFile`, which is new | It fails if the tidying doesn't take the lock |

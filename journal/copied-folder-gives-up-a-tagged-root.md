@@ -20,7 +20,15 @@ Folder 3 has the tag's `Place`. A folder that is restored, or moved to another f
 **Open.** If it is the original that removes the tag, and the copy has never called and stays away for the whole period, the root goes. The copy's first sync reports the tag as late.
 Copying changes nothing in the original or ashore, so all there goes as if there were no copy, and then the root must be collected (`TestOldRootsGoUnlessTaggedOnAnyPeer`).
 `TestKnownBugATagLapsesForACopyThatHasNeverCalled` shows it. An image of a disk has the same inodes, and a tag of folder 2 gets its place only at the next claim. In those cases both folders pass for the original.
-Only making the root again could undo that, as its commits are kept. That would have the stations rebuild a whole atlas on any member's late claim, and promise 30 asks only that a late tag be reported. It was not tried.
+
+**Making the root again** from its commits, when the copy's claim arrives, was looked into and not done.
+- It would not keep the promise. The root is still collected while the copy has its tag, and is said to be until the copy calls, so that test would fail as before. It could only repair that afterwards.
+- `recompute` can't do it: it makes a new root of all commits. A replay starts from an older root that the shore still holds, and a root that has outlived its retention has one only if another tag happens to keep it.
+- That leaves custody's `rebuild`, which is the last resort for a lost segment. One station sorts every edit of the root, which may take hours and needs 400 bytes free for each record, and it repairs nothing else meanwhile.
+  The root would count as retained and missing for that time, or for good if the station has no room, and `all_copies` and `retire` go by that.
+- Any member could start that for any old root, as often as it liked. And a tag that is merely late must be reported as such (promise 30, `TestATagThatComesTooLateIsReported`).
+
+So a lost copy of live data could wait behind the rebuild of an old root. That is worse than the bug, which loses no commit, and which the copy's first sync reports.
 
 ## Attempts to break it
 By reading only. A folder that passes for a copy can still delete a tag, and withdraws the id that it drew itself. The id that it came with stays ashore, so each restore leaves one for each tag.

@@ -54,4 +54,10 @@ On a disk of 48 MB that filled the store to its reserve, and the check failed. S
 The search now keeps nothing once the disk has under 1 GiB free. The same sync then ended with its conflict, and a folder of 56 kB
 (`TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone`, and `TestChunksThatAreNotToBeKeptAreOnlyPassedOn` in `internal/exchange`).
 
-**Cost.** On such a disk it reads four runs at a time, and a search that is stopped begins again. On any disk, imports wait for it.
+**Cost.** On such a disk it reads four runs at a time, and a search that is stopped begins again.
+
+**Broken, and fixed.** At 100 kB/s, through a proxy with large buffers, each search failed after 3 s, although data was arriving. It asked for several large runs at once, and some requests waited behind megabytes of the others.
+The check failed with it, so not even a put that had left some fields was contested. Only runs of 2,048 edits in all are now asked for together (`TestASearchFetchesLargeRunsOneAfterAnother`), and the search goes on over that link.
+**Cost:** two round trips for each such group.
+
+**Not changed.** The search has the import lock and the turn to sync. So imports wait for it, and a serving boat's later commits wait for a `sync` by hand, which stops it. docs/formats.md says so.

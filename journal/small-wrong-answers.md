@@ -30,3 +30,6 @@ A peer that follows the stations is not called stale within that minute either. 
 With `--json`, `log` and `history` now have `stale`, and `diff` and `conflicts`, whose lines are records, say it on stderr. `log --writers` had been left out altogether (`TestCommitsAndConflictsOfAnOldHeadSaySoWithJSON`).
 
 Each of the two lines of `--dry-run` fails without its check. A boat that had kept `--where 'sex!= male'` with `56b416f` could still sync, query, collect and release it, with either build.
+
+The line in scripts was tried with processes beside `fd2c534`: `log`, `log --writers`, `conflicts` and `history` on a station, a boat at rest and a serving one, with no timeout and with `1s`, and with one station or both paused.
+Exit statuses and times, to the half second, were the same. Only the boat at rest had the one line more. The demo reads only stdout, and the three reproductions that look at these commands' stderr pass.

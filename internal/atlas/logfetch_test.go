@@ -69,3 +69,38 @@ func TestRunsAreShelvedSideBySideHoweverFewTheCores(t *testing.T) {
 		t.Errorf("of %d runs, %d were found, and the last is not shelved", runs, len(held))
 	}
 }
+
+// A singleFile is a link on which a fetch of a run times out behind another.
+type singleFile struct {
+	link
+	busy atomic.Int64
+}
+
+func (l *singleFile) Fetch(ctx context.Context, w fetch.Want, got func(chunk.Chunk)) error {
+	if w.Depth == fetch.Single && w.From[0].Anchor != nil {
+		defer l.busy.Add(-1)
+		if l.busy.Add(1) > 1 {
+			return op.Unreachable("it was behind another")
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return l.link.Fetch(ctx, w, got)
+}
+
+func TestASearchFetchesLargeRunsOneAfterAnother(t *testing.T) {
+	sea := newSea(t, 7)
+	writer, reader := sea.add(), sea.add()
+	for run := range 3 {
+		var edits []string
+		for n := range 1100 {
+			edits = append(edits, put(fmt.Sprint(run, "-", n), ""))
+		}
+		writer.commit(edits...)
+		check(t, writer.Seal())
+	}
+	reader.cfg.Network = &singleFile{link: link{reader}}
+	reader.restart()
+	if absent, err := reader.absentFrom(ctx, writer.Head(), map[string]bool{"0-0": true}, maxSearched); err != nil || absent["0-0"] {
+		t.Errorf("the search gives %v, %v", absent, err)
+	}
+}

@@ -35,9 +35,14 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 		for ; n < len(parts) && edits <= s.atOnce; n++ {
 			edits += min(parts[n].Edits, s.atOnce+1)
 		}
-		changes, err := db.skim(ctx, parts[:n], s.ids)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-			return nil, err
+		var changes []Change
+		for rest := parts[:n]; len(rest) > 0; {
+			k := fetchedTogether(rest)
+			some, err := db.skim(ctx, rest[:k], s.ids)
+			if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+				return nil, err
+			}
+			changes, rest = append(changes, some...), rest[k:]
 		}
 		parts, read = parts[n:], read+n
 		wasOpen := len(ended) < len(s.ids)
@@ -48,12 +53,25 @@ func (db *DB) searchBack(ctx context.Context, parts []history.Part, s backSearch
 			}
 		}
 		if wasOpen && len(ended) == len(s.ids) && len(finals) <= maxFinals {
+			var err error
 			if parts, err = db.unseenByAny(ctx, parts, finals, s.forks); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return byID, nil
+}
+
+// fetchedTogether returns how many of the parts are small enough to be asked for side by side, and at least one.
+// On a slow link, a request behind megabytes of others would run out of time in every search.
+func fetchedTogether(parts []history.Part) (n int) {
+	const mostEdits = 2048
+	for edits := uint64(0); n < len(parts); n++ {
+		if edits += min(parts[n].Edits, mostEdits+1); edits > mostEdits {
+			break
+		}
+	}
+	return max(n, 1)
 }
 
 // skimmedAtOnce is how many runs are read at a time if they can't be fetched ahead. Each has several blocks in memory.
