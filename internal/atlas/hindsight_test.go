@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
@@ -189,4 +191,52 @@ func TestThePeerThatCommitsOnACollectedRootCanReadTheResult(t *testing.T) {
 
 func TestKnownBugTheRootOfACommitOnACollectedOneCannotBeReadElsewhere(t *testing.T) {
 	knownbug.Expect(t, "was collected", func(t *testing.T) { readsOnACollectedRoot(t, 1, 2) })
+}
+
+func TestASearchOfMoreCommitsThanFitLeavesTheDiskAlone(t *testing.T) {
+	disk, noise := newMeteredDisk(), rand.NewChaCha8([32]byte{})
+	station, boat := boatWithAPatch(t, disk)
+	for n := range 24 {
+		x := make([]byte, 128<<10)
+		must(noise.Read(x))
+		station.commit(put(fmt.Sprint("large", n), fmt.Sprintf(`"x":"%x"`, x)))
+	}
+	root := station.settle()
+	check(t, boat.Advance(ctx, root))
+	disk.room.Store(disk.used("/") + 2500<<10)
+	absent, err := boat.absentFrom(ctx, history.Settled(root.Hash), map[string]bool{"r1": true, "never": true}, 0)
+	if err != nil || absent["r1"] || !absent["never"] {
+		t.Errorf("the search gives %v, %v", absent, err)
+	}
+	if err := boat.store.Room(); err != nil {
+		t.Errorf("after it, %v", err)
+	}
+}
+
+// A commit that has seen one branch of a forked writer has not seen the same numbers on the other.
+func TestAnEditOnACollectedRootTellsTheBranchesOfAForkApart(t *testing.T) {
+	sea := newSea(t, 2)
+	station, boat, twin := sea.add(), sea.add(), sea.unstarted(vfs.NewMem())
+	twin.cfg.Signer = boat.cfg.Signer
+	check(t, twin.start())
+	boat.commit(put("kept", ""), put("gone", ""), put("deleted later", ""))
+	check(t, twin.Advance(ctx, boat.settle()))
+	twin.state.Own, twin.continuity.last = boat.state.Own, boat.continuity.last
+	twin.commit(patch("gone", `"n":1`))
+	twin.commit(put("x", ""))
+	station.settle(twin.Head())
+	station.commit(remove("kept"), remove("gone"))
+	boat.commit(patch("kept", `"n":1`))
+	root := history.Settled(station.settle(boat.Head()).Hash)
+	boat.commit(put("made later", ""), remove("deleted later"))
+	station.commit(put("kept", ""), put("gone", ""))
+	station.settle(boat.Head())
+	for id, was := range map[string]bool{"kept": true, "gone": false, "made later": false, "deleted later": true} {
+		if absent := must(station.absentFrom(ctx, root, map[string]bool{id: true}, 0)); absent[id] == was {
+			t.Errorf("the search takes %q for absent: %v", id, absent[id])
+		}
+		if _, err := station.DB.commit(ctx, lines(patch(id, `"x":1`)), &root, true, "", nil); was && err != nil || !was && !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("the patch of %q gives %v", id, err)
+		}
+	}
 }
