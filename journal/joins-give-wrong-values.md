@@ -30,4 +30,15 @@ and says to revert the old import or delete those records. A dry run goes by the
 With processes, a file that `d609c87` had imported was refused at sea and in port, also after it had grown, on another boat, and on a serving station. After the revert it was imported once.
 
 **Cost.** Only where `--id-columns` names a date: the rows are joined twice. If some ids differ there is one more dry run, which waits 3 s at sea, and up to seven before a refusal.
-It looks at the first 8 MB of those rows. It can't recognize them if every one has been changed in the file since, or on a boat at sea that has never had them.
+It looks at the first 8 MB of those rows.
+
+### Attempts to break it
+The sample data was imported in eight ways, four with ids made of dates, by this build, `fd2c534` and `d609c87`, and then again by this one. It gave the records of `fd2c534`, refused the same two, and doubled none.
+
+**Broken, and fixed.** A file whose rows had all changed since, as by one more column, was doubled in port too. Now the records under the first hundred old ids are read, and the file is refused if one has its row's own date beside its event's,
+and no row has a record under its new id (`TestSuchRowsAreNotDoubledEitherIfAllHaveChangedSince`). That costs those reads only if some old id has a record.
+
+## Still open
+A boat at sea that has neither the records nor those very rows in its import log can't tell that the atlas has them, and doubles them (`TestKnownBugABoatAtSeaDoublesRowsThatTheOldestBuildsImportedUnderAWrongDate`).
+Its folder and the file are then as they are for a first import, which must work at sea. So no refusal can be right. `--dry-run` in port tells.
+In port, a file is still missed if all of those rows have changed, and the first hundred of them are new.

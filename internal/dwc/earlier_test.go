@@ -3,10 +3,12 @@ package dwc
 import (
 	"errors"
 	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"tidewater"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/op"
 )
 
@@ -107,4 +109,47 @@ func TestAZipOfSeveralArchivesIsRefused(t *testing.T) {
 			t.Errorf("%q: %v", c.files, err)
 		}
 	}
+}
+
+const oldestCod = `{"occurrenceID":"log:Cod:2020-03-01/2020-03-20","eventID":"cruise","scientificName":"Cod","year":2020,"month":3,"day":4,"eventDate":"2020-03-01/2020-03-20"}`
+
+func TestSuchRowsAreNotDoubledEitherIfAllHaveChangedSince(t *testing.T) {
+	events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
+	bring := func(p *tidewater.Peer, rows string) error {
+		path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day,sex\n"+rows)
+		_, err := Import(t.Context(), p, path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}})
+		return err
+	}
+	if err := bring(newPeer(t, oldestCod), "cruise,Ling,2020,3,5,male\ncruise,Cod,2020,3,4,male\n"); !errors.Is(err, op.ErrBadInput) {
+		t.Errorf("importing the row with one more column gives %v", err)
+	}
+	p := newPeer(t) // in which it has been doubled already
+	must(t, bring(p, "cruise,Cod,2020,3,4,male\n"))
+	_, err := p.Import(t.Context(), strings.NewReader(oldestCod), tidewater.ImportOptions{})
+	must(t, err)
+	must(t, bring(p, "cruise,Cod,2020,3,4,female\n"))
+}
+
+func TestKnownBugABoatAtSeaDoublesRowsThatTheOldestBuildsImportedUnderAWrongDate(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "importing the row at sea gives <nil>", func(t *testing.T) {
+		station, err := tidewater.Init(t.TempDir(), 8, tidewater.Options{})
+		must(t, err)
+		_, err = station.Import(t.Context(), strings.NewReader(oldestCod), tidewater.ImportOptions{})
+		must(t, err)
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		must(t, station.Serve(l, tidewater.ServeOptions{}))
+		token, err := station.Invite(t.Context(), "boat")
+		must(t, err)
+		boat, err := tidewater.Join(t.Context(), t.TempDir(), token, l.Addr().String(), tidewater.Options{})
+		must(t, err)
+		defer boat.Close()
+		must(t, station.Close())
+		events := writeFile(t, "events.csv", "eventID,eventDate\ncruise,2020-03-01/2020-03-20\n")
+		path := writeFile(t, "log.csv", "eventID,scientificName,year,month,day\ncruise,Cod,2020,3,4\n")
+		if _, err := Import(t.Context(), boat, path, tidewater.ImportOptions{}, Options{Events: events, IDColumns: []string{"scientificName", "eventDate"}}); !errors.Is(err, op.ErrBadInput) {
+			t.Errorf("importing the row at sea gives %v", err)
+		}
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater"
 	"tidewater/internal/op"
 )
@@ -17,6 +19,9 @@ import (
 
 // maxRenamed bounds the bytes of the rows that are kept to find that out.
 const maxRenamed = 8 << 20
+
+// maxLookups bounds those whose records are read one by one.
+const maxLookups = 100
 
 // renamed holds some rows whose ids have changed in that way, as NDJSON.
 type renamed struct {
@@ -72,15 +77,22 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 		return res
 	}
 	unchanged := func(res tidewater.ImportResult) bool { return res.ImportCounts != nil && res.Unchanged > 0 }
-	imported := func(rows []byte) bool {
-		res := try(rows, false)
+	imported := func(rows []byte, res tidewater.ImportResult) bool {
 		if res.ImportCounts != nil || res.Unchecked == res.Records {
 			return unchanged(res)
 		}
 		// There are no counts if some records are out of reach. Replace takes no row on the word of the folder's log.
 		return unchanged(try(rows[:bytes.IndexByte(rows, '\n')], false)) || try(rows, true).Unchecked > res.Unchecked
 	}
-	if !imported(k.was) || imported(k.is) {
+	// Rows that have all changed since show in the dates of their records. There are no counts if those are another member's, or out of reach.
+	changed := func(res tidewater.ImportResult) bool {
+		if res.Unchecked > 0 || res.ImportCounts != nil && res.Changed == 0 || !k.hasRecord(ctx, db) {
+			return false
+		}
+		now := try(k.is, true)
+		return now.ImportCounts != nil && now.New == k.rows
+	}
+	if was := try(k.was, false); !imported(k.was, was) && !changed(was) || imported(k.is, try(k.is, false)) {
 		return err
 	}
 	// That log goes on holding a row whose record has been deleted.
@@ -89,4 +101,17 @@ func (k *renamed) check(ctx context.Context, db tidewater.DB) (err error) {
 	}
 	return op.BadInput("an older build has imported these rows with their event's date in their ids, as in %q, in place of their own. "+
 		"They would be there twice, so nothing was imported; revert that import, or delete the records of the rows that have a date of their own, and import again", k.example)
+}
+
+// hasRecord reports whether one of the first rows has a record under the id that it had, with both its own date and its event's.
+func (k *renamed) hasRecord(ctx context.Context, db tidewater.DB) bool {
+	dates := func(doc []byte) string { return gjson.GetBytes(doc, "[eventDate,year,month,day]").Raw }
+	for _, row := range bytes.SplitN(k.was, []byte("\n"), maxLookups+1)[:min(k.rows, maxLookups)] {
+		if r, err := db.Get(ctx, gjson.GetBytes(row, idField).Str, ""); err == nil && dates(r.Doc) == dates(row) {
+			return true
+		} else if err != nil && !errors.Is(err, tidewater.ErrNotFound) {
+			break
+		}
+	}
+	return false
 }
