@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
 	"tidewater/internal/record"
@@ -48,7 +50,7 @@ type orphans struct {
 	aside   bool
 	bases   []chunk.Hash // of the head
 	parents []history.Version
-	// replaces reports whether a pending edit has replaced them. This member's has, if they are set aside.
+	// replaces reports whether a pending edit has come after them. This member's has, if they are set aside.
 	replaces func(record.Dot) bool
 }
 
@@ -142,7 +144,7 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 			later = len(pending.Edits)
 		}
 		r, err := o.take(isPending, later)
-		if err == nil && isPending && !o.replaces(pending.Last) {
+		if err == nil && isPending && !(o.replaces(pending.Last) && slices.ContainsFunc(pending.Edits, replacesAll)) {
 			pending.Edits = append(r.Edits, pending.Edits...)
 		} else if err == nil && !isPending {
 			err = f(r)
@@ -155,6 +157,11 @@ func (o *orphans) upTo(pending *PendingRecord, f func(PendingRecord) error) erro
 		return nil
 	}
 	return f(*pending)
+}
+
+// replacesAll reports whether a listed edit leaves nothing of its record. A patch keeps other fields, and an import keeps edits by hand.
+func replacesAll(line []byte) bool {
+	return gjson.GetBytes(line, "op").Str != "patch" && !gjson.GetBytes(line, "rescue.import").Exists()
 }
 
 // An orphan is one edit, or several in a row that were made on the same bases, as one.
