@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/chunk"
+	"tidewater/internal/credit"
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
 	"tidewater/internal/knownbug"
@@ -890,4 +891,41 @@ func TestARevertLeavesAValueThatALaterCommandWroteAgain(t *testing.T) {
 	undo(d.on("", setA(`"x":7,"y":7`)))
 	leaves(first, "[]")
 	holdsValues(t, d.Peer, "a.x=5 a.y=6")
+}
+
+func TestImportsWithALicenceAreUndoneInTurnWhateverTheMessage(t *testing.T) {
+	d := newDesk(t)
+	licence := credit.Credit{Licence: "CC0"}.Message("")
+	first, second := d.bring(licence, docA(`"x":1,"y":1`)), d.bring(licence, docA(`"x":1,"y":2`))
+	for _, root := range []string{second, first} {
+		if r := must(d.Revert(patient, RevertOptions{Root: root, Message: "a slip"})); len(r.LeftAlone) > 0 {
+			t.Errorf("it has left %v alone", r.LeftAlone)
+		}
+	}
+	holdsValues(t, d.Peer, "")
+}
+
+func TestARevertLeavesAValueThatWasWrittenBackByHand(t *testing.T) {
+	d := newDesk(t)
+	d.on("", putA(`"x":1,"y":1`))
+	first := d.on("", setA(`"x":2,"y":2`))
+	d.on("", setA(`"x":3`))
+	must(d.Commit(patient, strings.NewReader(setA(`"x":2`)), CommitOptions{Message: "Revert to the first count"}))
+	d.on("", setA(`"y":2`))
+	if r := d.undo(first); fmt.Sprint(r.LeftAlone) != "[{a [x y]}]" {
+		t.Errorf("it has left %v alone", r.LeftAlone)
+	}
+	holdsValues(t, d.Peer, "a.x=2 a.y=2")
+}
+
+func TestKnownBugARevertOfAnotherEditHidesThatAValueWasWrittenAgain(t *testing.T) {
+	knownbug.Expect(t, `the values are \[?a.x=1`, func(t *testing.T) {
+		d := newDesk(t)
+		d.on("", putA(`"x":1`))
+		first := d.on("", setA(`"x":2`))
+		d.on("", setA(`"x":2`))
+		d.undo(d.on("", setA(`"y":1`)))
+		d.undo(first)
+		holdsValues(t, d.Peer, "a.x=2")
+	})
 }

@@ -258,3 +258,10 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 |---|---|---|
 | `test/sim/README.md` | The phase of flaws; calm that ends sooner; sums | Yes. It names the five flaws of `flaws.go`. Sums are excused only while a station loses rows, which no earlier phase has. It asks less than `flawOne`, which also makes calls at a station that loses rows or gets no orders |
 | `tools/checker/README.md` | The drills, their timing, and one or two flipped bits | It weakens nothing, and names all 26 drills, with the right ones marked as needing root. But **it claimed too much twice**: `last-copy` pauses three stations and not each, and allows exit 3 in time meanwhile; and the syncs of `lost-for-good` have two timeouts. It now says so, and also that a hostile station has six turns and that a boat of protocol 1 must be refused |
+
+## The tests of rescues, ids and reverts
+| Test | As strict as before? |
+|---|---|
+| `TestARescueTakesAPatchThatARepairHasSetAside`, for `TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside` | Yes, by a second reader. It makes the same call of the same helper, and one more |
+| `TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled`, for `TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` | Not by itself, says a second reader. It rightly asks for no doubling in place of the old id, but only of unchanged rows in port, while the known issue was taken out whole. Changed rows have a fix and a test now, and a boat at sea is a known issue again |
+| `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Changed, and judged only by whoever changed it. It had a second revert of one import delete the records of the next, against promise 59. It now asks that they stay, and reaches that deletion by way of another edit's revert. It still fails if the log goes on holding the row |

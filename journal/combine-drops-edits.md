@@ -25,3 +25,4 @@ where the boat's own sync would have offered none. Nothing is offered now if a s
 **Cost:** such a conflict is resolved by hand, also if somebody did mean to unset the list. An empty list is combined as before.
 
 One other season failed, and that was the model's doing. `--replace` wrote a value again, and a patch on an older root replaced its first writing. A boat that had only the patch in its head rightly didn't show it, but the model knows a value by its text.
+A second reader ran that season, number 20278, and agrees. After the swap, the other boat carried the import, which was made on a newer base, and had the patch in its head. After its own sync it showed both values, as a conflict.

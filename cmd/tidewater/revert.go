@@ -29,6 +29,8 @@ root is then refused, unless you give --anyway: on other peers, once this one ha
 So in port, undoing another member's commit needs most witnesses, or --anyway.
 A part of a large import is refused too.
 
+The commit's message is "Revert ROOT", and then any that you give.
+
 After you revert an import of your own, importing the file again adds its rows.`,
 		Example: `  tidewater revert 9f3a61c2 -m "the wrong file"`,
 		Args:    noEmptyArgs(cobra.ExactArgs(1)),

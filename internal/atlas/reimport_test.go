@@ -431,13 +431,23 @@ func TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond(t *testing.T) {
 	h, file := &harbour{t: t, station: station, a: boats[0]}, []string{doc("h", `"x":1`)}
 	h.a.cfg.Signer = claimant{h.a.cfg.Signer.(signer)}
 	first := h.bring(h.a, ImportOptions{}, file...).Root
-	for range 2 {
-		h.undo(h.a, first)
-		h.call(h.a)
-		h.shows(nil)
-		h.bring(h.a, ImportOptions{}, file...)
-		h.shows(file)
-	}
+	h.undo(h.a, first)
+	h.call(h.a)
+	h.shows(nil)
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file)
+
+	h.undo(h.a, first) // the record has been written since
+	h.call(h.a)
+	h.shows(file)
+
+	var edit chunk.Hash
+	h.a.online(func() { edit = h.a.commit(patch("h", `"y":1`)) })
+	h.undo(h.a, edit) // now the second import may pass for undone
+	h.undo(h.a, first)
+	h.call(h.a)
+	h.bring(h.a, ImportOptions{}, file...)
+	h.shows(file)
 }
 
 // A ledger is a boat that imports versions of one row, and has sent nothing.
@@ -744,5 +754,44 @@ func TestACopyThatARevertHasRestoredIsNotLeftForTheSameFileToRemove(t *testing.T
 	l.undo(bring(ImportOptions{Replace: true}, 2, 1).Root)
 	if first, again := bring(ImportOptions{}, 2), bring(ImportOptions{}, 2); first.Removed != 1 || again.Edits != 0 {
 		t.Errorf("the file reports %+v, and then %+v", first, again)
+	}
+}
+
+func TestARescueKeepsAPatchThatIsSetAsideUnlessItsRecordWasReplaced(t *testing.T) {
+	for want, after := range map[string]func(station *peer, l ledger){
+		`"x":2,"y":2`: func(_ *peer, l ledger) { must(l.Import(ctx, lines(doc("h", `"x":2`)), ImportOptions{})) },
+		`"x":3,"y":2,"z":3`: func(station *peer, l ledger) {
+			station.commit(put("h", `"x":3`))
+			l.online(func() {
+				check(t, l.Advance(ctx, station.settle()))
+				l.commit(patch("h", `"z":3`))
+			})
+		},
+		`"x":4,"z":4`: func(_ *peer, l ledger) {
+			l.commit(put("h", `"x":4`))
+			l.commit(patch("h", `"z":4`))
+		},
+	} {
+		l := newLedger(t)
+		station := l.sea.peers[0]
+		station.commit(put("old", ""))
+		check(t, l.Advance(ctx, station.settle()))
+		l.offline.Store(true)
+		lost := l.commit(put("h", `"x":1`))
+		check(t, l.sealInTurn(ctx))
+		l.commit(patch("h", `"y":2`))
+		l.lose(lost)
+		after(station, l)
+		var edits []string
+		check(t, EachPending(ctx, l.DB, func(r PendingRecord) error {
+			for _, e := range r.Edits {
+				edits = append(edits, string(e))
+			}
+			return nil
+		}))
+		must(station.Commit(ctx, lines(edits...), new(station.Head()), ""))
+		if got := station.all(station.Head())["h"]; got != doc("h", want) {
+			t.Errorf("committing %s gives %s, not %s", edits, got, want)
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -50,7 +49,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
-	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, imports: db.newImporter(ImportOptions{})}
+	r := &reverter{db: db, head: head, authors: NewAuthors(db), leftAlone: leftAlone, touched: db.cfg.Space.NewSet(), restored: credit.Tally{}, reverts: map[record.Dot]bool{}, imports: db.newImporter(ImportOptions{})}
 	defer r.touched.Close()
 	defer r.imports.close()
 	tip, err := r.commitOf(ctx, target)
@@ -98,7 +97,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 		return r.result, err
 	}
 	// Restored values get this commit's dot, so its message takes over their credits.
-	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, cmp.Or(message, fmt.Sprintf("Revert %.12s", target.Hash)))
+	r.credits, err = credit.Finder{Reader: db.reader, FindRuns: db.FindRuns, Past: inHead}.PassOn(ctx, r.restored, revertMessage(target.Hash, message))
 	if err != nil {
 		return Reverted{}, err
 	}
@@ -130,6 +129,9 @@ type reverter struct {
 	restored    credit.Tally  // the commits whose values come back
 	credits     credit.Passed // of those
 	imports     *importer     // has the import log's new entries
+
+	reverts map[record.Dot]bool // whether later commits are
+	blind   bool                // one of those was out of reach
 
 	lines, entries *sheet.Writer // by id
 	result         Reverted
@@ -388,12 +390,11 @@ func (r *reverter) undo(ctx context.Context, views []*view, keys prolly.Keys) (e
 			return err
 		}
 	}
-	again, err := r.rewritten(ctx, keys, states[0], states[1], states[2])
-	if err != nil {
-		return err
-	}
 	for i, key := range keys {
-		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i], again: again[i]}
+		id, u := index.ID(key), undoing{reverter: r, before: states[0][i], after: states[1][i], now: states[2][i]}
+		if u.again, err = u.rewritten(ctx); err != nil {
+			return err
+		}
 		if u.now.Crowded() && !bytes.Equal(u.after, u.now) {
 			if u.dots, err = r.db.dots(ctx, r.head, string(id), u.now); err != nil {
 				return err
