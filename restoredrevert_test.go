@@ -3,33 +3,29 @@ package tidewater
 import (
 	"os"
 	"testing"
-
-	"tidewater/internal/knownbug"
 )
 
-func TestKnownBugARestoredBoatThatRevertsASwappedImportLeavesItsRowsOut(t *testing.T) {
-	knownbug.Expect(t, "the row was left out", func(t *testing.T) {
-		f := newFleet(t, 1, 4)
-		boat, restored := f.join("boat"), &testPeer{t: t, dir: t.TempDir()}
-		neighbour := f.join("boat").serve(ServeOptions{ManualSync: true})
-		desk{boat.Peer, t}.bring("", docA(`"x":1`))
-		boat.sync()
-		check(t, boat.Close())
-		check(t, os.CopyFS(restored.dir, os.DirFS(boat.dir)))
-		boat.adopt(Open(boat.dir, boat.options()))
-		corrected := desk{boat.Peer, t}.bring("", docA(`"x":2`))
-		boat.syncWith(neighbour.addr())
-		check(t, boat.Close())
+func TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain(t *testing.T) {
+	f := newFleet(t, 1, 4)
+	boat, restored := f.join("boat"), &testPeer{t: t, dir: t.TempDir()}
+	neighbour := f.join("boat").serve(ServeOptions{ManualSync: true})
+	desk{boat.Peer, t}.bring("", docA(`"x":1`))
+	boat.sync()
+	check(t, boat.Close())
+	check(t, os.CopyFS(restored.dir, os.DirFS(boat.dir)))
+	boat.adopt(Open(boat.dir, boat.options()))
+	corrected := desk{boat.Peer, t}.bring("", docA(`"x":2`))
+	boat.syncWith(neighbour.addr())
+	check(t, boat.Close())
 
-		restored.adopt(Open(restored.dir, restored.options()))
-		restored.syncWith(neighbour.addr())
-		d := desk{restored.Peer, t}
-		undone := d.undo(corrected)
-		if undone.Edits != 1 {
-			t.Fatalf("the revert made %d edits", undone.Edits)
-		}
-		if d.bring("", docA(`"x":2`)) == undone.Root {
-			t.Error("the row was left out, although its import had been reverted")
-		}
-	})
+	restored.adopt(Open(restored.dir, restored.options()))
+	restored.syncWith(neighbour.addr())
+	d := desk{restored.Peer, t}
+	undone := d.undo(corrected)
+	if undone.Edits != 1 {
+		t.Fatalf("the revert made %d edits", undone.Edits)
+	}
+	if d.bring("", docA(`"x":2`)) == undone.Root {
+		t.Error("the row was left out, although its import had been reverted")
+	}
 }

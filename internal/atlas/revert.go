@@ -46,6 +46,7 @@ func Revert(ctx context.Context, db *DB, target history.Named, message string, l
 	if err := db.mayWrite(message); err != nil {
 		return Reverted{}, err
 	}
+	_ = db.CatchUpImportLog(Offline(ctx)) // or the log would learn of an import only after its revert
 	head, release := db.holdHead()
 	defer release()
 	defer db.Work()()
