@@ -265,3 +265,6 @@ Each change since d609c87 was held against the code, by a reader who wrote neith
 | `TestARescueTakesAPatchThatARepairHasSetAside`, for `TestKnownBugARescueIsRefusedForAPatchThatARepairHasSetAside` | Yes, by a second reader. It makes the same call of the same helper, and one more |
 | `TestRowsThatTheOldestBuildsImportedUnderAWrongDateAreNotDoubled`, for `TestKnownBugAnIDThatTheOldestBuildsMadeOfAWrongDateChanges` | Not by itself, says a second reader. It rightly asks for no doubling in place of the old id, but only of unchanged rows in port, while the known issue was taken out whole. Changed rows have a fix and a test now, and a boat at sea is a known issue again |
 | `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` | Changed, and judged only by whoever changed it. It had a second revert of one import delete the records of the next, against promise 59. It now asks that they stay, and reaches that deletion by way of another edit's revert. It still fails if the log goes on holding the row |
+| `TestARestoredBoatThatRevertsASwappedImportTakesItsRowsAgain`, for `TestKnownBugARestoredBoatThatRevertsASwappedImportLeavesItsRowsOut` | Yes, line for line. It fails without its fix |
+
+One test of a restored folder in `reimport_test.go` reverts with the message "a slip". Its lines are unchanged, but that revert now says that it is one, so it no longer stands for an older build's.

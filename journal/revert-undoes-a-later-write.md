@@ -14,7 +14,8 @@ The text of `-m` now comes after `Revert ROOT: `.
 
 ## An import that agreed with another's edit
 A boat's import was in conflict with another's patch, and its next import had the patch's value. Reverting that left the field, as "written since", though nothing had been.
-The patch's value is still there, and to bring back the import before would replace it. No commit can bring the conflict back. So the field stays, and the words now say why (`agreed.txtar` in `cmd/tidewater`).
+The patch's value is still there, and to bring back the import before would replace it. No commit on the head can bring the conflict back. So the field stays, and the words now say why (`agreed.txtar` in `cmd/tidewater`).
+That is less than `RevertResult.Ended` used to say, so [the promises](../docs/promises.md#known-exceptions) list it. No value is replaced, and the field is listed.
 
 ## Attempts to break it
 In 500 throw-away seasons of imports that were undone newest first, and redone, as many records were left alone as before the fix.
@@ -24,7 +25,7 @@ A throw-away test made two to four random puts, patches, deletes and imports of 
 Chains with a commit that changed nothing were not judged, as [the cost](#revert-undid-a-later-write-of-the-same-value) covers them.
 
 **Broken, and fixed.** The first fix took a revert with `-m` for one only if it changed the value. But undoing an import with a licence writes all of its fields. So after two such imports, the revert of the first left the records, as "written since".
-That was 4 of each 60 with a message, and is none now (`TestImportsWithALicenceAreUndoneInTurnWhateverTheMessage`).
+That was 4 of each 60 with a message, and is none now (`TestImportsWithALicenceAreUndoneInTurnWhateverTheMessage`). With processes, two versions of a sample archive were then undone with `-m`, and no record was left.
 
 **Broken, and fixed.** A value that was changed and then written back by hand passed for a revert's, and so did one whose message had "Revert " in it, and two fields that two patches had written again (`TestARevertLeavesAValueThatWasWrittenBackByHand`).
 Likewise, reverting an import a second time deleted the records of a later import of that file. `TestARowCountsAgainIfItsFirstImportIsUndoneAfterASecond` relied on that, and was [changed](changed-tests.md#the-tests-of-rescues-ids-and-reverts).

@@ -29,3 +29,6 @@ The file was then "unchanged" for good, and its records were missing or old. Tho
 **Broken, and fixed.** A copy of a row that a revert of `--replace` had brought back passed for edited, so the first file without it left it, and the same file again removed it. The first now does
 (`TestACopyThatARevertHasRestoredIsNotLeftForTheSameFileToRemove`). A throw-away test found that in 8 of 2,400 seasons, with files of up to three like rows, `--replace`, reverts and their undoing, patches, exports and syncs.
 No row was left out in those. In 700 with another member's fields, none went without being listed.
+
+Giving up refused commits was then run at the same time as two imports, a revert and a commit, 120 times under the race detector. Nothing hung, and the next import never left the row out.
+Imports that met the revert or the change of the log were told to import again.
