@@ -259,7 +259,7 @@ func (p *Peer) History(ctx context.Context, id, root string) (History, error) {
 	}
 	if !atlas.IsOffline(ctx) {
 		if _, err := p.db.Get(trees, named.Version, id); err != nil {
-			return History{}, p.db.Explain(op.WithTimeout(ctx, maxAside), err, named.Version)
+			return History{}, p.db.Explain(op.WithTimeout(trees, maxAside), err, named.Version)
 		}
 	}
 	found, whole, err := p.db.History(ctx, named.Version, id)

@@ -184,12 +184,13 @@ func (p *Peer) unclaimedFor(interval time.Duration) (claim exchange.Claim, diffe
 // claimTags has the stations retain the tagged roots. If that fails, status says so, and it is tried again.
 func (p *Peer) claimTags(ctx context.Context) { p.renewClaim(ctx, renewInterval) }
 
-// leastClaim is what a command whose timeout is spent has to tell the stations. One saves a claim as it arrives, and the others learn of it from that one.
+// leastClaim is what a command whose timeout is spent has at sea to find a station.
 const leastClaim = 500 * time.Millisecond
 
-// claimTagsInTime is claimTags within what is left of a command's timeout.
+// claimTagsInTime is claimTags within what is left of a command's timeout, if the peer is at sea.
+// In port a claim that is cut short could lose the root, or the word that the tag came too late.
 func (p *Peer) claimTagsInTime(ctx context.Context) {
-	if left := op.Timeout(ctx); left > 0 {
+	if left := op.Timeout(ctx); left > 0 && !p.online() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, max(left, leastClaim))
 		defer cancel()

@@ -28,7 +28,7 @@ type Network interface {
 	// Runs describes runs that cover the stretches. Nothing in the answer has been checked.
 	Runs(ctx context.Context, want []history.Stretch) ([]history.Info, error)
 	// Locate returns the roots that other peers know by a prefix of hex digits, unchecked.
-	// It charges the command for the time that it has waited since it last heard anything new.
+	// If too few stations answer to tell whether a root is gone, it charges the command for its wait since the last news.
 	Locate(ctx context.Context, prefix string) ([]history.Named, error)
 	// AnyHasCollected reports whether some other station has collected a root, so that a read of it may well be in vain.
 	AnyHasCollected(ctx context.Context, root chunk.Hash) bool

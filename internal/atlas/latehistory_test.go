@@ -294,3 +294,33 @@ func TestABoatsCollectionQueuesOnlyOnceBehindWorkThatGetsNowhere(t *testing.T) {
 		t.Errorf("it has %v left, where one vain wait leaves %v: %v", op.Timeout(command), want, err)
 	}
 }
+
+// A lastCopyLink finds every root collected ashore, and retained by a boat if there is one.
+type lastCopyLink struct {
+	link
+	boat bool
+}
+
+func (l *lastCopyLink) Locate(_ context.Context, prefix string) ([]history.Named, error) {
+	h := must(chunk.ParseHash(prefix))
+	found := []history.Named{{Hash: h, Version: history.Settled(h), Collected: true}}
+	if l.boat {
+		found = append(found, history.Named{Hash: h, Version: history.Settled(h), Hearsay: true})
+	}
+	return found, nil
+}
+
+func TestAReadThatRunsOutOfTimeDoesNotCallARootCollectedThatABoatRetains(t *testing.T) {
+	sea := newSea(t, 4)
+	_, reader := sea.add(), sea.add()
+	network := &lastCopyLink{link: link{reader}}
+	reader.cfg.Network = network
+	reader.restart()
+	for boat, want := range map[bool]error{true: op.ErrUnreachable, false: ErrCollected} {
+		network.boat = boat
+		err := reader.Explain(fetch.OnALastChance(ctx, ErrCollected), op.Unreachable("a station is silent"), history.Settled(chunk.Hash{1}))
+		if !errors.Is(err, want) {
+			t.Errorf("it ended with %q, and not %q", err, want)
+		}
+	}
+}

@@ -372,9 +372,7 @@ func (db *DB) locate(ctx context.Context, prefix string) (found []history.Named,
 	if err != nil {
 		return nil, err
 	}
-	if ctx = op.Begin(ctx); !db.cfg.Ashore { // a boat can't tell for how long its station has waited in vain
-		op.Charge(ctx, op.Share(ctx, time.Since(began)))
-	}
+	ctx = op.Charge(ctx, op.Share(ctx, time.Since(began)))
 	// A peer that still has a root counts for more than one that collected it.
 	slices.SortStableFunc(claims, func(a, b history.Named) int { return strings.Compare(fmt.Sprint(a.Collected), fmt.Sprint(b.Collected)) })
 	for _, claim := range claims {

@@ -74,6 +74,7 @@ const askPatience = 2 * time.Second
 type verdict struct {
 	retained  bool // by a station
 	aboard    bool // a boat or reader retains it or has read it, and may have any part of it
+	offered   bool // such a peer has just said so
 	collected bool // by most witnesses; a boat's word, or one station's, doesn't show that
 }
 
@@ -93,7 +94,7 @@ func (said verdict) with(root chunk.Hash, claims []history.Named) verdict {
 		case claim.Collected:
 			said.collected = said.collected || !claim.Hearsay
 		case claim.Hearsay:
-			said.aboard = true
+			said.aboard, said.offered = true, true
 		default:
 			said.retained = true
 		}
@@ -121,6 +122,7 @@ func (said verdict) refusal(root chunk.Hash) error {
 
 // Explain turns the failure of a read at the versions into ErrCollected, if
 // the reason that nobody has their data is that the stations collected it.
+// A last chance says that itself once all in reach have denied having the rest. One that only ran out of time may have missed a boat's copy.
 func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Version) error {
 	if !errors.Is(failure, op.ErrUnreachable) {
 		return failure
@@ -128,6 +130,9 @@ func (db *DB) Explain(ctx context.Context, failure error, versions ...history.Ve
 	for _, v := range versions {
 		for _, h := range v.Bases {
 			if said := db.askVerdict(op.Within(ctx, askPatience), h); said.collected && !said.retained {
+				if said.offered && fetch.LastChance(ctx) != nil {
+					return fmt.Errorf("the stations have collected root %s, and what a boat still has of it did not come in time: %w", h.Short(), failure)
+				}
 				return collectedError(h)
 			}
 		}

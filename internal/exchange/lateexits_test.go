@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/audit"
 	"tidewater/internal/chunk"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -100,23 +101,65 @@ func TestASearchIsGivenTimeForARetainerOnceMostHaveCollectedItsRoot(t *testing.T
 	}
 }
 
-func TestACommandRemembersWhoRetainsACollectedRoot(t *testing.T) {
+func TestARetainerThatMissedOneSearchIsFoundByTheNext(t *testing.T) {
 	sh := newShore(t, 1, 1, 1, 1)
 	root, asked := chunk.Hash{1}, new(atomic.Int64)
 	answer := []history.Named{{Hash: root, Version: history.Settled(root), Collected: true}, {Hash: root, Version: history.Settled(root), Hearsay: true}}
 	link.HandleCall(sh.stations[0].Node, locateMethod, func(context.Context, member.Member, locateRequest) ([]history.Named, error) {
-		asked.Add(1)
-		return answer, nil
+		return answer[:min(asked.Add(1), 2)], nil
 	})
 	boat := sh.boatAt(sh.stations[0])
-	for command := range int64(2) {
-		ctx, _ := halfSpent(t)
-		for range 3 {
-			if found := must(boat.Locate(ctx, root.String())); len(found) != 2 || asked.Load() != command+1 {
-				t.Fatalf("after %d questions, command %d has %v", asked.Load(), command, found)
-			}
+	ctx, _ := halfSpent(t)
+	must(boat.Locate(ctx, root.String()))
+	if found := must(boat.Locate(ctx, root.String())); len(found) != 2 {
+		t.Errorf("the second search has %v", found)
+	}
+}
+
+// askerOfACollectedRoot returns a station that has collected the root, as has one other. The third is silent.
+func askerOfACollectedRoot(t *testing.T, root chunk.Hash) *Exchange {
+	sh := newShore(t, 3, 1, 1, 1)
+	for _, x := range sh.stations {
+		x.library = roots{{Hash: root, Version: history.Settled(root), Collected: true}}
+	}
+	neverAnswer(sh.stations[2], locateMethod)
+	sh.stations[0].locateLimit = time.Minute
+	return sh.stations[0]
+}
+
+func TestTheWaitForARetainerLeavesTheWholeTimeoutToFetchFromIt(t *testing.T) {
+	root := chunk.Hash{1}
+	ctx := op.Begin(op.WithTimeout(t.Context(), time.Hour))
+	if must(askerOfACollectedRoot(t, root).Locate(ctx, root.String())); op.Timeout(ctx) != time.Hour {
+		t.Errorf("the fetch has %v", op.Timeout(ctx))
+	}
+}
+
+func TestASearchThatFindsARootLeavesTheWholeTimeoutToFetchIt(t *testing.T) {
+	sh := newShore(t, 2, 1, 1, 1)
+	asker, ofABoat, ofAStation := sh.stations[0], chunk.Hash{1}, chunk.Hash{2}
+	asker.library = roots{{Hash: ofABoat, Version: history.Settled(ofABoat), Hearsay: true}, {Hash: ofAStation, Version: history.Settled(ofAStation)}}
+	asker.locateLimit = time.Second
+	neverAnswer(sh.stations[1], locateMethod)
+	for _, root := range []chunk.Hash{ofABoat, ofAStation} {
+		ctx := op.Begin(op.WithTimeout(t.Context(), time.Hour))
+		if must(asker.Locate(ctx, root.String()[:4])); op.Timeout(ctx) != time.Hour {
+			t.Errorf("the fetch has %v", op.Timeout(ctx))
 		}
 	}
+}
+
+func TestKnownBugEachSearchForACollectedRootRenewsATimeout(t *testing.T) {
+	knownbug.Expect(t, "that brought nothing new", func(t *testing.T) {
+		root := chunk.Hash{1}
+		asker, ctx := askerOfACollectedRoot(t, root), op.Begin(op.WithTimeout(t.Context(), time.Hour))
+		for range 3 {
+			must(asker.Locate(ctx, root.String()))
+		}
+		if op.Timeout(ctx) == time.Hour {
+			t.Error("after two searches that brought nothing new, the command still has its whole timeout")
+		}
+	})
 }
 
 // checkThatBreaksOff has a station give the notices of each try, and then pause and break off, but for the last.

@@ -270,10 +270,7 @@ type locateRequest struct {
 // root, as the only boat that does may be between two stations.
 func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.Named, err error) {
 	began, lost := time.Now(), time.Duration(0)
-	s := &search{memory: op.Memory(ctx), prefix: prefix, moved: began}
-	if found = s.recall(); found != nil {
-		return found, nil
-	}
+	s := &search{memory: op.Memory(ctx), moved: began}
 	defer func() {
 		if err == nil { // a boat's answer doesn't make up for the vain wait for a station
 			op.Charge(ctx, lost)
@@ -288,7 +285,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 			if found = x.locate(ctx, prefix, everyone, own, s); !slices.ContainsFunc(found, saysWhatItIs) {
 				return false, errors.New("no peer in reach knows it")
 			}
-			s.end(ctx, found, 0)
+			s.end(found, 0)
 			return true, nil
 		}
 		return x.viaStation(ctx, func(to link.Target, station bool) (bool, error) {
@@ -306,7 +303,7 @@ func (x *Exchange) Locate(ctx context.Context, prefix string) (found []history.N
 				err = fmt.Errorf("%s knows of no such root", to)
 			} else if err == nil {
 				s.hear(ctx, to.ID, found)
-				if charged := s.end(ctx, found, lost+2*x.rtt(to.ID)); charged {
+				if charged := s.end(found, lost+2*x.rtt(to.ID)); charged {
 					lost = 0
 				}
 			}

@@ -13,7 +13,7 @@ import (
 )
 
 // A search for a root succeeds if anybody has answered, however long it then waits for the others, and a command may make several.
-// So its end is no progress. Only a word that the command has not heard before is, at the moment that it comes.
+// So its end is mostly no progress. A word that the command has not heard before is, at the moment that it comes.
 
 // promptAnswer is how long a search may go on without news, beyond its round trip, before that time counts as lost.
 const promptAnswer = 400 * time.Millisecond
@@ -21,7 +21,6 @@ const promptAnswer = 400 * time.Millisecond
 // A search is one call of Locate. Without a memory, as on another peer's behalf, it notes nothing.
 type search struct {
 	memory   *sync.Map // the command's
-	prefix   string
 	patience *op.Patience
 	moved    time.Time
 }
@@ -32,9 +31,6 @@ type word struct {
 	hearsay, collected bool
 	by                 member.ID // who has collected it; zero for most witnesses
 }
-
-// A verdictOn is the key of the answers by which a command knows that no station retains a root.
-type verdictOn string
 
 func (s *search) hear(ctx context.Context, from member.ID, answers []history.Named) {
 	for _, n := range answers {
@@ -65,33 +61,23 @@ func (s *search) note(ctx context.Context, w word) (news bool) {
 	return !old
 }
 
-// end charges the command for the time since the last news, unless that is only a moment more than is excused.
-func (s *search) end(ctx context.Context, found []history.Named, excused time.Duration) (charged bool) {
-	if s.memory == nil {
+// end charges a search that has found nothing to read for the time since the last news, unless that is only a moment more than is excused.
+// Any other must leave the whole timeout to the fetch, which may have to wait for the same silent peers.
+//
+// The word that only a boat can have a root is progress even if it is old. The search for that boat, and the fetch from it,
+// need their whole time, or the root would be called collected. For the same reason no answer is kept: a boat may miss one search.
+func (s *search) end(found []history.Named, excused time.Duration) (charged bool) {
+	leftToBoats := func(n history.Named) bool {
+		return n.Collected && !n.Hearsay && n.Version.IsSettled() || !n.Collected && n.Hearsay
+	}
+	if s.memory == nil || slices.ContainsFunc(found, leftToBoats) {
 		return false
 	}
-	collected := func(n history.Named) bool {
-		return n.Collected && !n.Hearsay && n.Version.IsSettled() && n.Hash.String() == s.prefix
-	}
-	retained := func(n history.Named) bool { return !n.Collected && !n.Hearsay }
-	if ctx.Err() == nil && slices.ContainsFunc(found, collected) && !slices.ContainsFunc(found, retained) {
-		s.memory.Store(verdictOn(s.prefix), slices.Clone(found))
-	}
-	if charged = time.Since(s.moved) > excused+promptAnswer; charged {
+	retained := slices.ContainsFunc(found, func(n history.Named) bool { return !n.Collected })
+	if charged = !retained && time.Since(s.moved) > excused+promptAnswer; charged {
 		s.patience.GiveUp()
 	} else {
 		s.patience.BreakEven()
 	}
 	return charged
-}
-
-// recall returns the answers of an earlier search that found the root collected. To ask again would
-// mean the same wait for silent peers, and with less time left it could miss a boat that retains the root.
-func (s *search) recall() []history.Named {
-	if s.memory != nil {
-		if found, ok := s.memory.Load(verdictOn(s.prefix)); ok {
-			return slices.Clone(found.([]history.Named))
-		}
-	}
-	return nil
 }
