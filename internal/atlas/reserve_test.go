@@ -149,3 +149,29 @@ func TestKnownBugADiskWithNoByteFreeCannotHandOverSmallCommits(t *testing.T) {
 		check(t, err)
 	})
 }
+
+func TestTagsLeaveABoatRoomToHandItsCommitsOver(t *testing.T) {
+	disk := newMeteredDisk()
+	station, boat := boatWithAPatch(t, disk)
+	boat.commit(put("a", ""))
+	head := must(boat.Resolve(ctx, ""))
+	disk.room.Store(disk.used("/") + 700<<10) // less than the reserve
+	tags := 0
+	for ; ; tags++ {
+		if err := boat.Tag(fmt.Sprint("leg", tags), head); errors.Is(err, chunk.ErrDiskFull) {
+			break
+		} else {
+			check(t, err)
+		}
+	}
+	if tags < 20 {
+		t.Errorf("only %d tags were taken", tags)
+	}
+	check(t, boat.Untag("leg0"))
+	must(boat.Collect(ctx, Policy{}))
+	h, _, err := boat.Outgoing(ctx)
+	check(t, err)
+	if station.settle(h.Head); station.all(station.Head())["a"] == "" {
+		t.Error("the commit is not ashore")
+	}
+}

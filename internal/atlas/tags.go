@@ -111,6 +111,9 @@ func (db *DB) Tag(name string, root history.Named) error {
 	if err := CheckTagName(name, false); err != nil {
 		return err
 	}
+	if err := db.journal.Room(0); err != nil { // notes may use the reserve, and handing commits over needs some of it
+		return err
+	}
 	db.tagMu.Lock()
 	defer db.tagMu.Unlock()
 	var b chunk.Batch
