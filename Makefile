@@ -27,7 +27,7 @@ RACED_IN_ATLAS = AtOnce|NeverReuseADot|ClaimsANote
 # under it beside the others, but afterwards, two at a time. Those that are NEVER_RACED would run out of time even then.
 NEVER_RACED = WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|MembersRequestsThatWait
 TOO_LARGE_TO_RACE = ASegmentUnderANode|WithVeryManyTips|AnyAmountOfCarriedCommits|ASmallCallCostsEachStation|InALargeFleet|TheCreditOfALargeRun|NoRootIsPublishedWithRowsMissing|$\
-	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait
+	WroteToACrowdedRecord|ListedOfACrowdedRecord|CrowdedRecordOfEqualValues|ALargeEpochThatIsLost|AHistoryThatEndsAtCollectedRoots|NotCopiedBeforeARestart|ReplayedAfterAllStationsStop|MembersRequestsThatWait|AChainOfManyWriters
 # The lanes share the cores, so one package may take as long as all of make test. The timeout is only for a test that hangs.
 TEST = go test -vet=off -timeout 30m
 # Compiles packages and their tests, and seldom stops to collect garbage.

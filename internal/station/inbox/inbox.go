@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -239,8 +240,9 @@ func (ib *Inbox) Loop(ctx context.Context) {
 		}
 		groups = append(groups, ib.idleGroups(runs, due)...)
 		awaited := sortByAwaited(groups, runs, stranded)
+		var doubtful [][]history.Info
 		for _, group := range groups {
-			slots, writer := deliveries, group[0].Writer
+			writer := group[0].Writer
 			early := slices.ContainsFunc(awaited[writer], func(w record.Writer) bool { return !begun[w] })
 			if !due[writer] && (early || len(awaited[writer]) == 0) {
 				continue
@@ -248,26 +250,33 @@ func (ib *Inbox) Loop(ctx context.Context) {
 			if early && !stranded[group[0].Hash] && !ib.isStuck(group[0]) { // by numbers, it may seem to wait for another branch
 				continue
 			}
-			if early || stranded[group[0].Hash] || !ib.holdsBases(ctx, group) {
-				if slots = longShots; !due[writer] {
-					continue
-				}
+			if !early && !stranded[group[0].Hash] && ib.holdsBases(ctx, group) {
+				begun[writer] = ib.offerIn(deliveries, group)
+			} else if due[writer] {
+				doubtful = append(doubtful, group)
 			}
-			select {
-			case slots <- struct{}{}:
-				begun[writer] = slots == deliveries
-			default:
-				continue
-			}
-			done := ib.Begin(group)
-			ib.tasks.Spawn(func(ctx context.Context) {
-				defer func() { done(); <-slots }()
-				if err := ib.host.Settle(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)), group); err != nil && ctx.Err() == nil {
-					ib.log.Warn("handed-over commits are not settled yet", "writer", group[0].Writer, "error", err)
-				}
-			})
+		}
+		for _, i := range rand.Perm(len(doubtful)) { // in any fixed order, those that never settle could keep all the slots
+			ib.offerIn(longShots, doubtful[i])
 		}
 	}
+}
+
+// offerIn starts to have a writer's runs settled, and reports whether one of the slots was free for that.
+func (ib *Inbox) offerIn(slots chan struct{}, group []history.Info) bool {
+	select {
+	case slots <- struct{}{}:
+	default:
+		return false
+	}
+	done := ib.Begin(group)
+	ib.tasks.Spawn(func(ctx context.Context) {
+		defer func() { done(); <-slots }()
+		if err := ib.host.Settle(op.WithTimeout(ctx, peers.FetchTimeout(ib.x)), group); err != nil && ctx.Err() == nil {
+			ib.log.Warn("handed-over commits are not settled yet", "writer", group[0].Writer, "error", err)
+		}
+	})
+	return true
 }
 
 // isStuck reports whether a run has been in the inbox for longer than a call would wait.
