@@ -35,10 +35,9 @@
 //	2027-01-05  protocol 5  A join ends with a proof, which a boat shows to stations. Swaps pass on the roots of commands that wrote nothing.
 //	2027-01-05  shore 5     An inventory compares the holders of tokens. A job may report that its own segment is wrong.
 //	2027-01-05  socket 6    The status says whether the head is stale.
-//	2027-01-05  folder 5    To be described.
-//	2027-01-05  protocol 6  To be described.
-//	2027-01-05  shore 6     To be described.
-//	2027-01-05  socket 7    To be described.
+//	2027-01-06  folder 5    A store marks that a collection has spared what it could not read. A station's memo counts the roots of commands that wrote nothing.
+//	2027-01-06  protocol 6  The directory has messages that list those roots. Only stations send them.
+//	2027-01-06  shore 6     A station catches up with those roots, and an inventory compares them.
 package version
 
 import (
@@ -57,7 +56,7 @@ const (
 	// Shore is the version of the calls between stations, who must all have the same.
 	Shore = 6
 	// Socket is the version of the calls from a command to the peer that serves its folder, which must have the same.
-	Socket = 7
+	Socket = 6
 )
 
 // build is set by the linker; see the Makefile.
