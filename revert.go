@@ -15,6 +15,7 @@ import (
 )
 
 // RevertOptions say what to undo.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/revert.go.
 type RevertOptions struct {
 	Root    string `json:"root"` // that the commit or import returned
 	Message string `json:"message,omitempty"`

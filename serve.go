@@ -13,6 +13,7 @@ import (
 )
 
 // ServeOptions say how a peer appears to the others.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/serve.go.
 type ServeOptions struct {
 	Advertise  string // HOST:PORT at which others reach a station; by default, where it listens
 	Site       string // stations in one site are taken to fail together

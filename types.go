@@ -61,6 +61,7 @@ type Filter struct {
 }
 
 // A Query asks for the records of one root that match a filter.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/query.go.
 type Query struct {
 	Filter
 	Root   string   `json:"root,omitempty"`
@@ -69,11 +70,15 @@ type Query struct {
 	Limit  int64    `json:"limit,omitempty"`  // 0 for no limit
 	Fields []string `json:"fields,omitempty"` // only these
 	After  string   `json:"after,omitempty"`  // the Next of the same query at the same root
-	Total  bool     `json:"total,omitempty"`  // also count the matches beyond Limit, if that is cheap
+	// Total saves a second query. Off, as it may read more than the page needs. Turn it on to show "so many of so many". The gain was
+	// not measured, and there is no journal entry.
+	Total bool `json:"total,omitempty"` // also count the matches beyond Limit, if that is cheap
 	// Packed writes whole records in a smaller form, for a caller that holds
 	// them before it uses them. [Unpack] makes NDJSON of it. It can't be combined with Fields.
+	// It is about three fifths of NDJSON's size (journal/query-cpu.md). It is off as nothing else reads it.
 	Packed bool `json:"packed,omitempty"`
 	// Credits also looks up the data sets that the records were imported with, which can take two round trips.
+	// So it is off. Turn it on to publish the records with their licences. The gain was not measured. See journal/licences-are-lost.md.
 	Credits bool `json:"credits,omitempty"`
 }
 
@@ -125,6 +130,8 @@ type CommitOptions struct {
 	Parent  string `json:"parent,omitempty"`
 	Message string `json:"message,omitempty"`
 	// Ask refuses, with ErrUnconfirmed, to delete or replace ten or more records that other members have written to.
+	// It is off as a script has nobody to ask. Turn it on where a person can confirm. The gain was not measured, and there is no journal
+	// entry.
 	Ask bool `json:"ask,omitempty"`
 }
 
@@ -135,6 +142,7 @@ type CommitResult struct {
 }
 
 // ImportOptions are the optional parts of an import.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/import.go.
 type ImportOptions struct {
 	Message string `json:"message,omitempty"`
 	// Replace makes every record exactly as it is given, whoever wrote what it holds.
@@ -235,6 +243,7 @@ type History struct {
 }
 
 // VerifyOptions choose how a root is checked. Without any, this peer fetches and reads all of it.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/verify.go.
 type VerifyOptions struct {
 	Ashore    bool   `json:"ashore,omitempty"`     // the custodians read it instead, where it lies
 	AllCopies bool   `json:"all_copies,omitempty"` // implies Ashore: each custodian checks the hashes of its copy
@@ -268,6 +277,7 @@ type KeepResult struct {
 }
 
 // SyncOptions are the optional parts of a sync.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/sync.go.
 type SyncOptions struct {
 	Peer string `json:"peer,omitempty"` // HOST:PORT of a station or a boat
 	// Filter names the query that comes next. Its data is fetched during the sync, and is cached, not kept.
@@ -278,6 +288,8 @@ type SyncOptions struct {
 	NoWait bool `json:"no_wait,omitempty"`
 	// Recompute first adds a commit that has the stations settle all commits again, from
 	// nothing. That replaces a root that was settled wrongly. Only a station may ask for it, and the other options are then not used.
+	// It is off as it costs as much as loading the atlas. Turn it on once verify has found a wrong root. The gain was not measured. See
+	// journal/recomputing.md.
 	Recompute bool `json:"recompute,omitempty"`
 }
 

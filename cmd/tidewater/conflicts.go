@@ -40,6 +40,8 @@ and "yours" if it is. Each line then has "root", for resolve --root, and the fir
 		},
 	}
 	addRootFlag(cmd, &q.Root)
+	// Off, as it must fetch commits and older roots. Turn it on to choose between the values. The gain was not measured, and there is no
+	// journal entry.
 	cmd.Flags().BoolVar(&explain, "explain", false, "say whose each value is, and what the field held before")
 	return cmd
 }

@@ -28,6 +28,9 @@ A side that is not aboard is left out, and named in "unseen". B counts as the ro
 			})
 		},
 	}
+	// The first lines come at once, and the answer is not held in up to 160 MiB of memory and then on disk. Off, as a diff that fails
+	// must print nothing. Turn it on for a large answer, if the reader checks the exit status. The gain was not measured; holding 130
+	// MiB and printing it took 164-188 ms (journal/command-line-and-socket.md).
 	cmd.Flags().BoolVar(&stream, "stream", false, "print lines as they come; the answer is whole only if the exit status is 0")
 	return cmd
 }

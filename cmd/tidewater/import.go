@@ -57,12 +57,20 @@ docs/formats.md has the details.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
+	// Off, as it imports nothing. Turn it on to check a file first. The gain was not measured; it reads every record, at 9-12 µs each
+	// (journal/importing-published-files.md).
 	flags.BoolVar(&f.how.DryRun, "dry-run", false, "say what would change, print the summary, and change nothing")
+	// Off, as it overwrites others' corrections, and conflicts with edits that are still at sea. Turn it on if the file is the truth, or
+	// to give earlier imports a credit. The gain was not measured. See journal/importing-again.md.
 	flags.BoolVar(&f.how.Replace, "replace", false, "make the records exactly as in the file, even over other members' work")
 	flags.StringVar(&f.Events, "events", "", "take places, dates and the rest from this `FILE` of events, by eventID")
 	flags.StringVar(&f.Measurements, "measurements", "", "keep this `FILE`'s measurements with their records, by occurrenceID or eventID")
+	// Keeps measurements that belong to no occurrence: 5,267 of 22,123 in one survey. Off, as those records would be in every count and
+	// map. Turn it on if the summary says that measurements were left out, and you need them (journal/importing-published-files.md).
 	flags.BoolVar(&f.EventRecords, "event-records", false, "make records of events that have no occurrence under them")
 	flags.StringArrayVar(&f.mapping, "map", nil, "rename a column, as `COLUMN=FIELD`; COLUMN= leaves it out; may be repeated")
+	// Off, as a search by time needs an eventDate. Turn it on if records must come back with no field added. The gain was not measured.
+	// See journal/entry-and-credit.md.
 	flags.BoolVar(&f.NoMadeDates, "no-made-dates", false, "don't make a missing eventDate from year, month and day")
 	flags.StringVar(&f.IDPrefix, "id-prefix", "", "put this `TEXT` before every id")
 	flags.StringVar(&f.Dataset, "dataset", "", "the `NAME` that scopes ids made for rows without one (default: from the metadata or the file's name)")

@@ -27,6 +27,8 @@ It also fetches the credits that an export needs, and exits 3 if it can't.
 		RunE: func(*cobra.Command, []string) error { return a.keep(filter, dryRun) },
 	}
 	addFilterFlags(cmd, &filter)
+	// Off, as it keeps nothing. Turn it on to learn the size before using a slow link or a small disk. The gain was not measured, and
+	// there is no journal entry.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say how large the data is")
 	return cmd
 }

@@ -52,6 +52,8 @@ func (a *app) logCommand() *cobra.Command {
 	}
 	addRootFlag(cmd, &root)
 	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "list at most `N` commits")
+	// Reads only the root's log, where a full log took 33 s for 638 commits (journal/scale.md); its own time is not recorded. Off, as it
+	// leaves out all earlier commits. Turn it on to learn which commits a root holds.
 	cmd.Flags().BoolVar(&writers, "writers", false, "list only each writer's latest commit, which is quick at any size")
 	cmd.MarkFlagsMutuallyExclusive("limit", "writers")
 	return cmd

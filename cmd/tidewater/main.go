@@ -83,6 +83,8 @@ were unreachable within --timeout, so that any answer is only a part.`, exitDone
 	flags := root.PersistentFlags()
 	a.dir = cmp.Or(os.Getenv("TIDEWATER_DIR"), ".tidewater")
 	flags.Var((*text)(&a.dir), "dir", "the peer's folder, `DIR`; $TIDEWATER_DIR sets the default")
+	// Off, as people read the reports. Turn it on in scripts, which then need not parse sentences. The gain was not measured, and there
+	// is no journal entry.
 	flags.BoolVar(&a.json, "json", false, "report as one JSON object")
 	flags.Var((*period)(&a.timeout), "timeout", "give up after waiting for peers this long without progress, such as 30s")
 	root.MarkPersistentFlagDirname("dir")

@@ -45,10 +45,20 @@ or, if it fails, nothing. On a terminal, it asks before it downloads much.
 	flags.Var((*fieldList)(&f.Fields), "fields", "print only these `FIELDS`, separated by commas")
 	addChoiceFlag(cmd, &f.format, "format", "how to print the records", "ndjson", "table", "csv", "geojson", "geoparquet", "dwca")
 	flags.Int64Var(&f.Limit, "limit", 0, "stop after `N` records")
+	// Off, as it prints no records. Turn it on if only their number matters, to save printing them. The gain was not measured, and there
+	// is no journal entry.
 	flags.BoolVar(&f.Count, "count", false, "print how many records match, and not the records")
+	// Off, as it answers nothing. Turn it on to learn the cost before using a slow link. The gain was not measured. See
+	// journal/small-wrong-answers.md.
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only say how much the search would read and download")
+	// Gives an answer that depends on no index. Off, as it reads the whole atlas. Turn it on to check an index's answer. The gain was
+	// not measured. See journal/index-layout.md for what the indexes save.
 	flags.BoolVar(&f.Scan, "scan", false, "read the documents, and no index")
+	// Off, as it adds to stderr. Turn it on to learn why a query is slow. The gain was not measured, and there is no journal entry.
 	flags.BoolVar(&f.explain, "explain", false, "say on stderr which index was used, and what was read")
+	// The first lines come at once, and the answer is not held in up to 160 MiB of memory and then on disk. Off, as a query that fails
+	// must print nothing. Turn it on for a large answer, if the reader checks the exit status. The gain was not measured; holding 130
+	// MiB and printing it took 164-188 ms (journal/command-line-and-socket.md).
 	flags.BoolVar(&f.stream, "stream", false, "print records as they come; the answer is whole only if the exit status is 0")
 	return cmd
 }

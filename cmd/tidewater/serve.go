@@ -48,12 +48,19 @@ NAME=VALUE pairs; with port 0 it picks a free port. Logs go to stderr.`,
 	flags.SortFlags = false
 	flags.Var(&f.listen, "listen", "where other peers connect")
 	flags.Var(&f.advertise, "advertise", "the address that other peers dial, if it isn't that of --listen")
+	// Off, as anyone who can connect on loopback may then read and write as this member, unless there is a token. Turn it on for the
+	// page, GIS or scripts. The gain was not measured, and there is no journal entry.
 	flags.Var(&f.api, "api", "serve the web page, the HTTP API and OGC API - Features here; beyond loopback it needs a token")
 	flags.StringVar(&f.apiTokenFile, "api-token-file", "", "the `FILE` that holds that token (default: $TIDEWATER_API_TOKEN)")
 	flags.StringVar(&f.site, "site", "", "the `NAME` of this station's site; copies go to different sites")
+	// Manual sends no commits unasked, and keeps the head still between syncs. Off, as commits then stay on one disk until someone
+	// syncs. Turn it on for a costly link, or for work that needs a steady head. The gain was not measured, and there is no journal
+	// entry.
 	addChoiceFlag(cmd, &f.sync, "sync", "with manual, a boat exchanges commits and moves its head only on sync", "auto", "manual")
 	flags.Var(&f.cacheSize, "cache-size", "disk for data that is neither kept nor in custody, such as 2GB")
 	addRetentionFlag(cmd, &f.retention)
+	// Off, as it asks for no token, and gives out profiles. Turn it on, on a private address, to monitor or profile a peer. The gain was
+	// not measured, and there is no journal entry.
 	flags.Var(&f.metrics, "metrics", "serve Prometheus /metrics and /debug/pprof/ here, to anyone who can connect")
 	addChoiceFlag(cmd, &f.logLevel, "log-level", "the least that is logged", "debug", "info", "warn", "error")
 	addChoiceFlag(cmd, &f.logFormat, "log-format", "how log lines are written", "text", "json")

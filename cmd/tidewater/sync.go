@@ -60,6 +60,9 @@ to hand over, it syncs as usual. It is refused with a boat as --peer.
 		},
 	}
 	addFilterFlags(cmd, &filter)
+	// Saves the wait for settling. Off, as the boat then leaves without the new root, and its commits stay pending. Turn it on if the
+	// link may not last. The gain was not measured by itself; in calls without it, the hand-over came after a median 11.4 s and the root
+	// after 14.8 s (journal/prefetch.md).
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "exit once the commits are handed over, without waiting for them to settle")
 	cmd.Flags().Var(&peer, "peer", "the station or boat to sync with, and not the nearest station")
 	return cmd

@@ -50,8 +50,14 @@ a boat has named may be made up, and is always checked against its commits.`,
 		},
 	}
 	addRootFlag(cmd, &root)
+	// Saves fetching the root, about 125 GB for 200 million records; a root of 50,000 segments took 1.4 s on 90 stations. Off, as it
+	// takes the stations' word. Turn it on for an atlas that is too large for this peer (journal/verify.md).
 	cmd.Flags().BoolVar(&o.Ashore, "ashore", false, "have the stations check the root where it lies")
+	// Also finds a damaged copy that no read has met. Off, as every custodian must be up, and read its copy. Turn it on after a disk
+	// fault, or before giving up a station. The gain was not measured. See journal/verify.md.
 	cmd.Flags().BoolVar(&o.AllCopies, "all-copies", false, "like --ashore, and check every custodian's copy")
+	// Tells a well-formed but wrong root from the true one. Off, as it settles every commit again on this peer. Turn it on if a station
+	// is in doubt, with --since in a large atlas. The gain was not measured. See journal/verify.md.
 	cmd.Flags().BoolVar(&o.Commits, "commits", false, "settle the root's commits again, and compare")
 	cmd.Flags().Var((*text)(&o.Since), "since", "like --commits, but start from this trusted, settled `ROOT`")
 	return cmd

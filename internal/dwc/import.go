@@ -25,6 +25,7 @@ const (
 )
 
 // Options say how to read a file. The zero value suits most.
+// The switches that the command line has too are explained at their flags, in cmd/tidewater/import.go.
 type Options struct {
 	Format       string            // "ndjson", "csv", "tsv", "json", "geojson", "xlsx", "parquet" or "dwca"; guessed if empty
 	Stdin        io.Reader         // read for the path "-"

@@ -145,6 +145,7 @@ func TestDecodeStopsAtMaxRaw(t *testing.T) {
 	}
 }
 
+// Off, or no change could fail the test. Turn it on for a new codec byte (journal/edit-blocks.md). It has no gain to measure.
 var update = flag.Bool("update", false, "rewrite the golden blocks; only for a new codec byte")
 
 // Blocks are stored for ever, so old ones must decode whatever the encoder now

@@ -17,8 +17,10 @@ var (
 	keepFiles  = flag.String("keep", "", "folder to write the logbooks to, for other compressors")
 	blockBytes = flag.Int("block-bytes", 4<<20, "canonical bytes in a block")
 	blockEdits = flag.Int("block-edits", maxRows, "most edits in a block")
-	idOrder    = flag.Bool("id-order", false, "sort the edits by id first")
-	byColumn   = flag.Bool("columns", false, "print what each column of the middle block costs")
+	// Sorting by id made blocks from 12% larger to 24% smaller. It is off, as real blocks keep the file's order, and -columns as it
+	// prints much. Turn them on to repeat the figures of journal/edit-blocks.md.
+	idOrder  = flag.Bool("id-order", false, "sort the edits by id first")
+	byColumn = flag.Bool("columns", false, "print what each column of the middle block costs")
 )
 
 // BenchmarkFiles gives the figures of journal/edit-blocks.md, for any edit files.

@@ -19,7 +19,8 @@ var (
 	layoutProfile = flag.String("profile", "survey", "the generator's profile")
 	layoutFold    = flag.Int("fold", gridSpan, "fold the world into a square of 2^N microdegrees, for the density of a larger atlas")
 	layoutYears   = flag.Int64("years", 10_000, "fold time into so many years")
-	layoutLoose   = flag.Bool("loose", false, "move each record by up to a degree and a year, so that none share a haul")
+	// Off, as real records share hauls. Turn it on to repeat the harder cases of journal/index-layout.md. It gains no speed.
+	layoutLoose = flag.Bool("loose", false, "move each record by up to a degree and a year, so that none share a haul")
 )
 
 // A sighting is a record, as far as keys and queries need it.

@@ -14,6 +14,8 @@ import (
 )
 
 // Variable, if it is set in the environment, has marked tests run and fail as any other test does.
+// It is off so that make test passes. Turn it on to see a known bug's failure while fixing it. Its gain was not measured, and it has
+// no journal entry.
 const Variable = "TIDEWATER_SHOW_KNOWN_BUGS"
 
 // Expect runs test, which must fail with a message that matches the regular expression reason.

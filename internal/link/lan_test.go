@@ -12,6 +12,8 @@ import (
 )
 
 func TestNeighboursFindEachOther(t *testing.T) {
+	// Off, as it sends to the real network. Turn it on after changing how neighbours are found. The gain was not measured. See
+	// journal/transport.md.
 	if os.Getenv("TIDEWATER_TEST_LAN") == "" {
 		t.Skip("this multicasts on the local network: set TIDEWATER_TEST_LAN=1, best in a network namespace")
 	}

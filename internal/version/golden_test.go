@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/version"
 )
 
+// Off, or no change could fail a test. Turn it on after raising a version (journal/versions.md). It has no gain to measure.
 var update = flag.Bool("update", false, "write the golden files of the versions that are dated today")
 
 func must[T any](v T, err error) T {

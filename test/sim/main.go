@@ -21,7 +21,10 @@ import (
 func main() {
 	seed := flag.Uint64("seed", 1, "the first seed")
 	seeds := flag.Int("seeds", 1, "how many seeds to run")
+	// Off, as it is long. Turn it on to follow a seed that fails. The gain was not measured. See journal/simulator.md.
 	trace := flag.Bool("trace", false, "print every fault, event and action of one seed")
+	// Lets a bug that the sums would stop show as a wrong root. Off, as real stations always check them. Turn it on only to test the
+	// simulator's own checks. The gain was not measured. See journal/simulator.md.
 	noSums := flag.Bool("no-sums", false, "don't check the sums before a root is made")
 	flag.Parse()
 	out := bufio.NewWriter(os.Stdout)

@@ -22,6 +22,8 @@ func attach(ctx context.Context, flags *flag.FlagSet, args []string) (*traffic.T
 	o.trafficFlags(flags)
 	path := flags.String("history", "history.ndjson", "the file to write, which must be new")
 	clock := flags.String("clock", "", "a `FILE` that lets the recorder ignore jumps of this machine's clock; see README.md")
+	// Off, as it excuses reads that fail for a collected root. Turn it on only if the peers have such a retention. The gain was not
+	// measured. See journal/promise-checker.md.
 	forgetful := flags.Bool("forgetful", false, "the peers' --retention is so short that old roots are collected during the run")
 	flags.Func("peer", "`DISK,ROLE,FOLDER[,HOST:PORT]` of a peer on this machine; repeat for each. DISK is a name that is unique\n"+
 		"in the fleet; change it when the folder is wiped or restored", func(value string) error {
@@ -83,6 +85,8 @@ func driveCommand(ctx context.Context, args []string) error {
 
 func finishCommand(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("finish [FLAGS] EARLIER-HISTORY...", flag.ExitOnError)
+	// Off, as it checks nothing. Turn it on for a first pass over several machines, so that the last one finds all commits ashore. The
+	// gain was not measured. See journal/promise-checker.md.
 	deliver := flags.Bool("deliver", false, "only sync each peer; every machine must do this before any finishes")
 	t, _, err := attach(ctx, flags, args)
 	if err != nil {

@@ -25,6 +25,8 @@ func misbehaveCommand(ctx context.Context, args []string) (err error) {
 	flags := flag.NewFlagSet("misbehave", flag.ExitOnError)
 	flags.StringVar(&o.Dir, "dir", "", "the folder of a peer that isn't being served")
 	flags.StringVar(&o.Listen, "listen", "", "the address at which it serves")
+	// These two add attacks. They are off so that each can be tried by itself. Turn them on to test forked writers, and the checks of
+	// what a station serves. The gain was not measured. See journal/promise-checker.md.
 	flags.BoolVar(&o.TwoFaced, "two-faced", false, "also sign different commits with one number")
 	flags.BoolVar(&o.Spoil, "spoil", false, "as a station, also serve damaged copies, and claim to hold every segment")
 	flags.Func("boat", "the `HOST:PORT` of a boat to attack; repeat for each", func(addr string) error {

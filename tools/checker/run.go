@@ -62,8 +62,13 @@ func runCommand(ctx context.Context, args []string) (err error) {
 	flags.IntVar(&o.windows, "windows", 3, "faults that strike before new segments are copied, after the trials")
 	flags.StringVar(&o.without, "without", "", "leave these faults out, separated by commas")
 	flags.StringVar(&o.only, "only", "", "inject only these faults, separated by commas")
+	// Off, as it leaves faults out. Turn it on to run without root. The gain was not measured. See journal/promise-checker.md.
 	flags.BoolVar(&o.plain, "plain", false, "do without root: no network faults, power loss or full disks")
+	// Off, as the folders fill the disk. Turn it on to look into a run that passes. The gain was not measured. See
+	// journal/promise-checker.md.
 	flags.BoolVar(&o.keep, "keep", false, "keep the folder even if the run passes")
+	// Off, as it needs a special build. Turn it on to test what depends on the time of day. The gain was not measured. See
+	// journal/promise-checker.md.
 	flags.BoolVar(&o.clocks, "clocks", false, "also make clocks jump; a --binary must be the tidewater-clocks of checker build")
 	flags.StringVar(&o.older, "older", "", "an older tidewater `binary` that founds the fleet, which is then upgraded under traffic")
 	flags.StringVar(&o.profile, "profile", "small", "small; large: default segments and large commits, with faults while they settle; or drills: scripts with known answers, each on a new fleet")

@@ -124,6 +124,8 @@ func describe(ctx context.Context, p *fleet.Peer) string {
 }
 
 func down(flags *flag.FlagSet) func(context.Context, string) error {
+	// Off, as it deletes data. Turn it on to get the disk back when the fleet is done with. The gain was not measured, and there is no
+	// journal entry.
 	remove := flags.Bool("remove", false, "also delete the peers' folders and logs")
 	return func(_ context.Context, dir string) error {
 		f, err := load(dir)

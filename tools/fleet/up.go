@@ -35,6 +35,7 @@ func up(flags *flag.FlagSet) func(context.Context, string) error {
 	flags.IntVar(&o.port, "port", 0, "the first peer's port; the others follow it (default: any free ones)")
 	flags.IntVar(&o.apiPort, "api-port", 0, "the first peer's port for the HTTP API, on loopback (default: none)")
 	flags.StringVar(&o.sites, "site", "", "the stations' site, or several with commas to deal them out")
+	// Off, as in serve. Turn it on to play boats at sea. The gain was not measured, and there is no journal entry.
 	flags.BoolVar(&o.manual, "manual", false, "boats sync only when told to")
 	flags.IntVar(&o.segmentBits, "segment-bits", 0, "passed to init")
 	flags.StringVar(&o.peer, "peer", "", "join the fleet of the station at this `HOST:PORT`, instead of founding one")

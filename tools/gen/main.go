@@ -78,6 +78,8 @@ func voyage(fs *flag.FlagSet, show func(*survey.World, *survey.Voyage) error) fu
 	fs.Uint64Var(&p.Voyage, "voyage", 0, "which voyage; each has its own area and new ids")
 	fs.IntVar(&p.Edits, "edits", 200_000, "number of edits")
 	fs.IntVar(&p.Corrections, "corrections", -1, "`percent` of edits that change base records; -1 is 30 for survey, 50 for scattered")
+	// These make the load harder, and gain no speed. They are off so that figures are of the usual load. Turn them on to measure a worst
+	// case. See journal/generator.md.
 	fs.BoolVar(&p.Contested, "contested", false, "unkind: every voyage corrects the same records")
 	fs.BoolVar(&p.Moves, "moves", false, "unkind: corrections move whole ranges of every index")
 	return func(w *survey.World) error {

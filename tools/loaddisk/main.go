@@ -39,6 +39,8 @@ func main() {
 	flag.DurationVar(&o.pace, "pace", 0, "least time from one step to the next")
 	flag.DurationVar(&o.retention, "retention", 0, "the stations' --retention")
 	flag.DurationVar(&o.idle, "idle", 0, "wait after the last step")
+	// Off, as most data comes by boat. Turn it on to measure a bulk load, after which the fullest station had 1.48 times the mean
+	// (journal/placing-runs.md).
 	flag.BoolVar(&o.ashore, "ashore", false, "the first station imports, and not a boat")
 	flag.Parse()
 	fleet.Main("loaddisk", func(ctx context.Context) error { return run(ctx, o) })

@@ -99,8 +99,15 @@ func parseOptions(args []string) (*options, error) {
 	fs.IntVar(&o.Corrections, "corrections", -1, "`percent` of those that change existing records; -1 is 30 for survey, 50 for scattered")
 	fs.Int64Var(&o.Results, "results", 200_000, "about how many records each boat's query returns")
 	fs.StringVar(&o.Shape, "shape", string(survey.ShapeBox), fmt.Sprintf("the query: one of %v, or %s to deal them out", survey.Shapes(), allShapes))
+	// Off, as a usual call has large commits. Turn it on to measure the cost of each commit. It gains no speed
+	// (journal/kept-refresh.md).
 	fs.BoolVar(&o.OneRecord, "one-record", false, "make each edit a commit of its own")
+	// Took the median call from 19.7 s to 16.6 s at a round trip of 300 ms, and slowed its upload by 0.6 s (journal/prefetch.md). Off,
+	// as a sync has no filters unless it is given some. Turn it on for boats that know their next query.
 	fs.BoolVar(&o.Prefetch, "prefetch", false, "give each call's sync the filters of its query")
+	// The next five make the call harder, and gain no speed. They are off so that figures are of the usual call. Turn them on to measure
+	// the refresh of kept areas, a first connection, or conflicts. journal/kept-refresh.md has figures for all but --restart, whose cost
+	// was not measured by itself.
 	fs.BoolVar(&o.KeepOn, "keep-on", false, "don't release the area, so that sync refreshes it")
 	fs.BoolVar(&o.KeepAll, "keep-all", false, "keep every record, not just those that a boat corrects")
 	fs.BoolVar(&o.Restart, "restart", false, "restart each boat while it is offline, so that it has no old connection")
@@ -126,6 +133,8 @@ func parseOptions(args []string) (*options, error) {
 	fs.DurationVar(&o.OutageAt, "outage-at", 0, "when, after link up (default: half of U / uplink)")
 	fs.StringVar(&o.Kill, "kill", "", "SIGKILL the \"coordinator\", or the busiest other \"station\", in each wave")
 	fs.DurationVar(&o.KillAt, "kill-at", 0, "when, after link up (default: U / uplink + 1s, as the uploads end)")
+	// Off, as a killed process resets its connections. Turn it on to measure a loss of power, which only a timeout shows. It gains no
+	// speed (journal/recovering-from-a-loss.md).
 	fs.BoolVar(&o.Silent, "silent", false, "with --kill: also cut the station off, so that no connection is reset")
 	if err := fs.Parse(args); err != nil {
 		return nil, err

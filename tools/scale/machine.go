@@ -47,6 +47,7 @@ func runCommand(ctx context.Context, args []string) error {
 	fs.StringVar(&m.Host, "host", "", "the name by which others reach this machine")
 	fs.IntVar(&m.Port, "port", 7400, "a station's port; its metrics are at the next one, on loopback")
 	fs.StringVar(&m.Site, "site", "", "this machine's site")
+	// Off, as most machines run boats. Turn it on for those of the shore. The gain was not measured. See journal/scale.md.
 	fs.BoolVar(&m.Station, "station", false, "run a station, and not boats")
 	fs.StringVar(&m.binary, "binary", "tidewater", "the tidewater binary")
 	fs.StringVar(&m.folders.data, "data", "", "the `folder` for the peers")

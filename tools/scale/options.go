@@ -60,6 +60,7 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.Int64Var(&s.Records, "records", 200_000_000, "records to load")
 	fs.Int64Var(&s.RandomIDs, "random-ids", 50, "`percent` of those that are of the scattered profile")
 	fs.IntVar(&s.Payload, "payload", 0, "add this many random `bytes` to each record, so that it compresses badly")
+	// Off, as it is not the usual load. Turn it on to measure a worst case. It gains no speed (journal/generator.md).
 	fs.BoolVar(&s.HotSpot, "hot-spot", false, "put a third of the records at one position")
 	fs.DurationVar(&s.Retention, "retention", 0, "passed to serve; a root's markers are read when its phase ends, so it must last until then")
 	fs.IntVar(&s.SegmentBits, "segment-bits", 0, "passed to init")
@@ -79,6 +80,7 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.Int64Var(&s.SmallHits, "small-results", 2000, "about how many records its query returns")
 	fs.IntVar(&s.ScatteredCalls, "scattered-calls", 20, "`percent` of calls that have the scattered profile's edits")
 	fs.StringVar(&s.Prefetch, "prefetch", "alternate", "in which bursts a large call gives sync the filters of its query: never, always or alternate")
+	// Off, as it is not the usual load. Turn it on to measure a worst case. It gains no speed (journal/generator.md).
 	fs.BoolVar(&s.Moves, "moves", false, "the large calls' corrections move whole ranges of every index")
 	fs.StringVar(&s.SmallSite, "small-site", "", "make the small and the lone calls in this `site`; with --shape, they reach only its stations")
 
@@ -90,9 +92,13 @@ func (s *script) addFlags(fs *flag.FlagSet) {
 	fs.DurationVar(&s.SilentAfter, "silent-after", 12*time.Second, "in the phase silent: how far into a burst a station is paused")
 	fs.DurationVar(&s.SilentFor, "silent-for", 45*time.Second, "and for how long")
 
+	// Off, as it needs root. Turn it on for times that include the boats' links. The gain was not measured. See
+	// journal/emulated-links.md.
 	fs.BoolVar(&s.Shape, "shape", false, "put each boat behind NAT, on a link of its own (needs root, ip and tc)")
 	fs.Float64Var(&s.Down, "down", 50, "with --shape: Mbit/s to each boat")
 	fs.Float64Var(&s.Up, "up", 10, "with --shape: Mbit/s from each boat")
+	// Off, as it costs time and warm caches. Turn it on to try another build on a loaded atlas. The gain was not measured. See
+	// journal/scale.md.
 	fs.BoolVar(&s.Restart, "restart", false, "first restart the peers, as for a new binary")
 	fs.StringVar(&s.BoatEnv, "boat-env", "", "`NAME=VALUE` pairs for the boats' environment, separated by spaces")
 

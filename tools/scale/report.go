@@ -20,6 +20,7 @@ import (
 func reportCommand(_ context.Context, args []string) error {
 	fs := flag.NewFlagSet("report [FLAGS] JOURNAL", flag.ExitOnError)
 	path := fs.String("summary", "", "also write the figures to this `file`")
+	// Off, as wrong answers would go unseen. Turn it on for a first look at the times. The gain was not measured. See journal/scale.md.
 	quick := fs.Bool("quick", false, "don't judge, which makes every record again")
 	detail := fs.String("detail", "", "print every figure of the steps that match this `pattern`")
 	fs.Parse(args)

@@ -37,6 +37,8 @@ func main() {
 	flag.Float64Var(&link.Up, "up", 10, "Mbit/s from the namespace to the host")
 	flag.Float64Var(&link.Loss, "loss", 0, "percent of packets lost at random, in each direction")
 	flag.Float64Var(&link.Queue, "queue", 1, "drop-tail queue of each direction, in multiples of rate x rtt")
+	// Off, as a station must be reachable. Turn it on for a boat, to show that nothing needs to dial it. The gain was not measured. See
+	// journal/scale.md for its use.
 	flag.BoolVar(&link.NAT, "nat", false, "refuse TCP connections into the namespace")
 	flag.Parse()
 	if *name == "" || flag.NArg() > 0 || link.RTT < 0 || link.Down <= 0 || link.Up <= 0 || link.Loss < 0 || link.Loss > 100 {

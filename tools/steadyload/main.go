@@ -40,6 +40,8 @@ func main() {
 	flag.DurationVar(&o.pace, "pace", 500*time.Millisecond, "time from one call to the next")
 	flag.DurationVar(&o.retention, "retention", 10*time.Second, "the stations' --retention")
 	flag.DurationVar(&o.idle, "idle", 30*time.Second, "each of two waits after the last call")
+	// Off, as it adds to the load that is measured. Turn it on to see how a collection's cost grows. It gains no speed
+	// (journal/cost-of-collection.md).
 	flag.BoolVar(&o.gc, "gc", false, "run gc on every station for each line, and show its CPU seconds")
 	flag.Parse()
 	fleet.Main("steadyload", func(ctx context.Context) error { return run(ctx, o) })

@@ -28,9 +28,14 @@ func main() {
 	flag.IntVar(&c.segments, "segments", 4900, "of the atlas, which has about 4,100 records for each")
 	flag.IntVar(&c.bursts, "bursts", 1, "how many, a minute apart")
 	flag.DurationVar(&c.spread, "spread", 0, "the calls of a load or a backlog begin evenly over this time")
+	// Off, as the usual burst is spread out. Turn it on to predict one that crowds a few segments. It gains no speed. See
+	// journal/simulator.md.
 	flag.BoolVar(&c.hot, "hot", false, "put 30% of every call in one species, and half in one bay")
 	flag.DurationVar(&c.design.giveWay, "give-way", c.design.giveWay, "how long after a root its copies give way to jobs")
+	// Models an earlier design, and gains no speed. Off, as real builders start sooner. Turn it on to compare with real runs of that
+	// design (journal/simulator.md).
 	flag.BoolVar(&c.design.lateBuilder, "build-late", false, "build nothing of a job until it has all its rows")
+	// Off, as it is long. Turn it on to see where an epoch's time goes. The gain was not measured. See journal/simulator.md.
 	flag.BoolVar(&c.trace, "trace", false, "print a line for each stage of each large epoch")
 	flag.Func("costs", "`JSON` that replaces some of the costs, such as {\"Megabyte\":5000}", func(text string) error {
 		d := json.NewDecoder(strings.NewReader(text))

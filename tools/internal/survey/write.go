@@ -44,6 +44,8 @@ func (c *Config) AddFlags(fs *flag.FlagSet, records int64) {
 	fs.StringVar((*string)(&c.Profile), "profile", string(Survey), "survey or scattered")
 	fs.Int64Var(&c.Records, "records", records, "base records in the whole data set")
 	fs.IntVar(&c.Payload, "payload", 0, "unkind: random `bytes` added to every record")
+	// These make the load harder, and gain no speed. They are off so that figures are of the usual load. Turn them on to measure a worst
+	// case. See journal/generator.md, and journal/query-cpu.md for figures.
 	fs.BoolVar(&c.HotSpecies, "hot-species", false, "unkind: one species holds a third of the records")
 	fs.BoolVar(&c.HotSpot, "hot-spot", false, "unkind: one position holds a third of the records")
 }
