@@ -46,3 +46,27 @@ func TestBoatsSwapCommitsServeChunksAndCarryThemAshore(t *testing.T) {
 		t.Errorf("at sea the boat saw %d records, which are not the %d ashore", len(seen), len(want))
 	}
 }
+
+func TestKeepingAgainInAnotherIndexLeavesPendingEditsReadable(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 5)
+	f.load(4000)
+	boat := f.join("boat")
+	boat.sync()
+	species := Filter{Species: []string{"Species 1"}}
+	kept := Filter{Species: species.Species, BBox: west.BBox}
+	must(boat.ask(patient, Query{Filter: west}))
+	must(boat.Keep(patient, kept))
+	was := must(boat.db.Kept())[0].Range
+	must(boat.ask(patient, Query{Filter: species}))
+	f.cutOff(true)
+	boat.commit(patch(2, `"note":1`)) // in the west, and of another species
+	must(boat.Keep(patient, kept))
+	if must(boat.db.Kept())[0].Range == was {
+		t.Fatal("it is still kept in the same index")
+	}
+	boat.reopen(Options{})
+	if _, err := boat.ask(hasty, Query{Filter: kept}); err != nil {
+		t.Error(err)
+	}
+}

@@ -86,10 +86,16 @@ func (p *Peer) ShareTag(ctx context.Context, name, root string) (string, error) 
 	if err := p.db.CheckKnown(ctx, named); err != nil {
 		return "", err
 	}
+	if err := p.db.RoomForNote(); err != nil { // for the own tag, which comes when the name can't be taken back
+		return "", err
+	}
 	if err := p.share(ctx, name, named.Hash); err != nil {
 		return "", err
 	}
-	return p.Tag(ctx, name, named.Hash.String())
+	if root, err = p.Tag(ctx, name, named.Hash.String()); err != nil {
+		return "", fmt.Errorf("root %s is now shared as %q, but this peer's own tag of it failed: %w", named.Hash.Short(), name, err)
+	}
+	return root, nil
 }
 
 // share has a station that isn't serving catch up too, as a majority may need it.

@@ -14,3 +14,6 @@ It goes by numbers, which a fork can confuse. So a run that has been there for t
 
 ## Attempts to break it
 With real processes, the 400 commits then settled. At first a run that came too early took a long shot, and its pauses between offers held up all behind it for up to 8 s. It now waits in the inbox.
+
+**Broken, and fixed.** A reader of the fix found that runs which may never settle were offered in a fixed order, and could keep all their slots from two writers who only seem to wait for each other.
+They are now offered in random order (`TestRunsThatSeemToWaitForEachOtherGetATurnBesideStrandedOnes`). `TestAChainOfManyWriters…` now runs with the large tests, two at a time, and still under the race detector.

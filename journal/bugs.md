@@ -21,6 +21,8 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A save that failed was only half taken back](failed-import-then-retry-imports-nothing.md)
 - [On a real full disk, a commit that had failed came back](a-full-disk-takes-part-of-a-write.md)
 - [A full boat could neither make room nor hand over](full-boat-cannot-release-or-sync.md)
+- [`tag --share` exited 1 on a full boat, and had shared the name](a-refused-tag-is-shared.md)
+- [The same `keep` again stopped all reads at sea](keeping-again-blinds-a-boat.md)
 - [A root that a query had named on a full disk was unknown after a stop](a-name-is-forgotten-on-a-full-disk.md)
 - [A read failed if the cache was trimmed during its fetch](diff-fails-during-collection.md)
 - [An early folder was upgraded, and then no build could read it](upgrade-spoils-an-older-folder.md)
@@ -68,6 +70,7 @@ One file for each: how it showed, its cause, the fix and what that cost, and the
 - [A collected root could be shared, and took its name for ever](sharing-a-collected-root.md)
 
 ## Edits and undo
+- [A commit that was refused moved the head](a-refused-commit-moves-the-head.md)
 - [Keeping both edits dropped one](combine-drops-edits.md)
 - [A rescue dropped concurrent values](rescue-drops-a-value.md)
 - [Revert and resolve ended conflicts that nobody was shown](revert-drops-conflicting-values.md)

@@ -15,4 +15,5 @@ The journal is sealed before any refusal, as it and its mirror take twice the ro
 ## Attempts to break it
 Real boats on a tmpfs and an ext4 of 16 MB, serving and not, committed until they were refused five times. Each then handed all over, released, collected and synced.
 
-Tags may still use the whole reserve, at some 4 KiB each. And [another program may take it](a-full-station-cannot-collect.md).
+**Broken, and fixed.** Testers of the fix found that tags could still use the whole reserve, at some 4 KiB each, and kept queries at 1 KiB. New ones of either are now refused at the same point
+(`TestTagsLeaveABoatRoomToHandItsCommitsOver`, `TestAFullBoatKeepsNoFurtherQuery`). That caused [another bug](a-refused-tag-is-shared.md). [Another program may still take the reserve](a-full-station-cannot-collect.md).

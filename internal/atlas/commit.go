@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -83,11 +84,17 @@ func (db *DB) commit(ctx context.Context, edits io.Reader, parent *history.Versi
 			return Written{}, err
 		}
 	}
-	if err := rescue.prepare(ctx, parent); err != nil {
+	beforeMoving := sync.OnceValue(func() error {
+		if collected {
+			return nil // its edits are checked against the head
+		}
+		return f.try(ctx, *parent, reads.Load())
+	})
+	if err := rescue.prepare(ctx, parent, beforeMoving); err != nil {
 		return Written{}, err
 	}
 	if parent != nil {
-		if err := db.prepareParent(ctx, *parent); err != nil {
+		if err := db.prepareParent(ctx, *parent, beforeMoving); err != nil {
 			return Written{}, err
 		}
 	}
@@ -151,8 +158,23 @@ func (db *DB) mayWrite(message string) error {
 	return nil
 }
 
-// prepareParent moves the head to those bases of parent that are newer than its own.
-func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
+// try refuses the edits as a commit on parent would, and changes nothing.
+func (f *folder) try(ctx context.Context, parent history.Version, reads bool) (err error) {
+	defer f.db.Work()()
+	defer func() { f.folded = false }() // the head's move may change what is aboard
+	if reads && !parent.IsSettled() {
+		if parent, err = f.db.Trusted(ctx, parent); err != nil {
+			return err
+		}
+	}
+	if err := f.foldOn(ctx, parent); err != nil {
+		return err
+	}
+	return askFirst(ctx, f.db, parent, f.in)
+}
+
+// prepareParent moves the head to those bases of parent that are newer than its own, unless beforeMoving fails.
+func (db *DB) prepareParent(ctx context.Context, parent history.Version, beforeMoving func() error) error {
 	for _, h := range parent.Bases {
 		if err := db.CheckBase(ctx, h); err != nil {
 			return err
@@ -161,7 +183,10 @@ func (db *DB) prepareParent(ctx context.Context, parent history.Version) error {
 		i := slices.IndexFunc(maximal, func(r history.Root) bool { return r.Hash == h })
 		if i >= 0 {
 			// It is to be one of the head's bases.
-			if err = db.vouchBase(ctx, maximal[i]); err == nil {
+			if err = db.vouchBase(ctx, maximal[i]); err == nil && !slices.Contains(db.Head().Bases, h) {
+				err = beforeMoving()
+			}
+			if err == nil {
 				err = db.Advance(ctx, maximal[i])
 			}
 		}

@@ -117,7 +117,7 @@ func (s *story) write(p *peer, on history.Version, edits map[string]model.Edit, 
 	if !importing {
 		return p.Commit(ctx, text, &on, "")
 	}
-	check(s.t, p.prepareParent(ctx, on))
+	check(s.t, p.prepareParent(ctx, on, func() error { return nil }))
 	w.Root, err = p.commitSmall(ctx, on, "", real)
 	return w, err
 }

@@ -76,7 +76,7 @@ func (db *DB) contestRemovedFields(ctx context.Context, mostEdits uint64) (root 
 	if err = cmp.Or(err, entries.Close()); err == nil {
 		err = c.check(ctx, keys, rows)
 	}
-	if err = cmp.Or(err, c.prepare(ctx, nil)); err != nil {
+	if err = cmp.Or(err, c.prepare(ctx, nil, nil)); err != nil {
 		return root, err
 	}
 	err = m.save(ctx, c.rescue, func() (err error) {

@@ -84,6 +84,14 @@ func (db *DB) Keep(ctx context.Context, filter index.Filter, observers ...func(r
 	}
 	var b chunk.Batch
 	b.Set(keepKey(filter), history.Marshal(index.Selection{Range: reading.Range, Filter: filter}))
+	was, kept, err := history.ReadNote[index.Selection](db.store, keepKey(filter))
+	if err == nil && kept && was.Range != reading.Range {
+		return head, records, db.giveUpRanges(ctx, &b)
+	} else if err == nil && !kept {
+		if err := db.RoomForNote(); err != nil {
+			return head, 0, err
+		}
+	}
 	return head, records, db.persist(&b)
 }
 
@@ -107,18 +115,23 @@ func (db *DB) Release(ctx context.Context, filter *index.Filter) (int, error) {
 	if len(kept) == 0 {
 		return 0, nil
 	}
-	defer db.Work()()
 	var b chunk.Batch
 	for _, key := range kept {
 		b.Delete(key)
 	}
-	err = db.inWriteTurn(ctx, func(ctx context.Context) error {
-		if err := db.store.Steadily(func() error { return db.pin(ctx, &b) }); err != nil {
+	return len(kept), db.giveUpRanges(ctx, &b)
+}
+
+// giveUpRanges saves a batch that ends the keeping of some ranges. The records under
+// pending edits may be found only through those, so it pins them. The caller holds keepMu.
+func (db *DB) giveUpRanges(ctx context.Context, b *chunk.Batch) error {
+	defer db.Work()()
+	return db.inWriteTurn(ctx, func(ctx context.Context) error {
+		if err := db.store.Steadily(func() error { return db.pin(ctx, b) }); err != nil {
 			return err
 		}
-		return db.persist(&b)
+		return db.persist(b)
 	}, func(ctx context.Context) error { return db.fetchPriors(ctx, db.Head()) })
-	return len(kept), err
 }
 
 // ErrDiverged matches an Advance to a root that lacks some of the head's settled commits.

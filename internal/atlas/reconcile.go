@@ -102,7 +102,7 @@ func (db *DB) Reconcile(ctx context.Context) (root chunk.Hash, err error) {
 	if err := r.prove(ctx, head, notes); err != nil {
 		return root, err
 	}
-	if err := cmp.Or(r.plan(ctx, head, notes), r.held.Err(), r.prepare(ctx, nil)); err != nil {
+	if err := cmp.Or(r.plan(ctx, head, notes), r.held.Err(), r.prepare(ctx, nil, nil)); err != nil {
 		return root, err
 	}
 	f := folder{db: db, in: newInput(db.cfg.Space), rescue: r.rescue, folded: true}

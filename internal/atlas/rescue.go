@@ -125,7 +125,7 @@ func (r *rescue) add(s side, e record.Edit) error {
 }
 
 // prepare finds the sides' roots. Without a parent they go on the head, as the other lines do.
-func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
+func (r *rescue) prepare(ctx context.Context, parent *history.Version, beforeMoving func() error) error {
 	if r.writer == nil {
 		return nil
 	}
@@ -141,7 +141,7 @@ func (r *rescue) prepare(ctx context.Context, parent *history.Version) error {
 		var named history.Named
 		if named, r.parents[s.root], _, err = r.db.ResolveParent(ctx, s.root); err == nil {
 			r.named = append(r.named, named)
-			err = r.db.prepareParent(ctx, r.parents[s.root])
+			err = r.db.prepareParent(ctx, r.parents[s.root], beforeMoving)
 		}
 		if err != nil {
 			return err

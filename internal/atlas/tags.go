@@ -106,12 +106,15 @@ func (db *DB) CheckHidesNoRoot(ctx context.Context, name string, root chunk.Hash
 	return nil
 }
 
+// RoomForNote refuses a new tag or kept query on a full disk. Notes may use the reserve, and handing commits over needs some of it.
+func (db *DB) RoomForNote() error { return db.journal.Room(0) }
+
 // Tag gives a root a name on this peer.
 func (db *DB) Tag(name string, root history.Named) error {
 	if err := CheckTagName(name, false); err != nil {
 		return err
 	}
-	if err := db.journal.Room(0); err != nil { // notes may use the reserve, and handing commits over needs some of it
+	if err := db.RoomForNote(); err != nil {
 		return err
 	}
 	db.tagMu.Lock()
