@@ -22,4 +22,4 @@ The root is a commit on a collected base. The word that it is collected doesn't 
 A second search then asks who retains the base.
 A query at a boat's merge also took 8.2 s for `5s`, on a station with two others cut off. It left no trace, and probably made the same two searches.
 
-That has [since been fixed](searches-renew-a-timeout.md).
+That has [since been fixed in part](searches-renew-a-timeout.md).

@@ -4,7 +4,7 @@
 
 | Command | Seed | Took | Verdict |
 |---|---|---|---|
-| `revert`, `log --root` | 736, 741, 744 | 7.0 s for 2 s | [Fixed](searches-renew-a-timeout.md) |
+| `revert`, `log --root` | 736, 741, 744 | 7.0 s for 2 s | [A known issue](searches-renew-a-timeout.md#still-open) |
 | `verify --all-copies` | 741, 811 to 818 | 11.8 s for 3 s | [Fixed, or progress](a-check-ashore-ends-late.md) |
 | `query` and `diff` at a neighbour's root | A story | 8.6 s for 5 s | Progress |
 | `gc` | 741 | 5.6 s for 2 s | Progress of the work ahead of it, and a second queue that is now gone |

@@ -37,7 +37,7 @@ A boat or reader that had no reason to doubt the root asks about it once a reque
 
 **An attempt to break it** succeeded. A boat took any failure of its station's search for a denial, even one that said that a holder had not answered yet. So a read that had been moving
 ended as "collected" when a boat with the rest paused for 14 s, where it had had two minutes. Now only the station's word that nobody has the rest ends it early.
-Test: `TestALastChanceOutlastsAStationThatOnlyRanOutOfTime`. A read that has spent its whole timeout still says "collected" if most witnesses do, and no station retains the root.
+Test: `TestALastChanceOutlastsAStationThatOnlyRanOutOfTime`. A read that has spent its whole timeout still says "collected" if most witnesses do, and no station retains the root, [unless it was a last chance and a boat still offers the root](searches-renew-a-timeout.md#attempts-to-break-it).
 
 ## A read that waited after all
 On a busy machine, the first of those tests once saw a reader wait for a minute. Two causes fit, and a new test shows the first (`TestAReadAsksAgainWhetherItsRootIsCollectedIfNobodyAnswered`).
