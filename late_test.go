@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/exchange"
 	"tidewater/internal/history"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/link"
 	"tidewater/internal/member"
 	"tidewater/internal/op"
@@ -267,4 +268,34 @@ func TestAStationsAnswerToACheckCountsWhileAnotherIsSilent(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("the caller never heard that one station had all that it should: %v", err)
 	}
+}
+
+// A busy machine only makes the waits longer, or ends a try before the station's word.
+func TestKnownBugAVerifyWhoseStationIsLateStillAsksWhyItFailed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "without progress", func(t *testing.T) {
+		const timeout = time.Second
+		f := newFleet(t, 1, 5)
+		boat := f.join("boat")
+		f.stations[0].node.Handle(link.Method{Name: "verify", Least: member.Reader}, func(ctx context.Context, s *link.Stream) error {
+			err := s.Recv(new(exchange.VerifyRequest))
+			for began := time.Now(); err == nil && time.Since(began) < timeout+time.Second; err = op.Sleep(ctx, exchange.NoticeInterval) {
+				_ = s.Send(exchange.VerifyNotice{Progress: new(op.Progress)})
+			}
+			return s.Send(exchange.VerifyNotice{Unreachable: "a custodian is silent"})
+		})
+		f.stations[0].node.Handle(link.Method{Name: "locate", Least: member.Reader}, func(ctx context.Context, _ *link.Stream) error {
+			return op.Sleep(ctx, time.Hour)
+		})
+		var took time.Duration
+		eventually(t, "the station's word came", func() bool {
+			began := time.Now()
+			_, err := boat.Verify(WithTimeout(patient, timeout), "", VerifyOptions{Ashore: true})
+			took = time.Since(began)
+			return errors.Is(err, ErrUnreachable) && strings.Contains(err.Error(), "a custodian is silent")
+		})
+		if took > timeout+1500*time.Millisecond {
+			t.Errorf("it took %v without progress", took)
+		}
+	})
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater"
@@ -98,5 +100,30 @@ func TestKnownBugAWriteToAStoppedPeerExits1(t *testing.T) {
 		if _, err = client.Commit(bounded(t), strings.NewReader("{}"), tidewater.CommitOptions{}); !errors.Is(err, tidewater.ErrUnreachable) {
 			t.Errorf("it is not taken for unreachable: %v", err)
 		}
+	})
+}
+
+func TestKnownBugAPeerThatIsStoppedDuringACallGetsASecondTimeout(t *testing.T) {
+	knownbug.Expect(t, "without progress", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const timeout = 3 * time.Second
+			conn, peer := net.Pipe()
+			defer peer.Close()
+			go io.Copy(io.Discard, peer)
+			go func() { // it waits in vain for most of the timeout, and is then stopped
+				io.WriteString(peer, "HTTP/1.1 200 OK\r\n\r\n")
+				for range (timeout - time.Second) / flushInterval {
+					time.Sleep(flushInterval)
+					peer.Write(appendHeader(nil, frameAlive, 0))
+				}
+			}()
+			began := time.Now()
+			_, err := (&Client{spare: conn}).Status(op.WithTimeout(t.Context(), timeout))
+			if took := time.Since(began); !errors.Is(err, tidewater.ErrUnreachable) {
+				t.Errorf("it ended with: %v", err)
+			} else if took > timeout+1500*time.Millisecond {
+				t.Errorf("it took %v without progress", took)
+			}
+		})
 	})
 }
